@@ -12,6 +12,7 @@
 
   <modules>
     <module>model</module>
+    <module>fuzz</module>
     <module>client</module>
     <module>agent</module>
     <module>rules</module>
@@ -28,6 +29,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <doclint>none</doclint>
     <test.heap>1g</test.heap>
+    <!-- One test JVM for each four cores, since many tests start a cluster of their own. -->
+    <forkCount>0.25C</forkCount>
 
     <antlr.version>4.13.2</antlr.version>
     <grpc.version>1.85.1</grpc.version>
@@ -42,6 +45,12 @@
         <groupId>io.fabricwise</groupId>
         <artifactId>fabricwise-model</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.fabricwise</groupId>
+        <artifactId>fabricwise-fuzz</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>io.fabricwise</groupId>
@@ -328,7 +337,7 @@
             <!-- Lets -Dtest=Name pass through the modules that -am adds. -->
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <systemPropertyVariables>
-              <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
+              <jqwik.database>${project.build.directory}/jqwik-database-${surefire.forkNumber}</jqwik.database>
               <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
             </systemPropertyVariables>
           </configuration>

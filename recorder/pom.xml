@@ -77,5 +77,9 @@
       <artifactId>fabricwise-agent</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.fabricwise</groupId>
+      <artifactId>fabricwise-fuzz</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,49 @@
+# Runs the steps of .ci/run side by side: one for each four cores, so in turn on a small machine.
+
+wanted=" $* "
+slots=$((($(nproc) + 3) / 4))
+logs=target/ci
+steps=()
+rm -rf "$logs"
+mkdir -p "$logs"
+
+# Installs those of the packages that are missing.
+debian_packages() {
+  if ! dpkg -s "$@" >/dev/null 2>&1; then
+    apt-get update -qq
+    DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "$@" >/dev/null
+  fi
+}
+
+# step NAME COMMAND... starts the command once a slot is free.
+step() {
+  local name=$1
+  shift
+  [[ $wanted == '  ' || $wanted == *" $name "* ]] || return 0
+  while (($(jobs -pr | wc -l) >= slots)); do
+    wait -n || true
+  done
+  steps+=("$name")
+  echo "$name: started, and logs to $logs/$name.log"
+  (
+    began=$SECONDS
+    if "$@" </dev/null >"$logs/$name.log" 2>&1; then outcome=passed; else outcome=FAILED; fi
+    echo "$name: $outcome after $((SECONDS - began)) s" | tee "$logs/$name.$outcome"
+  ) &
+}
+
+# Prints every log and then every outcome. Fails unless each step passed.
+finish() {
+  wait
+  local name status=0
+  ((${#steps[@]})) || { echo "there is no step named:$wanted" >&2 && return 2; }
+  for name in "${steps[@]}"; do
+    printf '\n==== %s ====\n' "$name"
+    cat "$logs/$name.log"
+  done
+  echo
+  for name in "${steps[@]}"; do
+    cat "$logs/$name.passed" 2>/dev/null || { echo "$name: FAILED; see $logs/$name.log" && status=1; }
+  done
+  return $status
+}

@@ -20,6 +20,7 @@
     <module>page</module>
     <module>recorder</module>
     <module>simulator</module>
+    <module>adapters</module>
     <module>example</module>
     <module>cli</module>
   </modules>
@@ -85,6 +86,11 @@
       <dependency>
         <groupId>io.fabricwise</groupId>
         <artifactId>fabricwise-simulator</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.fabricwise</groupId>
+        <artifactId>fabricwise-adapters</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

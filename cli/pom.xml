@@ -43,6 +43,10 @@
       <artifactId>fabricwise-simulator</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.fabricwise</groupId>
+      <artifactId>fabricwise-adapters</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -22,6 +22,7 @@ import picocli.CommandLine.IVersionProvider;
     versionProvider = Main.Version.class,
     subcommands = {
       DemoCommand.class,
+      LabCommand.class,
       WhyCommand.class,
       ExplainCommand.class,
       PacketsCommand.class,
@@ -31,6 +32,7 @@ import picocli.CommandLine.IVersionProvider;
       UiCommand.class,
       StatusCommand.class,
       RecordCommand.class,
+      AdapterCommand.class,
       ExportCommand.class,
       DeviceCommand.class,
       ClusterCommand.class,

@@ -1,0 +1,87 @@
+package io.fabricwise.adapters.inventory;
+
+import io.fabricwise.agent.Device;
+import io.fabricwise.model.Prefix;
+import io.fabricwise.model.Relations;
+import io.fabricwise.model.Source;
+import io.fabricwise.model.Tuple;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.stream.Stream;
+
+/**
+ * A fabric's racks, cables and switches. docs/adapters.md gives the file's format.
+ *
+ * @param switches every switch that the file names, with its settings
+ */
+public record Inventory(
+    List<Rack> racks, List<Link> links, SortedMap<String, Map<String, String>> switches) {
+
+  /** A place on a switch. The port is empty if the file gives none. */
+  public record End(String device, String port) {}
+
+  public record Rack(int number, Prefix prefix, End at) {}
+
+  public record Link(End near, End far) {}
+
+  public static Inventory read(Path file) throws IOException {
+    return parse(file.toString(), Files.readAllBytes(file));
+  }
+
+  public static Inventory parse(String file, byte[] content) {
+    return InventoryReader.read(file, content);
+  }
+
+  public Optional<String> setting(String device, String name) {
+    return Optional.ofNullable(switches.getOrDefault(device, Map.of()).get(name));
+  }
+
+  public List<Rack> racksOf(String device) {
+    return racks.stream().filter(rack -> rack.at().device().equals(device)).toList();
+  }
+
+  /** The device's cables, each with the device at its near end. */
+  public List<Link> linksOf(String device) {
+    return links.stream()
+        .flatMap(link -> Stream.of(link, new Link(/* near= */ link.far(), /* far= */ link.near())))
+        .filter(link -> link.near().device().equals(device))
+        .toList();
+  }
+
+  /** Records the racks on the device {@code inventory}. The caller then restates it. */
+  public void recordRacks(Device inventory) {
+    for (Rack rack : racks) {
+      inventory.insert(
+          Tuple.of(
+              Relations.RACK,
+              Map.of("rack", rack.number(), "prefix", rack.prefix()),
+              Map.of("switch", rack.at().device())),
+          Source.INVENTORY);
+    }
+  }
+
+  /** Records that a device is a {@code monitor} or a {@code repository}. */
+  public static void recordRole(Device inventory, String role, String device) {
+    inventory.insert(Tuple.of(role, Map.of("device", device), Map.of()), Source.INVENTORY);
+  }
+
+  /** Records a switch's {@code link} and {@code attached} tuples. */
+  public void recordCables(Device device) {
+    Stream.concat(
+            linksOf(device.name()).stream()
+                .map(
+                    link ->
+                        Tuple.of(Relations.LINK, Map.of("peer", link.far().device()), Map.of())),
+            racksOf(device.name()).stream()
+                .map(
+                    rack ->
+                        Tuple.of(Relations.ATTACHED, Map.of("prefix", rack.prefix()), Map.of())))
+        .distinct()
+        .forEach(tuple -> device.insert(tuple, Source.INVENTORY));
+  }
+}

@@ -1,0 +1,61 @@
+package io.fabricwise.adapters.inventory;
+
+import io.fabricwise.agent.Device;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Relations;
+import io.fabricwise.model.Source;
+import io.fabricwise.model.Tuple;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Makes one {@code link_down} event of what a link's two ends report. Any thread may call it. */
+public final class LinkMonitor {
+  private final Device monitor;
+  private final Map<List<String>, Report> latest = new HashMap<>();
+
+  private record Report(boolean down, RecordId event) {}
+
+  public LinkMonitor(Device monitor) {
+    this.monitor = monitor;
+  }
+
+  /** Returns the failure, for the device's {@code port_down} to cite. */
+  public synchronized RecordId down(String device, String peer) {
+    List<String> ends = ends(device, peer);
+    Report report = latest.get(ends);
+    if (report == null || !report.down()) {
+      report = new Report(true, monitor.insert(tuple(ends), event(Source.Event.LINK_DOWN, ends)));
+      latest.put(ends, report);
+    }
+    return report.event();
+  }
+
+  /**
+   * Returns the repair, for the removal of the device's {@code port_down} to cite. It is empty if
+   * the link has never been down.
+   */
+  public synchronized Optional<RecordId> up(String device, String peer) {
+    List<String> ends = ends(device, peer);
+    Report report = latest.get(ends);
+    if (report != null && report.down()) {
+      report = new Report(false, monitor.delete(tuple(ends), event(Source.Event.LINK_UP, ends)));
+      latest.put(ends, report);
+    }
+    return Optional.ofNullable(report).map(Report::event);
+  }
+
+  private static List<String> ends(String one, String other) {
+    return Stream.of(one, other).sorted().toList();
+  }
+
+  private static Tuple tuple(List<String> ends) {
+    return Tuple.of(Relations.LINK_DOWN, Map.of("a", ends.get(0), "b", ends.get(1)), Map.of());
+  }
+
+  private static Source event(String name, List<String> ends) {
+    return new Source.Event(name, ends, "");
+  }
+}

@@ -1,0 +1,6 @@
+/**
+ * Records gear that does not link the agent, from the protocols that it speaks. An adapter maps
+ * what it hears onto the standard forwarding relations, and states a gap for whatever it may have
+ * missed.
+ */
+package io.fabricwise.adapters;

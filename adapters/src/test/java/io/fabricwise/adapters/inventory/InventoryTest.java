@@ -1,0 +1,53 @@
+package io.fabricwise.adapters.inventory;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fabricwise.adapters.inventory.Inventory.End;
+import io.fabricwise.adapters.inventory.Inventory.Link;
+import io.fabricwise.model.BadInputException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class InventoryTest {
+  private static Inventory parse(String text) {
+    return Inventory.parse("fabric.txt", text.getBytes(UTF_8));
+  }
+
+  @Test
+  void readsAFileAsAnEditorSavedIt() {
+    Inventory inventory =
+        parse(
+            """
+            \uFEFF# pod 1\r
+            \r
+            rack 17 10.0.17.0/24 leaf:host  # web\r
+            link spine:1 leaf:up\r
+            switch leaf openflow=tcp:127.0.0.1:6653\r
+            """);
+
+    assertThat(inventory.racksOf("leaf").getFirst().at()).isEqualTo(new End("leaf", "host"));
+    assertThat(inventory.linksOf("leaf"))
+        .containsExactly(new Link(new End("leaf", "up"), new End("spine", "1")));
+    assertThat(inventory.setting("leaf", "openflow")).contains("tcp:127.0.0.1:6653");
+    assertThat(inventory.switches()).containsOnlyKeys("leaf", "spine");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "rack x 10.0.2.0/24 a, expected: rack",
+    "rack 2 10.0.1.0/24 b, already belongs",
+    "link a:1 b:1, already has",
+    "link a a, two switches",
+    "switch a openflow, SETTING=VALUE",
+    "cable a b, begins with"
+  })
+  void refusesABadLineByItsNumber(String line, String reason) {
+    assertThatThrownBy(() -> parse("rack 1 10.0.1.0/24 a:1\n" + line))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageStartingWith("fabric.txt:2: ")
+        .hasMessageContaining(reason);
+  }
+}

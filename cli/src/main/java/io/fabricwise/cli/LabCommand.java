@@ -1,0 +1,34 @@
+package io.fabricwise.cli;
+
+import io.fabricwise.adapters.lab.Bench;
+import io.fabricwise.adapters.lab.Lab;
+import io.fabricwise.adapters.lab.LabProcess;
+import io.fabricwise.client.LocalCluster;
+import io.fabricwise.model.answer.Question;
+import java.io.IOException;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "lab",
+    description = "Does what demo does, on real switches or routers in network namespaces.",
+    subcommands = {})
+final class LabCommand {
+  abstract static class Run extends ShowCommand {
+    abstract Lab lab();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      Optional<String> obstacle = Bench.obstacle(lab().needs());
+      if (obstacle.isPresent()) {
+        throw new IOException(obstacle.get());
+      }
+      return super.call();
+    }
+
+    @Override
+    Question breakFabric(LocalCluster cluster) throws IOException, InterruptedException {
+      return LabProcess.start(lab(), cluster, seed, Output::note);
+    }
+  }
+}

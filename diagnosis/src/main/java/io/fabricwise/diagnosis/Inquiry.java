@@ -101,7 +101,10 @@ final class Inquiry {
     return scope.attempt(
         history,
         (sweep, needs) ->
-            attempt(new Convergence(history, ancestry, sweep).withWholeRepairs(), needs));
+            attempt(
+                new Convergence(history, ancestry, sweep, scope.inventory().controlPlane())
+                    .withWholeRepairs(),
+                needs));
   }
 
   private @Nullable Answer attempt(Sweep sweep, Needs needs) {

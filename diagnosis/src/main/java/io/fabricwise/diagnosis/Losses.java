@@ -52,7 +52,8 @@ final class Losses {
   Losses(History history, Ancestry ancestry, Scope scope, Sweep sweep, Needs needs) {
     this.scope = scope;
     this.sweep = sweep;
-    List<Judged> leaks = new Convergence(history, ancestry, sweep).judge(needs);
+    List<Judged> leaks =
+        new Convergence(history, ancestry, sweep, scope.inventory().controlPlane()).judge(needs);
     counts = new PairCounts(history, scope.ends().pair(), sweep);
     List<Leak> all = leaks.stream().map(Judged::leak).toList();
     unexplained = new UnexplainedLoss(history, scope.ends().pair(), sweep, all, counts);

@@ -216,6 +216,25 @@ class WhyTest {
   }
 
   @Test
+  void aDrainThatRemovesAMemberWhoseDeathNoControllerActedOnLeavesTheVerdictOpen() {
+    cutLink();
+    fabric.underive("agg-0-0", member(2, "spine-0-1"), fabric.at(5.6).addLine(60));
+
+    Answer answer = askAt(10);
+
+    assertThat(answer.verdict()).isEqualTo(Verdict.UNKNOWN);
+    assertThat(answer.missing()).containsExactly(new Missing("monitor", Reason.UNRECORDED));
+  }
+
+  @Test
+  void reroutingThatCitesNothingIsStillRerouting() {
+    cutLink();
+    fabric.at(5.6).add("agg-0-0", Op.DELETE, member(2, "spine-0-1"), null);
+
+    assertThat(askAt(10).verdict()).isEqualTo(Verdict.NO_FAULT);
+  }
+
+  @Test
   void aRouteThatArrivesLateInItsOwnUpdateIsATransient() {
     RecordId line = fabric.at(5).addLine(60);
     fabric.at(5.01).underive("spine-0-0", route("main", rack(2), "group", "to-2"), line);

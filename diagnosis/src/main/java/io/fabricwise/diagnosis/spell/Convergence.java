@@ -7,7 +7,6 @@ import io.fabricwise.diagnosis.proof.Ancestry.Link;
 import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
-import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Missing;
@@ -15,13 +14,11 @@ import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;
-import io.fabricwise.model.history.Result;
-import io.fabricwise.rules.forwarding.Entry;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -60,9 +57,11 @@ public final class Convergence {
   private final History history;
   private final Ancestry ancestry;
   private final Sweep sweep;
+  private final List<String> controlPlane;
   private @Nullable Long firstRoute;
 
-  public Convergence(History history, Ancestry ancestry, Sweep sweep) {
+  public Convergence(History history, Ancestry ancestry, Sweep sweep, List<String> controlPlane) {
+    this.controlPlane = controlPlane;
     this.history = history;
     this.ancestry = ancestry;
     this.sweep = sweep;
@@ -93,7 +92,8 @@ public final class Convergence {
   }
 
   private Convergence from(long since) {
-    return new Convergence(history, ancestry, sweep.route().sweep(history, since, sweep.until()));
+    return new Convergence(
+        history, ancestry, sweep.route().sweep(history, since, sweep.until()), controlPlane);
   }
 
   private Stream<Leak> leaksAt(long time, Kind kind) {
@@ -131,13 +131,13 @@ public final class Convergence {
     }
     long lasted = leak.to() - leak.from();
     long repairBegan = 0;
-    long overtaken = 0;
+    List<StateRecord> overtakers = new ArrayList<>();
     List<Missing> doubt = new ArrayList<>();
     for (StateRecord record : leak.endedBy()) {
       switch (requireNonNull(origins.get(record.id()))) {
         case Link.Broken(Missing missing) -> doubt.add(missing);
-        case Link.To(StateRecord origin) when overtook(origin, leak) ->
-            overtaken = Math.max(overtaken, origin.time());
+        case Link.To(StateRecord origin) when mayHaveOvertaken(origin, leak) ->
+            overtakers.add(origin);
         case Link.To(StateRecord origin) -> repairBegan = Math.max(repairBegan, origin.time());
       }
     }
@@ -146,11 +146,11 @@ public final class Convergence {
         && (leak.to() - FIRST_CONTACT <= sweep.began(leak.site().device())
             || (doubt.isEmpty() && repairBegan <= Math.max(leak.from(), firstRoute())))) {
       return new Judged(leak, Kind.START_UP, leak.to(), List.of());
-    } else if (leak.isDeadMember()
-        && lasted <= leak.settleMicros()
-        && Math.max(repairBegan, overtaken) > leak.from()
-        && outstays(leak, needs)) {
-      return new Judged(leak, Kind.LASTING, Math.max(repairBegan, overtaken), List.of());
+    } else if (!overtakers.isEmpty()
+        && repairBegan <= leak.from()
+        && (doubt.isEmpty() || leak.wasRerouted())) {
+      StateRecord later = Collections.max(overtakers, StateRecord.ORDER);
+      return new Overtaking(history, ancestry, sweep, controlPlane, leak, later).judge(needs);
     } else if (leak.wasRerouted() && lasted <= leak.settleMicros()) {
       return new Judged(leak, Kind.TRANSIENT, leak.to(), List.of());
     } else if (doubt.isEmpty() && repairBegan > leak.from()) {
@@ -164,64 +164,22 @@ public final class Convergence {
   }
 
   /**
-   * A second failure can overtake the first, and set off the rerouting for both. One that merely
-   * steers the packets away from some other fault ends a real spell.
+   * Whether the change that ended a leak may have overtaken the rerouting for a failure. Any change
+   * can steer packets off a dead member. Other leaks are taken to be repaired, unless a second
+   * failure ended them.
    */
-  private boolean overtook(StateRecord origin, Leak leak) {
-    return isFailure(origin)
-        && origin.time() > leak.from()
-        && leak.to() - leak.from() <= leak.settleMicros()
-        && leak.mayBeRerouting()
-        && (leak.begunBy().isEmpty()
-            || ancestry.origins(leak.begunBy()).values().stream()
-                .anyMatch(first -> !(first instanceof Link.To(StateRecord r)) || isFailure(r)));
-  }
-
-  /**
-   * Whether a dead member that a later change steered the packets away from was still there, and
-   * still dead, once routing had had its time. Then routing would not have ended the leak.
-   */
-  private boolean outstays(Leak leak, Needs needs) {
-    String device = leak.site().device();
-    long settled = settled(leak);
-    List<Entry> own =
-        leak.branch().last().choices().stream()
-            .filter(entry -> entry.id() != null && entry.id().device().equals(device))
-            .toList();
-    if (own.size() < 2 || sweep.silence(device).contains(settled)) {
-      return false;
-    }
-    List<Result<StateRecord>> found =
-        history.read(
-            own.stream()
-                .map(Entry::tuple)
-                .map(
-                    tuple ->
-                        new Read.Select(
-                            device,
-                            tuple.relation(),
-                            KeyFilter.exactly(tuple.key()),
-                            leak.from(),
-                            Math.min(settled, history.now())))
-                .toList());
-    if (found.stream().flatMap(each -> each.items().stream()).anyMatch(v -> v.op().removes())) {
-      return false;
-    }
-    Optional<Reason> unknown = found.getFirst().coverage().unknownDuring(leak.from(), settled);
-    unknown.ifPresent(reason -> needs.add(new Missing(device, reason), endBefore(leak)));
-    return unknown.isEmpty();
-  }
-
-  /** The latest end of a window that leaves the leak out; 0 if there is none. */
-  private long endBefore(Leak leak) {
-    return leak.from() > sweep.since() ? leak.from() - 1 : 0;
-  }
-
-  private static boolean isFailure(StateRecord origin) {
-    return origin.op().adds()
-        && origin.source() instanceof Source.Event event
-        && (event.event().equals(Source.Event.LINK_DOWN)
-            || event.event().equals(Source.Event.SWITCH_DOWN));
+  private boolean mayHaveOvertaken(StateRecord origin, Leak leak) {
+    return origin.time() > leak.from()
+        && leak.to() <= leak.settled()
+        && (leak.wasRerouted()
+            || (Overtaking.isFailure(origin)
+                && leak.mayBeRerouting()
+                && (leak.begunBy().isEmpty()
+                    || ancestry.origins(leak.begunBy()).values().stream()
+                        .anyMatch(
+                            first ->
+                                !(first instanceof Link.To(StateRecord r))
+                                    || Overtaking.isFailure(r)))));
   }
 
   /** When the source switch got the route to its own rack: what came before is the first state. */
@@ -248,8 +206,8 @@ public final class Convergence {
    */
   private List<Leak> withEndsAfterTheWindow(List<Leak> leaks, Needs needs) {
     long until = sweep.until();
-    Predicate<Leak> young = leak -> leak.isOpen() && settled(leak) > until;
-    long horizon = leaks.stream().filter(young).mapToLong(Convergence::settled).max().orElse(until);
+    Predicate<Leak> young = leak -> leak.isOpen() && leak.settled() > until;
+    long horizon = leaks.stream().filter(young).mapToLong(Leak::settled).max().orElse(until);
     if (horizon == until) {
       return leaks;
     }
@@ -261,22 +219,18 @@ public final class Convergence {
     List<Leak> endings = new ArrayList<>();
     for (Leak leak : leaks) {
       Leak rest = young.test(leak) ? later.get(leak.site()) : null;
-      boolean ends = rest != null && rest.to() <= settled(leak);
+      boolean ends = rest != null && rest.to() <= leak.settled();
       endings.add(rest != null && ends ? leak.ended(rest.to(), rest.endedBy()) : leak);
       if (young.test(leak)) {
         Needs lacking = new Needs(Long.MAX_VALUE);
         if (ahead == null) {
           lacking.add(new Missing(leak.branch().last().device(), Reason.IN_FLIGHT));
         } else {
-          ahead.needState(until, Math.min(endings.getLast().to(), settled(leak)), lacking);
+          ahead.needState(until, Math.min(endings.getLast().to(), leak.settled()), lacking);
         }
-        lacking.missing().forEach(missing -> needs.add(missing, endBefore(leak)));
+        lacking.missing().forEach(missing -> needs.add(missing, leak.endBefore(sweep)));
       }
     }
     return endings;
-  }
-
-  private static long settled(Leak leak) {
-    return leak.from() + leak.settleMicros();
   }
 }

@@ -119,6 +119,16 @@ public record Leak(
                     search -> search.found() && search.relation().equals(Relations.PORT_DOWN)));
   }
 
+  /** When the controllers are no longer expected to end it. */
+  long settled() {
+    return from + settleMicros();
+  }
+
+  /** The latest end of a window that leaves it out; 0 if there is none. */
+  long endBefore(Sweep sweep) {
+    return from > sweep.since() ? from - 1 : 0;
+  }
+
   /** How long it must have lasted before the controllers are no longer expected to end it. */
   long settleMicros() {
     // An entry that drops was put there on purpose; only its neighbours in the update can lag.

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -155,6 +156,12 @@ public final class Timelines {
     return known.reachable()
         && !known.lives().isEmpty()
         && Timeline.knownFrom(known, since) <= time;
+  }
+
+  /** The changes to what has been read so far, from a moment on. */
+  Stream<Change> changesSince(long time) {
+    return changes.subMap(time, true, Math.max(time, until), true).values().stream()
+        .flatMap(List::stream);
   }
 
   /** The next moment at which something read so far changes, with those changes. */

@@ -50,11 +50,6 @@ public final class UnexplainedLoss {
     public long lastSeen() {
       return intervals.getLast().to;
     }
-
-    /** {@link Leak#OPEN} unless it is over. */
-    public long ended() {
-      return over ? lastSeen() : Leak.OPEN;
-    }
   }
 
   private final History history;
@@ -137,14 +132,34 @@ public final class UnexplainedLoss {
                         > run.lost)
             .findFirst()
             .orElse(null);
+    List<String> at = drops == null ? place(run, switches) : List.copyOf(drops.getValue().keySet());
+    long ended = ended(run, at);
     return new Loss(
         drops == null ? Outcome.SILENT : drops.getKey(),
-        drops == null ? place(run, switches) : List.copyOf(drops.getValue().keySet()),
+        at,
         share(run),
         Times.instant(run.began()),
-        run.over ? Times.instant(run.lastSeen()) : null,
+        ended == Leak.OPEN ? null : Times.instant(ended),
         Loss.Evidence.OBSERVED,
         List.of());
+  }
+
+  /**
+   * A run is also over once the packets no longer pass the switches that lost them, which the
+   * tables show sooner than the counts.
+   */
+  private long ended(Run run, List<String> at) {
+    if (run.over) {
+      return run.lastSeen();
+    }
+    long left = Leak.OPEN;
+    for (Sweep.Phase phase : sweep.phases().reversed()) {
+      if (!Collections.disjoint(phase.switches(), at)) {
+        return left > run.intervals.getLast().from ? left : Leak.OPEN;
+      }
+      left = phase.from();
+    }
+    return Leak.OPEN;
   }
 
   /**

@@ -11,6 +11,8 @@ import io.fabricwise.simulator.generator.Judge.Grade;
 import java.util.EnumSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A quick share of {@code fabricwise sim generate}, which replays any seed that fails here. */
 class GeneratorTest {
@@ -26,6 +28,19 @@ class GeneratorTest {
     assertThat(survey.kinds()).containsOnlyKeys(Kind.values());
     assertThat(survey.misses()).isEmpty();
     assertThat(survey.held()).isTrue();
+  }
+
+  @ParameterizedTest(name = "{1}")
+  @CsvSource({
+    "9000407, a second link failure removes a member that a bug had kept",
+    "10002772, a drain removes a member that a bug had kept",
+    "9000014, a link failure steers packets away from a missing route",
+    "9001136, a switch that drops silently dies just before the question"
+  })
+  void aLossThatAnUnrelatedChangeEndedIsStillFound(long seed, String story) {
+    assertThat(Survey.run(seed, 1, EnumSet.allOf(Kind.class), GeneratorTest::why).misses())
+        .as(story)
+        .isEmpty();
   }
 
   @Test

@@ -3,10 +3,12 @@ package io.fabricwise.recorder.api;
 import static io.fabricwise.model.Checks.require;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.POJONode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.api.ExportPage;
-import io.fabricwise.model.codec.RecordCodec;
+import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.codec.RecordJson;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Lookup;
@@ -46,8 +48,10 @@ final class Exporter {
             history.range(first, (int) Math.min(READ_RECORDS, life.lastSeq() - seq + 1))) {
           switch (lookup) {
             case Lookup.Found<StateRecord>(StateRecord record) -> {
-              lines.add(RecordJson.toJson(record));
-              bytes += RecordCodec.encode(record).length;
+              // Written here, once, because the page's limit needs its size.
+              String line = Json.write(RecordJson.toJson(record));
+              lines.add(new POJONode(new RawValue(line)));
+              bytes += line.length();
             }
             case Lookup.Missing<StateRecord>(Reason reason) -> incomplete = reason;
           }

@@ -156,7 +156,7 @@ public final class NodesApi implements AutoCloseable {
                     request
                         .aggregate()
                         .thenApplyAsync(whole -> handle(handler, whole), workers)
-                        .exceptionally(HttpApi::failure)));
+                        .exceptionally(Routes::failure)));
   }
 
   private static HttpResponse handle(Handler handler, AggregatedHttpRequest request) {

@@ -2,6 +2,7 @@ package io.fabricwise.recorder.api;
 
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Times;
+import io.fabricwise.model.answer.Lagging;
 import io.fabricwise.model.api.Status;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.History;
@@ -21,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds {@code status} from the same reads that questions use, so that the two agree. */
 final class StatusReport {
-  /** Questions wait this long for a device, by ending their window earlier. */
-  private static final long LAGGING_AFTER_MICROS = 3 * Times.SECOND;
-
   private StatusReport() {}
 
   static Status of(Streams streams, ClusterHistory history) {
@@ -66,7 +64,7 @@ final class StatusReport {
     return new Status.Device(
         name,
         through == 0 ? null : Times.instant(through),
-        !retired && through < now - LAGGING_AFTER_MICROS,
+        !retired && through < now - Lagging.AFTER_MICROS,
         retired,
         coverage.incarnationAt(Long.MAX_VALUE),
         coverage.lives().stream().mapToLong(Coverage.Life::lastSeq).sum(),

@@ -107,9 +107,9 @@ public final class Recorder implements AutoCloseable {
               Queries queries = new Queries(local, local::devices, streams, current);
               parts.register(queries::close);
               grpc.addService(queries.peerService());
-              HttpApi api = new HttpApi(streams, queries.history(), revocations, store::flush);
+              HttpApi api =
+                  new HttpApi(http, streams, queries.history(), revocations, store::flush);
               parts.register(api::close);
-              api.addTo(http);
               new Page(() -> current.get().nodes()).addTo(http);
               MapKeeper keeper = parts.register(new MapKeeper(folder, streams));
               NodesApi nodes = new NodesApi(streams, keeper, askedToStop::countDown);

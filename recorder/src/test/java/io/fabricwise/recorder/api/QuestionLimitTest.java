@@ -22,7 +22,7 @@ class QuestionLimitTest {
       Throwable refusal = catchThrowable(() -> questions.execute(() -> {}));
       answered.release(limit);
 
-      AggregatedHttpResponse reply = HttpApi.failure(refusal).aggregate().join();
+      AggregatedHttpResponse reply = Routes.failure(refusal).aggregate().join();
       assertThat(reply.status().code()).isEqualTo(503);
       assertThat(reply.contentUtf8()).contains("too many requests");
     }

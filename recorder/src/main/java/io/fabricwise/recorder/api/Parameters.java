@@ -1,0 +1,85 @@
+package io.fabricwise.recorder.api;
+
+import static io.fabricwise.model.Checks.require;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.linecorp.armeria.common.AggregatedHttpRequest;
+import com.linecorp.armeria.common.QueryParams;
+import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.StreamId;
+import io.fabricwise.model.Value;
+import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.api.QuestionParameters;
+import io.fabricwise.model.codec.Json;
+import io.fabricwise.model.codec.RecordJson;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** One request's query parameters. All its ages count back from the same moment. */
+public final class Parameters {
+  private static final int MAX_LISTED = 100_000;
+
+  private final Map<String, String> given = new TreeMap<>();
+  private final long now;
+
+  Parameters(AggregatedHttpRequest request, Set<String> known, long now) {
+    this.now = now;
+    for (Map.Entry<String, String> parameter :
+        QueryParams.fromQueryString(request.uri().getRawQuery())) {
+      String name = parameter.getKey();
+      if (!known.contains(name)) {
+        throw new BadInputException(
+            "unknown parameter '%s'; this route takes %s".formatted(name, new TreeSet<>(known)));
+      }
+      require(given.put(name, parameter.getValue()) == null, "'%s' is given twice", name);
+    }
+  }
+
+  Set<String> names() {
+    return given.keySet();
+  }
+
+  public String required(String name) {
+    return QuestionParameters.required(given, name);
+  }
+
+  String text(String name, String otherwise) {
+    return given.getOrDefault(name, otherwise);
+  }
+
+  int number(String name, int otherwise) {
+    return Objects.requireNonNullElse(QuestionParameters.number(given, name), otherwise);
+  }
+
+  @Nullable Instant time(String name) {
+    return QuestionParameters.time(given, name, now);
+  }
+
+  Question question() {
+    return QuestionParameters.read(given, now);
+  }
+
+  public String device() {
+    return StreamId.checkDeviceName(required("device"));
+  }
+
+  SortedMap<String, Value> key() {
+    JsonNode key = Json.parse(text("key", "{}"));
+    require(key.isObject(), "'key' must be a JSON object");
+    SortedMap<String, Value> fields = new TreeMap<>();
+    key.forEachEntry((name, value) -> fields.put(name, RecordJson.value(value)));
+    return fields;
+  }
+
+  int limit() {
+    int limit = number("limit", 100);
+    require(limit >= 1 && limit <= MAX_LISTED, "'limit' is 1 to %s", MAX_LISTED);
+    return limit;
+  }
+}

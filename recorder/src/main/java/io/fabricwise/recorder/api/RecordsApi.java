@@ -1,0 +1,59 @@
+package io.fabricwise.recorder.api;
+
+import static io.fabricwise.model.Checks.require;
+import static io.fabricwise.recorder.access.Replies.json;
+
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import io.fabricwise.client.access.Grant;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.api.ExportPage;
+import io.fabricwise.model.api.Recorded;
+import io.fabricwise.recorder.query.ClusterHistory;
+import io.fabricwise.recorder.streams.Streams;
+import java.io.Flushable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.Set;
+
+/** The routes that take records in and give them out, in bulk. */
+final class RecordsApi {
+  private final Streams streams;
+  private final ClusterHistory history;
+  private final Flushable store;
+
+  RecordsApi(Streams streams, ClusterHistory history, Flushable store) {
+    this.streams = streams;
+    this.history = history;
+    this.store = store;
+  }
+
+  void addTo(Routes routes) {
+    routes.heavy().post("records", this::record);
+    routes.heavy().get("export", Set.of("device", "from"), this::export);
+    routes.post("seal", (_, _) -> seal());
+  }
+
+  private HttpResponse record(Grant grant, byte[] lines) {
+    Recorded recorded = RecordLoader.load(streams, history, grant, lines);
+    return json(
+        recorded.refusal() == null ? HttpStatus.OK : HttpStatus.UNPROCESSABLE_ENTITY, recorded);
+  }
+
+  private ExportPage export(Parameters given) {
+    String device = given.device();
+    RecordId from = RecordId.parse(given.text("from", device + "/1/1"));
+    require(from.device().equals(device), "'from' must be a record of %s", device);
+    return Exporter.page(history, from);
+  }
+
+  private HttpResponse seal() {
+    try {
+      store.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return json(HttpStatus.OK, Map.of());
+  }
+}

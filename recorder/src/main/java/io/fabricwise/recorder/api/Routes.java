@@ -1,0 +1,158 @@
+package io.fabricwise.recorder.api;
+
+import static io.fabricwise.recorder.access.Replies.json;
+import static io.fabricwise.recorder.access.Replies.problem;
+import static java.util.Objects.requireNonNull;
+
+import com.linecorp.armeria.common.AggregatedHttpRequest;
+import com.linecorp.armeria.common.ContentTooLargeException;
+import com.linecorp.armeria.common.HttpMethod;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.fabricwise.client.Questions;
+import io.fabricwise.client.access.Grant;
+import io.fabricwise.model.BadInputException;
+import io.fabricwise.recorder.access.Gate;
+import io.fabricwise.recorder.access.Replies;
+import io.fabricwise.recorder.streams.Streams;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Adds routes under {@code /v1} that share some threads, and turns their failures into replies. */
+public final class Routes {
+  private static final int MAX_BODY_BYTES = 16 << 20;
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Logger LOG = LoggerFactory.getLogger(Routes.class);
+
+  private final ServerBuilder server;
+  private final Streams streams;
+  private final Executor workers;
+  private final boolean heavy;
+
+  /** The request is right, but this node cannot serve it now. */
+  public static final class NotNowException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    public NotNowException(String reason) {
+      super(reason);
+    }
+  }
+
+  public Routes(ServerBuilder server, Streams streams, Executor workers) {
+    this(server, streams, workers, false);
+  }
+
+  private Routes(ServerBuilder server, Streams streams, Executor workers, boolean heavy) {
+    this.server = server;
+    this.streams = streams;
+    this.workers = workers;
+    this.heavy = heavy;
+  }
+
+  /** For routes that a node which has just started leaves to the others. */
+  public Routes heavy() {
+    return new Routes(server, streams, workers, true);
+  }
+
+  /** The handler's result is sent as JSON. */
+  public void get(String path, Set<String> known, Function<Parameters, Object> handler) {
+    serve(path, known, given -> json(HttpStatus.OK, handler.apply(given)));
+  }
+
+  /** A GET whose handler makes the whole reply. */
+  public void serve(String path, Set<String> known, Function<Parameters, HttpResponse> handler) {
+    add(
+        HttpMethod.GET,
+        path,
+        (_, request) -> {
+          Parameters given = new Parameters(request, known, streams.now());
+          boolean wasCutOff = isCutOff();
+          HttpResponse answer = handler.apply(given);
+          return wasCutOff || isCutOff()
+              ? answer.mapHeaders(
+                  headers -> headers.toBuilder().add(Questions.CUT_OFF_HEADER, "true").build())
+              : answer;
+        });
+  }
+
+  public void post(String path, BiFunction<Grant, byte[], HttpResponse> handler) {
+    add(HttpMethod.POST, path, (grant, request) -> handler.apply(grant, request.content().array()));
+  }
+
+  private boolean isCutOff() {
+    List<Streams.NodeStatus> nodes = streams.nodes();
+    return 2 * nodes.stream().filter(Streams.NodeStatus::up).count() <= nodes.size();
+  }
+
+  private void add(
+      HttpMethod method,
+      String path,
+      BiFunction<Grant, AggregatedHttpRequest, HttpResponse> handler) {
+    server
+        .route()
+        .methods(method)
+        .path("/v1/" + path)
+        .maxRequestLength(method == HttpMethod.POST ? MAX_BODY_BYTES : 1024)
+        .requestTimeout(TIMEOUT)
+        .build(
+            (context, request) -> {
+              if (streams.now() == 0) {
+                return Replies.starting();
+              } else if (heavy && streams.isStandingBy()) {
+                return failure(new NotNowException("this node is catching up: ask another"));
+              }
+              return HttpResponse.of(
+                  request
+                      .aggregate()
+                      .thenApplyAsync(
+                          whole -> handler.apply(Gate.grantOf(stillAwaited(context)), whole),
+                          workers)
+                      .exceptionally(Routes::failure));
+            });
+  }
+
+  /** A long queue would otherwise be spent on requests whose callers have given up. */
+  private static ServiceRequestContext stillAwaited(ServiceRequestContext context) {
+    if (context.isCancelled()) {
+      throw new RejectedExecutionException();
+    }
+    return context;
+  }
+
+  static HttpResponse failure(Throwable wrapped) {
+    Throwable error =
+        wrapped instanceof CompletionException ? requireNonNull(wrapped.getCause()) : wrapped;
+    return switch (error) {
+      case BadInputException bad ->
+          problem(HttpStatus.BAD_REQUEST, String.valueOf(bad.getMessage()));
+      case ContentTooLargeException _ ->
+          problem(
+              HttpStatus.REQUEST_ENTITY_TOO_LARGE,
+              "a request may take " + MAX_BODY_BYTES + " bytes");
+      case NotNowException notNow ->
+          problem(HttpStatus.SERVICE_UNAVAILABLE, String.valueOf(notNow.getMessage()));
+      case RejectedExecutionException _ ->
+          problem(
+              HttpStatus.SERVICE_UNAVAILABLE,
+              "too many requests are waiting: try again, or ask another node");
+      case CancellationException _ ->
+          problem(HttpStatus.SERVICE_UNAVAILABLE, "this node is stopping");
+      default -> {
+        LOG.error("A request failed", error);
+        yield problem(
+            HttpStatus.INTERNAL_SERVER_ERROR, "internal error, see the node's log: " + error);
+      }
+    };
+  }
+}

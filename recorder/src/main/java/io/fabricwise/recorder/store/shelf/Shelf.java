@@ -67,7 +67,7 @@ public final class Shelf implements AutoCloseable {
 
   /** Counts get a folder of their own, so that their share of the disk can be seen. */
   public Shelf(Path directory, Path countsDirectory, long cacheBytes) {
-    RocksDB.loadLibrary();
+    NativeLibrary.load();
     cache =
         Caffeine.newBuilder()
             .maximumWeight(cacheBytes)

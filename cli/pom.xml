@@ -65,9 +65,8 @@
       <scope>test</scope>
     </dependency>
     <dependency>
-      <groupId>com.code-intelligence</groupId>
-      <artifactId>jazzer</artifactId>
-      <scope>test</scope>
+      <groupId>io.fabricwise</groupId>
+      <artifactId>fabricwise-fuzz</artifactId>
     </dependency>
   </dependencies>
 

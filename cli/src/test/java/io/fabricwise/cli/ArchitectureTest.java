@@ -12,6 +12,7 @@ class ArchitectureTest {
   private static final JavaClasses PRODUCT =
       new ClassFileImporter()
           .withImportOption(location -> !location.contains("/test-classes/"))
+          .withImportOption(location -> !location.contains("/io/fabricwise/fuzz/"))
           .importPackages("io.fabricwise");
 
   /** Above all, diagnosis and recorder never see the simulator, so they cannot know its faults. */

@@ -16,6 +16,7 @@ import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.model.codec.RecordJson;
 import io.fabricwise.model.history.Reason;
+import io.fabricwise.recorder.store.RelationSet;
 import io.fabricwise.wire.Batch;
 import io.fabricwise.wire.Frame;
 import io.fabricwise.wire.FrameReply;
@@ -204,21 +205,18 @@ class LimitsTest {
   }
 
   @Test
-  void relationsNeedNoLimitBecauseTheyTakeNoHeap() {
-    for (int part = 0; part < 4; part++) {
-      int before = part * 50_000;
-      assertThat(
-              record(
-                      lines(
-                          50_000,
-                          seq ->
-                              line("varied", before + seq, "")
-                                  .replace("\"r\"", "\"r" + (before + seq) + "\"")))
-                  .refusal())
-          .isNull();
-    }
-    assertThat(node.explain("varied/1/199999").join().vertices().getFirst().relation())
-        .isEqualTo("r199999");
+  void relationsOfADeviceAlsoAfterARestart() throws Exception {
+    int limit = RelationSet.LIMIT;
+    IntFunction<String> novel = seq -> line("varied", seq, "").replace("\"r\"", "\"r" + seq + "\"");
+    assertThat(record(lines(limit + 1, novel)).refusal().reason()).contains(limit + " relations");
+    assertThat(record(lines(limit, novel))).isEqualTo(new Recorded(limit, null));
+
+    cluster.down();
+    cluster.up();
+
+    assertThat(record(novel.apply(limit + 1)).refusal().reason()).contains(limit + " relations");
+    assertThat(record(line("varied", limit + 1, "").replace("\"r\"", "\"r1\"")))
+        .isEqualTo(new Recorded(1, null));
   }
 
   @Test

@@ -59,7 +59,11 @@ public record ClusterMap(
    *     among the shard's nodes, which keeps its copy until {@code to} has all of it
    * @param run the run of {@code to}'s process that made the copy, or 0
    */
-  public record Move(String from, String to, boolean switched, long run) {}
+  public record Move(String from, String to, boolean switched, long run) {
+    public Move {
+      require(from != null && to != null, "a move is from one node to another");
+    }
+  }
 
   /**
    * Where a shard is.
@@ -113,6 +117,7 @@ public record ClusterMap(
         members.stream().map(each -> each.host() + " " + each.port()).distinct().count()
             == members.size(),
         "two nodes have the same address");
+    require(!shards.isEmpty(), "a map needs shards");
     require(
         shards.stream().allMatch(shard -> names.containsAll(shard.holders())),
         "a shard is on a node that is not a member");

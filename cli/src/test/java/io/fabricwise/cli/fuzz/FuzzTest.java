@@ -1,117 +1,283 @@
 package io.fabricwise.cli.fuzz;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Throwables;
+import io.fabricwise.diagnosis.Diagnoser;
+import io.fabricwise.diagnosis.Evidence;
+import io.fabricwise.fuzz.FuzzSuite;
+import io.fabricwise.fuzz.Target;
+import io.fabricwise.model.Prefix;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Source;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.StreamId;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.api.QuestionParameters;
+import io.fabricwise.model.codec.CountsBlock;
+import io.fabricwise.model.codec.Json;
+import io.fabricwise.model.codec.PacketBlock;
+import io.fabricwise.model.codec.PacketBlockWriter;
+import io.fabricwise.model.codec.RecordCodec;
+import io.fabricwise.model.codec.RecordJson;
+import io.fabricwise.model.history.MemoryHistory;
+import io.fabricwise.model.packet.Counts;
+import io.fabricwise.model.packet.Flow;
+import io.fabricwise.model.packet.Header;
+import io.fabricwise.model.packet.Hop;
+import io.fabricwise.model.packet.Outcome;
+import io.fabricwise.model.packet.RackPair;
+import io.fabricwise.model.packet.Train;
+import io.fabricwise.recorder.store.block.CommonSkeletons;
+import io.fabricwise.recorder.store.block.StateBlock;
+import io.fabricwise.recorder.store.block.StateBlockWriter;
+import io.fabricwise.rules.lang.Program;
+import io.fabricwise.simulator.scenario.ScenarioReader;
 import java.io.IOException;
-import java.io.InputStream;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.EnumMap;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import java.util.zip.CRC32C;
 
-/**
- * The suite replays past findings and a seeded share of random damage. With {@code
- * -Dfuzz.seconds=600}, Jazzer also fuzzes every target, and leaves findings in target/fuzz.
- */
-public class FuzzTest {
-  private static final Path FINDINGS = Path.of("src/test/resources/fuzz");
+/** What devices and users hand in. */
+class FuzzTest extends FuzzSuite {
+  @Override
+  protected List<Target> targets() {
+    return List.of(
+        Target.of("json-line", FuzzTest::jsonLine, FuzzTest::jsonLineSeeds),
+        Target.of("record", FuzzTest::record, FuzzTest::recordSeeds),
+        Target.of("packet-block", FuzzTest::packetBlock, FuzzTest::packetBlockSeeds),
+        Target.of("counts-block", FuzzTest::countsBlock, FuzzTest::countsBlockSeeds),
+        Target.of("rules", FuzzTest::rules, FuzzTest::rulesSeeds),
+        Target.of("config-line", FuzzTest::configLine, FuzzTest::configLineSeeds),
+        Target.of("scenario", FuzzTest::scenario, FuzzTest::scenarioSeeds).slow(),
+        Target.of("question", FuzzTest::question, FuzzTest::questionSeeds).slow(),
+        Target.of("evidence", FuzzTest::evidence, FuzzTest::evidenceSeeds).slow(),
+        Target.of("history", FuzzTest::history, FuzzTest::historySeeds).slow());
+  }
 
-  @ParameterizedTest
-  @EnumSource
-  void damagedInputIsReadOrRefused(Target target) throws IOException {
-    List<byte[]> seeds = target.seeds().toList();
-    assertThat(seeds).anyMatch(target::accepts);
+  private static void jsonLine(byte[] input) {
+    JsonNode line = Json.tree(input);
+    if (RecordJson.isProgress(line)) {
+      RecordJson.progress(line);
+      return;
+    }
+    StateRecord record = RecordJson.record(line);
+    StateRecord stored = RecordCodec.decode(record.id(), RecordCodec.encode(record));
+    assertThat(stored).isEqualTo(record);
+    assertThatCode(
+            () -> assertThat(RecordJson.record(Json.parse(Json.write(stored)))).isEqualTo(record))
+        .doesNotThrowAnyException();
+  }
+
+  private static List<byte[]> jsonLineSeeds() {
+    return Histories.oneOfEachRelation().map(Json::write).map(FuzzTest::bytes).toList();
+  }
+
+  /** Whatever is accepted must also come back unchanged from a sealed block. */
+  private static void record(byte[] input) {
+    assertThat(RecordCodec.encode(RecordCodec.decode(new RecordId("d", 1, 1), input)))
+        .isEqualTo(input);
+    CommonSkeletons common = new CommonSkeletons(List.of(), (_, _) -> {});
+    StateBlockWriter writer = new StateBlockWriter(common);
+    writer.add(input, 0, input.length);
+    writer.add(input, 0, input.length);
+    assertThatCode(
+            () -> assertThat(new StateBlock(1, writer.finish(), common).row(2)).isEqualTo(input))
+        .doesNotThrowAnyException();
+  }
+
+  private static List<byte[]> recordSeeds() {
+    return Histories.oneOfEachRelation().map(RecordCodec::encode).toList();
+  }
+
+  private static void packetBlock(byte[] input) {
+    PacketBlock.read(new StreamId("d", 1, StreamKind.PACKETS), 1, withChecksum(input));
+  }
+
+  private static List<byte[]> packetBlockSeeds() {
+    PacketBlockWriter writer = new PacketBlockWriter();
+    flows()
+        .forEach(
+            flow ->
+                writer.add(
+                    flow, new Train().add(1_000, 1500, 7).add(1_012, 66, 8).add(9_000, 700, 11)));
+    return Stream.of(writer.seal()).toList();
+  }
+
+  private static void countsBlock(byte[] input) {
+    CountsBlock.decode(withChecksum(input));
+  }
+
+  private static List<byte[]> countsBlockSeeds() {
+    List<Counts.PairRow> rows =
+        flows()
+            .map(
+                flow ->
+                    new Counts.PairRow(
+                        0,
+                        Times.SECOND,
+                        flow.pair(),
+                        flow.outcome(),
+                        9,
+                        new Counts.Witness(5, flow)))
+            .toList();
+    return Stream.of(
+            new CountsBlock(rows, List.of(new Counts.TransitRow(0, Times.SECOND, 3, 10, 9)))
+                .encode())
+        .toList();
+  }
+
+  private static void rules(byte[] input) {
+    Program.parse("fuzzed.rules", text(input));
+  }
+
+  private static List<byte[]> rulesSeeds() throws IOException {
+    return Stream.of(
+            Files.readAllBytes(
+                Path.of(
+                    "../rules/src/main/resources/io/fabricwise/rules/forwarding/standard.rules")),
+            bytes(
+                """
+          relation a(k: int | v: text). relation b(k: int | n: int). output c(p: prefix).
+          r: b(@"x", K, count<V>) :- a(@"x", K, V), not a(@"x", K + 1, _), V != "q".
+          s: c(@S, P) :- a(@"x", _, S), P in halves(2001:db8::/32).
+          """))
+        .toList();
+  }
+
+  private static void configLine(byte[] input) {
+    call("io.fabricwise.simulator.control.ConfigSyntax", "parse", "acl", 1, text(input));
+  }
+
+  private static List<byte[]> configLineSeeds() {
+    return Histories.oneOfEachRelation()
+        .map(StateRecord::source)
+        .filter(Source.Line.class::isInstance)
+        .map(line -> bytes(((Source.Line) line).text()))
+        .toList();
+  }
+
+  private static void scenario(byte[] input) {
+    ScenarioReader.parse("fuzzed.yaml", text(input));
+  }
+
+  private static List<byte[]> scenarioSeeds() throws IOException {
+    return Stream.of(
+            Files.readAllBytes(Path.of("../scenarios/small.yaml")),
+            Files.readAllBytes(Path.of("../scenarios/tallgrass.yaml")))
+        .toList();
+  }
+
+  private static void question(byte[] input) {
+    Iterator<String> values = text(input).lines().iterator();
+    Map<String, String> given = new TreeMap<>();
+    new TreeSet<>(QuestionParameters.NAMES)
+        .forEach(name -> given.put(name, values.hasNext() ? values.next() : ""));
+    given.values().removeIf(String::isEmpty);
+    new Diagnoser().why(Histories.WHOLE, QuestionParameters.read(given, Histories.WHOLE.now()));
+  }
+
+  private static List<byte[]> questionSeeds() {
+    return Stream.of(
+            bytes(
+                "rack-2\n10.0.2.7\n443\n1h30m\n10.0.0.1\n10.0.0.0/25\n2999-01-01T00:00:00+05:30\n2.5s\n3\n1"),
+            bytes("3\n\n\n\n1"))
+        .toList();
+  }
+
+  private static void evidence(byte[] input) {
+    Evidence.Saved saved = Evidence.load(input);
+    new Diagnoser().why(saved.history(), saved.question());
+  }
+
+  private static List<byte[]> evidenceSeeds() {
+    Evidence evidence = Evidence.noting(Histories.WHOLE);
+    new Diagnoser().why(evidence, Question.of("0", "2"));
+    return Stream.of(evidence.save(Question.of("0", "2"))).toList();
+  }
+
+  /** Records that are each well formed, but make no sense together. */
+  private static void history(byte[] input) {
+    MemoryHistory history = Histories.spoiled(input);
+    Diagnoser diagnoser = new Diagnoser();
+    for (Question question :
+        List.of(Question.of("0", "2"), Question.of("1", "3"), Question.of("3", "0"))) {
+      Json.write(diagnoser.why(history, question));
+    }
+  }
+
+  private static List<byte[]> historySeeds() {
     Random random = new Random(1);
-    for (int i = 0; i < (target.compareTo(Target.SCENARIO) < 0 ? 3000 : 150); i++) {
-      byte[] input = seeds.get(random.nextInt(seeds.size())).clone();
-      for (int edits = 1 + random.nextInt(3); edits > 0; edits--) {
-        input[random.nextInt(input.length)] =
-            random.nextBoolean() ? (byte) random.nextInt() : input[random.nextInt(input.length)];
-      }
-      assertThatCode(() -> target.accepts(input))
-          .as("damage number %s", i)
-          .doesNotThrowAnyException();
+    return IntStream.range(0, 8)
+        .mapToObj(
+            _ -> {
+              byte[] edits = new byte[60];
+              random.nextBytes(edits);
+              return edits;
+            })
+        .toList();
+  }
+
+  private static Stream<Flow> flows() {
+    return Stream.of("10.0.0.1", "10.0.1.9", "2001:db8::1")
+        .map(Prefix::parse)
+        .map(
+            address ->
+                new Flow(
+                    new RackPair(address.v4Address() >>> 8 & 3, 2),
+                    new Header(address, address, 6, 40_000, 443),
+                    List.of(
+                        new Hop(new RecordId("tor-0", 1, 7), List.of(3L, 4L)),
+                        new Hop(new RecordId("edge", 2, 900), List.of())),
+                    address.v6() ? Outcome.NO_ROUTE : Outcome.DELIVERED));
+  }
+
+  /** A sender can always make the checksum right, so the decoder must not rely on it. */
+  private static byte[] withChecksum(byte[] input) {
+    byte[] block = Arrays.copyOf(input, Math.max(input.length, 6));
+    CRC32C crc = new CRC32C();
+    crc.update(block, 0, 2);
+    crc.update(block, 6, block.length - 6);
+    return ByteBuffer.wrap(block).putInt(2, (int) crc.getValue()).array();
+  }
+
+  private static void call(String type, String name, Object... arguments) {
+    try {
+      Method method =
+          Arrays.stream(Class.forName(type).getDeclaredMethods())
+              .filter(each -> each.getName().equals(name))
+              .findFirst()
+              .orElseThrow();
+      method.setAccessible(true);
+      method.invoke(null, arguments);
+    } catch (ReflectiveOperationException e) {
+      Throwables.throwIfUnchecked(e instanceof InvocationTargetException ? e.getCause() : e);
+      throw new LinkageError(name, e);
     }
   }
 
-  @Test
-  void pastFindingsStayFixed() throws IOException {
-    try (Stream<Path> files = Files.list(FINDINGS)) {
-      assertThat(files)
-          .isNotEmpty()
-          .allSatisfy(
-              file -> {
-                Target target =
-                    Target.valueOf(
-                        file.getFileName().toString().split("-")[0].toUpperCase(Locale.ROOT));
-                try (InputStream finding = new GZIPInputStream(Files.newInputStream(file))) {
-                  byte[] input = finding.readAllBytes();
-                  assertThatCode(() -> target.accepts(input))
-                      .as("%s", file)
-                      .doesNotThrowAnyException();
-                }
-              });
-    }
+  private static byte[] bytes(String text) {
+    return text.getBytes(UTF_8);
   }
 
-  @Test
-  @EnabledIfSystemProperty(named = "fuzz.seconds", matches = "\\d+")
-  void jazzerFindsNothing() throws Exception {
-    Path folder = Path.of("target/fuzz");
-    Map<Target, Process> running = new EnumMap<>(Target.class);
-    for (Target target : Target.values()) {
-      String name = target.name().toLowerCase(Locale.ROOT);
-      if (!name.matches(System.getProperty("fuzz.targets", ".*"))) {
-        continue;
-      }
-      Path corpus = Files.createDirectories(folder.resolve("corpus").resolve(name));
-      for (byte[] seed : target.seeds().toList()) {
-        Files.write(corpus.resolve("seed" + Arrays.hashCode(seed)), seed);
-      }
-      running.put(
-          target,
-          new ProcessBuilder(
-                  Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                  "-Xmx512m",
-                  "-XX:+UseSerialGC",
-                  "-XX:-OmitStackTraceInFastThrow",
-                  "-Dfuzz.target=" + target,
-                  "-cp",
-                  System.getProperty("java.class.path"),
-                  "com.code_intelligence.jazzer.Jazzer",
-                  "--target_class=" + FuzzTest.class.getName(),
-                  "--instrumentation_includes=io.fabricwise.**",
-                  "--keep_going=20",
-                  "--reproducer_path=" + corpus.getParent(),
-                  "-timeout=60",
-                  "-max_total_time=" + Integer.getInteger("fuzz.seconds"),
-                  "-artifact_prefix=" + folder.resolve(name + "-"),
-                  corpus.toString())
-              .redirectErrorStream(true)
-              .redirectOutput(folder.resolve(name + ".log").toFile())
-              .start());
-    }
-    running.values().forEach(process -> process.onExit().join());
-    assertThat(running)
-        .allSatisfy((target, process) -> assertThat(process.exitValue()).as("%s", target).isZero());
-    try (Stream<Path> files = Files.list(folder)) {
-      assertThat(files.map(Path::toString)).noneMatch(name -> name.contains("-crash-"));
-    }
-  }
-
-  /** Jazzer's entry point. */
-  public static void fuzzerTestOneInput(byte[] input) {
-    Target.valueOf(System.getProperty("fuzz.target")).accepts(input);
+  private static String text(byte[] bytes) {
+    return new String(bytes, UTF_8);
   }
 }

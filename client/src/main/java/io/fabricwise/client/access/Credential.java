@@ -1,6 +1,7 @@
 package io.fabricwise.client.access;
 
 import static io.fabricwise.model.Checks.require;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fabricwise.model.BadInputException;
 import java.io.ByteArrayInputStream;
@@ -74,9 +75,13 @@ public record Credential(X509Certificate certificate, PrivateKey key) {
   private static byte[] block(Path file, String label) throws IOException {
     Matcher block =
         Pattern.compile("-----BEGIN " + label + "-----([^-]*)-----END")
-            .matcher(Files.readString(file));
+            .matcher(new String(Files.readAllBytes(file), UTF_8));
     require(block.find(), "%s has no 'BEGIN %s' block", file, label);
-    return Base64.getMimeDecoder().decode(block.group(1));
+    try {
+      return Base64.getMimeDecoder().decode(block.group(1));
+    } catch (IllegalArgumentException e) {
+      throw new BadInputException(file + ": its '" + label + "' block is damaged", e);
+    }
   }
 
   @Override

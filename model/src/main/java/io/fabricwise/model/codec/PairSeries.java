@@ -1,5 +1,7 @@
 package io.fabricwise.model.codec;
 
+import static io.fabricwise.model.Checks.require;
+
 import io.fabricwise.model.packet.Counts;
 import io.fabricwise.model.packet.RackPair;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -18,6 +20,9 @@ import java.util.List;
  * three columns for each pair: steps through the spans, outcomes and packets.
  */
 public final class PairSeries {
+  /** Whoever writes a series keeps within this. */
+  public static final int MAX_ROWS = 1 << 18;
+
   private static final int DIRECTORY_ENTRY_BYTES = Long.BYTES + Integer.BYTES;
 
   private PairSeries() {}
@@ -26,12 +31,13 @@ public final class PairSeries {
   public static List<Counts.PairRow> rows(byte[] series, RackPair pair) {
     ByteBuffer buffer = ByteBuffer.wrap(series);
     long key = (long) pair.src() << 32 | pair.dst();
-    int pairs = buffer.getInt(0);
+    require(series.length >= entryAt(0), "malformed series: it ends too early");
+    int pairs = Bits.within(buffer.getInt(0), (series.length - entryAt(0)) / DIRECTORY_ENTRY_BYTES);
     for (int low = 0, high = pairs - 1; low <= high; ) {
       int middle = (low + high) >>> 1;
       long found = buffer.getLong(entryAt(middle));
       if (found == key) {
-        int start = buffer.getInt(entryAt(middle) + Long.BYTES);
+        int start = Bits.within(buffer.getInt(entryAt(middle) + Long.BYTES), series.length);
         return read(new Bits.In(series, entryAt(pairs)), new Bits.In(series, start), pair);
       } else if (found < key) {
         low = middle + 1;
@@ -47,17 +53,17 @@ public final class PairSeries {
   }
 
   private static List<Counts.PairRow> read(Bits.In spans, Bits.In in, RackPair pair) {
-    int spanCount = (int) spans.number();
+    int spanCount = spans.count(MAX_ROWS);
     long[] from = Column.read(spans, spanCount);
     long[] lengths = Column.read(spans, spanCount);
-    int count = (int) in.number();
-    int span = (int) in.number();
-    long[] steps = Column.read(in, count - 1);
+    int count = in.count(MAX_ROWS);
+    int span = in.count(spanCount - 1);
+    long[] steps = Column.read(in, Bits.within(count - 1L, MAX_ROWS));
     long[] outcomes = Column.read(in, count);
     long[] packets = Column.read(in, count);
     List<Counts.PairRow> rows = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
-      span += i == 0 ? 0 : (int) steps[i - 1];
+      span = i == 0 ? span : Bits.within(span + steps[i - 1], spanCount - 1);
       rows.add(
           new Counts.PairRow(
               from[span],

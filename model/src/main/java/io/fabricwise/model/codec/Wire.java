@@ -251,6 +251,20 @@ public final class Wire {
       return (int) count;
     }
 
+    /** A number from 0 to {@code most}. */
+    public int upTo(int most) {
+      long number = unsigned();
+      if (number < 0 || number > most) {
+        throw malformed("a count or an index is out of range");
+      }
+      return (int) number;
+    }
+
+    /** One of the choices, by its place among them. */
+    public <T> T oneOf(T[] choices) {
+      return choices[upTo(choices.length - 1)];
+    }
+
     public long leading(int count) {
       int start = skip(count);
       long word = 0;

@@ -194,7 +194,7 @@ final class ReadCodec {
               in.signed(),
               in.signed(),
               pair(in),
-              flag(in) ? OUTCOMES[small(in)] : null,
+              flag(in) ? in.oneOf(OUTCOMES) : null,
               in.signed(),
               flag(in) ? new Counts.Witness(in.signed(), flow(in)) : null);
       case 2 ->
@@ -214,8 +214,8 @@ final class ReadCodec {
 
   private static <T> Lookup<T> lookup(Wire.In in, Class<T> type) {
     return flag(in)
-        ? new Lookup.Found<>(type.cast(item(in)))
-        : new Lookup.Missing<>(REASONS[small(in)]);
+        ? new Lookup.Found<>(as(type, item(in)))
+        : new Lookup.Missing<>(in.oneOf(REASONS));
   }
 
   private static void write(Wire.Out out, Coverage coverage) {
@@ -243,7 +243,7 @@ final class ReadCodec {
     return new Coverage(
         readAll(
             in, () -> new Coverage.Life(in.unsigned(), in.signed(), in.signed(), in.unsigned())),
-        readAll(in, () -> new Coverage.Hole(in.signed(), in.signed(), REASONS[small(in)])),
+        readAll(in, () -> new Coverage.Hole(in.signed(), in.signed(), in.oneOf(REASONS))),
         flag(in));
   }
 
@@ -267,9 +267,14 @@ final class ReadCodec {
   private static Flow flow(Wire.In in) {
     return new Flow(
         pair(in),
-        new Header((Prefix) in.value(), (Prefix) in.value(), small(in), small(in), small(in)),
+        new Header(
+            as(Prefix.class, in.value()),
+            as(Prefix.class, in.value()),
+            small(in),
+            small(in),
+            small(in)),
         readAll(in, () -> new Hop(recordId(in), readAll(in, in::unsigned))),
-        OUTCOMES[small(in)]);
+        in.oneOf(OUTCOMES));
   }
 
   private static void write(Wire.Out out, PacketId id) {
@@ -305,13 +310,20 @@ final class ReadCodec {
   private static <T extends Value> SortedMap<String, T> fields(Wire.In in, Class<T> type) {
     SortedMap<String, T> fields = new TreeMap<>();
     for (int left = in.count(); left > 0; left--) {
-      fields.put(in.text(), type.cast(in.value()));
+      fields.put(in.text(), as(type, in.value()));
     }
     return fields;
   }
 
   private static RecordId recordId(Wire.In in) {
-    return (RecordId) in.cause();
+    return as(RecordId.class, in.cause());
+  }
+
+  private static <T> T as(Class<T> type, Object decoded) {
+    if (!type.isInstance(decoded)) {
+      throw new BadInputException("malformed read: expected a " + type.getSimpleName());
+    }
+    return type.cast(decoded);
   }
 
   private static void write(Wire.Out out, boolean flag) {

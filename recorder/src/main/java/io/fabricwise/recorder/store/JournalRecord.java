@@ -43,7 +43,7 @@ enum JournalRecord {
 
   /** The time at which the stream began follows. */
   static StreamId readId(Wire.In in) {
-    return new StreamId(in.text(), in.unsigned(), StreamKind.values()[(int) in.unsigned()]);
+    return new StreamId(in.text(), in.unsigned(), in.oneOf(StreamKind.values()));
   }
 
   /** The header of {@code bytes} bytes of entries, each after its length. */

@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.store;
 
-import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
@@ -171,8 +170,8 @@ public final class LocalHistory implements History {
   private <T> T orElse(T unreadable, String device, Supplier<T> read) {
     for (int attempt = 1; ; attempt++) {
       try {
-        return read.get();
-      } catch (ShelfException | BadInputException failure) {
+        return ShelfException.decoding(read);
+      } catch (ShelfException failure) {
         if (attempt == 3) {
           LOG.error("Cannot read the stored history of {}: {}", device, failure.getMessage());
           registry.suspects.add(device);

@@ -1,6 +1,9 @@
 package io.fabricwise.recorder.store;
 
+import static io.fabricwise.model.Checks.require;
+
 import com.google.protobuf.UnsafeByteOperations;
+import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.codec.Wire;
 import io.fabricwise.recorder.store.StreamLog.Confirmed;
 import io.fabricwise.recorder.store.journal.Journal;
@@ -27,7 +30,7 @@ final class Replay implements Journal.Replay {
   public void records(byte[] bytes, int from, int to, long position) {
     Wire.In in = new Wire.In(bytes, from, to - from);
     while (in.remaining() > 0) {
-      JournalRecord kind = KINDS[(int) in.unsigned()];
+      JournalRecord kind = in.oneOf(KINDS);
       int number = (int) in.unsigned();
       StoredStream stream = registry.replayed(number);
       switch (kind) {
@@ -78,12 +81,14 @@ final class Replay implements Journal.Replay {
 
   private static void skip(@Nullable StoredStream stream, long length, long hash) {
     if (stream != null && length > stream.catalog().length()) {
+      require(stream.id().kind() != StreamKind.STATE, "the journal skips state records");
       stream.expireThrough(length, hash);
     }
   }
 
   // Inside the sealed part there is no hash to compare, and later records supersede this one.
   private static boolean holds(StoredStream stream, long length, long hash) {
+    require(length >= 0, "the journal has a negative length");
     return length < stream.catalog().length()
         || (length <= stream.length()
             && (stream.hashAt(length) ^ hash) >>> (64 - 8 * HASH_BYTES) == 0);

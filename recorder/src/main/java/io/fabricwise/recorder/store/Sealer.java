@@ -19,11 +19,9 @@ import java.util.List;
 
 /** Moves confirmed entries from a tail to its catalog. For one thread at a time. */
 final class Sealer {
-  private static final int STATE_ROWS = 256;
   private static final int STATE_BYTES = 128 << 10;
   private static final int COUNTS_BLOCKS = 16;
   private static final int COUNTS_BYTES = 8 << 10;
-  private static final int MOST_SERIES_ROWS = 1 << 18;
 
   private final CommonSkeletons skeletons;
   private final StateBlockWriter writer;
@@ -43,7 +41,7 @@ final class Sealer {
 
   private static boolean isFull(StreamKind kind, long entries, int bytes) {
     return switch (kind) {
-      case STATE -> entries >= STATE_ROWS || bytes >= STATE_BYTES;
+      case STATE -> entries >= StateBlock.MAX_ROWS || bytes >= STATE_BYTES;
       case COUNTS -> entries >= COUNTS_BLOCKS || bytes >= COUNTS_BYTES;
       case PACKETS -> entries >= 1;
     };
@@ -143,7 +141,7 @@ final class Sealer {
       }
       if (blocks.isEmpty()
           || blocks.stream().mapToLong(block -> BlockHeader.read(block).count()).sum()
-              > MOST_SERIES_ROWS) {
+              > PairSeries.MAX_ROWS) {
         return 0;
       }
       series = seriesWriter.write(blocks);

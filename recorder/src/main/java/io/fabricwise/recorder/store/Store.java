@@ -4,7 +4,9 @@ import static io.fabricwise.model.Checks.check;
 
 import com.google.common.io.Closer;
 import com.google.common.primitives.Longs;
+import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.StreamId;
+import io.fabricwise.recorder.store.StreamStore.Lane;
 import io.fabricwise.recorder.store.journal.Journal;
 import io.fabricwise.recorder.store.shelf.Key.Section;
 import io.fabricwise.recorder.store.shelf.Shelf;
@@ -63,6 +65,12 @@ public final class Store implements StreamStore, AutoCloseable {
       resources.close();
       if (isDamage(failure)) {
         throw new DamagedStoreException(failure);
+      } else if (failure instanceof BadInputException) {
+        // Its checksum was right, so this is no fault of the disk, and the peers may have it too.
+        throw new IOException(
+            "%s holds something that this release cannot read (%s). Nothing was set aside; if the other nodes are well, empty the folder and they will refill it."
+                .formatted(directory, failure.getMessage()),
+            failure);
       }
       throw failure;
     }

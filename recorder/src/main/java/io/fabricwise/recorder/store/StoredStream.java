@@ -14,6 +14,8 @@ import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.model.codec.Wire;
+import io.fabricwise.recorder.store.StreamLog.Confirmed;
+import io.fabricwise.recorder.store.StreamLog.Suffix;
 import io.fabricwise.recorder.store.StreamStore.Lane;
 import io.fabricwise.recorder.store.block.CommonSkeletons;
 import io.fabricwise.recorder.store.block.Rows;
@@ -50,6 +52,7 @@ final class StoredStream implements StreamLog {
   private Mark mark = Mark.NONE;
 
   // Guarded by this.
+  private final RelationSet relations = new RelationSet();
   private Tail tail;
   private long countedTailBytes;
   private List<StateRecord> gaps = List.of();
@@ -128,6 +131,11 @@ final class StoredStream implements StreamLog {
       registry.suspects.add(id.device());
       return view().suffix(fromSeq, toSeq, maxBytes);
     }
+  }
+
+  @Override
+  public RelationSet relations() {
+    return relations;
   }
 
   @Override
@@ -228,7 +236,9 @@ final class StoredStream implements StreamLog {
       Wire.In in = lastRow();
       Op op = Rows.op(in);
       lastTime = Rows.time(in);
-      if (op == Op.GAP || op == Op.RESTATED) {
+      if (op.changesState()) {
+        relations.add(in, tail.bytes());
+      } else if (op == Op.GAP || op == Op.RESTATED) {
         StateRecord gap = RecordCodec.decode(recordId(length), tail.entry(length));
         gaps = ImmutableList.<StateRecord>builder().addAll(gaps).add(gap).build();
       } else if (op == Op.EXPIRED) {
@@ -412,7 +422,7 @@ final class StoredStream implements StreamLog {
   void unlessDamaged(Runnable indexing) {
     try {
       if (!damaged) {
-        indexing.run();
+        ShelfException.decoding(indexing);
       }
     } catch (ShelfException failure) {
       if (failure.kind() != ShelfException.Kind.UNREADABLE) {
@@ -467,6 +477,9 @@ final class StoredStream implements StreamLog {
     JournalRecord.writeIdentity(out, id, began);
     view.catalog().write(out);
     index.save(out);
+    synchronized (this) {
+      relations.save(out);
+    }
     List<StateRecord> sealedGaps =
         gaps().stream().filter(gap -> gap.id().seq() <= view.catalog().length()).toList();
     out.unsigned(sealedGaps.size());
@@ -481,6 +494,7 @@ final class StoredStream implements StreamLog {
   synchronized void restoreManifest(Wire.In in) {
     catalog = Catalog.read(registry.shelf, number, in);
     index.restore(in);
+    relations.restore(in);
     byte[] floor = registry.shelf.find(sweptKey());
     sweptBefore = floor == null ? 0 : Longs.fromByteArray(floor);
     ImmutableList.Builder<StateRecord> saved = ImmutableList.builder();

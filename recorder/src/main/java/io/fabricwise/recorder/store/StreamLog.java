@@ -60,6 +60,9 @@ public interface StreamLog {
    */
   Suffix read(long fromSeq, long toSeq, int maxBytes);
 
+  /** Includes those of entries that have been dropped or swept here, so replicas may differ. */
+  RelationSet relations();
+
   /**
    * Adds well-formed entries after the last. They may be slices of a large frame, so keep copies.
    * {@link Stub}s come only from a peer's confirmed entries: their run is completed, and confirmed.

@@ -127,6 +127,10 @@ record StreamView(
 
   /** Checks what it unseals against the stream's hash, so that damage is never copied on. */
   Suffix suffix(long fromSeq, long toSeq, int maxBytes) {
+    return ShelfException.decoding(() -> readSuffix(fromSeq, toSeq, maxBytes));
+  }
+
+  private Suffix readSuffix(long fromSeq, long toSeq, int maxBytes) {
     long first = Math.max(fromSeq, catalog.floor().seq() + 1);
     List<ByteString> entries = new ArrayList<>();
     long bytes = 0;

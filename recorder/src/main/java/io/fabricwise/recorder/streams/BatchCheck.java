@@ -63,7 +63,7 @@ final class BatchCheck {
         .formatted(Times.format(time), Times.format(began));
   }
 
-  private static void checkHeader(Batch batch) {
+  static void checkHeader(Batch batch) {
     StreamId.checkDeviceName(batch.getDevice());
     require(batch.getKind() != Kind.UNRECOGNIZED, "a stream is of state, counts or packets");
     require(

@@ -56,11 +56,11 @@ final class Coordinator {
     }
     Running run = found.getValue();
     long position = votes.getId() - run.firstId();
-    if (position >= run.round().parts().size() || host.now() >= run.deadline()) {
+    if (position < 0 || position >= run.round().parts().size() || host.now() >= run.deadline()) {
       return;
     }
     Round.Part part = run.round().parts().get((int) position);
-    if (part.awaited) {
+    if (part.awaited && part.isAnsweredBy(votes)) {
       run.round().count(part, votes);
       finishIfOver(run);
     }

@@ -44,6 +44,17 @@ final class Round {
       }
       indexes[size++] = index;
     }
+
+    /** Whether the votes speak only of batches that it has. */
+    boolean isAnsweredBy(Votes votes) {
+      return votes.getHashesCount() <= size
+          && votes.getKnownList().stream().allMatch(this::has)
+          && votes.getObjectionsList().stream().allMatch(each -> has(each.getRefusal().getBatch()));
+    }
+
+    private boolean has(int index) {
+      return index >= 0 && index < size;
+    }
   }
 
   private final List<Batch> batches;

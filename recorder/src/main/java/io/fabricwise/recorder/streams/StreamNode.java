@@ -8,6 +8,7 @@ import io.fabricwise.model.StreamKind;
 import io.fabricwise.recorder.cluster.Report;
 import io.fabricwise.recorder.store.StreamStore.Lane;
 import io.fabricwise.recorder.streams.Network.Link;
+import io.fabricwise.recorder.streams.Streams.NodeStatus;
 import io.fabricwise.wire.Frame;
 import io.fabricwise.wire.FrameReply;
 import io.fabricwise.wire.peer.PeerMessage;
@@ -79,6 +80,9 @@ public final class StreamNode implements Streams {
   }
 
   public void receive(String from, PeerMessage message) {
+    if (!PeerMessages.isWellFormed(from, message, host.map().shards().size())) {
+      return;
+    }
     // A node that has been away may know none of the members that have a newer map.
     if (message.hasMap()) {
       gossip.onMap(message.getMap());

@@ -90,7 +90,8 @@ final class Surveyor {
       return;
     }
     pass.surveyId = 0;
-    if (heads.getMapVersion() != host.map().version()) {
+    if (heads.getMapVersion() != host.map().version()
+        || heads.getTrustCount() != pass.shards.size()) {
       pass.notBefore = host.now() + MAP_PATIENCE;
       return;
     }

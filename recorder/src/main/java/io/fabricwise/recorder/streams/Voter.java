@@ -2,10 +2,12 @@ package io.fabricwise.recorder.streams;
 
 import static io.fabricwise.model.Times.MILLISECOND;
 
+import io.fabricwise.recorder.store.RelationSet;
 import io.fabricwise.recorder.store.StreamLog;
 import io.fabricwise.recorder.store.StreamStore.Lane;
 import io.fabricwise.recorder.streams.Network.Link;
 import io.fabricwise.wire.Batch;
+import io.fabricwise.wire.Kind;
 import io.fabricwise.wire.Refusal;
 import io.fabricwise.wire.peer.Confirm;
 import io.fabricwise.wire.peer.Objection;
@@ -108,7 +110,9 @@ final class Voter {
       return;
     }
     // After a withdrawal, a stream may no longer hold what was voted for.
-    boolean intact = ballot.withdrawals() == replica.withdrawals();
+    boolean intact =
+        ballot.withdrawals() == replica.withdrawals()
+            && confirm.getHashesCount() == ballot.held().length;
     for (int i = 0; i < ballot.held().length; i++) {
       Verdict.Held held = ballot.held()[i];
       if (held != null && intact && held.hash() == confirm.getHashes(i)) {
@@ -133,6 +137,12 @@ final class Voter {
 
   private Verdict.@Nullable Held consider(
       String from, Batch batch, int index, Votes.Builder votes) {
+    if (hasTooManyRelations(batch)) {
+      String message =
+          "an incarnation of a device may use %d relations".formatted(RelationSet.LIMIT);
+      object(votes, index, Round.busy(batch, message), false);
+      return null;
+    }
     switch (acceptor.offer(batch)) {
       case Verdict.Held held -> {
         if (held.alreadyConfirmed()) {
@@ -166,6 +176,19 @@ final class Voter {
           object(votes, index, refusal, certain).setLatestMark(latestMark);
     }
     return null;
+  }
+
+  /**
+   * Replicas may count differently, so this only withholds a vote. What two others have
+   * acknowledged is copied here all the same.
+   */
+  private boolean hasTooManyRelations(Batch batch) {
+    if (batch.getKind() != Kind.KIND_STATE || batch.getEntriesCount() == 0) {
+      return false;
+    }
+    StreamLog log = replica.find(Wires.id(batch));
+    return (log == null ? new RelationSet() : log.relations())
+        .isOverfilledBy(batch.getEntriesList());
   }
 
   private static Objection.Builder object(

@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.store.block;
 
+import io.fabricwise.model.BadInputException;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
@@ -39,7 +40,11 @@ public final class CommonSkeletons {
   }
 
   byte[] get(int number) {
-    return byNumber.get(number);
+    byte[] skeleton = byNumber.get(number);
+    if (skeleton == null) {
+      throw new BadInputException("there is no skeleton " + number);
+    }
+    return skeleton;
   }
 
   /** Notes that one more block has this skeleton, and gives its number or {@link #NONE}. */

@@ -17,7 +17,7 @@ public final class Rows {
 
   /** Reads the op, at the start of a row. The time comes next, and then the tuple. */
   public static Op op(Wire.In in) {
-    return OPS[(int) in.unsigned()];
+    return in.oneOf(OPS);
   }
 
   public static long time(Wire.In in) {
@@ -40,6 +40,12 @@ public final class Rows {
       }
       default -> {}
     }
+  }
+
+  /** A hash of the relation of the tuple at which the cursor stands. */
+  public static int relationHash(Wire.In in, byte[] bytes) {
+    in.count();
+    return (int) fingerprint(bytes, in.skip(in.count()), in.position());
   }
 
   /** Skips a list of texts, and says how many there were. */

@@ -12,6 +12,8 @@ import java.util.function.LongPredicate;
  * number of each form, and the times. Immutable. One row can be read without decoding the others.
  */
 public final class StateBlock implements Shelf.Cached {
+  public static final int MAX_ROWS = 256;
+
   /** Receives state changes. Equal keys have equal fingerprints, in any block. */
   public interface KeyVisitor {
     void change(long seq, boolean adds, long keyFingerprint);
@@ -43,13 +45,13 @@ public final class StateBlock implements Shelf.Cached {
     this.firstSeq = firstSeq;
     this.bytes = bytes;
     Wire.In in = new Wire.In(bytes);
-    int rows = (int) in.unsigned();
+    int rows = in.upTo(MAX_ROWS);
     forms = new Form[in.count()];
     for (int i = 0; i < forms.length; i++) {
       int number = (int) in.signed();
       forms[i] = new Form(number == CommonSkeletons.NONE ? in.bytes() : common.get(number));
-      forms[i].numbers = (int) in.unsigned();
-      forms[i].keyNumbers = (int) in.unsigned();
+      forms[i].numbers = in.upTo(forms[i].skeleton.length);
+      forms[i].keyNumbers = in.upTo(forms[i].numbers);
     }
     formsEnd = in.position();
     long[] ordinals = NumberColumn.read(in, bytes, rows);

@@ -89,7 +89,7 @@ final class Run implements Shelf.Cached {
     prefixLengths = new long[columns.length];
     for (int i = 0; i < columns.length; i++) {
       columns[i] = (int) in.signed();
-      starts[i + 1] = starts[i] + (int) in.unsigned();
+      starts[i + 1] = starts[i] + in.upTo(fences.length * PAGE_POSTINGS - starts[i]);
       prefixLengths[i] = in.unsigned();
     }
     Arrays.setAll(fences, _ -> in.unsigned());

@@ -66,7 +66,7 @@ public final class StateIndex {
     List<RunId> restored = new ArrayList<>();
     long next = 1;
     for (int i = in.count(); i > 0; i--) {
-      restored.add(new RunId(stream, next, (int) in.unsigned(), (int) in.unsigned()));
+      restored.add(new RunId(stream, next, in.upTo(RunId.TOP_LEVEL), (int) in.unsigned()));
       next = restored.getLast().lastSeq() + 1;
     }
     runs = List.copyOf(restored);

@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.store.shelf;
 
+import io.fabricwise.model.BadInputException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sealed data could not be read or written. */
@@ -26,6 +28,28 @@ public final class ShelfException extends RuntimeException {
   ShelfException(Kind kind, String message, @Nullable Throwable cause) {
     super(message, cause);
     this.kind = kind;
+  }
+
+  /**
+   * Runs code that decodes sealed values. For speed, the decoders bound only what they allocate,
+   * and leave their indexes to the JVM's checks. A value that fails either is as unreadable as one
+   * that fails its checksum.
+   */
+  public static <T> T decoding(Supplier<T> read) {
+    try {
+      return read.get();
+    } catch (BadInputException | IndexOutOfBoundsException malformed) {
+      throw new ShelfException("a sealed value is malformed: " + malformed, malformed);
+    }
+  }
+
+  public static void decoding(Runnable work) {
+    var _ =
+        decoding(
+            () -> {
+              work.run();
+              return true;
+            });
   }
 
   public Kind kind() {

@@ -7,6 +7,7 @@ import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.recorder.store.Mark;
+import io.fabricwise.recorder.store.RelationSet;
 import io.fabricwise.recorder.store.StreamLog;
 import io.fabricwise.recorder.store.StreamLog.Confirmed;
 import io.fabricwise.recorder.store.StreamLog.Suffix;
@@ -158,6 +159,11 @@ final class FakeStore implements StreamStore {
     @Override
     public long length() {
       return log.entries.size();
+    }
+
+    @Override
+    public RelationSet relations() {
+      return new RelationSet();
     }
 
     @Override

@@ -1,0 +1,82 @@
+package io.fabricwise.recorder.streams;
+
+import static io.fabricwise.model.Checks.require;
+
+import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.ClusterMap;
+import io.fabricwise.model.StreamId;
+import io.fabricwise.model.codec.Json;
+import io.fabricwise.wire.Kind;
+import io.fabricwise.wire.peer.Copy;
+import io.fabricwise.wire.peer.Head;
+import io.fabricwise.wire.peer.PeerMessage;
+import io.fabricwise.wire.peer.Propose;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Checks the form of a peer's message, so that a malformed one is lost like any other instead of
+ * stopping this node. What it says is believed, and its entries were checked where they came in.
+ */
+final class PeerMessages {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerMessages.class);
+
+  private PeerMessages() {}
+
+  static boolean isWellFormed(String from, PeerMessage message, int shards) {
+    try {
+      check(message, shards);
+      return true;
+    } catch (BadInputException malformed) {
+      LOG.error("Dropping a malformed message from {}: {}", from, malformed.getMessage());
+      return false;
+    }
+  }
+
+  private static void check(PeerMessage message, int shards) {
+    switch (message.getBodyCase()) {
+      case PROPOSE -> check(message.getPropose());
+      case SURVEY ->
+          require(
+              message.getSurvey().getShardsList().stream().allMatch(n -> n >= 0 && n < shards),
+              "there is no such shard");
+      case HEADS -> message.getHeads().getHeadsList().forEach(PeerMessages::check);
+      case FETCH -> message.getFetch().getStreamsList().forEach(each -> check(each.getHead()));
+      case COPIES -> message.getCopies().getCopiesList().forEach(PeerMessages::check);
+      case MAP ->
+          require(
+              Json.read(message.getMap().toByteArray(), ClusterMap.class).shards().size() == shards,
+              "its map has another number of shards");
+      case PING, PONG, VOTES, CONFIRM, BODY_NOT_SET -> {}
+    }
+  }
+
+  private static void check(Propose proposal) {
+    require(
+        proposal.getBatchesCount() > 0 && proposal.getEpochsCount() == proposal.getBatchesCount(),
+        "a proposal has an epoch for each of its batches");
+    proposal.getBatchesList().forEach(BatchCheck::checkHeader);
+  }
+
+  private static void check(Head head) {
+    StreamId.checkDeviceName(head.getDevice());
+    require(
+        head.getKind() != Kind.UNRECOGNIZED
+            && head.getIncarnation() >= 1
+            && head.getConfirmedMarkSeq() >= 0
+            && head.getConfirmedMarkSeq() <= head.getConfirmedLength()
+            && head.getConfirmedLength() <= head.getLength(),
+        "a stream's head makes no sense");
+  }
+
+  private static void check(Copy copy) {
+    check(copy.getHead());
+    require(
+        !copy.hasHashAfterExpired()
+            || (copy.getHead().getKind() != Kind.KIND_STATE && copy.getFirstSeq() >= 1),
+        "state does not expire");
+    if (copy.hasTail()) {
+      BatchCheck.checkHeader(copy.getTail());
+    }
+  }
+}

@@ -23,6 +23,14 @@
       <artifactId>fabricwise-rules</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.eclipse.jgit</groupId>
+      <artifactId>org.eclipse.jgit</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.fabricwise</groupId>
+      <artifactId>fabricwise-fuzz</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.fabricwise</groupId>
       <artifactId>fabricwise-diagnosis</artifactId>
       <scope>test</scope>

@@ -1,0 +1,57 @@
+package io.fabricwise.adapters.config;
+
+import static io.fabricwise.model.Checks.require;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Where config files are kept. Each source serves one watcher. */
+public interface ConfigSource extends Closeable {
+  int MAX_FILE_BYTES = 64 << 20;
+
+  /** Hidden files, and what editors and routers leave beside a file. */
+  Pattern IGNORED = Pattern.compile("(^|/)[.#]|(~|\\.(sw[a-p]|sav|bak|orig|tmp))$");
+
+  record Revision(String name, String author) {}
+
+  /**
+   * A file's new content.
+   *
+   * @param content null if the file is gone
+   * @param lineRevision gives the revision that wrote a line, by its number
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Edit(
+      String file,
+      byte @Nullable [] content,
+      Revision revision,
+      IntFunction<Revision> lineRevision) {}
+
+  /** The commits of a git repository, if the path is the top of one. Otherwise its files. */
+  static ConfigSource open(Path path) throws IOException {
+    return GitSource.isRepository(path) ? new GitSource(path, "HEAD") : folder(path);
+  }
+
+  /** The files as they are on disk, committed or not. */
+  static ConfigSource folder(Path path) {
+    require(Files.isDirectory(path), "%s is not a folder", path);
+    return new FolderSource(path);
+  }
+
+  static ConfigSource branch(Path path, String branch) throws IOException {
+    require(GitSource.isRepository(path), "%s is not the top of a git repository", path);
+    return new GitSource(path, branch);
+  }
+
+  /** What has changed since the last call, oldest first. The first call gives every file. */
+  List<Edit> edits() throws IOException;
+
+  @Override
+  default void close() {}
+}

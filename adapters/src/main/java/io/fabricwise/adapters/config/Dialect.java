@@ -1,0 +1,18 @@
+package io.fabricwise.adapters.config;
+
+import java.util.List;
+
+/** Turns one kind of file into tuples. */
+public interface Dialect {
+  /** Knows no syntax: each line is {@code line(file, within, text)}. */
+  Dialect LINES =
+      (file, lines) -> Outline.of(lines).stream().map(line -> line.statement(file)).toList();
+
+  /**
+   * Of statements with the same key, the last counts.
+   *
+   * @param file the path below the watched folder, with forward slashes
+   * @param lines all of the file's lines, with their secrets masked
+   */
+  List<Statement> read(String file, List<String> lines);
+}

@@ -1,0 +1,102 @@
+package io.fabricwise.adapters.config;
+
+import static java.util.regex.Pattern.CASE_INSENSITIVE;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Masks passwords, keys and SNMP communities. Vendors put type numbers and options between a
+ * keyword and its secret, so everything after the keyword goes.
+ */
+public final class Secrets {
+  public static final String MASK = "<masked>";
+
+  private static final Pattern WORD = Pattern.compile("[A-Za-z0-9_-]+");
+  private static final Pattern KEYWORD =
+      Pattern.compile(
+          "passw(or)?d|passphrase|secret|credential|key-?string|communit(y|ies)"
+              + "|(key|psk|token|pwd)s?$|(^|[-_])(pass|auth|priv|md5|authentication)$"
+              + "|^(com2sec6?|trap2?sink|informsink|trapsess|createuser|trap-group)$");
+
+  /** BGP communities are policy, and no secret. */
+  private static final Pattern BGP_COMMUNITY =
+      Pattern.compile("(send-|large-|ext)community.*|community-list");
+
+  /** After these words comes a name that someone chose, which may look like a keyword. */
+  private static final Set<String> BEFORE_A_NAME =
+      Set.of("prefix-list", "route-map", "access-list", "peer-group", "interface", "hostname");
+
+  /** Secrets that are known by their place or their looks. Each ends where the secret begins. */
+  private static final Pattern UNNAMED =
+      Pattern.compile(
+          "snmp(-server)?\\s++(host|trap-?destination)\\s++\\S++\\s|://[^/@:\\s]*+:(?=\\S*@)"
+              + "|(?=\\$[0-9a-z]{1,2}\\$)",
+          CASE_INSENSITIVE);
+
+  private static final Pattern BEGIN_KEY = Pattern.compile("-----BEGIN [A-Z0-9 ]*KEY");
+  private static final Pattern END_KEY = Pattern.compile("-----END ");
+  private static final Pattern OPENS_BLOCK =
+      Pattern.compile("[\"']?\\s*+[:=]\\s*+[|>\\[{]?[-+]?\\s*+");
+
+  private Secrets() {}
+
+  /** The same number of lines, with the same indents. */
+  public static List<String> mask(List<String> lines) {
+    List<String> masked = new ArrayList<>();
+    boolean inKey = false;
+    // The indent of a keyword whose value is on the lines below it, as in YAML.
+    int blockIndent = Integer.MAX_VALUE;
+    for (String line : lines) {
+      int indent = Outline.indent(line);
+      inKey |= BEGIN_KEY.matcher(line).find();
+      if (indent == line.length()) {
+        masked.add(line);
+      } else if (inKey
+          || indent > blockIndent
+          || (indent == blockIndent && line.startsWith("- ", indent))) {
+        masked.add(line.substring(0, indent) + MASK);
+        inKey &= !END_KEY.matcher(line).find();
+      } else {
+        int start = secretStart(line);
+        boolean opens = OPENS_BLOCK.matcher(line.substring(start)).matches();
+        blockIndent = opens ? indent : Integer.MAX_VALUE;
+        masked.add(
+            opens || line.substring(start).isBlank()
+                ? line
+                : line.substring(0, start).stripTrailing() + " " + MASK);
+      }
+    }
+    return masked;
+  }
+
+  /** The line's length if it has no secret. */
+  private static int secretStart(String line) {
+    Matcher unnamed = UNNAMED.matcher(line);
+    int limit = unnamed.find() ? unnamed.end() : line.length();
+    String previous = "";
+    int index = 0;
+    for (Matcher words = WORD.matcher(line).region(0, limit); words.find(); index++) {
+      String word = words.group().toLowerCase(Locale.ROOT);
+      boolean isName =
+          (BEFORE_A_NAME.contains(previous) || (index == 1 && previous.equals("neighbor")))
+              && Character.isWhitespace(line.charAt(words.start() - 1))
+              && line.regionMatches(
+                  true, words.start() - 1 - previous.length(), previous, 0, previous.length());
+      boolean isPolicy =
+          BGP_COMMUNITY.matcher(word).matches()
+              || (word.equals("community")
+                  && index == 1
+                  && (previous.equals("set") || previous.equals("match")));
+      if (!isName && !isPolicy && KEYWORD.matcher(word).find()) {
+        return words.end();
+      }
+      previous = word;
+    }
+    return limit;
+  }
+}

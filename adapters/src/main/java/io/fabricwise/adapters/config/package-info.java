@@ -1,0 +1,5 @@
+/**
+ * Records the lines of a folder or a git repository as base tuples. No secret that {@link
+ * io.fabricwise.adapters.config.Secrets} recognises gets past it, to a dialect or to a record.
+ */
+package io.fabricwise.adapters.config;

@@ -1,0 +1,70 @@
+package io.fabricwise.adapters.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SecretsTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        " neighbor 10.0.0.1 password hunter2",
+        " neighbor SPINES password 7 hunter2",
+        "! old: neighbor SPINES password hunter2",
+        "enable secret 5 hunter2",
+        "username ops privilege 15 secret sha512 hunter2",
+        " ip ospf message-digest-key 1 md5 hunter2",
+        " ip ospf authentication-key hunter2",
+        " ip rip authentication string hunter2",
+        " area-password clear hunter2",
+        "  key-string hunter2",
+        "tacacs-server host 10.0.0.9 key 7 hunter2",
+        "snmp-server community hunter2 RO",
+        "snmp-server host 10.0.0.9 version 2c hunter2",
+        "snmp-server user ops admins v3 auth sha hunter2 priv aes hunter2",
+        "set snmp community hunter2 authorization read-only",
+        "snmp {\n    community hunter2 {\n    }\n}",
+        "rocommunity6 hunter2 default",
+        "com2sec readonly default hunter2",
+        "trap2sink 10.0.0.9 hunter2",
+        "createUser ops SHA hunter2 AES hunter2",
+        "ops:$6$salt$hunter2:19000",
+        "url = https://ops:hunter2@example.com/x",
+        "API_TOKEN=hunter2",
+        "options:psk=hunter2",
+        "{\"interface\": \"eth0\", \"apiKey\": \"hunter2\"}",
+        "<Password>hunter2</Password>",
+        "snmp:\n  communities:\n  - hunter2\n\n  - name: hunter2",
+        "private_key: |\n  hunter2\n  hunter2",
+        "\"keys\": [\n  \"hunter2\"\n]",
+        "-----BEGIN OPENSSH PRIVATE KEY-----\nhunter2\n-----END OPENSSH PRIVATE KEY-----"
+      })
+  void masksTheSecretAndNothingAfterIt(String text) {
+    List<String> lines = (text + "\nhostname leaf-1").lines().toList();
+
+    assertThat(Secrets.mask(lines))
+        .hasSameSizeAs(lines)
+        .noneMatch(line -> line.contains("hunter2"))
+        .anyMatch(line -> line.endsWith(Secrets.MASK))
+        .endsWith("hostname leaf-1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ip prefix-list SECRET seq 5 permit 10.0.0.0/8 le 24",
+        "route-map DENY-KEY permit 10",
+        " neighbor AUTH route-map KEYS in",
+        " neighbor SPINES send-community extended",
+        " set community 65000:1 additive",
+        " match community DRAINED",
+        "bgp community-list standard DRAINED seq 5 permit 65000:1",
+        "service password-encryption",
+        "cookie=0x1f,table=1,priority=500,ip,nw_dst=10.0.3.0/24,actions=drop"
+      })
+  void leavesPolicyAlone(String line) {
+    assertThat(Secrets.mask(List.of(line))).containsExactly(line);
+  }
+}

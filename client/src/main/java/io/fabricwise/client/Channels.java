@@ -3,6 +3,7 @@ package io.fabricwise.client;
 import io.fabricwise.client.access.Tls;
 import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
+import io.grpc.ManagedChannelBuilder;
 import io.grpc.TlsChannelCredentials;
 import java.net.http.HttpClient;
 import java.time.Duration;
@@ -30,10 +31,14 @@ public final class Channels {
    */
   public static ManagedChannel open(ClusterFolder cluster, String node) {
     ClusterFolder.Node address = cluster.node(node);
-    Tls tls = cluster.tls();
+    return to(address.host(), address.port(), cluster.tls()).build();
+  }
+
+  /** The settings of every gRPC connection. */
+  public static ManagedChannelBuilder<?> to(String host, int port, Tls tls) {
     return Grpc.newChannelBuilderForAddress(
-            address.host(),
-            address.port(),
+            host,
+            port,
             TlsChannelCredentials.newBuilder()
                 .trustManager(tls.trust())
                 .keyManager(tls.identity())
@@ -41,7 +46,6 @@ public final class Channels {
         .directExecutor()
         .disableRetry()
         .proxyDetector(unused -> null)
-        .maxInboundMessageSize(MAX_MESSAGE_BYTES)
-        .build();
+        .maxInboundMessageSize(MAX_MESSAGE_BYTES);
   }
 }

@@ -41,6 +41,11 @@ import org.jspecify.annotations.Nullable;
  * Signs a cluster's credentials, and keeps their certificates so that they can be revoked by name.
  */
 public final class Authority {
+  /**
+   * The name that a simulator's shares know each other by. No recorder can have it as its address.
+   */
+  public static final String SIMULATOR_HOST = "simulator.fabricwise.invalid";
+
   public static final Duration DEFAULT_LIFE = Duration.ofDays(730);
 
   private static final Duration OWN_LIFE = Duration.ofDays(7300);
@@ -95,8 +100,13 @@ public final class Authority {
     return own.certificate();
   }
 
-  /** Only a credential with a host, which is a node's, can serve connections. */
-  public Credential issue(Grant grant, @Nullable String host, Duration life) throws IOException {
+  /**
+   * A node's credential serves connections as its host. One that may write every device serves as
+   * {@link #SIMULATOR_HOST}. No other can serve.
+   */
+  public Credential issue(Grant grant, @Nullable String nodeHost, Duration life)
+      throws IOException {
+    String host = grant.mayWriteAll() ? SIMULATOR_HOST : nodeHost;
     List<GeneralName> names = new ArrayList<>();
     grant
         .uris(clusterId)

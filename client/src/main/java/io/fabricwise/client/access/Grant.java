@@ -34,6 +34,10 @@ public record Grant(String name, Role role, List<String> devices) {
     devices = List.copyOf(devices);
   }
 
+  public boolean mayWriteAll() {
+    return role == Role.ADMIN || devices.contains("*");
+  }
+
   public boolean mayWrite(String device) {
     if (role == Role.ADMIN) {
       return true;

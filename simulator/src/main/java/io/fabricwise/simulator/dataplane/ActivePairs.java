@@ -11,12 +11,13 @@ import java.util.random.RandomGenerator;
 
 /**
  * The background's rack pairs, by rank. Which pair holds a rank is a function of the seed and the
- * time, so a million pairs need no table and no upkeep.
+ * time, so a million pairs need no table and no upkeep. A rank keeps its source, and so its share.
  */
 public final class ActivePairs {
   private final int racks;
   private final long possible;
   private final int size;
+  private final long turnStep;
   private final double turnsPerSecond;
   private final long offset;
   private final long stride;
@@ -27,6 +28,7 @@ public final class ActivePairs {
     this.racks = racks;
     this.possible = Math.max(1, (long) racks * (racks - 1));
     this.size = (int) Math.min(traffic.activePairs(), possible);
+    this.turnStep = Math.ceilDiv((long) size, racks) * racks;
     this.turnsPerSecond = traffic.pairsReplacedPerMinute() / 60;
     this.offset = Math.floorMod(seed, possible);
     // Stepping by a coprime stride visits every pair once; near the golden ratio, it spreads them.
@@ -50,7 +52,7 @@ public final class ActivePairs {
   RackPair at(int rank, double seconds) {
     double phase = (HashCommon.murmurHash3(rank + offset) >>> 11) * 0x1p-53;
     long turn = (long) Math.floor(seconds * turnsPerSecond + phase);
-    long index = Math.floorMod(rank + turn * size, possible);
+    long index = Math.floorMod(rank + turn * turnStep, possible);
     for (int tried = 0; ; tried++) {
       long number = ((index + tried) * stride + offset) % possible;
       int src = (int) (number % racks);

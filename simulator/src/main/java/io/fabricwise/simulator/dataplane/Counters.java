@@ -13,13 +13,16 @@ final class Counters {
   private final DataPlane network;
   private final int firstReadOut;
 
-  /** By switch, then bucket: packets received, then packets handled. */
+  /** Where each of this share's switches stands among them. */
+  private final int[] places;
+
+  /** By place, then bucket: packets received, then packets handled. */
   private final int[] transit;
 
   /** For each flow: its destination, its packets, and where its source's flow before it ends. */
   private final IntArrayList sent = new IntArrayList();
 
-  /** By switch: where its last flow ends in {@link #sent}, or 0. */
+  /** By place: where its last flow ends in {@link #sent}, or 0. */
   private final int[] lastSent;
 
   private long interval;
@@ -28,29 +31,42 @@ final class Counters {
   Counters(DataPlane network, int firstReadOut) {
     this.network = network;
     this.firstReadOut = firstReadOut;
-    this.transit = new int[network.fabric().size() * Counts.BUCKETS * 2];
-    this.lastSent = new int[network.fabric().size()];
+    this.transit = new int[network.own().length * Counts.BUCKETS * 2];
+    this.lastSent = new int[network.own().length];
+    this.places = new int[network.fabric().size()];
+    for (int place = 0; place < lastSent.length; place++) {
+      places[network.own()[place]] = place;
+    }
   }
 
   /** What is added from now on was sent at this time. */
   void moveTo(long time) {
-    long start = time - Math.floorMod(time, Counts.INTERVAL_MICROS);
+    long start = intervalOf(time);
     if (start != interval) {
       readOut();
       interval = start;
     }
   }
 
+  static long intervalOf(long time) {
+    return time - Math.floorMod(time, Counts.INTERVAL_MICROS);
+  }
+
+  boolean covers(long time) {
+    return time >= interval && time < interval + Counts.INTERVAL_MICROS;
+  }
+
   /** A rack's switch has the rack's number. */
   void sent(RackPair pair, int packets) {
     sent.add(pair.dst());
     sent.add(packets);
-    sent.add(lastSent[pair.src()]);
-    lastSent[pair.src()] = sent.size();
+    int place = places[pair.src()];
+    sent.add(lastSent[place]);
+    lastSent[place] = sent.size();
   }
 
   void transit(int device, int bucket, int received, int handled) {
-    int at = 2 * (device * Counts.BUCKETS + bucket);
+    int at = 2 * (places[device] * Counts.BUCKETS + bucket);
     transit[at] += received;
     transit[at + 1] += handled;
   }
@@ -62,14 +78,15 @@ final class Counters {
     sent.clear();
   }
 
-  private void readOut(int number) {
+  private void readOut(int place) {
+    int number = network.own()[place];
     Device device = network.at(number).reporter().device();
-    for (int end = lastSent[number]; end != 0; end = sent.getInt(end - 1)) {
+    for (int end = lastSent[place]; end != 0; end = sent.getInt(end - 1)) {
       device.sent(interval, new RackPair(number, sent.getInt(end - 3)), sent.getInt(end - 2));
     }
-    lastSent[number] = 0;
+    lastSent[place] = 0;
     for (int bucket = 0; bucket < Counts.BUCKETS; bucket++) {
-      int at = 2 * (number * Counts.BUCKETS + bucket);
+      int at = 2 * (place * Counts.BUCKETS + bucket);
       if (transit[at] != 0) {
         device.transit(interval, bucket, transit[at], transit[at + 1]);
         transit[at] = 0;

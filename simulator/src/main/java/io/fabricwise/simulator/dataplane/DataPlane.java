@@ -1,10 +1,14 @@
 package io.fabricwise.simulator.dataplane;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fabricwise.agent.Agent;
 import io.fabricwise.simulator.control.DeviceLog;
 import io.fabricwise.simulator.control.Network;
 import io.fabricwise.simulator.control.SwitchTables;
 import io.fabricwise.simulator.fabric.Fabric;
+import io.fabricwise.simulator.fabric.Layout;
+import io.fabricwise.simulator.hosts.Hosts;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -14,30 +18,45 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.DoubleSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Every simulated device. */
+/** The simulated devices of one share. */
 public final class DataPlane implements Network {
   private final Fabric fabric;
   private final Agents agents;
   private final Predicate<String> mayCrash;
-  private final Switch[] switches;
+  private final Hosts hosts;
+  private final Layout layout;
+
+  /** By number; null for another share's. */
+  private final @Nullable Switch[] switches;
+
+  private final int[] own;
   private final ReadWriteLock incarnations = new ReentrantReadWriteLock(true);
   private final Map<String, Reporter> reporters = new ConcurrentHashMap<>();
 
   /** {@code mayCrash} picks the devices that must be able to restate their tuples. */
   public DataPlane(Fabric fabric, Agents agents, Predicate<String> mayCrash) {
+    this(fabric, agents, mayCrash, Hosts.alone());
+  }
+
+  public DataPlane(Fabric fabric, Agents agents, Predicate<String> mayCrash, Hosts hosts) {
+    this.hosts = hosts;
+    layout = new Layout(fabric, hosts.count());
+    own = layout.switchesOf(hosts.here());
     this.fabric = fabric;
     this.agents = agents;
     this.mayCrash = mayCrash;
-    IntStream.range(0, fabric.size())
+    Arrays.stream(own)
         .boxed()
         .collect(
             Collectors.groupingBy(
                 agents::ofSwitch, Collectors.mapping(fabric::name, Collectors.toList())))
         .forEach(Agent::devices);
     switches = new Switch[fabric.size()];
-    Arrays.setAll(switches, i -> new Switch(fabric, reporter(fabric.name(i), agents.ofSwitch(i))));
+    for (int i : own) {
+      switches[i] = new Switch(fabric, reporter(fabric.name(i), agents.ofSwitch(i)));
+    }
   }
 
   private Reporter reporter(String name, Agent agent) {
@@ -47,7 +66,17 @@ public final class DataPlane implements Network {
 
   @Override
   public SwitchTables tables(int device) {
-    return switches[device];
+    return at(device);
+  }
+
+  @Override
+  public long now() {
+    return agents.now();
+  }
+
+  @Override
+  public void witness(long time) {
+    agents.controllers().witness(time);
   }
 
   @Override
@@ -65,7 +94,7 @@ public final class DataPlane implements Network {
 
   /** The switch-table changes so far. */
   public long changes() {
-    return Arrays.stream(switches).mapToLong(Switch::changes).sum();
+    return Arrays.stream(own).mapToObj(this::at).mapToLong(Switch::changes).sum();
   }
 
   /** The device keeps working, and reaches no recorder until it is no longer cut off. */
@@ -81,7 +110,7 @@ public final class DataPlane implements Network {
     }
     incarnations.writeLock().lock();
     try {
-      switches[fabric.index(device.name())].crash();
+      at(fabric.index(device.name())).crash();
     } finally {
       incarnations.writeLock().unlock();
     }
@@ -102,6 +131,24 @@ public final class DataPlane implements Network {
   }
 
   Switch at(int number) {
+    return requireNonNull(switches[number]);
+  }
+
+  /** Null for another share's switch. */
+  @Nullable Switch find(int number) {
     return switches[number];
+  }
+
+  /** The numbers of this share's switches, in order. */
+  int[] own() {
+    return own;
+  }
+
+  Hosts hosts() {
+    return hosts;
+  }
+
+  int shareOf(int number) {
+    return layout.shareOf(number);
   }
 }

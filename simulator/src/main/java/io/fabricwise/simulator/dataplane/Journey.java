@@ -1,12 +1,16 @@
 package io.fabricwise.simulator.dataplane;
 
 import io.fabricwise.model.Prefix;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.codec.Wire;
 import io.fabricwise.model.packet.Flow;
 import io.fabricwise.model.packet.Header;
 import io.fabricwise.model.packet.Hop;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.model.packet.RackPair;
 import io.fabricwise.simulator.fabric.Addresses;
+import io.fabricwise.simulator.fabric.Fabric;
+import io.fabricwise.simulator.hosts.Codec;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +26,7 @@ final class Journey {
   private static final int CLIENT_PORTS = 28_232;
   private static final int TCP = 6;
   private static final int UDP = 17;
+  private static final Codec<List<Long>> CHOICES = Codec.NUMBER.list();
 
   private final DataPlane network;
   private final int[] switches = new int[MAX_HOPS];
@@ -33,6 +38,10 @@ final class Journey {
   private int port;
   private long flowHash;
   private int length;
+
+  /** The hops that other shares decided, and have counted. */
+  private int earlier;
+
   private int next;
   private int rewrittenDst;
   private @Nullable Outcome outcome;
@@ -49,10 +58,50 @@ final class Journey {
     dst = host(pair.dst(), turn, (int) (bits >> 16) & 0xFFFF);
     port = PORTS[(turn >> 1) & 3];
     srcPort = FIRST_CLIENT_PORT + (int) (bits >>> 33) % CLIENT_PORTS;
-    flowHash = HashCommon.mix(((long) src << 32) + dst) + srcPort * 65_536L + port;
+    flowHash = hash();
     length = 0;
+    earlier = 0;
     next = pair.src();
     rewrittenDst = dst;
+    outcome = null;
+  }
+
+  private long hash() {
+    return HashCommon.mix(((long) src << 32) + dst) + srcPort * 65_536L + port;
+  }
+
+  /** Writes a flow that {@link #goesOn}, for the share that has its next switch. */
+  void writeTo(Wire.Out out) {
+    for (int field :
+        new int[] {pair.src(), pair.dst(), src, dst, srcPort, port, rewrittenDst, next, length}) {
+      out.signed(field);
+    }
+    for (int hop = 0; hop < length; hop++) {
+      out.unsigned(switches[hop]);
+      out.unsigned(hops[hop].template().incarnation());
+      out.unsigned(hops[hop].template().seq());
+      CHOICES.write(out, hops[hop].choices());
+    }
+  }
+
+  /** Takes up a flow where another share left it. */
+  void resume(Wire.In in) {
+    pair = new RackPair((int) in.signed(), (int) in.signed());
+    src = (int) in.signed();
+    dst = (int) in.signed();
+    srcPort = (int) in.signed();
+    port = (int) in.signed();
+    rewrittenDst = (int) in.signed();
+    next = (int) in.signed();
+    length = (int) in.signed();
+    for (int hop = 0; hop < length; hop++) {
+      switches[hop] = (int) in.unsigned();
+      var template =
+          new RecordId(network.fabric().name(switches[hop]), in.unsigned(), in.unsigned());
+      hops[hop] = new Hop(template, CHOICES.read(in));
+    }
+    earlier = length;
+    flowHash = hash();
     outcome = null;
   }
 
@@ -60,12 +109,18 @@ final class Journey {
     return Addresses.rack(rack).v4Address() + (half & 1) * 128 + 1 + draw % (HOSTS / 2);
   }
 
-  /** Crosses one more switch. Returns false if the flow has already gone as far as it will. */
+  /**
+   * Crosses one more switch. Returns false if the flow has already gone as far as it will in this
+   * share.
+   */
   boolean step() {
     if (outcome != null) {
       return false;
     }
-    Switch here = network.at(next);
+    Switch here = network.find(next);
+    if (here == null) {
+      return false;
+    }
     if (!here.isOn()) {
       outcome = Outcome.SILENT;
       return false;
@@ -82,12 +137,15 @@ final class Journey {
     return true;
   }
 
-  /** Goes the rest of the way. Returns null if the flow ran into a switch that is off. */
+  /**
+   * Goes the rest of the way. Returns null if the flow ran into a switch that is off, or {@link
+   * #goesOn}.
+   */
   @Nullable Flow finish() {
-    while (outcome == null) {
-      step();
+    while (step()) {
+      // Each step is one switch.
     }
-    if (outcome == Outcome.SILENT) {
+    if (outcome == null || outcome == Outcome.SILENT) {
       return null;
     }
     var header =
@@ -102,6 +160,33 @@ final class Journey {
   /** The number of switches that have decided the flow. */
   int length() {
     return length;
+  }
+
+  /** The first hop that this share decided. */
+  int firstHop() {
+    return earlier;
+  }
+
+  /** After {@link #finish}: whether the next switch is another share's. */
+  boolean goesOn() {
+    return outcome == null;
+  }
+
+  int nextSwitch() {
+    return next;
+  }
+
+  /** The length of the whole path: for a flow that goes on, that of a shortest one. */
+  int wholeLength() {
+    if (outcome != null) {
+      return length;
+    }
+    Fabric fabric = network.fabric();
+    int shortest =
+        fabric.pod(pair.src()) == fabric.pod(pair.dst())
+            ? 3
+            : fabric.zone(pair.src()) == fabric.zone(pair.dst()) ? 5 : 7;
+    return Math.max(shortest, length + 1);
   }
 
   int switchAt(int hop) {

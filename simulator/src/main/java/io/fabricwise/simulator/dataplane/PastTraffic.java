@@ -30,14 +30,18 @@ final class PastTraffic {
   private final Mishaps mishaps;
   private final SplittableRandom random;
   private final Journey journey;
+  private final Crossings crossings;
+  private final Crossings.Departures departures;
   private final long from;
   private final long to;
   private final double seconds;
   private final Map<Integer, Rows> bySwitch = new TreeMap<>();
+  private long departed;
 
   /** The span is {@code [from, to)} in cluster time; {@code seconds} is its middle in the run's. */
   PastTraffic(
       DataPlane network,
+      Crossings crossings,
       Mishaps mishaps,
       SplittableRandom random,
       long from,
@@ -47,6 +51,8 @@ final class PastTraffic {
     this.mishaps = mishaps;
     this.random = random;
     this.journey = new Journey(network);
+    this.crossings = crossings;
+    this.departures = crossings.new Departures();
     this.from = from;
     this.to = to;
     this.seconds = seconds;
@@ -65,10 +71,24 @@ final class PastTraffic {
     }
   }
 
+  /** Takes on the flows that have arrived. Returns how many have left since the last call. */
+  long carry() {
+    for (Crossings.Arrivals flows; (flows = crossings.poll()) != null; ) {
+      while (flows.next(journey)) {
+        count(journey.pair(), journey.finish(), flows.packets);
+      }
+    }
+    departures.send();
+    crossings.flush();
+    long flows = departed;
+    departed = 0;
+    return flows;
+  }
+
   private void count(RackPair pair, @Nullable Flow flow, long packets) {
     int bucket = Counts.bucketOf(pair.src(), pair.dst());
     long left = packets;
-    for (int hop = 0; hop < journey.length() && left > 0; hop++) {
+    for (int hop = journey.firstHop(); hop < journey.length() && left > 0; hop++) {
       Rows rows = bySwitch.computeIfAbsent(journey.switchAt(hop), _ -> new Rows());
       if (hop == 0) {
         add(rows, new RowKey(pair, null), packets, null);
@@ -83,6 +103,10 @@ final class PastTraffic {
             left,
             new Counts.Witness((from + to) / 2, flow));
       }
+    }
+    if (left > 0 && journey.goesOn()) {
+      departures.add(journey, from, left);
+      departed++;
     }
   }
 

@@ -4,6 +4,8 @@ import io.fabricwise.model.packet.Counts;
 import io.fabricwise.model.packet.Flow;
 import io.fabricwise.model.packet.RackPair;
 import io.fabricwise.model.packet.Train;
+import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 public final class Sender {
   private static final int FLOWS_AT_ONCE = 32;
   private static final double LEAD_IN_SECONDS = 3;
+  private static final long DEPARTURE_MICROS = 1000;
+  private static final int BUNDLES_AT_ONCE = 64;
 
   /** A packet that was given to the agent. */
   public record Sample(RackPair pair, long time, int ipId) {}
@@ -44,6 +48,16 @@ public final class Sender {
   private final TrainShape shape;
   private final Counters counters;
   private final Train train = new Train();
+  private final Crossings crossings;
+  private final Crossings.Departures departures;
+
+  /** For trains from other shares that were sent in another interval than the present one. */
+  private final Counters stragglers;
+
+  /** By interval: what this thread has yet to add to {@link Crossings#count}. */
+  private final Long2LongMap underWay = new Long2LongArrayMap();
+
+  private long departedAt;
   private long backgroundSent;
   private double leadInLeft;
   private volatile long offered;
@@ -53,6 +67,7 @@ public final class Sender {
 
   Sender(
       DataPlane network,
+      Crossings crossings,
       Mishaps mishaps,
       ActivePairs pairs,
       Share share,
@@ -68,6 +83,9 @@ public final class Sender {
     Arrays.setAll(journeys, _ -> new Journey(network));
     this.counters = new Counters(network, random.nextInt(network.fabric().size()));
     this.shape = new TrainShape(random);
+    this.crossings = crossings;
+    this.departures = crossings.new Departures();
+    this.stragglers = new Counters(network, 0);
   }
 
   void add(RackPair pair, double perSecond) {
@@ -88,7 +106,7 @@ public final class Sender {
         steady.sent += packets;
         if (!mishaps.stopped(steady.pair, seconds)) {
           journeys[0].begin(steady.pair, steady.turn++, random);
-          record(journeys[0], packets, seconds, time);
+          begun(journeys[0], packets, seconds, time);
         }
       }
     }
@@ -117,13 +135,61 @@ public final class Sender {
       }
     }
     for (int i = 0; i < flows; i++) {
-      record(journeys[i], sizes[i], seconds, time);
+      begun(journeys[i], sizes[i], seconds, time);
+    }
+    publish();
+    return packets;
+  }
+
+  /**
+   * Takes trains from other shares on through this one's switches, and sends off those that leave.
+   *
+   * @return whether more may be waiting
+   */
+  public boolean carry(double seconds, long time) {
+    counters.moveTo(time);
+    boolean straggled = false;
+    int bundles = 0;
+    for (Crossings.Arrivals trains;
+        bundles < BUNDLES_AT_ONCE && (trains = crossings.poll()) != null;
+        bundles++) {
+      while (trains.next(journeys[0])) {
+        Counters into = counters.covers(trains.sentAt) ? counters : stragglers;
+        into.moveTo(trains.sentAt);
+        straggled |= into == stragglers;
+        if (!record(
+            journeys[0],
+            (int) trains.packets,
+            seconds,
+            trains.sentAt,
+            Math.max(time, trains.sentAt),
+            into)) {
+          underWay.mergeLong(Counters.intervalOf(trains.sentAt), -1, Long::sum);
+        }
+      }
+    }
+    if (straggled) {
+      stragglers.readOut();
+    }
+    publish();
+    if (time - departedAt >= DEPARTURE_MICROS) {
+      departedAt = time;
+      departures.send();
+    }
+    return bundles == BUNDLES_AT_ONCE;
+  }
+
+  private void publish() {
+    if (!underWay.isEmpty()) {
+      underWay
+          .long2LongEntrySet()
+          .forEach(each -> crossings.count(each.getLongKey(), each.getLongValue()));
+      underWay.clear();
     }
     if (lastPair != null && ended > offered) {
       sample = new Sample(lastPair, train.time(train.size() - 1), train.ipId(train.size() - 1));
     }
     offered = ended;
-    return packets;
   }
 
   /** Hands over the counts of the last interval, once there is nothing more to send. */
@@ -153,25 +219,38 @@ public final class Sender {
     return leadInLeft > 0;
   }
 
-  private void record(Journey journey, int packets, double seconds, long time) {
+  private void begun(Journey journey, int packets, double seconds, long time) {
+    if (record(journey, packets, seconds, time, time, counters)) {
+      underWay.mergeLong(Counters.intervalOf(time), 1, Long::sum);
+    }
+  }
+
+  /** Counts a train at this share's switches. Returns whether it goes on to another share. */
+  private boolean record(
+      Journey journey, int packets, double seconds, long sentAt, long now, Counters into) {
     RackPair pair = journey.pair();
     Flow flow = journey.finish();
     int bucket = Counts.bucketOf(pair.src(), pair.dst());
     int left = packets;
-    for (int hop = 0; hop < journey.length() && left > 0; hop++) {
+    for (int hop = journey.firstHop(); hop < journey.length() && left > 0; hop++) {
       int at = journey.switchAt(hop);
       if (hop == 0) {
-        counters.sent(pair, packets);
+        into.sent(pair, packets);
       }
       int received = left;
       left -= (int) TrainShape.lost(left, mishaps.lossAt(journey, hop, seconds), random);
-      counters.transit(at, bucket, received, left);
+      into.transit(at, bucket, received, left);
       if (flow != null && left > 0 && hop == journey.length() - 1) {
-        shape.fill(train, time, packets, left);
-        network.at(at).reporter().device().ended(time, flow, train);
+        shape.fill(train, now, packets, left);
+        network.at(at).reporter().device().ended(sentAt, flow, train);
         ended += left;
         lastPair = pair;
       }
     }
+    if (left == 0 || !journey.goesOn()) {
+      return false;
+    }
+    departures.add(journey, sentAt, left);
+    return true;
   }
 }

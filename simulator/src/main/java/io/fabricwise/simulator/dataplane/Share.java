@@ -4,6 +4,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,26 +23,33 @@ final class Share {
   private final Zipf draws;
   private final double ofAllPackets;
 
-  private Share(int[] ranks, Zipf all, double exponent) {
+  private Share(int[] ranks, IntToDoubleFunction all, double exponent) {
     this.ranks = ranks;
     this.draws = new Zipf(ranks.length == 0 ? new int[1] : ranks, exponent);
-    this.ofAllPackets = Arrays.stream(ranks).mapToDouble(all::share).sum();
+    this.ofAllPackets = Arrays.stream(ranks).mapToDouble(all).sum();
   }
 
-  /** One share for each thread, of about equal weight. Together they have every rank once. */
-  static List<Share> deal(ActivePairs pairs, int racks, double exponent, int threads) {
-    var all = new Zipf(Math.max(1, pairs.size()), exponent);
+  /**
+   * One share for each thread, of about equal weight. Together they have every rank of these
+   * sources once.
+   */
+  static List<Share> deal(
+      ActivePairs pairs, int racks, IntPredicate sources, double exponent, int threads) {
+    IntToDoubleFunction all = Zipf.shares(Math.max(1, pairs.size()), exponent);
     int width = Math.clamp(racks / (8L * threads), 1, NEIGHBOURING_RACKS);
-    int[] lotOfRank = new int[pairs.size()];
+    int[] own =
+        IntStream.range(0, pairs.size())
+            .filter(rank -> sources.test(pairs.at(rank, 0).src()))
+            .toArray();
+    int[] lots = Arrays.stream(own).map(rank -> pairs.at(rank, 0).dst() / width).toArray();
     double[] weights = new double[racks / width + 1];
-    for (int rank = 0; rank < pairs.size(); rank++) {
-      lotOfRank[rank] = pairs.at(rank, 0).dst() / width;
-      weights[lotOfRank[rank]] += all.share(rank);
+    for (int i = 0; i < own.length; i++) {
+      weights[lots[i]] += all.applyAsDouble(own[i]);
     }
     int[] threadOfLot = balance(weights, threads);
     List<IntArrayList> dealt = Stream.generate(IntArrayList::new).limit(threads).toList();
-    for (int rank = 0; rank < pairs.size(); rank++) {
-      dealt.get(threadOfLot[lotOfRank[rank]]).add(rank);
+    for (int i = 0; i < own.length; i++) {
+      dealt.get(threadOfLot[lots[i]]).add(own[i]);
     }
     return dealt.stream().map(ranks -> new Share(ranks.toIntArray(), all, exponent)).toList();
   }

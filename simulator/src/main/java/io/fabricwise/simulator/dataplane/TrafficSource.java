@@ -1,5 +1,7 @@
 package io.fabricwise.simulator.dataplane;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fabricwise.model.packet.RackPair;
 import io.fabricwise.simulator.scenario.Scenario;
 import io.fabricwise.simulator.scenario.Traffic;
@@ -7,9 +9,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
 
-/** A scenario's traffic: packets during the timed run, and counts before it. */
+/** The traffic of one share's racks: packets during the timed run, and counts before it. */
 public final class TrafficSource {
   /** Flows for all scripted pairs over all of history, which bounds the time to load it. */
   private static final double PAST_FLOWS = 4e6;
@@ -21,9 +25,11 @@ public final class TrafficSource {
   private final Mishaps mishaps;
   private final ActivePairs pairs;
   private final Map<RackPair, Double> scripted;
-  private final Zipf ranks;
+  private final IntToDoubleFunction shareOfRank;
+  private final Crossings crossings;
   private final SplittableRandom random;
   private final List<Sender> senders = new ArrayList<>();
+  private @Nullable PastTraffic past;
 
   public TrafficSource(
       Scenario scenario,
@@ -36,16 +42,30 @@ public final class TrafficSource {
     this.mishaps = new Mishaps(scenario, network.fabric());
     this.pairs = pairs;
     this.scripted = scripted;
-    this.ranks = new Zipf(Math.max(1, Math.max(pairs.size(), spec.historyPairs())), spec.zipf());
-    this.random = new SplittableRandom(~scenario.seed());
-    for (Share share : Share.deal(pairs, network.fabric().racks(), spec.zipf(), threads)) {
+    this.crossings = new Crossings(network);
+    this.shareOfRank =
+        Zipf.shares(Math.max(1, Math.max(pairs.size(), spec.historyPairs())), spec.zipf());
+    this.random = new SplittableRandom(~scenario.seed() + network.hosts().here());
+    for (Share share :
+        Share.deal(pairs, network.fabric().racks(), this::isOwn, spec.zipf(), threads)) {
       senders.add(
-          new Sender(network, mishaps, pairs, share, spec.packetsPerSecond(), random.split()));
+          new Sender(
+              network, crossings, mishaps, pairs, share, spec.packetsPerSecond(), random.split()));
     }
     int next = 0;
     for (Map.Entry<RackPair, Double> pair : scripted.entrySet()) {
-      senders.get(next++ % threads).add(pair.getKey(), pair.getValue());
+      if (isOwn(pair.getKey().src())) {
+        senders.get(next++ % threads).add(pair.getKey(), pair.getValue());
+      }
     }
+  }
+
+  private boolean isOwn(int rack) {
+    return network.find(rack) != null;
+  }
+
+  public Crossings crossings() {
+    return crossings;
   }
 
   /** One for each thread. */
@@ -63,20 +83,39 @@ public final class TrafficSource {
   }
 
   /**
-   * Counts the span {@code [from, to)} of cluster time, by the tables as they are now.
+   * Begins to count the span {@code [from, to)} of cluster time, by the tables as they are now.
    *
    * @param seconds the span's middle, in the run's time
    * @param spans about how many such spans history has
    */
-  public void countPast(long from, long to, double seconds, double spans) {
-    var past = new PastTraffic(network, mishaps, random, from, to, seconds);
+  public void beginPast(long from, long to, double seconds, double spans) {
+    var span = new PastTraffic(network, crossings, mishaps, random, from, to, seconds);
     int flows =
         Math.clamp(
             (long) (PAST_FLOWS / spans / Math.max(1, scripted.size())), 1, MOST_FLOWS_IN_A_SPAN);
-    scripted.forEach((pair, perSecond) -> past.add(pair, perSecond, flows));
+    scripted.forEach(
+        (pair, perSecond) -> {
+          if (isOwn(pair.src())) {
+            span.add(pair, perSecond, flows);
+          }
+        });
     for (int rank = 0; rank < spec.historyPairs(); rank++) {
-      past.add(pairs.at(rank, seconds), spec.packetsPerSecond() * ranks.share(rank), 1);
+      RackPair pair = pairs.at(rank, seconds);
+      if (isOwn(pair.src())) {
+        span.add(pair, spec.packetsPerSecond() * shareOfRank.applyAsDouble(rank), 1);
+      }
     }
-    past.write();
+    past = span;
+  }
+
+  /** Takes the span's flows across this share. Returns how many went on to another. */
+  public long carryPast() {
+    return requireNonNull(past).carry();
+  }
+
+  /** Records the span, once no share has a flow left to carry. */
+  public void endPast() {
+    requireNonNull(past).write();
+    past = null;
   }
 }

@@ -1,13 +1,12 @@
 package io.fabricwise.simulator.dataplane;
 
+import java.util.function.IntToDoubleFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** Ranks from 0, where rank r has the weight (r + 1) to the power of minus the exponent. */
 final class Zipf {
   private final int size;
-  private final double total;
-  private final double exponent;
 
   /**
    * Walker's alias table: each slot holds its own rank's chance, and the rank that fills the rest.
@@ -21,20 +20,20 @@ final class Zipf {
   /** Draws places in an ascending list of ranks, each by its rank's weight. */
   Zipf(int[] ranks, double exponent) {
     this.size = ranks.length;
-    this.exponent = exponent;
+
     double[] scaled = new double[size];
     double sum = 0;
     for (int rank = 0; rank < size; rank++) {
-      scaled[rank] = Math.pow(ranks[rank] + 1.0, -exponent);
+      scaled[rank] = weight(ranks[rank], exponent);
       sum += scaled[rank];
     }
-    total = sum;
+
     slots = new long[size];
     // Weights fall with the rank, so the donors are a prefix. A spent donor is the next to be
     // filled.
     int donor = 0;
     for (int rank = size - 1; rank >= 0; rank--) {
-      scaled[rank] *= size / total;
+      scaled[rank] *= size / sum;
       slots[rank] = slot(1, rank);
     }
     for (int rank = size - 1; rank > donor; rank--) {
@@ -57,7 +56,14 @@ final class Zipf {
     return (bits & Integer.MAX_VALUE) < slot >>> 32 ? rank : (int) slot;
   }
 
-  double share(int rank) {
-    return Math.pow(rank + 1.0, -exponent) / total;
+  /** Each rank's share of the first {@code size}, without a table. */
+  static IntToDoubleFunction shares(int size, double exponent) {
+    double total =
+        IntStream.range(0, size).mapToDouble(rank -> weight(rank, exponent)).reduce(0, Double::sum);
+    return rank -> weight(rank, exponent) / total;
+  }
+
+  private static double weight(int rank, double exponent) {
+    return Math.pow(rank + 1.0, -exponent);
   }
 }

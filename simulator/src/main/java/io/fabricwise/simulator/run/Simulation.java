@@ -73,11 +73,12 @@ final class Simulation {
       double to = Math.min(Math.ceil(change), (Math.floor(from / every) + 1) * every);
       playUntil((from + to) / 2, tick, _ -> {});
       long begins = clock.time(from);
-      traffic.countPast(
+      traffic.beginPast(
           begins,
           begins + Math.round((to - from) * Times.SECOND),
           (from + to) / 2,
           -clock.firstSecond() / every);
+      traffic.endPast();
       from = to;
     }
     playUntil(JUST_BEFORE_START, tick, _ -> {});

@@ -18,7 +18,8 @@ class TrafficShapeTest {
   @Test
   void theThreadsSharesAddUpToTheWholeAndKeepEachRanksWeight() {
     var traffic = new Traffic(1, 1000, 0.9, 0.1, 0, 0, 0, 60);
-    List<Share> shares = Share.deal(new ActivePairs(traffic, 200, List.of(), 1), 200, 0.9, 4);
+    List<Share> shares =
+        Share.deal(new ActivePairs(traffic, 200, List.of(), 1), 200, _ -> true, 0.9, 4);
     var random = new SplittableRandom(1);
     double[] seen = new double[1000];
     for (Share share : shares) {
@@ -28,9 +29,9 @@ class TrafficShapeTest {
       }
     }
 
-    var zipf = new Zipf(1000, 0.9);
+    var shareOfRank = Zipf.shares(1000, 0.9);
     for (int rank = 0; rank < 1000; rank++) {
-      assertThat(seen[rank] / zipf.share(rank)).isBetween(0.6, 1.4);
+      assertThat(seen[rank] / shareOfRank.applyAsDouble(rank)).isBetween(0.6, 1.4);
     }
   }
 
@@ -72,7 +73,7 @@ class TrafficShapeTest {
     IntStream.range(0, draws).forEach(_ -> seen[zipf.next(random)]++);
 
     for (int rank : new int[] {0, 1, 10, 100, 150, 200, 999}) {
-      assertThat(seen[rank] / draws / zipf.share(rank))
+      assertThat(seen[rank] / draws / Zipf.shares(1000, 0.9).applyAsDouble(rank))
           .as("rank %s", rank)
           .isCloseTo(1, within(0.12));
     }
@@ -89,5 +90,7 @@ class TrafficShapeTest {
                 .filter(rank -> !pairs.at(rank, 60).equals(first.get(rank)))
                 .count())
         .isBetween(160L, 240L);
+    assertThat(IntStream.range(0, 2000))
+        .allMatch(rank -> pairs.at(rank, 6000).src() == first.get(rank).src());
   }
 }

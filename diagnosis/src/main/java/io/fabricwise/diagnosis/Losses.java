@@ -75,8 +75,8 @@ final class Losses {
         : Optional.of(faults.getLast());
   }
 
-  private static boolean isLater(UnexplainedLoss.Run run, Spell fault) {
-    return run.lastSeen() > fault.ended();
+  private boolean isLater(UnexplainedLoss.Run run, Spell fault) {
+    return unexplained.outlasts(run, fault.ended());
   }
 
   private Optional<UnexplainedLoss.Run> latestRun() {

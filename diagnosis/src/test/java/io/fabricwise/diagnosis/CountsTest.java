@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis;
 
+import io.fabricwise.model.Op;
 import static io.fabricwise.diagnosis.TinyFabric.deny;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
@@ -71,6 +72,39 @@ class CountsTest {
     assertThat(answer.context().earlier())
         .extracting(Loss::symptom)
         .containsExactly(Outcome.DISCARD);
+  }
+
+  /** Two links fail and are routed around, which leaves seconds 3 to 6 unsteady. */
+  private void rerouteTwice() {
+    for (int plane = 0; plane < 2; plane++) {
+      String agg = "agg-0-" + plane;
+      String spine = "spine-" + plane + "-1";
+      RecordId cut = fabric.at(4 + 2 * plane).link(Op.INSERT, agg, spine);
+      fabric.at(4.1 + 2 * plane).underive(agg, TinyFabric.member(2, spine), cut);
+    }
+  }
+
+  @Test
+  void transientsDoNotHideASilentLoss() {
+    rerouteTwice();
+    for (int second = 0; second < 12; second++) {
+      fabric.traffic(second, 1_000, second >= 3 && second <= 6 ? 700 : 1_000);
+    }
+
+    assertThat(askAt(13).loss())
+        .extracting(Loss::symptom, Loss::began, Loss::ended)
+        .containsExactly(Outcome.SILENT, instant(3), instant(7));
+  }
+
+  @Test
+  void whatTransientsLoseUncountedIsNoSilentLoss() {
+    rerouteTwice();
+    for (int second = 0; second < 12; second++) {
+      // A large flow meets the first failure, and an even share of the packets the second.
+      fabric.traffic(second, 1_000, second == 4 ? 600 : second == 6 ? 970 : 1_000);
+    }
+
+    assertThat(askAt(13).verdict()).isEqualTo(Verdict.NO_FAULT);
   }
 
   @Test

@@ -82,7 +82,8 @@ public final class PairCounts {
   }
 
   /**
-   * A switch that died takes its last counts with it, so its silence leaves an interval unknown.
+   * A switch that died takes its last counts with it, so its silence leaves an interval unknown, if
+   * packets ended there in it.
    */
   private boolean isKnown(Interval interval) {
     for (Map.Entry<String, Coverage> stream : coverage.entrySet()) {
@@ -94,8 +95,9 @@ public final class PairCounts {
                   .isPresent()
               || sweep.silence(device).intersects(Range.closedOpen(interval.from, interval.to));
       if (doubtful
-          && sweep.during(interval.from, interval.to).stream()
-              .anyMatch(phase -> phase.switches().contains(device))) {
+          && (device.equals(sweep.route().source())
+              || sweep.during(interval.from, interval.to + Counts.GRACE_MICROS).stream()
+              .anyMatch(phase -> phase.enders().contains(device)))) {
         return false;
       }
     }

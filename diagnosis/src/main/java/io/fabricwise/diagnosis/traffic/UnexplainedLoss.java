@@ -30,6 +30,9 @@ import java.util.TreeMap;
 public final class UnexplainedLoss {
   private static final int MAX_PLACES = 64;
 
+  /** Around a leak, packets may vanish uncounted for this long: in flight, or into a dead port. */
+  private static final long UNNOTICED = 50 * Times.MILLISECOND;
+
   /** One spell, which is {@code over} if clean traffic followed it. */
   public static final class Run {
     private final List<Interval> intervals;
@@ -64,17 +67,22 @@ public final class UnexplainedLoss {
     this.pair = pair;
     this.sweep = sweep;
     this.leaks = leaks;
-    List<Interval> steady =
+    List<Interval> telling =
         counts.intervals().stream()
-            .filter(interval -> interval.sent > 0 && isSteady(interval))
+            .filter(interval -> interval.sent > 0)
+            .filter(
+                interval ->
+                    isSteady(interval)
+                        || LossRuns.isSignificant(unexplained(interval), interval.sent))
             .toList();
-    long[] lost = steady.stream().mapToLong(this::unexplained).toArray();
-    for (LossRuns.Run run : LossRuns.find(steady, lost)) {
-      runs.add(
-          new Run(
-              steady.subList(run.first(), run.last() + 1),
-              Arrays.stream(lost, run.first(), run.last() + 1).sum(),
-              run.over()));
+    long[] lost = telling.stream().mapToLong(this::unexplained).toArray();
+    for (LossRuns.Run run : LossRuns.find(telling, lost)) {
+      List<Interval> own = telling.subList(run.first(), run.last() + 1);
+      List<Interval> steady = own.stream().filter(this::isSteady).toList();
+      // One large flow in flight can make one unsteady interval look lossy.
+      if (own.size() - steady.size() > 1 || !steady.isEmpty()) {
+        runs.add(new Run(own, Arrays.stream(lost, run.first(), run.last() + 1).sum(), run.over()));
+      }
     }
   }
 
@@ -91,10 +99,28 @@ public final class UnexplainedLoss {
                     || (leak.to() > from && leak.to() <= to));
   }
 
+  /** In an unsteady interval, only what the leaks cannot have lost even by way of packets in flight. */
   private long unexplained(Interval interval) {
-    return Math.max(
-        0,
-        interval.sent - interval.delivered - interval.dropped(drop -> isPredicted(drop, interval)));
+    long explained =
+        isSteady(interval)
+            ? interval.dropped(drop -> isPredicted(drop, interval))
+            : interval.dropped(_ -> true) + uncounted(interval);
+    return Math.max(0, interval.sent - interval.delivered - explained);
+  }
+
+  /** The packets that the leaks around an interval may have lost without any switch counting them. */
+  private long uncounted(Interval interval) {
+    long from = interval.from - Counts.GRACE_MICROS;
+    long to = interval.to + Counts.GRACE_MICROS;
+    double micros = 0;
+    for (Leak leak : leaks) {
+      if (leak.from() <= to && leak.to() > from) {
+        boolean counted = interval.dropped(drop -> PairCounts.explains(leak.site(), drop)) > 0;
+        long overlap = Math.min(leak.to(), interval.to) - Math.max(leak.from(), interval.from);
+        micros += leak.branch().share() * (UNNOTICED + (counted ? 0 : Math.max(0, overlap)));
+      }
+    }
+    return Math.round(interval.sent * micros / (interval.to - interval.from));
   }
 
   private boolean isPredicted(Interval.Drop drop, Interval interval) {
@@ -105,6 +131,16 @@ public final class UnexplainedLoss {
   /** In order. */
   public List<Run> runs() {
     return runs;
+  }
+
+  /**
+   * Whether a run went on after a time. Within its last interval, that is judged by how much of an
+   * interval's usual loss had come about.
+   */
+  public boolean outlasts(Run run, long time) {
+    Interval last = run.intervals.getLast();
+    double usual = run.intervals.stream().mapToDouble(each -> share(List.of(each))).max().orElseThrow();
+    return last.from + (long) ((last.to - last.from) * share(List.of(last)) / usual) > time;
   }
 
   /** Asks every switch on the branches where the run's packets went. */
@@ -163,14 +199,21 @@ public final class UnexplainedLoss {
   }
 
   /**
-   * Leaves out the first and last intervals where it can, since the loss filled only part of them.
+   * The share on the paths as they were at the end. It leaves out the first and last intervals where
+   * it can, since the loss filled only part of them.
    */
   private double share(Run run) {
     int size = run.intervals.size();
+    long rerouted = sweep.phases().get(sweep.indexAt(run.lastSeen() - 1)).from();
     List<Interval> whole =
-        size < 3 ? run.intervals : run.intervals.subList(1, run.over ? size - 1 : size);
-    return (double) whole.stream().mapToLong(this::unexplained).sum()
-        / whole.stream().mapToLong(interval -> interval.sent).sum();
+        (size < 3 ? run.intervals : run.intervals.subList(1, run.over ? size - 1 : size))
+            .stream().filter(interval -> interval.from >= rerouted).toList();
+    return share(whole.isEmpty() ? List.of(run.intervals.getLast()) : whole);
+  }
+
+  private double share(List<Interval> intervals) {
+    return (double) intervals.stream().mapToLong(this::unexplained).sum()
+        / intervals.stream().mapToLong(interval -> interval.sent).sum();
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.fabricwise.simulator.generator;
 
+import io.fabricwise.simulator.scenario.Names;
 import static io.fabricwise.simulator.generator.Draft.lasting;
 import static io.fabricwise.simulator.generator.Draft.rack;
 
@@ -73,7 +74,7 @@ final class Decoys {
   private static String app(Draft d) {
     List<String> busy = List.of("routing", "ecmp", "acl", "te", "topology", "tenant", "mitigation");
     return d.any(
-        (d.oneIn(4) ? Draft.APPS : busy).stream().filter(a -> !d.leftAlone.contains(a)).toList());
+        (d.oneIn(4) ? Names.APPS : busy).stream().filter(a -> !d.leftAlone.contains(a)).toList());
   }
 
   private static void deploy(Draft d, Span when) {

@@ -1,5 +1,6 @@
 package io.fabricwise.simulator.generator;
 
+import io.fabricwise.simulator.scenario.Names;
 import io.fabricwise.simulator.control.Controllers;
 import io.fabricwise.simulator.fabric.Fabric;
 import io.fabricwise.simulator.generator.Walk.Way;
@@ -25,12 +26,6 @@ import java.util.stream.IntStream;
 final class Draft {
   /** When the question is asked, and its window ends. */
   static final double ASKED_AT = 12;
-
-  static final List<String> APPS =
-      Controllers.DEVICES.stream()
-          .filter(device -> device.startsWith("app-"))
-          .map(device -> device.substring("app-".length()))
-          .toList();
 
   /** One hop of the pair's healthy paths. */
   record Hop(String from, String to) {
@@ -184,7 +179,7 @@ final class Draft {
 
   /** The app that usually does a job, or now and then any other. */
   String usually(String app) {
-    return oneIn(6) ? any(APPS) : app;
+    return oneIn(6) ? any(Names.APPS) : app;
   }
 
   /** Adds a change, and returns its id. */

@@ -59,13 +59,25 @@ public final class Judge {
       return new Ruling(Grade.INCOMPLETE, "missing " + json.path("missing"));
     }
     double until = (double) (Times.of(answer.window().until()) - clock.time(0)) / Times.SECOND;
-    var window = new Span(asked.about().from(), until + 1e-6);
+    return rule(asked, new Span(asked.about().from(), until + 1e-6), answer, json);
+  }
+
+  /** Loss within the convergence of a failure is not scored: an answer may explain it or pass it over. */
+  private Ruling rule(Question asked, Span window, Answer answer, JsonNode json) {
     Optional<Finding> finding = oracle.find(window);
     if (finding.isEmpty()) {
       return new Ruling(Grade.WRONG, "the oracle has no truth for " + window);
     }
-    return mistake(asked, window, finding.get(), json)
-        .or(() -> wrongPlace(finding.get(), answer))
+    Optional<String> mistake =
+        mistake(asked, window, finding.get(), json).or(() -> wrongPlace(finding.get(), answer));
+    Span spell = finding.get().spell();
+    if (mistake.isPresent() && finding.get().share() > 0 && oracle.isWithinConvergence(spell)) {
+      Ruling without = rule(asked, new Span(window.from(), spell.from()), answer, json);
+      return without.grade() == Grade.WRONG
+          ? new Ruling(Grade.WRONG, mistake.get())
+          : new Ruling(without.grade(), "passes over loss within convergence");
+    }
+    return mistake
         .map(why -> new Ruling(Grade.WRONG, why))
         .orElseGet(
             () ->

@@ -81,10 +81,19 @@ public final class Oracle {
 
   private boolean hasConverged(double seconds) {
     double since = seconds - scenario.fabric().convergeMillis() / 1000;
+    return failures().noneMatch(failure -> since < failure.at() && failure.at() <= seconds);
+  }
+
+  /** Whether a spell began with a failure, and was over before routing had to have avoided that. */
+  boolean isWithinConvergence(Span spell) {
+    return spell.seconds() * 1000 < scenario.fabric().convergeMillis()
+        && failures().anyMatch(failure -> failure.at() == spell.from());
+  }
+
+  private Stream<Change> failures() {
     return scenario.changes().stream()
         .filter(
-            c -> c.action() instanceof Change.LinkDown || c.action() instanceof Change.SwitchDown)
-        .noneMatch(failure -> since < failure.at() && failure.at() <= seconds);
+            c -> c.action() instanceof Change.LinkDown || c.action() instanceof Change.SwitchDown);
   }
 
   private Controllers load(

@@ -1,5 +1,6 @@
 package io.fabricwise.simulator.generator;
 
+import com.google.common.collect.Iterables;
 import com.google.common.base.Throwables;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Question;
@@ -23,13 +24,15 @@ import java.util.stream.LongStream;
  *
  * @param kinds for each kind, how many answers got each grade
  * @param misses every incident that was not answered rightly
+ * @param unscored the right answers that passed over loss which is not scored
  */
 public record Survey(
     long seed,
     int count,
     Map<Grade, Integer> total,
     Map<Kind, Map<Grade, Integer>> kinds,
-    List<Outcome> misses) {
+    List<Outcome> misses,
+    List<Outcome> unscored) {
   private static final String ROW = "%-22s%7s%13s%12s%7s";
 
   public record Outcome(long seed, Kind kind, Grade grade, String reason) {}
@@ -55,7 +58,8 @@ public record Survey(
         count,
         total,
         kinds,
-        outcomes.stream().filter(o -> o.grade() != Grade.RIGHT).toList());
+        outcomes.stream().filter(o -> o.grade() != Grade.RIGHT).toList(),
+ outcomes.stream().filter(o -> o.grade() == Grade.RIGHT && !o.reason().isEmpty()).toList());
   }
 
   private static Map<Grade, Integer> zeros() {
@@ -95,7 +99,7 @@ public record Survey(
     lines.add(ROW.formatted("kind", "right", "unconfirmed", "incomplete", "wrong"));
     kinds.forEach((kind, grades) -> lines.add(row(kind.toString(), grades)));
     lines.add(row("all", total));
-    for (Outcome miss : misses) {
+    for (Outcome miss : Iterables.concat(misses, unscored)) {
       lines.add(
           "seed %s (%s) is %s: %s"
               .formatted(miss.seed(), miss.kind(), miss.grade(), miss.reason()));

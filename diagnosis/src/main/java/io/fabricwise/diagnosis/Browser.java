@@ -9,6 +9,7 @@ import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.Lagging;
 import io.fabricwise.model.answer.Listing;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Vertex;
@@ -135,7 +136,7 @@ public final class Browser {
     long end = until == null ? history.now() : Math.min(history.now(), Times.of(until));
     history.including(devices, end);
     for (String device : devices) {
-      if (history.mark(device) >= history.now() - Scope.MAX_PULL_BACK) {
+      if (history.mark(device) >= history.now() - Lagging.AFTER_MICROS) {
         end = Math.min(end, history.mark(device));
       }
     }
@@ -144,7 +145,7 @@ public final class Browser {
 
   private long start(long since, long end) {
     require(
-        since <= Math.min(history.now(), end + Scope.MAX_PULL_BACK),
+        since <= Math.min(history.now(), end + Lagging.AFTER_MICROS),
         "the window begins at %s, after its end",
         Times.format(since));
     return Math.max(1, Math.min(since, end));

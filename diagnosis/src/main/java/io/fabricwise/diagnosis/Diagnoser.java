@@ -109,7 +109,7 @@ public final class Diagnoser {
     Marks marks = new Marks(history);
     long time = at == null ? marks.now() : Math.min(marks.now(), Times.of(at));
     Coverage coverage = requireNonNull(marks.including(List.of(device), time).get(device));
-    if (coverage.completeThrough() >= marks.now() - Scope.MAX_PULL_BACK) {
+    if (coverage.completeThrough() >= marks.now() - Lagging.AFTER_MICROS) {
       time = Math.min(time, coverage.completeThrough());
     }
     Result<StateRecord> result = marks.read(Ancestry.select(new Cause.ByKey(device, key), time));
@@ -147,7 +147,7 @@ public final class Diagnoser {
                 proof.vertices().stream().map(Vertex::device),
                 missing.stream().map(Missing::device))
             .toList();
-    List<Lagging> lagging = history.behind(touched, history.now() - Scope.MAX_PULL_BACK);
+    List<Lagging> lagging = history.behind(touched, history.now() - Lagging.AFTER_MICROS);
     return packet == null
         ? Explanation.of(missing, lagging, roots, proof.vertices())
         : new Explanation(missing, lagging, packet, roots, proof.vertices());

@@ -7,6 +7,7 @@ import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.Lagging;
 import io.fabricwise.model.answer.LossList;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Question;
@@ -46,7 +47,7 @@ public final class LossSearch {
   }
 
   public LossList losses(@Nullable Instant since, @Nullable Instant until, int limit) {
-    long settled = history.now() - Scope.MAX_PULL_BACK;
+    long settled = history.now() - Lagging.AFTER_MICROS;
     long to = whole(until == null ? settled : Math.min(settled, Times.of(until)));
     long longest = Math.max(1, maxDeviceSeconds / Math.max(1, devices.size())) * Times.SECOND;
     long from = since == null ? to - Math.min(longest, 15 * Times.MINUTE) : whole(Times.of(since));

@@ -52,9 +52,6 @@ record Scope(
     long earliestEnd,
     long recordingBegan) {
 
-  /** A device that is further behind than this is lagging. */
-  static final long MAX_PULL_BACK = 3 * Times.SECOND;
-
   private static final long DEFAULT_WINDOW = 15 * Times.MINUTE;
 
   /** The question could not be placed in the recorded history. */
@@ -84,7 +81,7 @@ record Scope(
     Route route = inventory.route(ends, headers(question, ends));
 
     // Starting from these marks spares most questions a second attempt.
-    long earliestEnd = now - MAX_PULL_BACK;
+    long earliestEnd = now - Lagging.AFTER_MICROS;
     List<Read<?>> reads = new ArrayList<>(List.of(Marks.of(route.source(), asked)));
     if (asked > earliestEnd) {
       inventory.controlPlane().forEach(device -> reads.add(Marks.of(device, asked)));
@@ -172,7 +169,7 @@ record Scope(
     Set<String> lacking = missing.stream().map(Missing::device).collect(Collectors.toSet());
     return Stream.concat(
             history.behind(lacking, end).stream(),
-            history.behind(touched, Math.min(asked, history.now() - MAX_PULL_BACK)).stream())
+            history.behind(touched, Math.min(asked, history.now() - Lagging.AFTER_MICROS)).stream())
         .distinct()
         .sorted(Comparator.comparing(Lagging::device))
         .toList();

@@ -1,11 +1,11 @@
 package io.fabricwise.diagnosis;
 
-import io.fabricwise.model.Op;
 import static io.fabricwise.diagnosis.TinyFabric.deny;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;

@@ -97,7 +97,7 @@ public final class PairCounts {
       if (doubtful
           && (device.equals(sweep.route().source())
               || sweep.during(interval.from, interval.to + Counts.GRACE_MICROS).stream()
-              .anyMatch(phase -> phase.enders().contains(device)))) {
+                  .anyMatch(phase -> phase.enders().contains(device)))) {
         return false;
       }
     }

@@ -99,7 +99,9 @@ public final class UnexplainedLoss {
                     || (leak.to() > from && leak.to() <= to));
   }
 
-  /** In an unsteady interval, only what the leaks cannot have lost even by way of packets in flight. */
+  /**
+   * In an unsteady interval, only what the leaks cannot have lost even by way of packets in flight.
+   */
   private long unexplained(Interval interval) {
     long explained =
         isSteady(interval)
@@ -108,7 +110,9 @@ public final class UnexplainedLoss {
     return Math.max(0, interval.sent - interval.delivered - explained);
   }
 
-  /** The packets that the leaks around an interval may have lost without any switch counting them. */
+  /**
+   * The packets that the leaks around an interval may have lost without any switch counting them.
+   */
   private long uncounted(Interval interval) {
     long from = interval.from - Counts.GRACE_MICROS;
     long to = interval.to + Counts.GRACE_MICROS;
@@ -139,7 +143,8 @@ public final class UnexplainedLoss {
    */
   public boolean outlasts(Run run, long time) {
     Interval last = run.intervals.getLast();
-    double usual = run.intervals.stream().mapToDouble(each -> share(List.of(each))).max().orElseThrow();
+    double usual =
+        run.intervals.stream().mapToDouble(each -> share(List.of(each))).max().orElseThrow();
     return last.from + (long) ((last.to - last.from) * share(List.of(last)) / usual) > time;
   }
 
@@ -199,8 +204,8 @@ public final class UnexplainedLoss {
   }
 
   /**
-   * The share on the paths as they were at the end. It leaves out the first and last intervals where
-   * it can, since the loss filled only part of them.
+   * The share on the paths as they were at the end. It leaves out the first and last intervals
+   * where it can, since the loss filled only part of them.
    */
   private double share(Run run) {
     int size = run.intervals.size();

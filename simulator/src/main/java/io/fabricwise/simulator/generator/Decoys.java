@@ -1,12 +1,12 @@
 package io.fabricwise.simulator.generator;
 
-import io.fabricwise.simulator.scenario.Names;
 import static io.fabricwise.simulator.generator.Draft.lasting;
 import static io.fabricwise.simulator.generator.Draft.rack;
 
 import io.fabricwise.simulator.fabric.Addresses;
 import io.fabricwise.simulator.generator.Draft.Hop;
 import io.fabricwise.simulator.generator.Faults.Fault;
+import io.fabricwise.simulator.scenario.Names;
 import io.fabricwise.simulator.scenario.Span;
 import java.util.List;
 

@@ -1,9 +1,8 @@
 package io.fabricwise.simulator.generator;
 
-import io.fabricwise.simulator.scenario.Names;
-import io.fabricwise.simulator.control.Controllers;
 import io.fabricwise.simulator.fabric.Fabric;
 import io.fabricwise.simulator.generator.Walk.Way;
+import io.fabricwise.simulator.scenario.Names;
 import io.fabricwise.simulator.scenario.Scenario;
 import io.fabricwise.simulator.scenario.ScenarioException;
 import io.fabricwise.simulator.scenario.ScenarioReader;

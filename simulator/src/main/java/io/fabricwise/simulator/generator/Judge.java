@@ -62,7 +62,10 @@ public final class Judge {
     return rule(asked, new Span(asked.about().from(), until + 1e-6), answer, json);
   }
 
-  /** Loss within the convergence of a failure is not scored: an answer may explain it or pass it over. */
+  /**
+   * Loss within the convergence of a failure is not scored: an answer may explain it or pass it
+   * over.
+   */
   private Ruling rule(Question asked, Span window, Answer answer, JsonNode json) {
     Optional<Finding> finding = oracle.find(window);
     if (finding.isEmpty()) {

@@ -1,7 +1,7 @@
 package io.fabricwise.simulator.generator;
 
-import com.google.common.collect.Iterables;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.history.History;
@@ -59,7 +59,7 @@ public record Survey(
         total,
         kinds,
         outcomes.stream().filter(o -> o.grade() != Grade.RIGHT).toList(),
- outcomes.stream().filter(o -> o.grade() == Grade.RIGHT && !o.reason().isEmpty()).toList());
+        outcomes.stream().filter(o -> o.grade() == Grade.RIGHT && !o.reason().isEmpty()).toList());
   }
 
   private static Map<Grade, Integer> zeros() {

@@ -19,6 +19,7 @@ import java.util.List;
 
 /** Moves confirmed entries from a tail to its catalog. For one thread at a time. */
 final class Sealer {
+  private static final int STATE_ROWS = 256;
   private static final int STATE_BYTES = 128 << 10;
   private static final int COUNTS_BLOCKS = 16;
   private static final int COUNTS_BYTES = 8 << 10;
@@ -41,7 +42,7 @@ final class Sealer {
 
   private static boolean isFull(StreamKind kind, long entries, int bytes) {
     return switch (kind) {
-      case STATE -> entries >= StateBlock.MAX_ROWS || bytes >= STATE_BYTES;
+      case STATE -> entries >= STATE_ROWS || bytes >= STATE_BYTES;
       case COUNTS -> entries >= COUNTS_BLOCKS || bytes >= COUNTS_BYTES;
       case PACKETS -> entries >= 1;
     };

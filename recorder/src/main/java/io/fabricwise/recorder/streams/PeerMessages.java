@@ -71,10 +71,7 @@ final class PeerMessages {
 
   private static void check(Copy copy) {
     check(copy.getHead());
-    require(
-        !copy.hasHashAfterExpired()
-            || (copy.getHead().getKind() != Kind.KIND_STATE && copy.getFirstSeq() >= 1),
-        "state does not expire");
+    require(!copy.hasHashAfterExpired() || copy.getFirstSeq() >= 1, "seq starts at 1");
     if (copy.hasTail()) {
       BatchCheck.checkHeader(copy.getTail());
     }

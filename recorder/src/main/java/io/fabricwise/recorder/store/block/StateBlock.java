@@ -12,7 +12,8 @@ import java.util.function.LongPredicate;
  * number of each form, and the times. Immutable. One row can be read without decoding the others.
  */
 public final class StateBlock implements Shelf.Cached {
-  public static final int MAX_ROWS = 256;
+  // Well over what is ever sealed. It bounds what a malformed block can make a reader allocate.
+  private static final int MAX_ROWS = 1024;
 
   /** Receives state changes. Equal keys have equal fingerprints, in any block. */
   public interface KeyVisitor {

@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.store;
 
+import com.google.protobuf.ByteString;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.codec.Wire;
@@ -55,7 +56,8 @@ enum JournalRecord {
     return out.toBytes();
   }
 
-  static byte[] progress(int stream, long length, long hash, Mark mark, Confirmed confirmed) {
+  static byte[] progress(
+      int stream, long length, long hash, Mark mark, Confirmed confirmed, ByteString note) {
     Wire.Out out = PROGRESS.begin(stream);
     out.unsigned(length);
     out.leading(hash, Replay.HASH_BYTES);
@@ -64,6 +66,7 @@ enum JournalRecord {
     out.signed(length - confirmed.length());
     out.signed(length - confirmed.mark().seq());
     out.signed(mark.time() - confirmed.mark().time());
+    out.bytes(note.toByteArray());
     return out.toBytes();
   }
 

@@ -2,6 +2,7 @@ package io.fabricwise.recorder.store;
 
 import static io.fabricwise.model.Checks.require;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.codec.Wire;
@@ -74,8 +75,9 @@ final class Replay implements Journal.Replay {
     Confirmed confirmed =
         new Confirmed(
             length - in.signed(), new Mark(length - in.signed(), mark.time() - in.signed()));
+    ByteString note = ByteString.copyFrom(in.bytes());
     if (stream != null && holds(stream, length, hash)) {
-      stream.restoreProgress(mark, confirmed, position);
+      stream.restoreProgress(mark, confirmed, note, position);
     }
   }
 

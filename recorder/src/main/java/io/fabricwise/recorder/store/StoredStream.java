@@ -50,6 +50,7 @@ final class StoredStream implements StreamLog {
   private long hash;
   private long lastTime;
   private Mark mark = Mark.NONE;
+  private ByteString note = ByteString.EMPTY;
 
   // Guarded by this.
   private final RelationSet relations = new RelationSet();
@@ -189,6 +190,17 @@ final class StoredStream implements StreamLog {
   }
 
   @Override
+  public ByteString note() {
+    return note;
+  }
+
+  @Override
+  public synchronized void writeNote(ByteString newNote) {
+    note = newNote;
+    journalProgress();
+  }
+
+  @Override
   public synchronized void truncate(long shorter) {
     check(shorter >= confirmed.length(), "%s cannot drop confirmed entries", id);
     dropAfter(shorter);
@@ -221,7 +233,7 @@ final class StoredStream implements StreamLog {
 
   private void journalProgress() {
     progressPosition =
-        lane.journal().append(JournalRecord.progress(number, length, hash, mark, confirmed));
+        lane.journal().append(JournalRecord.progress(number, length, hash, mark, confirmed, note));
     progressUnsaved = false;
   }
 
@@ -288,7 +300,9 @@ final class StoredStream implements StreamLog {
     }
   }
 
-  synchronized void restoreProgress(Mark savedMark, Confirmed saved, long position) {
+  synchronized void restoreProgress(
+      Mark savedMark, Confirmed saved, ByteString savedNote, long position) {
+    note = savedNote;
     mark = savedMark;
     confirmed = saved;
     progressPosition = position;

@@ -75,6 +75,12 @@ public interface StreamLog {
   /** Moves the confirmed part forwards. It is visible at once, and may be saved lazily. */
   void confirm(Confirmed confirmed);
 
+  /** The protocol's note about this stream, which is usually empty. */
+  ByteString note();
+
+  /** Replaces the note, a few dozen bytes. The confirmed position is saved with it. */
+  void writeNote(ByteString note);
+
   /** Drops the unconfirmed entries after {@code length}. The mark is already within it. */
   void truncate(long length);
 

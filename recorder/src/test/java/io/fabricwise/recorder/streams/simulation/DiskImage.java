@@ -24,6 +24,7 @@ final class DiskImage {
     final List<Long> hashes = new ArrayList<>();
 
     Mark mark = Mark.NONE;
+    ByteString note = ByteString.EMPTY;
     Confirmed confirmed = Confirmed.NOTHING;
 
     Log(long began) {
@@ -64,6 +65,7 @@ final class DiskImage {
       copy.entries.addAll(entries);
       copy.hashes.addAll(hashes.subList(1, hashes.size()));
       copy.mark = mark;
+      copy.note = note;
       copy.confirmed = confirmed;
       return copy;
     }

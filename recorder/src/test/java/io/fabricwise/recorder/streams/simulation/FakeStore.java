@@ -239,6 +239,21 @@ final class FakeStore implements StreamStore {
     }
 
     @Override
+    public ByteString note() {
+      return log.note;
+    }
+
+    @Override
+    public void writeNote(ByteString note) {
+      Confirmed confirmed = log.confirmed;
+      change(
+          each -> {
+            each.note = note;
+            each.confirmed = confirmed;
+          });
+    }
+
+    @Override
     public void truncate(long length) {
       check(length >= log.confirmed.length() && length >= log.mark.seq(), "%s: bad cut", id);
       change(each -> each.truncate(length));

@@ -176,7 +176,7 @@ final class Outbox {
       mark = Math.max(mark, horizon);
     }
     long through = lastSeq == last && failure == null ? mark : markInside(builder);
-    frame.add(builder.setCompleteThrough(through).build());
+    frame.add(builder.setCompleteThrough(through).setClaimed(claim == null).build());
     if (acknowledged == taken) {
       takenSince = untakenSince;
     } else {

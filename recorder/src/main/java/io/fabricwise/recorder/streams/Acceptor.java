@@ -12,6 +12,7 @@ import io.fabricwise.recorder.store.shelf.ShelfException;
 import io.fabricwise.wire.Batch;
 import io.fabricwise.wire.Kind;
 import io.fabricwise.wire.Refusal;
+import io.fabricwise.wire.peer.Rank;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,13 +26,12 @@ final class Acceptor {
   private static final Logger LOG = LoggerFactory.getLogger(Acceptor.class);
   private static final int COMPARE_BYTES = 1 << 20;
 
-  /** Each stream takes heap for as long as it is kept, however little it holds. */
-  private static final long MAX_STREAMS = Runtime.getRuntime().maxMemory() / (8 << 10);
-
   private final Replica replica;
+  private final long maxStreams;
 
-  Acceptor(Replica replica) {
+  Acceptor(Replica replica, long maxStreams) {
     this.replica = replica;
+    this.maxStreams = maxStreams;
   }
 
   /** The batch has passed {@link BatchCheck}. */
@@ -62,7 +62,8 @@ final class Acceptor {
     if (highest > batch.getIncarnation()) {
       certain = !logs.getLast().confirmed().isNothing();
     } else {
-      Verdict verdict = fit(batch.toBuilder().setCompleteThrough(batch.getBegan() - 1).build());
+      Verdict verdict =
+          fit(batch.toBuilder().clearClaimed().setCompleteThrough(batch.getBegan() - 1).build());
       switch (verdict) {
         case Verdict.Differs differs -> certain = differs.certain();
         case Verdict.Refused refused -> certain = refused.certain();
@@ -88,11 +89,18 @@ final class Acceptor {
     if (batch.getFirstSeq() > length + 1) {
       return new Verdict.Hole(length + 1);
     }
+    // A firm batch would make firm whatever a rival has left before it.
+    if (log != null && batch.getClaimed() && !Ranking.isPlain(log)) {
+      long firm = Ranking.reach(log, Rank.RANK_FIRM).length();
+      if (batch.getFirstSeq() > firm + 1) {
+        return new Verdict.Hole(firm + 1);
+      }
+    }
     if (log == null && batch.getEntriesCount() == 0 && batch.getCompleteThrough() == 0) {
       return new Verdict.Empty();
     }
-    if (log == null && replica.size() >= MAX_STREAMS) {
-      return new Verdict.Full(MAX_STREAMS);
+    if (log == null && replica.size() >= maxStreams) {
+      return new Verdict.Full(maxStreams);
     }
     Verdict objection = log == null ? checkBeginning(device, batch) : checkAgainst(log, batch);
     if (objection == null && device != null) {
@@ -132,10 +140,16 @@ final class Acceptor {
 
   private Verdict write(StreamLog log, Batch batch) {
     Mark mark = new Mark(Wires.lastSeq(batch), batch.getCompleteThrough());
+    if (!batch.getClaimed() && (mark.seq() > log.length() || mark.time() > log.mark().time())) {
+      Ranking.endFirmPart(log);
+    }
     if (mark.seq() > log.length()) {
       replica.append(log, newEntries(log, batch));
     }
     replica.raiseMark(log, mark);
+    if (batch.getClaimed()) {
+      Ranking.promote(log, Rank.RANK_FIRM, mark);
+    }
     Confirmed confirmed = log.confirmed();
     return new Verdict.Held(
         log,

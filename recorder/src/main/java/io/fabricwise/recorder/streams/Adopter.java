@@ -11,6 +11,7 @@ import io.fabricwise.recorder.store.StreamLog.Confirmed;
 import io.fabricwise.wire.Batch;
 import io.fabricwise.wire.peer.Copy;
 import io.fabricwise.wire.peer.Head;
+import io.fabricwise.wire.peer.Rank;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,7 +31,8 @@ final class Adopter {
 
   Adopter(Replica replica) {
     this.replica = replica;
-    this.acceptor = new Acceptor(replica);
+    // A peer's tail may have been acknowledged, so no limit turns it away.
+    this.acceptor = new Acceptor(replica, Long.MAX_VALUE);
   }
 
   /** Confirms what this replica holds already, if the peer has confirmed the same. */
@@ -54,7 +56,7 @@ final class Adopter {
     if (!Extent.NONE.covers(Extent.confirmed(copy.getHead()))) {
       adoptConfirmed(copy);
     }
-    boolean conflicts = copy.hasTail() && !offerTail(copy.getTail(), copy.getHashBeforeTail());
+    boolean conflicts = copy.hasTail() && !offerTail(copy);
     // The tail was cut to follow what this replica held, so after a withdrawal it must ask again.
     if (withdrawals != replica.withdrawals()) {
       return Rest.MORE;
@@ -132,12 +134,21 @@ final class Adopter {
     }
   }
 
-  private boolean offerTail(Batch tail, long hashBefore) {
-    StreamId id = Wires.id(tail);
-    StreamLog log = replica.find(id);
+  private boolean offerTail(Copy copy) {
+    Batch tail = copy.getTail();
+    StreamLog log = replica.find(Wires.id(tail));
     // The tail of a losing writer must not be grafted onto the winner's prefix.
-    return (log == null || continues(log, tail, hashBefore))
-        && acceptor.offer(tail) instanceof Verdict.Held;
+    if (log != null && !continues(log, tail, copy.getHashBeforeTail())) {
+      return false;
+    }
+    // The hash has shown that all before the tail is the peer's too, so it takes the same rank.
+    boolean plain = log == null || Ranking.isPlain(log);
+    if (acceptor.offer(plain ? tail : tail.toBuilder().clearClaimed().build())
+        instanceof Verdict.Held held) {
+      Ranking.promote(held.log(), tail.getClaimed() ? Rank.RANK_FIRM : copy.getRank(), held.mark());
+      return true;
+    }
+    return false;
   }
 
   private static boolean continues(StreamLog log, Batch tail, long hashBefore) {

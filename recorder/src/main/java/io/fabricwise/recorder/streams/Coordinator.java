@@ -17,7 +17,8 @@ final class Coordinator {
   static final long TIMEOUT = 2 * SECOND;
 
   /** A round's parts have the ids from {@code firstId} on. */
-  private record Running(Round round, long firstId, long deadline, Runnable finished) {}
+  private record Running(
+      Round round, long firstId, long deadline, Runnable counted, Runnable finished) {}
 
   private final Host host;
   private final Network network;
@@ -36,7 +37,12 @@ final class Coordinator {
   }
 
   void start(Round round, Runnable finished) {
-    Running run = new Running(round, nextId, host.now() + TIMEOUT, finished);
+    start(round, () -> {}, finished);
+  }
+
+  /** Runs {@code counted} after the first round, and {@code finished} after the last. */
+  void start(Round round, Runnable counted, Runnable finished) {
+    Running run = new Running(round, nextId, host.now() + TIMEOUT, counted, finished);
     for (Round.Part part : round.parts()) {
       PeerMessage message =
           PeerMessage.newBuilder().setPropose(round.proposal(part, nextId++, clock.now())).build();
@@ -90,6 +96,11 @@ final class Coordinator {
           PeerMessage.newBuilder().setConfirm(run.round().confirmation(part, id++)).build();
       network.send(part.node, Wires.link(part.lane), message);
     }
-    run.finished().run();
+    run.counted().run();
+    if (run.round().beginLocking()) {
+      start(run.round(), run.finished());
+    } else {
+      run.finished().run();
+    }
   }
 }

@@ -99,9 +99,16 @@ final class DiskWitness {
     return false;
   }
 
+  /** Goes to the disk with the first vote, so that a disk that has voted never looks emptied. */
+  void saveFirstGeneration() {
+    if (generation == 0) {
+      save(false);
+    }
+  }
+
   /** The generation stands still while the disk is in doubt, so the doubt survives a restart. */
   void save(boolean caughtUp) {
-    if (saving || !host.store().hasRoom(Lane.STATE)) {
+    if ((saving && generation > 0) || !host.store().hasRoom(Lane.STATE)) {
       return;
     }
     // Under an old map, a node may not know of all the shards that it has to catch up on.
@@ -130,7 +137,7 @@ final class DiskWitness {
       host.afterSync(
           Lane.STATE,
           () -> {
-            syncedGeneration = written;
+            syncedGeneration = Math.max(syncedGeneration, written);
             saving = false;
           });
     }

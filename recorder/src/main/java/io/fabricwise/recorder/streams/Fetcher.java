@@ -12,8 +12,8 @@ import io.fabricwise.recorder.streams.Network.Link;
 import io.fabricwise.wire.peer.Copies;
 import io.fabricwise.wire.peer.Copy;
 import io.fabricwise.wire.peer.Fetch;
-import io.fabricwise.wire.peer.Head;
 import io.fabricwise.wire.peer.PeerMessage;
+import io.fabricwise.wire.peer.Rank;
 import io.fabricwise.wire.peer.Wanted;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -70,6 +70,7 @@ final class Fetcher {
   private final Peers peers;
   private final Standing standing;
   private final Adopter adopter;
+  private final Arbiter arbiter;
   private final Consumer<StreamId> onCopied;
   private final List<Errands> queues = new ArrayList<>();
   private long copiedBytes;
@@ -80,12 +81,14 @@ final class Fetcher {
       Peers peers,
       Standing standing,
       Adopter adopter,
+      Arbiter arbiter,
       Consumer<StreamId> onCopied) {
     this.host = host;
     this.replica = replica;
     this.peers = peers;
     this.standing = standing;
     this.adopter = adopter;
+    this.arbiter = arbiter;
     this.onCopied = onCopied;
   }
 
@@ -194,10 +197,11 @@ final class Fetcher {
         wanted.remove();
       } else if (queue.urgent || !isClaimed(id)) {
         queue.asked.add(id);
+        Wanted.Builder stream = Wanted.newBuilder().setRank(standing.rankOwed(queue.peer, id));
         fetch.addStreams(
             log == null
-                ? Wanted.newBuilder().setHead(Wires.emptyHead(id))
-                : Wanted.newBuilder().setHead(Wires.head(log)).setHash(log.hashAt(log.length())));
+                ? stream.setHead(Wires.emptyHead(id))
+                : stream.setHead(Wires.head(log)).setHash(log.hashAt(log.length())));
       }
     }
     if (queue.asked.isEmpty()) {
@@ -222,19 +226,7 @@ final class Fetcher {
       if (!host.store().hasRoom(Lane.of(id.kind()))) {
         continue;
       }
-      Head head = copy.getHead();
-      boolean unconfirmed = copy.hasTail() && !Extent.confirmed(head).covers(Extent.written(head));
-      boolean early = unconfirmed && !standing.mayTakeTail(queue.peer, id);
-      Adopter.Rest rest = adopter.adopt(early ? copy.toBuilder().clearTail().build() : copy);
-      if (early
-          || (unconfirmed
-              && rest == Adopter.Rest.CONFLICTS
-              && standing.abstains(queue.peer, head))) {
-        queue.wanted.putLast(id, queue.wanted.getOrDefault(id, standing.goal(head)));
-      } else if (rest != Adopter.Rest.MORE && !queue.owedSince.contains(id)) {
-        queue.wanted.remove(id);
-        standing.copiedAll(queue.peer, id);
-      }
+      take(queue, id, copy, copies.getRun());
       onCopied.accept(id);
     }
     boolean full = copies.getSerializedSize() >= maxBytes(queue);
@@ -247,6 +239,29 @@ final class Fetcher {
             queue.notBefore = queue.sentAt + resumeAt;
           }
         });
+  }
+
+  private void take(Errands queue, StreamId id, Copy copy, long run) {
+    String peer = queue.peer;
+    boolean early =
+        copy.hasTail()
+            && (!standing.mayTakeTail(peer, id)
+                || copy.getRank() != standing.rankOwed(peer, id)
+                || (copy.getRank() == Rank.RANK_LOCKED && !peers.isInRun(peer, run)));
+    Adopter.Rest rest = adopter.adopt(early ? copy.toBuilder().clearTail().build() : copy);
+    boolean disputed =
+        rest == Adopter.Rest.CONFLICTS && standing.mayHaveWon(peer, id, copy.getRank());
+    if (disputed) {
+      arbiter.onConflict(peer, id, copy.getRank());
+    }
+    if (early || disputed) {
+      queue.wanted.putLast(id, queue.wanted.getOrDefault(id, standing.goal(copy.getHead())));
+    } else if (rest != Adopter.Rest.MORE && !queue.owedSince.contains(id)) {
+      standing.copiedAll(peer, id, copy.getRank());
+      if (!standing.owes(peer, id)) {
+        queue.wanted.remove(id);
+      }
+    }
   }
 
   private boolean isClaimed(StreamId id) {

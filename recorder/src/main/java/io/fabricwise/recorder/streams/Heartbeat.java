@@ -3,7 +3,6 @@ package io.fabricwise.recorder.streams;
 import static io.fabricwise.model.Times.MILLISECOND;
 
 import io.fabricwise.recorder.cluster.Report;
-import io.fabricwise.recorder.store.StreamStore.Lane;
 import io.fabricwise.recorder.streams.Network.Link;
 import io.fabricwise.wire.peer.PeerMessage;
 import io.fabricwise.wire.peer.Ping;
@@ -74,16 +73,12 @@ final class Heartbeat {
     Arrivals now = new Arrivals(standing.epoch(), standing.arrived());
     if (!syncing && !now.shards().isEmpty() && !now.equals(synced)) {
       syncing = true;
-      host.afterSync(
-          Lane.STATE,
-          () ->
-              host.afterSync(
-                  Lane.PACKETS,
-                  () -> {
-                    synced = now;
-                    syncing = false;
-                    nextAt = host.now();
-                  }));
+      host.afterSyncOfBothLanes(
+          () -> {
+            synced = now;
+            syncing = false;
+            nextAt = host.now();
+          });
     }
   }
 

@@ -53,4 +53,8 @@ public record Host(
   void afterSync(Lane lane, Runnable task) {
     store.sync(lane, () -> loop.execute(task));
   }
+
+  void afterSyncOfBothLanes(Runnable task) {
+    afterSync(Lane.STATE, () -> afterSync(Lane.PACKETS, task));
+  }
 }

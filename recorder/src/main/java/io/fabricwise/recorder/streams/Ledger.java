@@ -7,6 +7,7 @@ import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.recorder.store.StreamStore.Lane;
 import io.fabricwise.wire.peer.Head;
+import io.fabricwise.wire.peer.Rank;
 import io.fabricwise.wire.peer.Trust;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,7 +21,12 @@ import java.util.function.Predicate;
  * has surveyed it, under the same map, and copied all that the peer held beyond it.
  */
 final class Ledger {
-  record Debt(String peer, StreamId id, Head head) {}
+  /** A peer's stream, as far as it has the rank. */
+  record Debt(String peer, StreamId id, Head head, Rank rank) {
+    boolean isFor(String node, StreamId stream) {
+      return peer.equals(node) && id.equals(stream);
+    }
+  }
 
   /** What a node is to a shard. */
   enum Role {
@@ -143,9 +149,8 @@ final class Ledger {
   }
 
   void owe(String peer, Head head) {
-    debts
-        .computeIfAbsent(head.getDevice(), _ -> new ArrayList<>())
-        .add(new Debt(peer, Wires.id(head), head));
+    List<Debt> owed = debts.computeIfAbsent(head.getDevice(), _ -> new ArrayList<>());
+    Ranking.stages(head).forEach(rank -> owed.add(new Debt(peer, Wires.id(head), head, rank)));
   }
 
   List<Debt> debtsOf(String device) {

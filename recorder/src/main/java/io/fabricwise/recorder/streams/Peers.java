@@ -29,6 +29,7 @@ final class Peers {
     long answeredAt;
     long heardAt = Long.MIN_VALUE;
     boolean met;
+    long run;
     Ping ping = Ping.getDefaultInstance();
   }
 
@@ -96,6 +97,15 @@ final class Peers {
     state(node).heardAt = host.now();
   }
 
+  void heardRun(String node, long run) {
+    state(node).run = run;
+  }
+
+  /** Whether this is the run of the node's process that was heard from last. */
+  boolean isInRun(String node, long run) {
+    return state(node).run == run;
+  }
+
   void answered(String node) {
     State state = state(node);
     state.answeredAt = host.now();
@@ -111,6 +121,7 @@ final class Peers {
   void pinged(String node, Ping ping) {
     State state = state(node);
     state.ping = ping;
+    state.run = ping.getRun();
     if (state.caughtUp != ping.getCaughtUp()) {
       state.caughtUp = ping.getCaughtUp();
       publish();

@@ -185,7 +185,10 @@ final class Refresher {
     surveys.forEach(
         (peer, survey) -> {
           if (peers.isUp(peer)) {
-            survey.setId(refresh.id).setPackets(refresh.lane() == Lane.PACKETS);
+            survey
+                .setId(refresh.id)
+                .setRun(standing.run())
+                .setPackets(refresh.lane() == Lane.PACKETS);
             host.network()
                 .send(peer, Link.STATE, PeerMessage.newBuilder().setSurvey(survey).build());
           }

@@ -8,6 +8,7 @@ import io.fabricwise.model.StreamId;
 import io.fabricwise.recorder.store.Mark;
 import io.fabricwise.recorder.store.StreamLog;
 import io.fabricwise.recorder.store.StreamLog.Confirmed;
+import io.fabricwise.wire.peer.Rank;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +30,7 @@ final class Replica {
     this.host = host;
     host.map().shards().forEach(_ -> shards.add(new ArrayList<>()));
     host.store().recovered().forEach(this::add);
+    logs().forEach(Ranking::trim);
     // The lanes are synced apart, so a crash can bring back something that had already yielded.
     shards.forEach(shard -> shard.forEach(this::yieldToConfirmed));
   }
@@ -107,6 +109,7 @@ final class Replica {
         new Mark(
             Math.min(log.mark().seq(), bound.seq()), Math.min(log.mark().time(), bound.time()));
     log.mark(lower.time() > log.confirmed().mark().time() ? lower : log.confirmed().mark());
+    Ranking.trim(log);
   }
 
   /** Drops the entries after {@code bound.seq}, and lowers a mark that rests on them. */
@@ -119,7 +122,24 @@ final class Replica {
     if (log.length() > length) {
       withdrawals++;
       log.truncate(length);
+      Ranking.trim(log);
     }
+  }
+
+  /** Drops all that is only tentative of a device, and says whether there was any. */
+  boolean dropTentative(String name) {
+    long before = withdrawals;
+    for (StreamLog log : logsOf(name)) {
+      Ranking.Reach firm = Ranking.reach(log, Rank.RANK_FIRM);
+      if (log.mark().time() > firm.mark().time()) {
+        lowerMark(log, firm.mark());
+      }
+      truncate(log, new Mark(firm.length(), firm.mark().time()));
+    }
+    if (withdrawals != before) {
+      yieldToConfirmed(requireNonNull(device(name)));
+    }
+    return withdrawals != before;
   }
 
   void discard(StreamLog log) {

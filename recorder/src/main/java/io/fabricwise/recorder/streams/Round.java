@@ -12,10 +12,12 @@ import io.fabricwise.wire.peer.Propose;
 import io.fabricwise.wire.peer.Votes;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A batch is decided when two replicas vote the same hash, when one knows it as confirmed, or
  * when one objects on confirmed grounds. Whatever is undecided at the end is busy, or a hole.
+ *
+ * <p>Votes that are only tentative acknowledge nothing. The batches that they agree on are proposed
+ * a second time, to be {@link Ranking locked}.
  */
 final class Round {
   /** The batches of one lane that go to one replica. */
@@ -71,6 +76,13 @@ final class Round {
 
   private final @Nullable Refusal[] refusals;
   private final Map<Integer, List<Objection>> objections = new HashMap<>();
+  private final BitSet tentative = new BitSet();
+
+  /** The hashes that the first round agreed on, for the batches that need a second. */
+  private final Map<Integer, Long> toLock = new TreeMap<>();
+
+  private final Map<String, Long> voters = new TreeMap<>();
+  private boolean locking;
   private String busyBecause = "too few of its replicas have saved it";
   private int undecided;
 
@@ -125,19 +137,34 @@ final class Round {
     Propose.Builder proposal = Propose.newBuilder().setId(id).setSentAt(time);
     for (int i = 0; i < part.size; i++) {
       proposal.addBatches(batches.get(part.indexes[i])).addEpochs(shard(part.indexes[i]).epoch());
+      if (locking) {
+        proposal.addAgreed(requireNonNull(toLock.get(part.indexes[i])));
+      }
     }
-    return proposal.build();
+    return (locking ? proposal.putAllVoters(voters) : proposal).build();
   }
 
   void count(Part part, Votes votes) {
     part.awaited = false;
+    for (int known : votes.getKnownList()) {
+      decide(part.indexes[known], null);
+    }
+    votes.getTentativeList().forEach(i -> tentative.set(part.indexes[i]));
+    boolean voted = false;
     for (int i = 0; i < votes.getHashesCount(); i++) {
       int index = part.indexes[i];
       long hash = votes.getHashes(i);
       if (hash == Voter.NO_VOTE) {
         continue;
       }
-      if (shard(index).quorum() == 1 || hash == firstVote[index] || hash == secondVote[index]) {
+      voted = true;
+      boolean second = hash == firstVote[index] || hash == secondVote[index];
+      if (second && tentative.get(index)) {
+        if (!decided[index]) {
+          toLock.put(index, hash);
+          decide(index, null);
+        }
+      } else if (second || shard(index).quorum() == 1) {
         agreed[index] = hash;
         decide(index, null);
       } else if (firstVote[index] == Voter.NO_VOTE) {
@@ -146,8 +173,8 @@ final class Round {
         secondVote[index] = hash;
       }
     }
-    for (int known : votes.getKnownList()) {
-      decide(part.indexes[known], null);
+    if (voted) {
+      voters.putIfAbsent(part.node, votes.getRun());
     }
     for (Objection objection : votes.getObjectionsList()) {
       note(part.indexes[objection.getRefusal().getBatch()], objection);
@@ -156,6 +183,26 @@ final class Round {
 
   boolean isDecided() {
     return undecided == 0;
+  }
+
+  /** Turns to the second round, with new parts, and says whether there is to be one. */
+  boolean beginLocking() {
+    if (locking || toLock.isEmpty()) {
+      return false;
+    }
+    locking = true;
+    parts.clear();
+    tentative.clear();
+    undecided = toLock.size();
+    for (int index : toLock.keySet()) {
+      decided[index] = false;
+      firstVote[index] = Voter.NO_VOTE;
+      secondVote[index] = Voter.NO_VOTE;
+      holes[index] = 0;
+      objections.remove(index);
+      include(index);
+    }
+    return true;
   }
 
   /** From the replicas that hold something unconfirmed that rules the batch out. */

@@ -6,23 +6,21 @@ import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.ClusterMap.Move;
 import io.fabricwise.model.ClusterMap.Shard;
 import io.fabricwise.model.StreamId;
+import io.fabricwise.model.StreamKind;
 import io.fabricwise.recorder.store.StreamStore.Lane;
 import io.fabricwise.recorder.streams.Ledger.Debt;
 import io.fabricwise.recorder.streams.Ledger.Role;
 import io.fabricwise.wire.peer.Head;
+import io.fabricwise.wire.peer.Rank;
 import io.fabricwise.wire.peer.Trust;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * What this node may vouch for, shard by shard. Its disk may be empty or old, or the shard new to
@@ -33,7 +31,6 @@ import org.slf4j.LoggerFactory;
  * if the peer that it still waits for is down and another vouches for its disk.
  */
 final class Standing {
-  private static final Logger LOG = LoggerFactory.getLogger(Standing.class);
 
   /** How long the peers have to appear, before one that has not is taken to be down. */
   private static final long START_GRACE = SECOND;
@@ -58,7 +55,6 @@ final class Standing {
 
   private final BitSet done = new BitSet();
   private final Map<String, Long> peerRuns = new HashMap<>();
-  private final Set<String> conflicts = new HashSet<>();
   private long epoch;
 
   Standing(Host host, Replica replica, Peers peers, DiskWitness witness) {
@@ -79,6 +75,9 @@ final class Standing {
   /** The disk has turned out to be empty or old: surveys so far do not count. */
   void startOver() {
     epoch++;
+    if (witness.wasRolledBack()) {
+      replica.logs().forEach(Ranking::unlock);
+    }
     for (int number = 0; number < host.map().shards().size(); number++) {
       reopen(number);
     }
@@ -171,33 +170,19 @@ final class Standing {
       return Goal.confirmedThrough(Extent.confirmed(head));
     }
     // Holding as much is not holding the same: only a confirmation or a copy shows that.
-    return lacksVotes(number) ? Goal.confirmedThrough(Extent.written(head)) : Goal.of(head);
+    return head.hasRanks() || lacksVotes(number)
+        ? Goal.confirmedThrough(Extent.written(head))
+        : Goal.of(head);
   }
 
-  /**
-   * The peer's unconfirmed suffix conflicts with what is here. If a vote that this node lacks may
-   * have acknowledged either, it cannot know which, so it keeps the debt and casts no vote on the
-   * device until its peers agree. A bare claim has nothing to lose, and never holds it up.
-   */
-  boolean abstains(String peer, Head head) {
-    StreamId id = Wires.id(head);
-    if (!lacksVotes(numberOf(id.device())) || isBareClaim(head) || !owes(peer, id)) {
-      return false;
-    }
-    if (conflicts.add(id.device())) {
-      LOG.warn(
-          "{}: two writers contradict each other, and this node may have lost the deciding vote."
-              + " It cannot accept {}'s version, and abstains: see docs/replication.md",
-          id,
-          peer);
-    }
-    return true;
+  /** Whether a vote that this node lacks may have acknowledged what the peer holds at this rank. */
+  boolean mayHaveWon(String peer, StreamId id, Rank rank) {
+    return rank != Rank.RANK_TENTATIVE && lacksVotes(numberOf(id.device())) && owes(peer, id);
   }
 
-  /** The devices on which it abstains. */
-  Set<String> disputed() {
-    conflicts.removeIf(device -> debtsOf(device).isEmpty());
-    return Set.copyOf(conflicts);
+  /** Whether its locks still rule out their rivals: it has been there for every vote since. */
+  boolean vouchesForLocks(int number) {
+    return witness.isVouchedFor() && host.map().shards().get(number).nodes().contains(host.name());
   }
 
   private boolean lacksVotes(int number) {
@@ -206,8 +191,16 @@ final class Standing {
   }
 
   boolean owes(String peer, StreamId id) {
+    return debtsOf(id.device()).stream().anyMatch(debt -> debt.isFor(peer, id));
+  }
+
+  /** How much of the peer's stream to ask for next. */
+  Rank rankOwed(String peer, StreamId id) {
     return debtsOf(id.device()).stream()
-        .anyMatch(debt -> debt.peer().equals(peer) && debt.id().equals(id));
+        .filter(debt -> debt.isFor(peer, id))
+        .map(Debt::rank)
+        .max(Comparator.naturalOrder())
+        .orElse(Rank.RANK_TENTATIVE);
   }
 
   private List<Debt> debtsOf(String device) {
@@ -215,17 +208,9 @@ final class Standing {
     return ledger == null ? List.of() : ledger.debtsOf(device);
   }
 
-  private static boolean outranksClaim(Debt debt, StreamId claim) {
-    return debt.id().incarnation() < claim.incarnation() && !isBareClaim(debt.head());
-  }
-
-  private static boolean isBareClaim(Head head) {
-    return head.getLength() == 0 && head.getMarkTime() < head.getBegan();
-  }
-
-  /** All that the peer holds of the stream has been copied, or conflicts with what is here. */
-  void copiedAll(String peer, StreamId id) {
-    drop(id.device(), debt -> debt.peer().equals(peer) && debt.id().equals(id));
+  /** All that the peer holds at this rank has been copied, or conflicts with what is here. */
+  void copiedAll(String peer, StreamId id, Rank rank) {
+    drop(id.device(), debt -> debt.isFor(peer, id) && debt.rank() == rank);
     review(id.device());
   }
 
@@ -292,7 +277,7 @@ final class Standing {
   /**
    * Whether to take the unconfirmed part of a stream from this peer yet. The vote that this node
    * lost, or takes over, may have decided between two writers, and the first suffix that it takes
-   * will win.
+   * will win, so it takes the highest rank first.
    */
   boolean mayTakeTail(String peer, StreamId id) {
     int number = numberOf(id.device());
@@ -302,22 +287,28 @@ final class Standing {
     }
     Move move = ledger.shard.move();
     if (move != null && ledger.role == Role.ARRIVING && !Ledger.isLost(move.from(), host.map())) {
-      return peer.equals(move.from()) || ledger.isSquare(move.from(), id.device(), Lane.PACKETS);
+      if (!ledger.isSquare(move.from(), id.device(), Lane.PACKETS)) {
+        return peer.equals(move.from());
+      }
+    } else if (!ledger.others.stream()
+        .allMatch(each -> ledger.hasSurveyed(each) || isExcused(ledger, each))) {
+      return false;
     }
-    // A bare claim comes last of all, so that it rules out no mark of an earlier incarnation.
-    boolean bare =
-        ledger.debtsOf(id.device()).stream()
-            .filter(debt -> debt.id().equals(id))
-            .allMatch(debt -> isBareClaim(debt.head()));
-    return ledger.others.stream()
-            .allMatch(each -> ledger.hasSurveyed(each) || isExcused(ledger, each))
-        && ledger.debtsOf(id.device()).stream()
-            .filter(debt -> debt.id().equals(id) || (bare && outranksClaim(debt, id)))
-            .filter(debt -> !isExcused(ledger, debt.peer()))
-            .filter(debt -> ledger.others.contains(debt.peer()) || peers.isUp(debt.peer()))
-            .max(Comparator.comparing(Debt::head, PROGRESS))
-            .map(debt -> debt.peer().equals(peer) && debt.id().equals(id))
-            .orElse(true);
+    Rank rank = rankOwed(peer, id);
+    return ledger.debtsOf(id.device()).stream()
+        .filter(debt -> debt.id().equals(id) || goesFirst(debt, id, rank))
+        .filter(debt -> !isExcused(ledger, debt.peer()))
+        .filter(debt -> ledger.others.contains(debt.peer()) || peers.isUp(debt.peer()))
+        .max(Comparator.comparing(Debt::rank).thenComparing(Debt::head, PROGRESS))
+        .map(debt -> debt.isFor(peer, id))
+        .orElse(true);
+  }
+
+  // One incarnation's mark can contradict another's beginning. But state never waits for packets.
+  private static boolean goesFirst(Debt debt, StreamId id, Rank rank) {
+    return debt.rank().compareTo(rank) > 0
+        && debt.id().incarnation() != id.incarnation()
+        && (debt.id().kind() != StreamKind.PACKETS || id.kind() == StreamKind.PACKETS);
   }
 
   /** Whether every peer that can be surveyed has been. */

@@ -9,6 +9,7 @@ import io.fabricwise.recorder.store.Mark;
 import io.fabricwise.recorder.store.StreamLog;
 import io.fabricwise.wire.Batch;
 import io.fabricwise.wire.peer.Objection;
+import io.fabricwise.wire.peer.Rank;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -128,7 +129,9 @@ final class Stragglers {
       Map.Entry<StreamId, Integer> next = line.halvings.pollFirstEntry();
       StreamLog log = replica.find(next.getKey());
       if (log != null && !Extent.confirmed(log).covers(Extent.written(log))) {
-        batches.add(halve(Wires.batchAfter(log, log.confirmed().length(), room), next.getValue()));
+        Ranking.Reach end = Ranking.reach(log, Rank.RANK_TENTATIVE);
+        Batch suffix = Wires.batchAfter(log, log.confirmed().length(), end, room);
+        batches.add(halve(suffix, next.getValue()));
         room -= batches.getLast().getSerializedSize();
       }
     }
@@ -139,11 +142,11 @@ final class Stragglers {
     coordinator.start(
         round,
         () -> {
-          line.proposing = false;
           for (int i = 0; i < batches.size() && withdrawals == replica.withdrawals(); i++) {
             giveWayIfAlone(batches.get(i), round.objections(i));
           }
-        });
+        },
+        () -> line.proposing = false);
   }
 
   private static Batch halve(Batch batch, int times) {

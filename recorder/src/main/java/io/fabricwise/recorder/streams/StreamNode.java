@@ -46,6 +46,7 @@ public final class StreamNode implements Streams {
   private final Resender resender;
   private final Stragglers stragglers;
 
+  private final Arbiter arbiter;
   private final Fetcher fetcher;
   private final Voter voter;
   private final Surveyor surveyor;
@@ -71,8 +72,9 @@ public final class StreamNode implements Streams {
     resender = new Resender(host, intake);
     stragglers = new Stragglers(host, replica, peers, coordinator);
     Adopter adopter = new Adopter(replica);
-    fetcher = new Fetcher(host, replica, peers, standing, adopter, stragglers::watch);
-    voter = new Voter(host, this::send, replica, standing, fetcher, stragglers);
+    arbiter = new Arbiter(host, replica);
+    fetcher = new Fetcher(host, replica, peers, standing, adopter, arbiter, stragglers::watch);
+    voter = new Voter(host, this::send, replica, peers, witness, standing, fetcher, stragglers);
     surveyor = new Surveyor(host, replica, peers, standing, adopter, fetcher);
     supplies = new Supplies(host, replica, standing);
     refresher = new Refresher(host, replica, peers, standing, adopter, fetcher, stragglers);
@@ -100,7 +102,10 @@ public final class StreamNode implements Streams {
       case PROPOSE -> voter.onPropose(from, message.getPropose(), clock.now());
       case VOTES -> coordinator.onVotes(message.getVotes());
       case CONFIRM -> voter.onConfirm(message.getConfirm());
-      case SURVEY -> supplies.onSurvey(from, message.getSurvey());
+      case SURVEY -> {
+        peers.heardRun(from, message.getSurvey().getRun());
+        supplies.onSurvey(from, message.getSurvey());
+      }
       case HEADS -> {
         surveyor.onHeads(from, message.getHeads());
         refresher.onHeads(from, message.getHeads());
@@ -134,7 +139,7 @@ public final class StreamNode implements Streams {
       boolean met = clock.now() != 0 && standing.hasMetPeers();
       readiness.tick(met, level, replica.size() == 0 && behind == 0);
     }
-    gauges = new Gauges(intake.inFlightBytes(), behind, fetcher.copiedBytes(), standing.disputed());
+    gauges = new Gauges(intake.inFlightBytes(), behind, fetcher.copiedBytes(), arbiter.disputed());
   }
 
   public void flush() {

@@ -12,6 +12,7 @@ import io.fabricwise.wire.peer.Fetch;
 import io.fabricwise.wire.peer.Head;
 import io.fabricwise.wire.peer.Heads;
 import io.fabricwise.wire.peer.PeerMessage;
+import io.fabricwise.wire.peer.Rank;
 import io.fabricwise.wire.peer.Survey;
 import io.fabricwise.wire.peer.Wanted;
 import java.util.ArrayList;
@@ -51,11 +52,19 @@ final class Supplies {
     }
     for (int shard : survey.getShardsList()) {
       heads.addTrust(standing.trust(shard));
-      replica.logsOfShard(shard).forEach(log -> heads.addHeads(Wires.head(log)));
+      boolean locksHold = standing.vouchesForLocks(shard);
+      replica.logsOfShard(shard).forEach(log -> heads.addHeads(head(log, locksHold)));
     }
     // A question waits for a survey of devices, so that must not queue behind copies.
     Link link = survey.getDevicesCount() > 0 ? Link.STATE : Link.REPAIR;
     host.network().send(from, link, PeerMessage.newBuilder().setHeads(heads).build());
+  }
+
+  private static Head head(StreamLog log, boolean withLock) {
+    Head head = Wires.head(log);
+    return withLock || !head.hasRanks()
+        ? head
+        : head.toBuilder().setRanks(head.getRanks().toBuilder().clearLocked()).build();
   }
 
   void onFetch(String from, Fetch fetch) {
@@ -65,12 +74,17 @@ final class Supplies {
       begun.add(begin(fetch.getStreams(i), room));
       room -= begun.getLast().copy().getTail().getSerializedSize();
     }
-    host.reader()
-        .execute(
-            () -> {
-              Copies.Builder copies = finish(fetch, begun);
-              host.loop().execute(() -> send(from, copies));
-            });
+    Runnable read =
+        () -> {
+          Copies.Builder copies = finish(fetch, begun);
+          host.loop().execute(() -> send(from, copies));
+        };
+    // The asker may count a lock as this node's vote.
+    if (fetch.getStreamsList().stream().anyMatch(each -> each.getRank() == Rank.RANK_LOCKED)) {
+      host.afterSyncOfBothLanes(() -> host.reader().execute(read));
+    } else {
+      host.reader().execute(read);
+    }
   }
 
   // The version is taken last, so that it is no older than any deletion that the reads met.
@@ -82,9 +96,9 @@ final class Supplies {
   private Begun begin(Wanted wanted, int room) {
     Head theirs = wanted.getHead();
     StreamLog log = replica.find(Wires.id(theirs));
+    Copy.Builder copy = Copy.newBuilder().setRankValue(wanted.getRankValue());
     if (log == null) {
-      return new Begun(
-          Copy.newBuilder().setHead(Wires.emptyHead(Wires.id(theirs))).setComplete(true), null);
+      return new Begun(copy.setHead(Wires.emptyHead(Wires.id(theirs))).setComplete(true), null);
     }
     long confirmed = log.confirmed().length();
     boolean holdsTheirs =
@@ -92,15 +106,16 @@ final class Supplies {
             && theirs.getLength() <= log.length()
             && log.hashAt(theirs.getLength()) == wanted.getHash();
     long have = holdsTheirs ? theirs.getLength() : theirs.getConfirmedLength();
-    long beforeTail = Math.clamp(theirs.getLength(), confirmed, log.length());
-    Batch tail = Wires.batchAfter(log, beforeTail, room);
+    Ranking.Reach end = Ranking.reach(log, wanted.getRank());
+    long beforeTail = Math.clamp(theirs.getLength(), confirmed, end.length());
+    Batch tail = Wires.batchAfter(log, beforeTail, end, room);
+    if (!Extent.confirmed(log).covers(end.extent())) {
+      copy.setTail(tail).setHashBeforeTail(log.hashAt(beforeTail));
+    }
     return new Begun(
-        Copy.newBuilder()
-            .setHead(Wires.head(log))
+        copy.setHead(Wires.head(log))
             .setFirstSeq(have + 1)
-            .setTail(tail)
-            .setHashBeforeTail(log.hashAt(beforeTail))
-            .setComplete(Wires.lastSeq(tail) == log.length()),
+            .setComplete(Wires.lastSeq(tail) == end.length()),
         log);
   }
 

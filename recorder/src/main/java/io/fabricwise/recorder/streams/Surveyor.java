@@ -134,7 +134,8 @@ final class Surveyor {
       pass.shards = nextPage(peer, pass);
     }
     if (!pass.shards.isEmpty()) {
-      Survey.Builder survey = Survey.newBuilder().setId(pass.surveyId).addAllShards(pass.shards);
+      Survey.Builder survey =
+          Survey.newBuilder().setId(pass.surveyId).setRun(standing.run()).addAllShards(pass.shards);
       host.network().send(peer, Link.STATE, PeerMessage.newBuilder().setSurvey(survey).build());
     }
   }

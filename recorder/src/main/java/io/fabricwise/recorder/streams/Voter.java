@@ -13,6 +13,7 @@ import io.fabricwise.wire.peer.Confirm;
 import io.fabricwise.wire.peer.Objection;
 import io.fabricwise.wire.peer.PeerMessage;
 import io.fabricwise.wire.peer.Propose;
+import io.fabricwise.wire.peer.Rank;
 import io.fabricwise.wire.peer.Votes;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -29,6 +30,9 @@ final class Voter {
   private static final long CONFIRM_TIMEOUT = 300 * MILLISECOND;
   private static final long LATE = 50 * MILLISECOND;
 
+  /** Each stream takes heap for as long as it is kept, however little it holds. */
+  private static final long MAX_STREAMS = Runtime.getRuntime().maxMemory() / (8 << 10);
+
   /** What was written for one proposal, until its confirmation comes. */
   private record Ballot(Verdict.@Nullable Held[] held, long withdrawals) {}
 
@@ -38,6 +42,8 @@ final class Voter {
   private final Network network;
   private final Replica replica;
   private final Acceptor acceptor;
+  private final Peers peers;
+  private final DiskWitness witness;
   private final Standing standing;
   private final Fetcher fetcher;
   private final Stragglers stragglers;
@@ -48,13 +54,17 @@ final class Voter {
       Host host,
       Network network,
       Replica replica,
+      Peers peers,
+      DiskWitness witness,
       Standing standing,
       Fetcher fetcher,
       Stragglers stragglers) {
     this.host = host;
     this.network = network;
     this.replica = replica;
-    this.acceptor = new Acceptor(replica);
+    this.acceptor = new Acceptor(replica, MAX_STREAMS);
+    this.peers = peers;
+    this.witness = witness;
     this.standing = standing;
     this.fetcher = fetcher;
     this.stragglers = stragglers;
@@ -64,7 +74,7 @@ final class Voter {
     boolean late = time - proposal.getSentAt() > LATE;
     long id = proposal.getId();
     Lane lane = Wires.lane(proposal.getBatches(0));
-    Votes.Builder votes = Votes.newBuilder().setId(id);
+    Votes.Builder votes = Votes.newBuilder().setId(id).setRun(standing.run());
     if (!host.store().hasRoom(lane)) {
       send(from, votes);
       return;
@@ -80,9 +90,15 @@ final class Voter {
               && !stragglers.isStandingAside(batch.getDevice());
       Verdict.Held written =
           voting && !(late && isLongConfirmed(batch)) ? consider(from, batch, i, votes) : null;
+      if (written != null && proposal.getAgreedCount() > 0) {
+        written = lock(written, proposal, i, time);
+      } else if (written != null && !Ranking.isFirm(written.log(), written.mark())) {
+        votes.addTentative(i);
+      }
       held[i] = written;
       votes.addHashes(written == null ? NO_VOTE : written.hash());
     }
+    witness.saveFirstGeneration();
     ballots.put(id, new Ballot(held, replica.withdrawals()));
     // Also for a batch that was here already: its first writing may still be unsynced.
     host.afterSync(
@@ -91,6 +107,26 @@ final class Voter {
           send(from, votes);
           expiries.add(new Expiry(id, host.now() + CONFIRM_TIMEOUT));
         });
+  }
+
+  /**
+   * A voter that has restarted since the first round may have lost its vote, found no lock here,
+   * and gone on to vote for a rival. So a lock must rest on the runs that were heard from last.
+   */
+  private Verdict.@Nullable Held lock(Verdict.Held held, Propose proposal, int index, long time) {
+    if (held.hash() != proposal.getAgreed(index)
+        || time - proposal.getSentAt() > Coordinator.TIMEOUT) {
+      return null;
+    }
+    for (String node : host.replicasOf(held.log().id().device())) {
+      if (proposal.containsVoters(node) && !peers.isInRun(node, proposal.getVotersOrThrow(node))) {
+        return null;
+      }
+    }
+    if (!held.alreadyConfirmed()) {
+      Ranking.promote(held.log(), Rank.RANK_LOCKED, held.mark());
+    }
+    return held;
   }
 
   /**

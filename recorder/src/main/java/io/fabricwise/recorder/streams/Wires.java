@@ -50,8 +50,11 @@ final class Wires {
 
   static Head head(StreamLog log) {
     Confirmed confirmed = log.confirmed();
-    return named(log.id())
-        .setBegan(log.began())
+    Head.Builder head = named(log.id());
+    if (!Ranking.isPlain(log) && !Extent.confirmed(log).covers(Extent.written(log))) {
+      head.setRanks(Ranking.ranks(log));
+    }
+    return head.setBegan(log.began())
         .setLength(log.length())
         .setMarkTime(log.mark().time())
         .setConfirmedLength(confirmed.length())
@@ -61,10 +64,10 @@ final class Wires {
         .build();
   }
 
-  /** A stream's entries after {@code seq}, about {@code maxBytes} of them, and its mark if due. */
-  static Batch batchAfter(StreamLog log, long seq, int maxBytes) {
+  /** About {@code maxBytes} of entries after {@code seq} and up to an end, and its mark if due. */
+  static Batch batchAfter(StreamLog log, long seq, Ranking.Reach end, int maxBytes) {
     List<ByteString> entries =
-        seq < log.length() ? log.read(seq + 1, log.length(), maxBytes).entries() : List.of();
+        seq < end.length() ? log.read(seq + 1, end.length(), maxBytes).entries() : List.of();
     return Batch.newBuilder()
         .setDevice(log.id().device())
         .setIncarnation(log.id().incarnation())
@@ -72,7 +75,8 @@ final class Wires {
         .setBegan(log.began())
         .setFirstSeq(seq + 1)
         .addAllEntries(entries)
-        .setCompleteThrough(log.mark().seq() <= seq + entries.size() ? log.mark().time() : 0)
+        .setCompleteThrough(end.mark().seq() <= seq + entries.size() ? end.mark().time() : 0)
+        .setClaimed(Ranking.isPlain(log))
         .build();
   }
 

@@ -80,12 +80,6 @@ final class Checkers {
 
   /** A node has extended what it would show of a stream. */
   void shown(String machine, StreamId id, DiskImage.Log log, Confirmed before) {
-    // A bare claim holds nothing, and a lost disk can take the only proof of which one had won.
-    if (cluster.lostADisk
-        && log.confirmed.length() == 0
-        && log.confirmed.mark().time() < log.began) {
-      return;
-    }
     for (long seq = before.length() + 1; seq <= log.confirmed.length(); seq++) {
       ByteString bytes = log.entries.get((int) seq - 1);
       tell(new Entry(id, seq, bytes), Promise.RIGHT_ANSWERS, "shown by " + machine);
@@ -143,26 +137,9 @@ final class Checkers {
 
   /** Once the cluster has settled, every replica holds all that the world was ever told. */
   void checkNothingIsLost() {
-    checkNothingIsLost(Set.of());
-  }
-
-  /** Of a disputed device, one holder must still have it all. */
-  void checkNothingIsLost(Set<String> disputed) {
     told.forEach(
         (id, stream) -> {
-          if (disputed.contains(id.device())) {
-            boolean kept =
-                cluster.map.shardOf(id.device()).holders().stream()
-                    .map(cluster::machine)
-                    .anyMatch(holder -> holder.isRunning() && holdsAll(holder.log(id), stream));
-            expect(kept, Promise.DURABLE, id, "no holder has all of it");
-            return;
-          }
           for (Machine replica : cluster.replicasOf(id.device())) {
-            // A dispute holds up its shard's move, and so the replacement of a dead machine.
-            if (replica.destroyed && !disputed.isEmpty()) {
-              continue;
-            }
             expect(
                 holdsAll(replica.log(id), stream),
                 Promise.DURABLE,

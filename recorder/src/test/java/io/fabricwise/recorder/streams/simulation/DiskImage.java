@@ -6,6 +6,10 @@ import io.fabricwise.model.StreamId;
 import io.fabricwise.recorder.store.Mark;
 import io.fabricwise.recorder.store.StreamHash;
 import io.fabricwise.recorder.store.StreamLog.Confirmed;
+import io.fabricwise.wire.peer.DiskNote;
+import io.fabricwise.wire.peer.Ranks;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -56,8 +60,18 @@ final class DiskImage {
     @Override
     public String toString() {
       int next = (int) Math.min(confirmed.length() + 1, entries.size());
-      return "began %d, %d entries, %s, %s, then hash %x"
-          .formatted(began, entries.size(), mark, confirmed, hashes.get(next));
+      return "began %d, %d entries, %s, %s, then hash %x, %s"
+          .formatted(began, entries.size(), mark, confirmed, hashes.get(next), ranks());
+    }
+
+    private String ranks() {
+      try {
+        return note.isEmpty()
+            ? "all firm"
+            : Ranks.parseFrom(note).toString().replaceAll("\\s+", " ");
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
 
     Log copy() {
@@ -76,6 +90,14 @@ final class DiskImage {
 
   /** Null until the node has saved one. */
   ClusterMap map;
+
+  long generation() {
+    try {
+      return DiskNote.parseFrom(note).getGeneration();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
   DiskImage copy() {
     DiskImage copy = new DiskImage();

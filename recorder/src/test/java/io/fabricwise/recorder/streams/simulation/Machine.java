@@ -10,9 +10,6 @@ import io.fabricwise.recorder.streams.Clocks;
 import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.Network;
 import io.fabricwise.recorder.streams.StreamNode;
-import io.fabricwise.wire.peer.DiskNote;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -48,15 +45,6 @@ final class Machine {
 
   boolean isAwake() {
     return run != null && !run.paused;
-  }
-
-  /** Its disk has never saved a generation, so no node can tell it from one that was emptied. */
-  boolean looksEmptied() {
-    try {
-      return DiskNote.parseFrom(disk.note).getGeneration() == 0;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   StreamNode node() {

@@ -21,8 +21,8 @@ final class MapChanges {
   /** While false, the map has no leader. */
   boolean led = true;
 
-  /** Whether any node has been declared lost, and its disk with it. */
-  boolean gaveUpANode;
+  /** While false, the leader hears of an agreed map only when it next plans. */
+  boolean prompt = true;
 
   private final SimulatedCluster cluster;
   private final Timeline time;
@@ -116,9 +116,10 @@ final class MapChanges {
   private void agree(ClusterMap next) {
     if (next.version() > cluster.map.version()) {
       switches += (int) next.shards().stream().filter(s -> s.epoch() == next.version()).count();
-      gaveUpANode |= next.members().stream().anyMatch(ClusterMap.Member::lost);
       cluster.map = next;
-      leader.inProcess(node -> node.learn(next));
+      if (prompt) {
+        leader.inProcess(node -> node.learn(next));
+      }
     }
   }
 }

@@ -79,11 +79,13 @@ class MoveTest extends Story {
     changes.drain(c);
     writeUntil(() -> reached(Step.COPYING, d));
     lose(message -> message.hasPropose() || message.hasCopies(), b);
+    changes.prompt = false;
     awaitStep(Step.SWITCHED, d);
     // The switch is agreed, but no node has heard of it.
     changes.led = false;
     lose(message -> message.hasMap() || message.hasPropose() || message.hasCopies(), b, d);
     saveNext(a);
+    assertThat(a.node().map().shardOf(DEVICE).nodes()).contains(c.name);
     a.kill();
     changes.led = true;
     lose(_ -> false);

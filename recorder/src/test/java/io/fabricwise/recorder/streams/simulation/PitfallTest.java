@@ -161,35 +161,6 @@ class PitfallTest extends Story {
   }
 
   @Test
-  void anEmptiedNodeDoesNotChooseBetweenWritersThoughTheLoserWentFurther() {
-    cluster.network.filter =
-        (_, to, message) ->
-            message.hasConfirm()
-                    || (to.equals(c.name) && (message.hasPropose() || message.hasCopies()))
-                ? null
-                : message;
-    save(b, entries(1, 1));
-    b.wipe();
-    var rival = batch(DEVICE, 1, record(T + SECOND, "rival"), entry(2));
-    Runnable heal = leaveSoleCopy(c, rival);
-    cluster.network.filter = (_, _, message) -> message;
-    heal.run();
-    b.start();
-    time.runFor(10 * SECOND);
-
-    assertThat(isBusy(insist(c, rival))).isTrue();
-    assertThat(b.node().gauges().disputed()).containsExactly(DEVICE);
-    assertThat(cluster.machines).allMatch(machine -> shown(machine).isEmpty());
-    save(b, batch("bystander", 1, entry(1)));
-
-    // The operator decides.
-    List.of(b, c).forEach(Machine::wipe);
-    List.of(b, c).forEach(Machine::start);
-    settle();
-    assertThat(shown(c)).containsExactly(entry(1));
-  }
-
-  @Test
   void twoNodesWhoseClocksDisagreeWaitForTheThirdAfterAPowerCut() {
     cluster.machines.forEach(Machine::cutPower);
     a.wallError = -HOUR;

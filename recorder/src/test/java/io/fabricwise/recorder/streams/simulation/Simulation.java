@@ -7,9 +7,7 @@ import io.fabricwise.model.ClusterMap;
 import io.fabricwise.recorder.streams.simulation.Violation.Promise;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 
 /** One seeded run: a random cluster, workload and faults, and then a recovery that must succeed. */
 final class Simulation {
@@ -19,8 +17,7 @@ final class Simulation {
   /** The most by which a sound wall clock is off. */
   private static final long SKEW = 100 * MILLISECOND;
 
-  record Outcome(
-      long events, long acknowledgedBatches, int faults, int shardsMoved, boolean disputed) {}
+  record Outcome(long events, long acknowledgedBatches, int faults, int shardsMoved) {}
 
   final SimulatedCluster cluster;
   final AgentWorkload agent;
@@ -95,49 +92,26 @@ final class Simulation {
     cluster.network.stalls = 0;
     boolean saved =
         time.runUntil(
-            () -> faults.allMended() && agent.finishIfDone() && workload.isDoneExcept(Set.of()),
+            () -> faults.allMended() && agent.finishIfDone() && workload.isDone(),
             RECOVERY,
             SECOND / 10);
     boolean settled =
         saved
             && time.runUntil(
                 () -> cluster.isSettled() && cluster.changes.isAtRest(), RECOVERY, SECOND / 10);
-    Set<String> disputed = settled ? Set.of() : disputed(workload);
-    if (!saved
-        && (disputed.isEmpty() || !agent.finishIfDone() || !workload.isDoneExcept(disputed))) {
+    if (!saved) {
       throw new Violation(
           Promise.NO_SILENT_LOSS, "records are neither acknowledged nor refused: " + stuck());
-    }
-    if (!settled && disputed.isEmpty()) {
-      throw new Violation(Promise.RIGHT_ANSWERS, "the cluster does not recover: " + stuck());
     } else if (!settled) {
-      time.runFor(5 * SECOND);
+      throw new Violation(Promise.RIGHT_ANSWERS, "the cluster does not recover: " + stuck());
     }
-    cluster.checkers.checkNothingIsLost(disputed);
+    cluster.checkers.checkNothingIsLost();
     agent.checkEveryChangeIsRecordedOrInAGap();
     return new Outcome(
         time.eventsScheduled(),
         cluster.checkers.acknowledgedBatches(),
         faults.story().size(),
-        cluster.changes.switches(),
-        !disputed.isEmpty());
-  }
-
-  /**
-   * The one stall that is allowed. If a lost disk may have cast the deciding vote between rival
-   * writers, nobody can know which had won, so the device must stand still. All else must go on.
-   */
-  private Set<String> disputed(Workload workload) {
-    Set<String> disputed =
-        cluster.members().stream()
-            .filter(Machine::isRunning)
-            .flatMap(machine -> machine.node().gauges().disputed().stream())
-            .collect(Collectors.toSet());
-    boolean doubt =
-        cluster.lostADisk
-            || cluster.changes.gaveUpANode
-            || cluster.members().stream().anyMatch(Machine::looksEmptied);
-    return doubt && disputed.stream().allMatch(workload::isContested) ? disputed : Set.of();
+        cluster.changes.switches());
   }
 
   private String stuck() {

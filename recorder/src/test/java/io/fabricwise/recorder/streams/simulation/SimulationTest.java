@@ -37,9 +37,6 @@ class SimulationTest {
         outcomes.stream().mapToInt(Simulation.Outcome::faults).sum(),
         outcomes.stream().mapToInt(Simulation.Outcome::shardsMoved).sum(),
         batches);
-    System.out.printf(
-        "%d ended with a disputed device%n",
-        outcomes.stream().filter(Simulation.Outcome::disputed).count());
     if (!failures.isEmpty()) {
       throw failures.getFirst();
     }

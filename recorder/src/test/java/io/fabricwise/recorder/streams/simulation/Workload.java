@@ -9,7 +9,6 @@ import io.fabricwise.wire.Refusal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 
 /** Writers that crash, come back, linger as zombies and fork, and questions that ask for them. */
@@ -27,6 +26,7 @@ final class Workload {
     for (long i = time.between(1, 6); i > 0; i--) {
       devices.add("tor-" + i + "-" + time.between(0, 1_000_000));
       writers.add(new Writer(time, devices.getLast(), 1));
+      writers.getLast().claims = time.chance(0.5);
     }
     time.every(60 * MILLISECOND, this::write);
     time.every(60 * MILLISECOND, this::send);
@@ -38,12 +38,8 @@ final class Workload {
     writing = false;
   }
 
-  boolean isDoneExcept(Set<String> disputed) {
-    return writers.stream().allMatch(writer -> writer.isDone() || disputed.contains(writer.device));
-  }
-
-  boolean isContested(String device) {
-    return writers.stream().anyMatch(writer -> writer.contested && writer.device.equals(device));
+  boolean isDone() {
+    return writers.stream().allMatch(Writer::isDone);
   }
 
   private void write() {
@@ -99,6 +95,7 @@ final class Workload {
     }
     Writer next = new Writer(time, device, latest.incarnation + 1);
     next.contested = rivalry;
+    next.claims = time.chance(0.5);
     for (Writer old : earlier) {
       old.contested |= rivalry;
       old.stopped |= !rivalry || time.chance(0.3);

@@ -22,6 +22,10 @@ final class Writer {
   boolean stopped;
   boolean refused;
 
+  /** Whether it claims its incarnation before it writes, as an agent does. */
+  boolean claims;
+
+  private boolean claimed;
   private final Timeline time;
   private final long began;
   private final String voice;
@@ -65,15 +69,17 @@ final class Writer {
   }
 
   Batch nextBatch() {
+    Batch.Builder batch = Batches.batch(device, 1).setIncarnation(incarnation).setBegan(began);
+    if (claims && !claimed) {
+      return batch.build();
+    }
     int from = time.chance(0.5) ? sent : Math.max(0, acknowledged - (int) time.between(0, 2));
     int to = time.chance(0.7) ? entries.size() : (int) time.between(from, entries.size());
     sent = to;
     clock = Math.max(clock, time.now());
     long mark = to == entries.size() ? clock : RecordCodec.time(entries.get(to).toByteArray()) - 1;
-    return Batch.newBuilder()
-        .setDevice(device)
-        .setIncarnation(incarnation)
-        .setBegan(began)
+    return batch
+        .setClaimed(claimed)
         .setFirstSeq(from + 1)
         .addAllEntries(entries.subList(from, to))
         .setCompleteThrough(to > 0 && contested && time.chance(0.7) ? 0 : mark)
@@ -82,12 +88,13 @@ final class Writer {
 
   void onReply(Batch batch, Refusal refusal) {
     if (refusal == null) {
+      claimed = claims;
       acknowledged =
           Math.max(acknowledged, (int) batch.getFirstSeq() + batch.getEntriesCount() - 1);
     } else if (refusal.getWhy() == Refusal.Why.WHY_BUSY
         || refusal.getWhy() == Refusal.Why.WHY_HOLE) {
       sent = acknowledged;
-    } else if (contested) {
+    } else if (contested || (stopped && claims && !batch.getClaimed())) {
       stopped = true;
       refused = true;
     } else {

@@ -11,6 +11,8 @@ import io.fabricwise.wire.peer.Copy;
 import io.fabricwise.wire.peer.Head;
 import io.fabricwise.wire.peer.PeerMessage;
 import io.fabricwise.wire.peer.Propose;
+import io.fabricwise.wire.peer.Rank;
+import io.fabricwise.wire.peer.Wanted;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,7 +43,7 @@ final class PeerMessages {
               message.getSurvey().getShardsList().stream().allMatch(n -> n >= 0 && n < shards),
               "there is no such shard");
       case HEADS -> message.getHeads().getHeadsList().forEach(PeerMessages::check);
-      case FETCH -> message.getFetch().getStreamsList().forEach(each -> check(each.getHead()));
+      case FETCH -> message.getFetch().getStreamsList().forEach(PeerMessages::check);
       case COPIES -> message.getCopies().getCopiesList().forEach(PeerMessages::check);
       case MAP ->
           require(
@@ -55,6 +57,9 @@ final class PeerMessages {
     require(
         proposal.getBatchesCount() > 0 && proposal.getEpochsCount() == proposal.getBatchesCount(),
         "a proposal has an epoch for each of its batches");
+    require(
+        proposal.getAgreedCount() == 0 || proposal.getAgreedCount() == proposal.getBatchesCount(),
+        "a second round has a hash for each of its batches");
     proposal.getBatchesList().forEach(BatchCheck::checkHeader);
   }
 
@@ -69,8 +74,14 @@ final class PeerMessages {
         "a stream's head makes no sense");
   }
 
+  private static void check(Wanted wanted) {
+    check(wanted.getHead());
+    require(wanted.getRank() != Rank.UNRECOGNIZED, "there is no such rank");
+  }
+
   private static void check(Copy copy) {
     check(copy.getHead());
+    require(copy.getRank() != Rank.UNRECOGNIZED, "there is no such rank");
     require(!copy.hasHashAfterExpired() || copy.getFirstSeq() >= 1, "seq starts at 1");
     if (copy.hasTail()) {
       BatchCheck.checkHeader(copy.getTail());

@@ -54,6 +54,7 @@ final class Round {
     boolean isAnsweredBy(Votes votes) {
       return votes.getHashesCount() <= size
           && votes.getKnownList().stream().allMatch(this::has)
+          && votes.getTentativeList().stream().allMatch(this::has)
           && votes.getObjectionsList().stream().allMatch(each -> has(each.getRefusal().getBatch()));
     }
 

@@ -17,7 +17,8 @@ export interface Missing {
     | "expired"
     | "unreachable"
     | "unrecorded"
-    | "too_large";
+    | "too_large"
+    | "unmodelled";
 }
 
 export interface Limited {

@@ -23,6 +23,7 @@ export const reasons: Record<Missing["reason"], string> = {
   unreachable: "too few recorders answer; see Health",
   unrecorded: "something that the answer needs was never recorded",
   too_large: "the proof is over its size limit",
+  unmodelled: "the packets meet a match or action that cannot be modelled",
 };
 
 export const time = (instant: string) => `${instant.slice(0, 10)} ${instant.slice(11, 23)}Z`;

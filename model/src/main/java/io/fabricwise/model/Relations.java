@@ -14,6 +14,8 @@ public final class Relations {
   public static final String REWRITE = "rewrite";
   public static final String ROUTE = "route";
   public static final String MEMBER = "member";
+  public static final String FLOW = "flow";
+  public static final String OUTLET = "outlet";
   public static final String LINK = "link";
   public static final String ATTACHED = "attached";
   public static final String PORT_DOWN = "port_down";

@@ -76,6 +76,7 @@ final class Words {
       case LOOP -> "caught in a loop";
       case WRONG_RACK -> "sent to the wrong rack";
       case TABLE_FULL -> "dropped for a route that a full table refused";
+      case UNMODELLED -> "taken by an entry that cannot be modelled";
       case SILENT -> "lost with no drop reported";
     };
   }
@@ -133,6 +134,7 @@ final class Words {
       case EXPIRED -> "the records have expired";
       case UNREACHABLE -> "too few recorders answer; see `fabricwise status`";
       case UNRECORDED -> "something that the answer needs was never recorded";
+      case UNMODELLED -> "the packets meet a match or action that cannot be modelled";
       case TOO_LARGE -> "the proof is over its size limit";
     };
   }

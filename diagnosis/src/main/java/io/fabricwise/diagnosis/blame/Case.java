@@ -21,6 +21,7 @@ import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.Decision;
 import io.fabricwise.rules.forwarding.HeaderSpace;
 import java.util.ArrayList;
@@ -82,6 +83,8 @@ final class Case {
     List<World> worlds = solution.proofs().stream().map(Trial::world).toList();
     boolean confirmed =
         !worlds.isEmpty()
+            && solution.proofs().stream()
+                .allMatch(proof -> proof.trace().endingAs(Outcome.UNMODELLED).isEmpty())
             && worlds.stream().allMatch(World::isCertain)
             && solution.proofs().stream().noneMatch(this::presumesRoom)
             && !meetsUndeclaredApp(solution);
@@ -216,6 +219,10 @@ final class Case {
     for (Trial proof : solution.proofs()) {
       devices.addAll(proof.world().consulted());
       devices.addAll(proof.trace().switches());
+      proof
+          .trace()
+          .endingAs(Outcome.UNMODELLED)
+          .forEach(device -> missing.add(new Missing(device, Reason.UNMODELLED)));
     }
     // The trace has answered for the living switches that the packets really reach.
     devices.removeIf(

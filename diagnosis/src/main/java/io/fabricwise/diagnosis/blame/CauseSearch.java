@@ -86,7 +86,13 @@ final class CauseSearch {
 
   /** Of trials that differ in their last undo, those that end the loss and undo no mere repair. */
   private List<Trial> causesAmong(List<Trial> siblings) {
-    List<Trial> enough = siblings.stream().filter(Trial::delivered).toList();
+    List<Trial> lossless = siblings.stream().filter(Trial::delivered).toList();
+    // Handing all the packets to an unmodelled entry is a cure only if nothing better is.
+    List<Trial> arriving =
+        lossless.stream()
+            .filter(trial -> !trial.trace().endingAs(Outcome.DELIVERED).isEmpty())
+            .toList();
+    List<Trial> enough = arriving.isEmpty() ? lossless : arriving;
     List<Trial> least =
         enough.stream()
             .filter(

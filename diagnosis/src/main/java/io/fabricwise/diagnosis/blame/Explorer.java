@@ -93,7 +93,7 @@ final class Explorer {
   /** Whether one more entry in answer to this look could have saved the packets. */
   private static boolean moreCouldHelp(Search search, Decision hop) {
     return switch (search.relation()) {
-      case Relations.ROUTE, Relations.REWRITE -> true;
+      case Relations.ROUTE, Relations.REWRITE, Relations.FLOW -> true;
       case Relations.ACL -> hop.outcome() == Outcome.ACL_DENY;
       case Relations.MEMBER, Relations.LINK, Relations.ATTACHED -> !search.found();
       default -> false;

@@ -118,10 +118,20 @@ final class Inquiry implements Join.Observer {
     }
     boolean explained = record.op().isBase() || rule != null;
     boolean deployed = !explained && unexplained(record);
-    if (!deployed && (record.op().isBase() || record.causes().isEmpty())) {
+    if (!deployed && (record.op().isBase() || isUnclaimed(record))) {
       Optional.ofNullable(new Changes(past).of(record))
           .ifPresent(change -> changes.add(new Reached(change, "")));
     }
+  }
+
+  /** Whether a firing cites nothing, or only keys that no device is known to have held. */
+  private boolean isUnclaimed(StateRecord record) {
+    return record.causes().stream()
+        .allMatch(
+            cause ->
+                cause instanceof Cause.ByKey
+                    && Forwarding.isWritten(record.tuple().relation())
+                    && past.reads().resolve(cause, record) instanceof Lookup.Missing<StateRecord>);
   }
 
   private void edited(StateRecord record) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class Forwarding {
   /** Apps write these. */
   static final Set<String> WRITTEN =
-      Set.of(Relations.ACL, Relations.REWRITE, Relations.ROUTE, Relations.MEMBER);
+      Set.of(Relations.ACL, Relations.REWRITE, Relations.ROUTE, Relations.MEMBER, Relations.FLOW);
 
   public static final Set<String> RELATIONS =
       Set.of(
@@ -19,6 +19,7 @@ public final class Forwarding {
           Relations.REWRITE,
           Relations.ROUTE,
           Relations.MEMBER,
+          Relations.FLOW,
           Relations.PORT_DOWN,
           Relations.TABLE_FULL,
           Relations.REJECTED);

@@ -18,6 +18,7 @@ import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.Decision;
 import io.fabricwise.rules.forwarding.Entry;
 import java.util.ArrayList;
@@ -62,6 +63,7 @@ public final class Sweep {
   private final List<Phase> phases;
   private final long until;
   private final Map<String, RangeSet<Long>> dead;
+  private final Map<String, RangeSet<Long>> unmodelled;
   private final Map<Long, String> tooLarge;
 
   private Sweep(
@@ -70,12 +72,14 @@ public final class Sweep {
       List<Phase> phases,
       long until,
       Map<String, RangeSet<Long>> dead,
+      Map<String, RangeSet<Long>> unmodelled,
       Map<Long, String> tooLarge) {
     this.route = route;
     this.timelines = timelines;
     this.phases = phases;
     this.until = until;
     this.dead = dead;
+    this.unmodelled = unmodelled;
     this.tooLarge = tooLarge;
   }
 
@@ -86,6 +90,7 @@ public final class Sweep {
             timelines,
             new ArrayList<>(),
             timelines.until(),
+            new HashMap<>(),
             new HashMap<>(),
             new TreeMap<>());
     sweep.run();
@@ -102,6 +107,7 @@ public final class Sweep {
       Trace trace = tracer.trace();
       add(clock.get(), changed, trace);
       noteDead(clock.get(), tables.read(trace.monitorProbes()));
+      note(unmodelled, clock.get(), trace.endingAs(Outcome.UNMODELLED));
       branches += trace.failing().size();
       List<Change> consulted = List.of();
       while (consulted.isEmpty()) {
@@ -165,10 +171,15 @@ public final class Sweep {
             .flatMap(List::stream)
             .map(event -> event.tuple().text("device"))
             .collect(Collectors.toSet());
-    dead.forEach((_, spans) -> spans.remove(Range.atLeast(time)));
-    down.forEach(
+    note(dead, time, down);
+  }
+
+  /** From this time on, the spans are open for these devices and no others. */
+  private static void note(Map<String, RangeSet<Long>> spans, long time, Set<String> devices) {
+    spans.values().forEach(each -> each.remove(Range.atLeast(time)));
+    devices.forEach(
         device ->
-            dead.computeIfAbsent(device, _ -> TreeRangeSet.create()).add(Range.atLeast(time)));
+            spans.computeIfAbsent(device, _ -> TreeRangeSet.create()).add(Range.atLeast(time)));
   }
 
   /** The same sweep with an earlier end. */
@@ -179,6 +190,7 @@ public final class Sweep {
         phases.stream().filter(phase -> phase.from() <= end).toList(),
         end,
         dead,
+        unmodelled,
         tooLarge);
   }
 
@@ -305,6 +317,12 @@ public final class Sweep {
                       new Missing(device, reason),
                       reason == Reason.LAGGING ? coverage.completeThrough() : 0));
     }
+    unmodelled.forEach(
+        (device, spans) -> {
+          if (from <= to && spans.intersects(Range.closed(from, to))) {
+            needs.add(new Missing(device, Reason.UNMODELLED));
+          }
+        });
     tooLarge.forEach(
         (time, device) -> {
           if (time <= to) {

@@ -62,7 +62,7 @@ public record Branch(HeaderSpace headers, List<Decision> hops, Outcome outcome, 
       case DEAD_NEXT_HOP -> new Site(last.device(), outcome, String.valueOf(last.next()));
       case ACL_DENY, DISCARD ->
           new Site(last.device(), outcome, last.matched().getLast().tuple().key().toString());
-      case DELIVERED, NO_ROUTE, WRONG_RACK, TABLE_FULL, SILENT ->
+      case DELIVERED, NO_ROUTE, WRONG_RACK, TABLE_FULL, SILENT, UNMODELLED ->
           new Site(last.device(), outcome, "");
     };
   }

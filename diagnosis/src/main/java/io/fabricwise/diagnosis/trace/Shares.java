@@ -56,11 +56,15 @@ final class Shares {
         Arrival next = Arrival.after(decision);
         if (next != null) {
           arriving.merge(next, share, Double::sum);
-        } else if (decision.outcome() != Outcome.DELIVERED) {
+        } else if (isLoss(decision)) {
           lost.put(decision, share);
         }
       }
     }
+  }
+
+  private static boolean isLoss(Decision last) {
+    return last.outcome() != Outcome.DELIVERED && last.outcome() != Outcome.UNMODELLED;
   }
 
   private List<Decision> decisions(Arrival arrival) {
@@ -100,7 +104,7 @@ final class Shares {
       path.add(decision);
       if (next != null && !passed.contains(next)) {
         follow(next, share * decision.share(), path, passed);
-      } else if (decision.outcome() != Outcome.DELIVERED) {
+      } else if (isLoss(decision)) {
         lost.merge(decision, share * decision.share(), Double::sum);
         if (next != null) {
           loops.computeIfAbsent(decision, _ -> List.copyOf(path));

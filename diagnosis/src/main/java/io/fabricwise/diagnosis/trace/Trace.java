@@ -40,9 +40,22 @@ public record Trace(
     }
   }
 
-  /** Whether every branch and header part is delivered. */
+  /** Whether every branch and header part is delivered, as far as it can be modelled. */
   public boolean delivered() {
     return failing.isEmpty() && tooLarge.isEmpty();
+  }
+
+  /** The switches at which some packets end in this way, source first. */
+  public Set<String> endingAs(Outcome outcome) {
+    Set<String> switches = new LinkedHashSet<>();
+    for (List<Decision> decisions : ways.values()) {
+      for (Decision decision : decisions) {
+        if (decision.outcome() == outcome) {
+          switches.add(decision.device());
+        }
+      }
+    }
+    return switches;
   }
 
   public double lostShare() {

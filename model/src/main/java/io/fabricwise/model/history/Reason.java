@@ -12,7 +12,8 @@ public enum Reason {
   EXPIRED,
   UNREACHABLE,
   UNRECORDED,
-  TOO_LARGE;
+  TOO_LARGE,
+  UNMODELLED;
 
   @JsonValue
   public String word() {

@@ -14,7 +14,9 @@ public enum Outcome {
   WRONG_RACK,
   TABLE_FULL,
   /** Never reported by a device: only counts reveal it. */
-  SILENT;
+  SILENT,
+  /** Never a symptom: the tables cannot say what becomes of the packet. */
+  UNMODELLED;
 
   @JsonValue
   public String word() {

@@ -47,7 +47,15 @@ record EventRule(
           || (step instanceof Step.Pick && tests.size() < steps.size() - 1)) {
         throw new RuleException(rule.at(), "only a pick at the end of a body may offer a choice");
       }
-      tests.add(tests.isEmpty() ? List.of() : headerTests(step.literal(), event));
+      if (step.literal() instanceof Literal.Match(Atom atom) && atom.equals(rule.head())) {
+        // This step computes or type-checks a field of the head, which may pass the header on.
+        atom.terms().stream()
+            .filter(term -> !(term instanceof Expr.Variable))
+            .forEach(term -> refuseHeader(term, event));
+        tests.add(List.of());
+      } else {
+        tests.add(tests.isEmpty() ? List.of() : headerTests(step.literal(), event));
+      }
     }
     return new EventRule(event.relation(), compiled, steps, List.copyOf(tests));
   }

@@ -27,7 +27,8 @@ import java.util.stream.IntStream;
  * <p>A packet starts as the event {@code packet(src, dst, port)} and is done at {@code forward(src,
  * dst, port, next)} or {@code end(src, dst, port, outcome, next)}. Every event begins with those
  * three header fields. The rules for one event must exclude each other: the first that fires is
- * taken.
+ * taken. For flow tables, {@code relay} is a {@code forward} that tells the next switch who sent
+ * it, and {@code enter} becomes {@code visit} with that sender added.
  */
 public final class Pipeline {
   /** The most parts into which one switch may split a header space. */

@@ -18,6 +18,7 @@ import io.fabricwise.rules.plan.Rows;
 import io.fabricwise.rules.plan.Step;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +32,11 @@ import org.jspecify.annotations.Nullable;
  * covers all of the space or none; at the first that does not, the run stops and asks for a split.
  */
 final class PipelineRun {
-  private static final int MAX_FIRINGS = 64;
+  private static final int MAX_FIRINGS = 192;
+
+  /** Firings recurse, so a way through more flow tables is left unmodelled to spare the stack. */
+  private static final int MAX_FLOW_TABLES = 40;
+
   private static final Map<String, Outcome> OUTCOMES =
       Arrays.stream(Outcome.values()).collect(Collectors.toMap(Outcome::word, each -> each));
 
@@ -86,10 +91,19 @@ final class PipelineRun {
 
   private void raise(String name, Value[] event, double share) {
     if (name.equals("forward")) {
-      decide(event, share, null, event[PORT + 1].toString());
+      decide(event, share, null, event[PORT + 1].toString(), "");
+    } else if (name.equals("relay")) {
+      decide(event, share, null, event[PORT + 1].toString(), device);
+    } else if (name.equals("enter")) {
+      Value[] visit = Arrays.copyOf(event, event.length + 1);
+      visit[event.length] = new Value.Text(headers.from());
+      raise("visit", visit, share);
+    } else if (name.equals("visit")
+        && Collections.frequency(fired, "flow_goto") == MAX_FLOW_TABLES) {
+      decide(event, share, Outcome.UNMODELLED, "", "");
     } else if (name.equals("end")) {
       Outcome outcome = requireNonNull(OUTCOMES.get(event[PORT + 1].toString()), "unknown outcome");
-      decide(event, share, outcome, event[PORT + 2].toString());
+      decide(event, share, outcome, event[PORT + 2].toString(), "");
     } else {
       check(fired.size() < MAX_FIRINGS, "the forwarding rules do not end: %s", fired);
       int matched = entries.size();
@@ -112,7 +126,8 @@ final class PipelineRun {
     }
   }
 
-  private void decide(Value[] event, double share, @Nullable Outcome outcome, String next) {
+  private void decide(
+      Value[] event, double share, @Nullable Outcome outcome, String next, String from) {
     int port = (int) ((Value.Int) event[PORT]).number();
     Ports ports = port == headers.ports().example() ? headers.ports() : new Ports.One(port);
     int choice = Math.min(firstChoice, entries.size());
@@ -120,7 +135,7 @@ final class PipelineRun {
         new Decision(
             device,
             headers,
-            new HeaderSpace((Prefix) event[SRC], (Prefix) event[DST], ports),
+            new HeaderSpace((Prefix) event[SRC], (Prefix) event[DST], ports, from),
             share,
             List.copyOf(fired),
             List.copyOf(entries.subList(0, choice)),
@@ -256,8 +271,8 @@ final class PipelineRun {
             && cell instanceof Value.Int(long port)
             && many.contains(port)) {
           return List.of(
-              new HeaderSpace(src, dst, new Ports.One((int) port)),
-              new HeaderSpace(src, dst, many.without((int) port)));
+              new HeaderSpace(src, dst, new Ports.One((int) port), headers.from()),
+              new HeaderSpace(src, dst, many.without((int) port), headers.from()));
         }
         continue;
       }
@@ -271,8 +286,8 @@ final class PipelineRun {
             .map(
                 half ->
                     test.field() == SRC
-                        ? new HeaderSpace(half, dst, ports)
-                        : new HeaderSpace(src, half, ports))
+                        ? new HeaderSpace(half, dst, ports, headers.from())
+                        : new HeaderSpace(src, half, ports, headers.from()))
             .toList();
       }
     }

@@ -71,6 +71,73 @@ class PipelineTest {
     }
   }
 
+  private void flow(int table, int priority, String from, int port, String action, String via) {
+    tuples.add(
+        Tuple.of(
+            "flow",
+            Map.of(
+                "table",
+                table,
+                "priority",
+                priority,
+                "from",
+                from,
+                "src",
+                Prefix.ANY_V4,
+                "dst",
+                TO,
+                "port",
+                port,
+                "name",
+                "f" + tuples.size()),
+            Map.of("action", action, "via", via, "to", Prefix.ANY_V4)));
+  }
+
+  @Test
+  void flowTablesKnowTheSenderAndNeverSendBack() {
+    group("a");
+    route("pinned", Prefix.ANY_V4, "flows", "0");
+    flow(0, 1, "*", 0, "goto", "7");
+    flow(7, 1, "*", 0, "next", "a");
+    flow(7, 2, "b", 0, "deny", "");
+
+    assertThat(explore()).extracting(way -> way.leaving().from()).containsExactly("sw");
+    assertThat(outcomeFrom("a")).isEqualTo(Outcome.LOOP);
+    assertThat(outcomeFrom("b")).isEqualTo(Outcome.ACL_DENY);
+  }
+
+  private Outcome outcomeFrom(String sender) {
+    return Pipeline.standard()
+        .explore("sw", new HeaderSpace(FROM, TO, Ports.all(), sender), this::select)
+        .getFirst()
+        .outcome();
+  }
+
+  @Test
+  void flowsOfOnePriorityThatDisagreeAreUnmodelledOnlyWhereTheyOverlap() {
+    group("a");
+    route("pinned", Prefix.ANY_V4, "flows", "0");
+    flow(0, 1, "*", 0, "next", "a");
+    flow(0, 1, "*", 80, "deny", "");
+
+    assertThat(explore()).extracting(Decision::outcome).containsExactly(Outcome.UNMODELLED, null);
+  }
+
+  @Test
+  void aPacketCanPassThroughFortyFlowTablesButNotGoBack() {
+    route("pinned", Prefix.ANY_V4, "flows", "0");
+    for (int table = 0; table < 39; table++) {
+      flow(table, 1, "*", 0, "goto", Integer.toString(table + 1));
+    }
+    assertThat(explore()).extracting(Decision::outcome).containsExactly(Outcome.NO_ROUTE);
+
+    flow(39, 1, "*", 0, "goto", "40");
+    assertThat(explore()).extracting(Decision::outcome).containsExactly(Outcome.UNMODELLED);
+
+    flow(39, 2, "*", 0, "goto", "3");
+    assertThatThrownBy(this::explore).isInstanceOf(BadInputException.class);
+  }
+
   @Test
   void everyMemberIsTakenAndADeadPortEndsItsBranch() {
     group("b", "a");

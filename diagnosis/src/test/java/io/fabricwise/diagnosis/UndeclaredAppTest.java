@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Cause;
+import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
@@ -71,6 +72,27 @@ class UndeclaredAppTest {
     fabric.underive("agg-0-0", TinyFabric.member(2, "spine-0-1"), removal);
 
     assertLikely(CauseRelation.SINGLE, removal);
+  }
+
+  @Test
+  void aLinkThatFailedUnderAWithdrawnRouteMightHaveBeenRoutedAround() {
+    Tuple direct = route("main", rack(2), "next", "agg-0-0");
+    fabric.derive("tor-0", direct, wanted(1, ANNOUNCEMENT));
+    fabric.underive("tor-0", direct, fabric.at(10).removeLine(3));
+    fabric.at(20).link(Op.INSERT, "tor-0", "agg-0-0");
+
+    assertThat(why().missing()).containsExactly(new Missing("app", Reason.UNRECORDED));
+  }
+
+  @Test
+  void aLinkThatTheAppDidNotRouteAroundIsACause() {
+    Tuple direct = route("main", rack(2), "next", "agg-0-0");
+    fabric.derive("tor-0", direct, wanted(1, ANNOUNCEMENT));
+    RecordId failure = fabric.at(10).link(Op.INSERT, "tor-0", "agg-0-0");
+    RecordId removal = fabric.at(20).removeLine(3);
+    fabric.underive("tor-0", direct, removal);
+
+    assertLikely(CauseRelation.EACH_SUFFICIENT, failure, removal);
   }
 
   @Test

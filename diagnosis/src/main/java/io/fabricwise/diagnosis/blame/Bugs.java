@@ -18,6 +18,8 @@ import io.fabricwise.diagnosis.replay.Rulebook;
 import io.fabricwise.diagnosis.replay.State;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.history.KeyFilter;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -35,6 +37,10 @@ import org.jspecify.annotations.Nullable;
 /** Decides whether a key shows an app breaking a rule that it declares, and since which version. */
 final class Bugs {
   private static final int MAX_MOMENTS = 32;
+
+  /** How far apart an app may record the tuples of one relation that one change gives. */
+  private static final long ONE_STEP = Past.CONVERGENCE / 10;
+
   private static final Set<String> PRESENCE = Set.of("");
 
   private final Past past;
@@ -53,7 +59,7 @@ final class Bugs {
     if (bug == null) {
       bug = Optional.ofNullable(judge(place));
       judged.put(place, bug);
-      bug.ifPresent(found -> past.distrust().found(place, found, past.moment().at(place) == null));
+      bug.ifPresent(found -> past.distrust().found(place, found));
     }
     return bug;
   }
@@ -85,11 +91,16 @@ final class Bugs {
       return Optional.empty();
     }
     Bug bug = new Bug(rule, deploy);
-    boolean rolledBack =
-        rule.app().deploys().stream()
-            .anyMatch(later -> later.time() > deploy.time() && later.earlier() > 0);
-    past.distrust().found(place, bug, actual == null && !rolledBack);
+    past.distrust().found(place, bug);
+    if (!isRolledBack(rule, deploy)) {
+      note(bug, expected, actual);
+    }
     return Optional.of(bug);
+  }
+
+  boolean isRolledBack(Rulebook.Named rule, Change.Deploy deploy) {
+    return rule.app().deploys().stream()
+        .anyMatch(later -> later.time() > deploy.time() && later.earlier() > 0);
   }
 
   private @Nullable Bug judge(Place place) {
@@ -113,11 +124,21 @@ final class Bugs {
             ? past.rulebook().named(requireNonNull(expected).rule())
             : maker;
     if (rule.app().deploys().isEmpty()
-        || isCatchingUp(apps, place, actual, inputs)
+        || (isCatchingUp(apps, place, actual, inputs) && !hasActed(rule, place, inputs))
         || !isKnown(place, rule.app(), inputs)) {
       return null;
     }
-    return new Bug(rule, firstVersion(rule.app(), apps, place, difference(expected, actual)));
+    Bug bug = new Bug(rule, firstVersion(rule.app(), apps, place, difference(expected, actual)));
+    note(bug, expected, actual);
+    return bug;
+  }
+
+  private void note(Bug bug, @Nullable Derivation expected, @Nullable Fact actual) {
+    if (actual == null) {
+      past.distrust().omitted(bug, requireNonNull(expected).fact());
+    } else {
+      past.distrust().conductOf(bug).added();
+    }
   }
 
   private boolean derives(Rulebook.Named named, Place place, @Nullable Fact actual) {
@@ -166,6 +187,36 @@ final class Bugs {
                 Derivation.agrees(
                     expected(apps, place, moment(time - 1), new HashSet<>()), actual)));
     return agreed.contains(true);
+  }
+
+  /**
+   * Whether an app that was redeployed has long since acted, in the same relation, on the latest
+   * change to the key's inputs. It then needs no more time.
+   */
+  private boolean hasActed(Rulebook.Named rule, Place place, Set<Query> inputs) {
+    String relation = place.key().relation();
+    if (rule.app().deploys().size() == 1 || Forwarding.RELATIONS.contains(relation)) {
+      return false;
+    }
+    long since = past.time() - Past.CONVERGENCE;
+    NavigableSet<StateRecord> changes = new TreeSet<>(StateRecord.ORDER);
+    List<StateRecord> written = new ArrayList<>();
+    reads.both(
+        () ->
+            reads.<Query>each(
+                List.copyOf(inputs),
+                query -> changes.addAll(past.moment().versions(query, since, false))),
+        () ->
+            written.addAll(
+                past.moment()
+                    .versions(new Query(place.device(), relation, KeyFilter.ALL), since, false)));
+    return !changes.isEmpty()
+        && written.stream()
+            .filter(record -> record.time() >= changes.getLast().time())
+            .filter(record -> changes.stream().anyMatch(c -> record.causes().contains(c.id())))
+            .filter(record -> record.time() + ONE_STEP <= past.time())
+            .map(past.rulebook()::ruleOf)
+            .anyMatch(other -> other != null && other.app().equals(rule.app()));
   }
 
   private boolean wasAlreadySo(Place place, @Nullable Fact actual, long since) {

@@ -34,6 +34,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** One incident, from the search to the findings and what they rest on. */
 final class Case {
@@ -44,6 +45,7 @@ final class Case {
   private final Bugs bugs;
   private final Trials trials;
   private final CauseSearch search;
+  private final Doubts doubts;
 
   Case(Past past, Incident incident) {
     this.past = past;
@@ -52,11 +54,41 @@ final class Case {
     long recent = incident.began() == null ? 0 : incident.began() - Past.CONVERGENCE;
     bugs = new Bugs(past);
     dead = reads.complete(this::deadSwitches);
-    trials = new Trials(past, incident, new Explorer(past, bugs, recent));
-    search = new CauseSearch(past, trials, recent);
+    Explorer explorer = new Explorer(past, bugs, recent);
+    Audit audit = new Audit(past, bugs, recent);
+    trials = new Trials(past, incident, explorer);
+    search = new CauseSearch(past, trials, audit, recent);
+    doubts = new Doubts(past, trials, explorer, audit);
   }
 
+  /** Where a broken rule's conduct had to be guessed, the opposite guess must name the same. */
   Findings findings() {
+    Findings found = search();
+    if (past.distrust().guessedAt().isEmpty() || !found.missing().isEmpty()) {
+      return found;
+    }
+    past.distrust().hope();
+    trials.forget();
+    return search().causes().equals(found.causes())
+        ? found
+        : doubting(found, past.distrust().guessedAt());
+  }
+
+  private static Findings doubting(Findings found, Set<String> apps) {
+    return new Findings(
+        found.causes(),
+        found.relation(),
+        false,
+        found.neverWorked(),
+        found.branches(),
+        found.proof(),
+        Stream.concat(
+                found.missing().stream(),
+                apps.stream().map(app -> new Missing(app, Reason.UNRECORDED)))
+            .toList());
+  }
+
+  private Findings search() {
     // Asked for now, these reads travel with the search's first batch.
     reads.attempt(this::firstStateUntil);
     Solution solution;
@@ -76,7 +108,10 @@ final class Case {
     long firstState = reads.complete(this::firstStateUntil);
     boolean neverWorked =
         solution.causes().stream().allMatch(undo -> undo.change().time() <= firstState);
-    return findings(neverWorked ? withNarrowLines(solution, firstState) : solution, neverWorked);
+    Findings found =
+        findings(neverWorked ? withNarrowLines(solution, firstState) : solution, neverWorked);
+    Set<String> doubted = doubts.about(solution, withoutRepaired(solution));
+    return doubted.isEmpty() ? found : doubting(found, doubted);
   }
 
   private Findings findings(Solution solution, boolean neverWorked) {

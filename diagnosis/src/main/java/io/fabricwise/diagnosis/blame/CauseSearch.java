@@ -33,6 +33,7 @@ final class CauseSearch {
 
   private final Past past;
   private final Trials trials;
+  private final Audit audit;
   private final long recent;
 
   /** A set of undos on the way to ending the loss. */
@@ -46,7 +47,8 @@ final class CauseSearch {
   /**
    * @param recent the time from which a removal can have begun the loss
    */
-  CauseSearch(Past past, Trials trials, long recent) {
+  CauseSearch(Past past, Trials trials, Audit audit, long recent) {
+    this.audit = audit;
     this.past = past;
     this.trials = trials;
     this.recent = recent;
@@ -61,6 +63,7 @@ final class CauseSearch {
       List<Trial> enough = causesAmong(alone);
       Solution solution = enough.isEmpty() ? inSets(stale) : joint(enough, alone);
       trials.scrutinise(solution.proofs());
+      audit.check(solution.proofs());
       if (!stale.getAsBoolean()) {
         return solution;
       }

@@ -58,6 +58,12 @@ final class Explorer {
     return gather(roots, follow(world, roots), branch.last().device());
   }
 
+  /** The changes that a recorded tuple depends on. */
+  Candidates behind(Fact fact) {
+    List<Lead> roots = List.of(new Lead.Present(fact, false));
+    return gather(roots, follow(new World(past, List.of()), roots), fact.device());
+  }
+
   /** Looks for bugs in how these entries last left their switches. */
   void audit(World world, Collection<Place> places) {
     List<Lead> removals = new ArrayList<>();

@@ -298,6 +298,10 @@ final class Inquiry implements Join.Observer {
     StateRecord filled = past.filled(route);
     if (filled != null) {
       past.turns(route, filled.time()).forEach(turn -> next.add(new Lead.Ancestor(turn.id())));
+      // A failure that was on when the table filled makes the route move at its repair.
+      past.moment().versions(route.query(), filled.time(), true).stream()
+          .limit(1)
+          .forEach(then -> next.add(new Lead.Ancestor(then.id())));
     }
   }
 

@@ -1,8 +1,13 @@
 package io.fabricwise.diagnosis.replay;
 
+import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -17,21 +22,45 @@ public final class Distrust {
   private final SortedMap<Place, Bug> bugs = new TreeMap<>();
   private final SortedSet<Place> places = new TreeSet<>();
   private final Set<String> relations = new HashSet<>();
-  private final Set<Place> omitted = new HashSet<>();
+  private final Map<Bug, Conduct> conduct = new HashMap<>();
+  private final Map<Rulebook.Named, Set<Place>> forecasts = new LinkedHashMap<>();
+  private final SortedSet<String> guessedAt = new TreeSet<>();
+  private boolean hopeful;
   private final Set<String> full = new HashSet<>();
   private int revision;
 
   /** An app does not do what a rule of its says, and has not since this deploy. */
   public record Bug(Rulebook.Named rule, Change.Deploy since) {}
 
-  /** A key shows a bug, by being {@code absent} or by what it holds. */
-  public void found(Place place, Bug bug, boolean absent) {
-    boolean newOmission = absent && omitted.add(place);
-    if (newOmission || !bugs.containsValue(bug)) {
+  /** A key shows a bug. */
+  public void found(Place place, Bug bug) {
+    if (!bugs.containsValue(bug)) {
       revision++;
     }
     bugs.put(place, bug);
     unexplained(place);
+  }
+
+  /** The app lacks a tuple that the rule's text derives. */
+  public void omitted(Bug bug, Fact fact) {
+    if (conductOf(bug).omitted(fact)) {
+      revision++;
+    }
+  }
+
+  /** These tuples of the rule outlived the deploy, which need not be known to have a bug yet. */
+  public void kept(Bug bug, Collection<Fact> facts) {
+    if (conductOf(bug).kept(facts)) {
+      revision++;
+    }
+  }
+
+  public List<Bug> bugs() {
+    return bugs.values().stream().distinct().toList();
+  }
+
+  public Conduct conductOf(Bug bug) {
+    return conduct.computeIfAbsent(bug, _ -> new Conduct());
   }
 
   /** No rule accounts for this key, so only the causes of its versions can. */
@@ -81,17 +110,40 @@ public final class Distrust {
   }
 
   /**
-   * Whether the rule has been seen to leave out a key like this one, in a version that is not
-   * undone. What the app really does is not known, so it cannot be counted on for that key either.
+   * Whether to expect the app to leave out a tuple that a rule derives, going by what it has left
+   * out in a version that is not undone.
    */
-  boolean mayOmit(Rulebook.Named rule, Place place, Set<Change> undone) {
-    return bugs.entrySet().stream()
-        .filter(each -> each.getValue().rule().equals(rule) && omitted.contains(each.getKey()))
-        .filter(each -> !undone.contains(each.getValue().since()))
-        .anyMatch(
-            each ->
-                !Collections.disjoint(
-                    each.getKey().key().fields().entrySet(), place.key().fields().entrySet()));
+  boolean mayOmit(Rulebook.Named rule, Fact fact, Set<Change> undone) {
+    for (Change.Deploy deploy : breakersOf(rule)) {
+      if (!undone.contains(deploy)) {
+        forecasts.computeIfAbsent(rule, _ -> new LinkedHashSet<>()).add(fact.place());
+        Conduct.Forecast forecast = conductOf(new Bug(rule, deploy)).of(fact);
+        if (forecast == Conduct.Forecast.UNKNOWN) {
+          guessedAt.add(rule.app().device());
+        }
+        if (forecast == Conduct.Forecast.OMITTED
+            || (forecast == Conduct.Forecast.UNKNOWN && !hopeful)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** The keys for which a replay has asked what a broken rule would do. */
+  public Map<Rulebook.Named, Set<Place>> forecasts() {
+    return Collections.unmodifiableMap(forecasts);
+  }
+
+  /** The apps of which a replay has asked that, where the record could not tell. */
+  public SortedSet<String> guessedAt() {
+    return Collections.unmodifiableSortedSet(guessedAt);
+  }
+
+  /** From now on, a broken rule derives whatever it is not known to leave out. */
+  public void hope() {
+    hopeful = true;
+    revision++;
   }
 
   boolean isBroken(Rulebook.Named rule) {

@@ -9,15 +9,19 @@ import io.fabricwise.model.Value;
 import io.fabricwise.rules.plan.Pattern;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,6 +54,8 @@ final class Rederivation {
   private final Set<String> unlisted = new HashSet<>();
   private final Map<Query, List<Affected>> affected = new HashMap<>();
   private final Set<Rulebook.Named> differing = new HashSet<>();
+  private final Map<Rulebook.Named, SortedSet<Place>> countedOn = new LinkedHashMap<>();
+  private final Map<Rulebook.Named, Place> rivals = new LinkedHashMap<>();
   private boolean mended;
 
   /** A differing tuple in one atom, through which the rule may fire in the world or the record. */
@@ -96,6 +102,22 @@ final class Rederivation {
   /** Whether an app was made to follow a rule that it declares and breaks. */
   boolean mended() {
     return mended;
+  }
+
+  Map<Rulebook.Named, SortedSet<Place>> countedOn() {
+    return countedOn;
+  }
+
+  Map<Rulebook.Named, Place> rivals() {
+    return rivals;
+  }
+
+  boolean revives(String device) {
+    return revived.contains(device);
+  }
+
+  private void countOn(Rulebook.Named rule, Place place) {
+    countedOn.computeIfAbsent(rule, _ -> new TreeSet<>()).add(place);
   }
 
   boolean differsBy(Rulebook.Named rule) {
@@ -153,10 +175,43 @@ final class Rederivation {
           if (now == null || !isSettled(now, actual, touched.size())) {
             now = decide(place, requireNonNull(keys.get(place)), actual);
           }
+          if (now == null && actual != null && !Forwarding.RELATIONS.contains(query.relation())) {
+            now = uncovered(actual, requireNonNull(keys.get(place)));
+          }
           if (!Objects.equals(Fact.tupleOf(now), Fact.tupleOf(actual))) {
             delta.put(place, Optional.ofNullable(now));
           }
         });
+  }
+
+  /** What another app's broken rule had put on a key before an undone deploy took the key over. */
+  private @Nullable Fact uncovered(Fact gone, Set<App> makers) {
+    Place place = gone.place();
+    if (makers.stream().allMatch(app -> Collections.disjoint(app.deploys(), undone))) {
+      return null;
+    }
+    List<Rulebook.Named> others =
+        past.rulebook().deriving(place.key().relation()).stream()
+            .filter(named -> !makers.contains(named.app()))
+            .filter(
+                named ->
+                    before(List.of(named)).stream()
+                        .anyMatch(rule -> Join.of(reads, rule, place.query()) != null))
+            .toList();
+    others.forEach(named -> rivals.putIfAbsent(named, place));
+    StateRecord record =
+        others.stream().anyMatch(past.distrust()::isBroken) ? past.recordOf(gone) : null;
+    StateRecord displaced = record == null ? null : past.previous(record);
+    if (displaced == null || displaced.op().removes() || world.descends(displaced)) {
+      return null;
+    }
+    Rulebook.Named rule = past.rulebook().ruleOf(displaced);
+    boolean stands =
+        rule != null
+            && others.contains(rule)
+            && past.distrust().isBroken(rule)
+            && Collections.disjoint(past.distrust().breakersOf(rule), undone);
+    return stands ? Fact.of(displaced) : null;
   }
 
   /**
@@ -249,6 +304,7 @@ final class Rederivation {
       note(keys, head.place(), named);
       if (input.inWorld() && rule.head().value().isEmpty()) {
         fresh.put(head.place(), head);
+        countOn(named, head.place());
       }
     }
   }
@@ -279,6 +335,7 @@ final class Rederivation {
           }
           if (old == null && !toMend.contains(named)) {
             fresh.put(place, derived.fact());
+            countOn(named, place);
           }
         });
     was.keySet().forEach(place -> note(keys, place, named));
@@ -329,15 +386,9 @@ final class Rederivation {
     @Nullable Derivation[] both = new Derivation[2];
     reads.both(
         () -> both[0] = past.derive(before(rules), place, recorded, record),
-        () ->
-            both[1] =
-                past.derive(
-                    after(actual == null ? reliable(rules, place) : rules),
-                    place,
-                    replayed,
-                    record));
+        () -> both[1] = past.derive(after(rules), place, replayed, record));
     Derivation was = both[0];
-    Derivation derived = both[1];
+    Derivation derived = reliable(both[1], was, rules);
     Fact now = derived == null ? null : derived.fact();
     if (Derivation.agrees(was, actual)) {
       mended |= derived != null && toMend.contains(past.rulebook().named(derived.rule()));
@@ -345,14 +396,42 @@ final class Rederivation {
     } else if (isMended(place, derived == null ? was : derived, actual)) {
       mended = true;
       return now;
+    } else if (was != null && now == null && isOfOtherRule(actual, was)) {
+      return actual;
     } else if (was == null || now == null) {
       return was == null && now == null ? actual : now;
     }
-    return actual == null ? null : merged(was.fact().tuple(), now.tuple(), actual);
+    if (actual != null) {
+      return merged(was.fact().tuple(), now.tuple(), actual);
+    }
+    // What one rule left out, another may derive once the undo lets it fire.
+    List<DeclaredRule> other = List.of(requireNonNull(derived).rule());
+    return Derivation.at(reads, other, place, recorded) == null ? now : null;
   }
 
-  private List<Rulebook.Named> reliable(List<Rulebook.Named> rules, Place place) {
-    return rules.stream().filter(named -> !past.distrust().mayOmit(named, place, undone)).toList();
+  private boolean isOfOtherRule(@Nullable Fact actual, Derivation derived) {
+    StateRecord record = past.recordOf(actual);
+    return record != null
+        && !past.rulebook().named(derived.rule()).equals(past.rulebook().ruleOf(record));
+  }
+
+  /** The derivation, or the next best if the app would leave that one out. */
+  private @Nullable Derivation reliable(
+      @Nullable Derivation derived, @Nullable Derivation was, List<Rulebook.Named> rules) {
+    if (derived == null
+        || (was != null
+            && was.rule().equals(derived.rule())
+            && was.fact().equals(derived.fact()))) {
+      return derived;
+    }
+    Rulebook.Named named = past.rulebook().named(derived.rule());
+    Place place = derived.fact().place();
+    if (!past.distrust().mayOmit(named, derived.fact(), undone)) {
+      countOn(named, place);
+      return derived;
+    }
+    List<Rulebook.Named> others = rules.stream().filter(rule -> !rule.equals(named)).toList();
+    return reliable(Derivation.at(reads, after(others), place, replayed), was, others);
   }
 
   private boolean isMended(Place place, @Nullable Derivation derived, @Nullable Fact actual) {
@@ -380,11 +459,7 @@ final class Rederivation {
   private void restate(Query query, List<Rulebook.Named> rules, Map<Place, Optional<Fact>> delta) {
     reads.both(() -> past.moment().select(query), () -> derive(after(rules), query, replayed));
     SortedMap<Place, Derivation> now = derive(after(rules), query, replayed);
-    now.entrySet()
-        .removeIf(
-            each ->
-                past.distrust()
-                    .mayOmit(past.rulebook().named(each.getValue().rule()), each.getKey(), undone));
+    now.values().removeIf(derived -> reliable(derived, null, List.of()) == null);
     reads.<Fact>each(
         past.moment().select(query),
         fact -> {

@@ -148,7 +148,7 @@ public final class Rulebook {
   }
 
   /** The apps that may have made a record, likeliest first: a firing's last cause is its rule. */
-  List<App> makers(StateRecord record) {
+  public List<App> makers(StateRecord record) {
     List<App> makers = new ArrayList<>();
     for (Cause cause : record.causes().reversed()) {
       Optional.ofNullable(apps.get(cause.device())).ifPresent(makers::add);

@@ -7,6 +7,7 @@ import io.fabricwise.model.Value;
 import io.fabricwise.model.history.KeyFilter;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -49,7 +50,7 @@ final class Slots {
     if (moments.size() > MAX_MOMENTS) {
       return Optional.empty();
     }
-    Set<Long> more = changesOfInputs(route, filled.time());
+    Set<Long> more = changesOfInputs(route, moments);
     if (more.size() <= MAX_MOMENTS) {
       moments.addAll(more);
     }
@@ -57,14 +58,25 @@ final class Slots {
     return faithful ? Optional.of(play(route, moments, true)) : Optional.empty();
   }
 
-  /** In the replay the route may also move with inputs that did not move it in the record. */
-  private Set<Long> changesOfInputs(Place route, long since) {
-    World now = new World(past, undone);
-    wanted(route, now);
+  /**
+   * In the replay the route may also move with inputs that did not move it in the record. An undone
+   * failure shows which those are only while it lasts, so each moment is asked.
+   */
+  private Set<Long> changesOfInputs(Place route, NavigableSet<Long> moments) {
+    long since = moments.first();
+    Set<Query> inputs = new LinkedHashSet<>();
+    past.reads()
+        .<Long>each(
+            moments,
+            time -> {
+              World then = new World(past.at(time), undone);
+              wanted(route, then);
+              inputs.addAll(then.queries());
+            });
     Set<Long> times = new TreeSet<>();
     past.reads()
         .<Query>each(
-            now.queries(),
+            inputs,
             query ->
                 past.moment().versions(query, since, false).stream()
                     .map(StateRecord::time)

@@ -112,6 +112,21 @@ public final class World implements State, TableSource {
     return rederivation.differsBy(rule);
   }
 
+  /** The keys to which each rule has given a tuple that the record may lack. */
+  public Map<Rulebook.Named, SortedSet<Place>> countedOn() {
+    return Collections.unmodifiableMap(rederivation.countedOn());
+  }
+
+  /** Other apps' rules that could derive a key which an undone deploy has given up. */
+  public Map<Rulebook.Named, Place> rivals() {
+    return Collections.unmodifiableMap(rederivation.rivals());
+  }
+
+  /** Whether a switch is dead in the record and alive here. */
+  public boolean revives(String device) {
+    return rederivation.revives(device);
+  }
+
   /** The devices whose state or rules went into what has been worked out so far. */
   public SortedSet<String> consulted() {
     return Collections.unmodifiableSortedSet(consulted);

@@ -1,0 +1,237 @@
+package io.fabricwise.diagnosis.blame;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fabricwise.diagnosis.replay.Change;
+import io.fabricwise.diagnosis.replay.DeclaredRule;
+import io.fabricwise.diagnosis.replay.Derivation;
+import io.fabricwise.diagnosis.replay.Distrust;
+import io.fabricwise.diagnosis.replay.Fact;
+import io.fabricwise.diagnosis.replay.Forwarding;
+import io.fabricwise.diagnosis.replay.Join;
+import io.fabricwise.diagnosis.replay.Moment;
+import io.fabricwise.diagnosis.replay.Past;
+import io.fabricwise.diagnosis.replay.Place;
+import io.fabricwise.diagnosis.replay.Query;
+import io.fabricwise.diagnosis.replay.Rulebook;
+import io.fabricwise.diagnosis.replay.State;
+import io.fabricwise.diagnosis.replay.World;
+import io.fabricwise.model.Prefix;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.Value;
+import io.fabricwise.model.history.KeyFilter;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * Looks at what a deploy did to a rule's other tuples, before a replay may count on that rule.
+ *
+ * <p>A bug that comes while a fault already keeps a tuple away leaves no record on that key, but
+ * usually does on its neighbours. An app that was last deployed while the pair still worked has
+ * proved itself, and costs no reads.
+ */
+final class Audit {
+  private static final int MAX_DEPLOYS = 3;
+  private static final int MAX_SAMPLES = 12;
+  private static final int MAX_ROWS = 4_000;
+  private static final int MAX_CHECKED_RECORDS = 4;
+
+  /** A prefix's neighbours are the 32 that are nearest. */
+  private static final int NEIGHBOUR_BITS = 5;
+
+  private static final long ROLLOUT = 5 * Past.CONVERGENCE;
+
+  /** Some of a rule's keys, around the time of one deploy. */
+  private record Sample(Rulebook.Named rule, Change.Deploy deploy, Query keys) {}
+
+  private static final class TooMany extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private final Past past;
+  private final Bugs bugs;
+  private final long recent;
+  private final Set<Sample> taken = new HashSet<>();
+
+  /**
+   * @param recent a time at which the pair still worked
+   */
+  Audit(Past past, Bugs bugs, long recent) {
+    this.past = past;
+    this.bugs = bugs;
+    this.recent = recent;
+  }
+
+  /** Tells {@link Distrust} what it finds. */
+  void check(List<Trial> proofs) {
+    Set<Sample> samples = new LinkedHashSet<>();
+    for (Trial proof : proofs) {
+      World world = proof.world();
+      Map<Rulebook.Named, Collection<Place>> trusted = new LinkedHashMap<>(world.countedOn());
+      world.rivals().forEach((rival, place) -> trusted.putIfAbsent(rival, List.of(place)));
+      trusted.forEach(
+          (rule, places) ->
+              untried(rule, world)
+                  .forEach(deploy -> samples(rule, deploy, places).forEach(samples::add)));
+      if (proof.trace().switches().stream().anyMatch(world::revives)) {
+        samples.addAll(onLivingSwitches(world));
+      }
+    }
+    past.distrust()
+        .forecasts()
+        .forEach(
+            (rule, places) ->
+                past.distrust()
+                    .breakersOf(rule)
+                    .forEach(deploy -> samples(rule, deploy, places).forEach(samples::add)));
+    take(samples);
+  }
+
+  /** Learns more of a known bug, around these keys. */
+  void check(Distrust.Bug bug, Collection<Place> places) {
+    take(samples(bug.rule(), bug.since(), places).toList());
+  }
+
+  /**
+   * The deploys that say they left a rule alone, and that came too late for the pair to have worked
+   * under them in the way that the replay has it.
+   */
+  List<Change.Deploy> untried(Rulebook.Named rule, World world) {
+    long since = world.undone().stream().mapToLong(Change::time).reduce(recent, Math::min);
+    return rule.app().deploys().reversed().stream()
+        .filter(deploy -> deploy.time() >= since && !rule.app().isFirst(deploy))
+        .filter(deploy -> !rule.deploys().contains(deploy) && !world.undone().contains(deploy))
+        .limit(MAX_DEPLOYS)
+        .toList();
+  }
+
+  /** A dead switch shows nothing of a deploy, so the rules that write to it are seen elsewhere. */
+  private List<Sample> onLivingSwitches(World world) {
+    List<Sample> samples = new ArrayList<>();
+    for (String relation : new TreeSet<>(Forwarding.RELATIONS)) {
+      for (Rulebook.Named rule : past.rulebook().deriving(relation)) {
+        DeclaredRule text = rule.current();
+        List<Change.Deploy> deploys = untried(rule, world);
+        if (text == null || deploys.isEmpty() || !Forwarding.isWritten(relation)) {
+          continue;
+        }
+        List<Tuple.Key> wanted =
+            world.countedOn().getOrDefault(rule, new TreeSet<>()).stream().map(Place::key).toList();
+        List<Place> places = new ArrayList<>(outputs(text));
+        if (places.stream().anyMatch(place -> world.revives(place.device()))) {
+          places.sort(Comparator.comparing(place -> !wanted.contains(place.key())));
+          deploys.forEach(deploy -> samples(rule, deploy, places).forEach(samples::add));
+        }
+      }
+    }
+    return samples;
+  }
+
+  /** The keys that a rule's text derives on all devices; none if they are too many to list. */
+  Set<Place> outputs(DeclaredRule rule) {
+    Query anywhere = new Query(null, rule.head().name(), KeyFilter.ALL);
+    try {
+      return past.reads()
+          .complete(
+              () -> {
+                int[] rows = {0};
+                State limited =
+                    query -> {
+                      if (++rows[0] > MAX_ROWS) {
+                        throw new TooMany();
+                      }
+                      List<Fact> found = past.moment().select(query);
+                      rows[0] += found.size();
+                      return found;
+                    };
+                return Derivation.all(
+                        past.reads(), List.of(rule), anywhere, limited, Join.Observer.NONE)
+                    .keySet();
+              });
+    } catch (TooMany _) {
+      return Set.of();
+    }
+  }
+
+  private static Stream<Sample> samples(
+      Rulebook.Named rule, Change.Deploy deploy, Collection<Place> places) {
+    return places.stream()
+        .flatMap(place -> neighbours(place).stream())
+        .distinct()
+        .limit(MAX_SAMPLES)
+        .map(keys -> new Sample(rule, deploy, keys));
+  }
+
+  /** A relation may have a tuple for every link or rack, so only a part of it is read. */
+  private static List<Query> neighbours(Place place) {
+    String relation = place.key().relation();
+    List<KeyFilter> filters = new ArrayList<>();
+    for (Map.Entry<String, Value> field : place.key().fields().entrySet()) {
+      if (field.getValue() instanceof Prefix prefix && !field.getKey().equals("src")) {
+        Prefix around = prefix.withLength(Math.max(0, prefix.length() - NEIGHBOUR_BITS));
+        return List.of(
+            new Query(place.device(), relation, KeyFilter.ALL.overlaps(field.getKey(), around)));
+      }
+      filters.add(KeyFilter.ALL.where(field.getKey(), field.getValue()));
+    }
+    boolean whole = filters.size() < 2 || Forwarding.isWritten(relation);
+    return (whole ? List.of(KeyFilter.ALL) : filters)
+        .stream().map(filter -> new Query(place.device(), relation, filter)).toList();
+  }
+
+  private void take(Collection<Sample> samples) {
+    past.reads().<Sample>completeEach(samples.stream().filter(taken::add).toList(), this::take);
+  }
+
+  private void take(Sample sample) {
+    Change.Deploy deploy = sample.deploy();
+    Moment after = new Moment(past.reads(), Math.min(past.time(), deploy.time() + ROLLOUT), null);
+    SortedMap<Place, Fact> kept = new TreeMap<>();
+    List<Fact> dropped = new ArrayList<>();
+    List<StateRecord> setOff = new ArrayList<>();
+    for (StateRecord version : after.versions(sample.keys(), deploy.time() - 1, false)) {
+      boolean byRule = sample.rule().equals(past.rulebook().ruleOf(version));
+      if (version.time() < deploy.time()) {
+        if (byRule) {
+          kept.put(Place.of(version), Fact.of(version));
+        }
+      } else if (version.causes().indexOf(deploy.record().id()) == 0) {
+        Fact before = kept.get(Place.of(version));
+        if (byRule && version.op().adds() && version.tuple().equals(Fact.tupleOf(before))) {
+          continue;
+        }
+        kept.remove(Place.of(version));
+        if (byRule) {
+          setOff.add(version);
+        }
+        if (before != null && version.op().removes()) {
+          dropped.add(before);
+        }
+      }
+    }
+    Set<Distrust.Bug> found = new HashSet<>();
+    past.reads()
+        .<StateRecord>each(
+            setOff.stream().limit(MAX_CHECKED_RECORDS).toList(),
+            record -> bugs.behind(record, sample.rule()).ifPresent(found::add));
+    if (!bugs.isRolledBack(sample.rule(), deploy)) {
+      found.forEach(bug -> dropped.forEach(fact -> past.distrust().omitted(bug, fact)));
+    }
+    // A switch that was dead or cut off has not shown what the deploy did to it.
+    if (after.unknown(List.of(requireNonNull(sample.keys().device())), deploy.time()).isEmpty()) {
+      past.distrust().kept(new Distrust.Bug(sample.rule(), deploy), kept.values());
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package io.fabricwise.diagnosis.replay;
+
+import io.fabricwise.model.Value;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Which of the tuples that a broken rule's text derives the app has left out, and which it has
+ * kept. The real rule is in no record, so a new tuple is judged by which of the two it resembles.
+ */
+public final class Conduct {
+  private static final int MAX_EXAMPLES = 24;
+
+  enum Forecast {
+    DERIVED,
+    UNKNOWN,
+    OMITTED
+  }
+
+  /** A field's value. The device is the field with no name. */
+  private record Trait(String field, Value value) {}
+
+  private final Set<Trait> ofAnyOmitted = new HashSet<>();
+  private final Set<Trait> ofAllOmitted = new HashSet<>();
+  private final Set<Trait> ofAnyKept = new HashSet<>();
+
+  private final Set<Fact> omitted = new LinkedHashSet<>();
+  private final Set<Fact> kept = new LinkedHashSet<>();
+  private boolean adds;
+
+  Conduct() {}
+
+  public List<Fact> someOmitted() {
+    return omitted.stream().limit(MAX_EXAMPLES).toList();
+  }
+
+  public List<Fact> someKept() {
+    return kept.stream().limit(MAX_EXAMPLES).toList();
+  }
+
+  /** Whether the app has also derived a tuple that the text does not. */
+  public boolean adds() {
+    return adds;
+  }
+
+  public void added() {
+    adds = true;
+  }
+
+  /** Returns whether this is news. */
+  boolean omitted(Fact fact) {
+    omitted.add(fact);
+    Set<Trait> traits = traits(fact);
+    if (ofAnyOmitted.isEmpty()) {
+      ofAllOmitted.addAll(traits);
+    }
+    ofAllOmitted.retainAll(traits);
+    return ofAnyOmitted.addAll(traits);
+  }
+
+  /** Returns whether this is news. */
+  boolean kept(Collection<Fact> facts) {
+    kept.addAll(facts);
+    int known = ofAnyKept.size();
+    facts.forEach(fact -> ofAnyKept.addAll(traits(fact)));
+    return ofAnyKept.size() > known && !ofAnyOmitted.isEmpty();
+  }
+
+  Forecast of(Fact fact) {
+    if (ofAnyOmitted.isEmpty()) {
+      return Forecast.DERIVED;
+    }
+    Set<Trait> traits = traits(fact);
+    Set<Trait> telling = new HashSet<>(ofAllOmitted);
+    telling.removeAll(ofAnyKept);
+    if (ofAnyKept.isEmpty()) {
+      return traits.containsAll(telling) ? Forecast.OMITTED : Forecast.UNKNOWN;
+    } else if (telling.isEmpty()) {
+      // No one value marks them all, as when the rule skips a list of switches.
+      traits.removeAll(ofAnyKept);
+      return Collections.disjoint(traits, ofAnyOmitted) ? Forecast.DERIVED : Forecast.UNKNOWN;
+    } else if (traits.containsAll(telling)) {
+      return Forecast.OMITTED;
+    }
+    return Collections.disjoint(traits, telling) ? Forecast.DERIVED : Forecast.UNKNOWN;
+  }
+
+  private static Set<Trait> traits(Fact fact) {
+    Set<Trait> traits = new HashSet<>(Set.of(new Trait("", new Value.Text(fact.device()))));
+    for (Map<String, Value> fields :
+        List.of(fact.tuple().keyFields(), fact.tuple().valueFields())) {
+      fields.forEach((name, value) -> traits.add(new Trait(name, value)));
+    }
+    return traits;
+  }
+}

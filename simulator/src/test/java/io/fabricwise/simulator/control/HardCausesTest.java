@@ -1,0 +1,51 @@
+package io.fabricwise.simulator.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.diagnosis.Diagnoser;
+import io.fabricwise.simulator.generator.Judge.Grade;
+import io.fabricwise.simulator.generator.Kind;
+import io.fabricwise.simulator.generator.Survey;
+import java.util.EnumSet;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Generated incidents that the search for causes once got wrong. */
+class HardCausesTest {
+  @ParameterizedTest(name = "{1}")
+  @CsvSource({
+    "7000311, a failure hides the key that an undeclared bug would omit",
+    "11011701, the bug shows only on other racks of the pod",
+    "11002161, the bug came while the only switch on the path was dead",
+    "11025201, without the failure a sound rule derives what the broken one omits",
+    "11009200, an undeclared bug wins the key that a declared one derives",
+    "11014093, a lifted shutdown had only kept another route in a full table",
+    "9001791, the bug hurts for less time than an app has to act",
+    "7001503, a second failure would have moved the route in a full table too",
+    "11009473, two overlapping failures move the route only once",
+    "11002243, the table fills during a failure and refuses the route at its repair"
+  })
+  void isAnsweredRightly(long seed, String story) {
+    assertThat(misses(seed)).as(story).isEmpty();
+  }
+
+  @ParameterizedTest(name = "{2}")
+  @CsvSource({
+    "9001000, app-topology, a second bug on the same key leaves no record",
+    "9001821, app-routing, the real rule may ask for a wider absence",
+    "11020311, app-mitigation, a broken rule adds entries and the switch was dead"
+  })
+  void namesTheAppWhoseRealRuleDecides(long seed, String app, String story) {
+    assertThat(misses(seed))
+        .as(story)
+        .singleElement()
+        .satisfies(miss -> assertThat(miss.grade()).isEqualTo(Grade.INCOMPLETE))
+        .extracting(Survey.Outcome::reason)
+        .isEqualTo("missing [{\"device\":\"%s\",\"reason\":\"unrecorded\"}]".formatted(app));
+  }
+
+  private static List<Survey.Outcome> misses(long seed) {
+    return Survey.run(seed, 1, EnumSet.allOf(Kind.class), new Diagnoser()::why).misses();
+  }
+}

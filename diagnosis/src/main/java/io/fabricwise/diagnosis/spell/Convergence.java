@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.proof.Ancestry;
 import io.fabricwise.diagnosis.proof.Ancestry.Link;
+import io.fabricwise.diagnosis.spell.Timeline.Change;
 import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
+import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Missing;
@@ -15,10 +17,12 @@ import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -40,6 +44,9 @@ public final class Convergence {
   /** How long after first contact a switch may still be reporting the entries that it has. */
   private static final long FIRST_CONTACT = Times.SECOND;
 
+  /** Changes this close together may be one repair. */
+  private static final long ONE_REPAIR = 20 * Times.MILLISECOND;
+
   /** What a leak turned out to be. */
   public enum Kind {
     LASTING,
@@ -50,9 +57,15 @@ public final class Convergence {
 
   /**
    * @param repairBegan when the change that ended the leak was made; its end if that is not known
+   * @param untouched the last moment before that change, and before any that were made with it
    * @param doubt what was missing to judge it
    */
-  public record Judged(Leak leak, Kind kind, long repairBegan, List<Missing> doubt) {}
+  public record Judged(
+      Leak leak, Kind kind, long repairBegan, long untouched, List<Missing> doubt) {
+    Judged(Leak leak, Kind kind, long repairBegan, List<Missing> doubt) {
+      this(leak, kind, repairBegan, repairBegan - 1, doubt);
+    }
+  }
 
   private final History history;
   private final Ancestry ancestry;
@@ -119,7 +132,9 @@ public final class Convergence {
     List<Judged> judged = new ArrayList<>();
     for (int i = 0; i < leaks.size(); i++) {
       Judged whole = judge(endings.get(i), origins, leaks.get(i).from() < firstWorked, needs);
-      judged.add(new Judged(leaks.get(i), whole.kind(), whole.repairBegan(), whole.doubt()));
+      judged.add(
+          new Judged(
+              leaks.get(i), whole.kind(), whole.repairBegan(), untouched(whole), whole.doubt()));
     }
     return judged;
   }
@@ -180,6 +195,43 @@ public final class Convergence {
                             first ->
                                 !(first instanceof Link.To(StateRecord r))
                                     || Overtaking.isFailure(r)))));
+  }
+
+  /**
+   * What came just before a repair is taken as part of it, unless it is a failure or a line of
+   * another revision. That may be a further fault, hidden behind the first.
+   */
+  private long untouched(Judged judged) {
+    long repair = judged.repairBegan();
+    if (judged.kind() != Kind.LASTING || judged.leak().isOpen()) {
+      return repair - 1;
+    }
+    List<StateRecord> recent =
+        sweep
+            .timelines()
+            .changes(repair - ONE_REPAIR, repair - 1)
+            .map(Change::record)
+            .filter(Objects::nonNull)
+            .toList();
+    Map<RecordId, Link> origins = ancestry.origins(recent);
+    Collection<Link> repairs = ancestry.origins(judged.leak().endedBy()).values();
+    return recent.stream()
+        .filter(
+            record ->
+                origins.get(record.id()) instanceof Link.To(StateRecord origin)
+                    && repairs.stream().allMatch(link -> isApart(origin, link)))
+        .mapToLong(StateRecord::time)
+        .reduce(repair - 1 - ONE_REPAIR, Math::max);
+  }
+
+  private static boolean isApart(StateRecord change, Link repair) {
+    if (!(repair instanceof Link.To(StateRecord ending)) || !change.op().adds()) {
+      return false;
+    }
+    return change.source() instanceof Source.Line line
+        ? !(ending.source() instanceof Source.Line other
+            && other.revision().equals(line.revision()))
+        : Overtaking.isFailure(change);
   }
 
   /** When the source switch got the route to its own rack: what came before is the first state. */

@@ -172,7 +172,7 @@ final class Overtaking {
     List<StateRecord> updates =
         after
             .timelines()
-            .changesSince(later.time())
+            .changes(later.time(), after.until())
             .filter(change -> switches.contains(change.device()))
             .map(Change::record)
             .filter(Objects::nonNull)

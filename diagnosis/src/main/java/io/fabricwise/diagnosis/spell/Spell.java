@@ -6,8 +6,10 @@ import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.model.Times;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -18,8 +20,8 @@ import java.util.stream.Stream;
  * @param leaks in order of beginning
  */
 public record Spell(List<Judged> leaks) {
-  /** Changes this close together are taken as one repair. */
-  private static final long ONE_REPAIR = 20 * Times.MILLISECOND;
+  /** By this time a fault has reached all the switches that it will. */
+  private static final long ESTABLISHED = 250 * Times.MILLISECOND;
 
   /** Joins leaks that overlap or touch. They must be in order of beginning. */
   public static List<Spell> of(List<Judged> leaks) {
@@ -65,13 +67,15 @@ public record Spell(List<Judged> leaks) {
       return until;
     }
     long ended = ended();
-    long before =
+    return beforeRepair(
         defining()
-                .filter(judged -> judged.leak().to() == ended)
-                .mapToLong(Judged::repairBegan)
-                .max()
-                .orElseThrow()
-            - 1;
+            .filter(judged -> judged.leak().to() == ended)
+            .max(Comparator.comparingLong(Judged::repairBegan))
+            .orElseThrow());
+  }
+
+  private long beforeRepair(Judged repaired) {
+    long before = repaired.repairBegan() - 1;
     long steadyFrom =
         defining()
             .map(Judged::leak)
@@ -79,7 +83,33 @@ public record Spell(List<Judged> leaks) {
             .mapToLong(Leak::from)
             .max()
             .orElse(before);
-    return Math.max(steadyFrom, before - ONE_REPAIR);
+    return Math.max(steadyFrom, repaired.untouched());
+  }
+
+  /**
+   * The moments at which a fault's causes may differ, latest first: before each leak's repair, and
+   * soon after each leak began, since one cause can hand a leak over to another.
+   */
+  public List<Long> moments(long until) {
+    TreeSet<Long> all = new TreeSet<>();
+    for (Judged judged : defining().toList()) {
+      long last = judged.leak().isOpen() ? until : beforeRepair(judged);
+      if (judged.leak().covers(last)) {
+        all.add(last);
+        all.add(Math.min(last, judged.leak().from() + ESTABLISHED));
+      }
+    }
+    all.add(moment(until));
+    // The leaks of one fault begin and end one switch after another.
+    List<Long> moments = new ArrayList<>();
+    for (long time : all.reversed()) {
+      if (moments.isEmpty()
+          || !sitesAt(time).equals(sitesAt(moments.getLast()))
+          || moments.getLast() - time > ESTABLISHED) {
+        moments.add(time);
+      }
+    }
+    return moments;
   }
 
   /** The sites that make up the spell at a moment. */

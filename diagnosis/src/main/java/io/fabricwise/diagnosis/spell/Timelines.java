@@ -158,10 +158,9 @@ public final class Timelines {
         && Timeline.knownFrom(known, since) <= time;
   }
 
-  /** The changes to what has been read so far, from a moment on. */
-  Stream<Change> changesSince(long time) {
-    return changes.subMap(time, true, Math.max(time, until), true).values().stream()
-        .flatMap(List::stream);
+  /** The changes in {@code [from, to]} to what has been read so far. */
+  Stream<Change> changes(long from, long to) {
+    return changes.subMap(from, Math.max(from, to + 1)).values().stream().flatMap(List::stream);
   }
 
   /** The next moment at which something read so far changes, with those changes. */

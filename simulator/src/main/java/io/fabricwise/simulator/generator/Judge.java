@@ -74,7 +74,9 @@ public final class Judge {
     Optional<String> mistake =
         mistake(asked, window, finding.get(), json).or(() -> wrongPlace(finding.get(), answer));
     Span spell = finding.get().spell();
-    if (mistake.isPresent() && finding.get().share() > 0 && oracle.isWithinConvergence(spell)) {
+    if (mistake.isPresent()
+        && finding.get().share() > 0
+        && oracle.reruns().isWithinConvergence(spell)) {
       Ruling without = rule(asked, new Span(window.from(), spell.from()), answer, json);
       return without.grade() == Grade.WRONG
           ? new Ruling(Grade.WRONG, mistake.get())

@@ -1,21 +1,16 @@
 package io.fabricwise.simulator.generator;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Sets;
 import io.fabricwise.simulator.control.Blame;
 import io.fabricwise.simulator.control.Controllers;
 import io.fabricwise.simulator.fabric.Addresses;
-import io.fabricwise.simulator.fabric.Fabric;
+import io.fabricwise.simulator.generator.Reruns.Undo;
 import io.fabricwise.simulator.generator.Walk.Way;
 import io.fabricwise.simulator.scenario.Change;
-import io.fabricwise.simulator.scenario.FabricSpec;
-import io.fabricwise.simulator.scenario.Incident;
 import io.fabricwise.simulator.scenario.Match;
 import io.fabricwise.simulator.scenario.Scenario;
 import io.fabricwise.simulator.scenario.Span;
 import io.fabricwise.simulator.scenario.Statement;
-import io.fabricwise.simulator.scenario.Tables;
 import io.fabricwise.simulator.scenario.Times;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,118 +23,44 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Finds the causes of a pair's loss by brute force: it runs the controllers again from the start,
  * once without each change, and then without each pair and triple.
- *
- * <p>Each state is judged at its end, when routing has converged, so transients do not appear.
- * Where the next change comes too soon for that, the run is made with instant convergence.
  */
 public final class Oracle {
   private static final int LARGEST_CURE = 3;
 
-  /** Leaving out a change, or only the removal of its line at {@code until}. */
-  private record Undo(Change change, boolean ofRemoval) {}
-
-  private record Rerun(Set<Undo> undone, double seconds) {}
-
+  private final Reruns reruns;
   private final Scenario scenario;
-  private final Fabric fabric;
   private final int src;
   private final int dst;
-  private final Controllers controllers;
   private final NavigableMap<Double, List<Way>> timeline = new TreeMap<>();
-  private final Map<Double, Double> ends = new HashMap<>();
-  private final Map<Rerun, Boolean> cured = new HashMap<>();
+  private final Map<Walk, Boolean> delivers = new HashMap<>();
 
   public Oracle(Scenario written, int src, int dst) {
-    this.scenario = written;
-    this.fabric = Fabric.of(scenario.fabric());
+    this(new Reruns(written), src, dst);
+  }
+
+  Oracle(Reruns reruns, int src, int dst) {
+    this.reruns = reruns;
+    this.scenario = reruns.scenario();
     this.src = src;
     this.dst = dst;
-    var instant = new PlainNetwork(fabric);
-    var real = new PlainNetwork(fabric);
-    controllers = load(scenario.changes(), Set.of(), instant, false);
-    Controllers slow = load(scenario.changes(), Set.of(), real, true);
-    for (double now = Times.INITIAL; now < Times.NEVER; now = after(now)) {
-      controllers.advanceTo(now);
-      double end = Math.nextDown(after(now));
-      slow.advanceTo(end);
-      ends.put(now, end);
-      timeline.put(now, Walk.between(hasConverged(end) ? real : instant, src, dst));
-    }
+    reruns.states().forEach((seconds, state) -> timeline.put(seconds, state.between(src, dst)));
   }
 
-  private double after(double now) {
-    return scenario.changes().stream()
-        .flatMap(change -> Stream.of(change.at(), change.until()))
-        .filter(time -> time > now)
-        .reduce(controllers.nextStepSeconds(), Math::min);
-  }
-
-  private boolean hasConverged(double seconds) {
-    double since = seconds - scenario.fabric().convergeMillis() / 1000;
-    return failures().noneMatch(failure -> since < failure.at() && failure.at() <= seconds);
-  }
-
-  /** Whether a spell began with a failure, and was over before routing had to have avoided that. */
-  boolean isWithinConvergence(Span spell) {
-    return spell.seconds() * 1000 < scenario.fabric().convergeMillis()
-        && failures().anyMatch(failure -> failure.at() == spell.from());
-  }
-
-  private Stream<Change> failures() {
-    return scenario.changes().stream()
-        .filter(
-            c -> c.action() instanceof Change.LinkDown || c.action() instanceof Change.SwitchDown);
-  }
-
-  private Controllers load(
-      List<Change> changes, Set<String> omitted, PlainNetwork network, boolean converges) {
-    double millis = converges ? scenario.fabric().convergeMillis() : 0;
-    var loaded = new Controllers(bare(scenario, changes, millis), fabric, network, omitted);
-    loaded.load();
-    return loaded;
-  }
-
-  /** The same network without its padding, which no packet meets. */
-  private static Scenario bare(Scenario s, List<Change> changes, double convergeMillis) {
-    FabricSpec f = s.fabric();
-    return new Scenario(
-        s.name(),
-        s.seed(),
-        s.durationSeconds(),
-        s.historySeconds(),
-        s.retentionSeconds(),
-        s.recorders(),
-        new FabricSpec(
-            f.podGroups(),
-            f.spinesPerPlane(),
-            f.zones(),
-            f.coresPerPlane(),
-            f.missingLinks(),
-            convergeMillis,
-            f.totals()),
-        new Tables(s.tables().perPod(), Tables.PerTier.ZERO, Tables.PerTier.ZERO, 0),
-        s.changeRate(),
-        s.traffic(),
-        s.clocks(),
-        List.of(new Incident("all", changes, List.of(), List.of())),
-        s.extraIncidents(),
-        s.recorderFaults(),
-        s.questionLoad(),
-        s.mustHold());
+  Reruns reruns() {
+    return reruns;
   }
 
   Controllers controllers() {
-    return controllers;
+    return reruns.controllers();
   }
 
   /** How an answer names the change. */
   List<Blame> blame(String changeId) {
-    return controllers.blame(changeId);
+    return controllers().blame(changeId);
   }
 
   List<Way> waysAt(double seconds) {
@@ -264,29 +185,13 @@ public final class Oracle {
   }
 
   private boolean cures(Set<Undo> undone, double moment) {
-    return cured.computeIfAbsent(new Rerun(undone, moment), this::deliversAll);
+    return delivers.computeIfAbsent(
+        reruns.without(undone, moment),
+        state -> state.between(src, dst).stream().noneMatch(Way::lost));
   }
 
-  private boolean deliversAll(Rerun rerun) {
-    List<Change> changes = new ArrayList<>(scenario.changes());
-    Set<String> omitted = new TreeSet<>();
-    for (Undo undo : rerun.undone()) {
-      Change change = undo.change();
-      if (undo.ofRemoval()) {
-        changes.set(
-            changes.indexOf(change),
-            new Change(change.id(), change.at(), Times.NEVER, change.action()));
-      } else {
-        omitted.add(change.id());
-      }
-    }
-    var network = new PlainNetwork(fabric);
-    double end = requireNonNull(ends.get(rerun.seconds()));
-    load(changes, omitted, network, hasConverged(end)).advanceTo(end);
-    return Walk.between(network, src, dst).stream().noneMatch(Way::lost);
-  }
-
-  private List<Way> losses(double moment) {
+  /** The lost ways of the state that begins at a moment. */
+  List<Way> losses(double moment) {
     List<Way> losses = new ArrayList<>();
     for (Way way : waysAt(moment)) {
       if (way.lost()) {
@@ -308,6 +213,6 @@ public final class Oracle {
   }
 
   private boolean covers(Match match, int rack) {
-    return fabric.prefixes(match).stream().anyMatch(Addresses.rack(rack)::overlaps);
+    return reruns.fabric().prefixes(match).stream().anyMatch(Addresses.rack(rack)::overlaps);
   }
 }

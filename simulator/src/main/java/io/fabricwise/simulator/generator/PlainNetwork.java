@@ -1,5 +1,6 @@
 package io.fabricwise.simulator.generator;
 
+import com.google.common.collect.Maps;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
@@ -37,7 +38,7 @@ final class PlainNetwork implements Network {
     return device(device);
   }
 
-  Device device(String name) {
+  private Device device(String name) {
     Device device = devices.get(name);
     if (device == null) {
       throw new ScenarioException("a rule writes to '" + name + "', which is no device");
@@ -45,7 +46,31 @@ final class PlainNetwork implements Network {
     return device;
   }
 
-  static final class Device implements SwitchTables {
+  /** A copy of every switch's tables. */
+  Map<String, Tables> switches() {
+    return Maps.toMap(fabric.names(), name -> device(name).copy());
+  }
+
+  /** One switch at one moment. */
+  record Tables(boolean isOn, Map<String, List<Tuple>> relations) {
+    List<Tuple> all(String relation) {
+      return relations.getOrDefault(relation, List.of());
+    }
+
+    List<String> members(String group) {
+      return PlainNetwork.members(all("member"), group);
+    }
+  }
+
+  private static List<String> members(Collection<Tuple> members, String group) {
+    return members.stream()
+        .filter(member -> member.text("group").equals(group))
+        .map(member -> member.text("next"))
+        .sorted()
+        .toList();
+  }
+
+  private static final class Device implements SwitchTables {
     private final String name;
     private final Map<String, Map<Tuple.Key, Tuple>> tables = new HashMap<>();
     private boolean on = true;
@@ -55,12 +80,9 @@ final class PlainNetwork implements Network {
       this.name = name;
     }
 
-    boolean isOn() {
-      return on;
-    }
-
-    Collection<Tuple> all(String relation) {
-      return table(relation).values();
+    private Tables copy() {
+      return new Tables(
+          on, Map.copyOf(Maps.transformValues(tables, table -> List.copyOf(table.values()))));
     }
 
     private Map<Tuple.Key, Tuple> table(String relation) {
@@ -104,11 +126,7 @@ final class PlainNetwork implements Network {
 
     @Override
     public List<String> members(String group) {
-      return all("member").stream()
-          .filter(member -> member.text("group").equals(group))
-          .map(member -> member.text("next"))
-          .sorted()
-          .toList();
+      return PlainNetwork.members(table("member").values(), group);
     }
   }
 }

@@ -1,23 +1,33 @@
 package io.fabricwise.simulator.generator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.simulator.fabric.Addresses;
+import io.fabricwise.simulator.generator.PlainNetwork.Tables;
+import io.fabricwise.simulator.scenario.ScenarioException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Follows a rack pair's packets down every path, by plain table lookups and no forwarding rules.
+ * Follows rack pairs' packets down every path of one state of the network, by plain table lookups
+ * and no forwarding rules.
  */
 final class Walk {
   static final List<Integer> PORTS = List.of(53, 443, 5432, 8080);
 
   /** The one host that generated incidents single out, as a virtual IP. */
   static final int VIP_HOST = 7;
+
+  /** A mutation that floods every neighbour gives more paths than fit in memory. */
+  private static final int MAX_WAYS = 1_000_000;
 
   /** A host that stands for this share of a rack's forty. */
   private record Host(int number, double share) {}
@@ -44,28 +54,34 @@ final class Walk {
     }
   }
 
-  private final PlainNetwork network;
-  private final Prefix src;
-  private final int port;
-  private final List<Way> ways;
+  /** A next hop, or an outcome, with its share of the packets that reach a switch. */
+  private record Step(String peer, String outcome, double share) {}
 
-  private Walk(PlainNetwork network, Prefix src, int port, List<Way> ways) {
-    this.network = network;
-    this.src = src;
-    this.port = port;
-    this.ways = ways;
+  /** What a switch does with an address: its rewriting, and where that goes. */
+  private record Routing(Prefix dst, List<Step> steps) {}
+
+  private record Lookup(String device, Prefix dst) {}
+
+  private record Flow(Prefix src, int port, List<Way> ways) {}
+
+  private final Map<String, Tables> switches;
+  private final Map<Lookup, Routing> routings = new HashMap<>();
+
+  /** Takes the network as it is now. */
+  Walk(PlainNetwork network) {
+    switches = network.switches();
   }
 
-  static List<Way> between(PlainNetwork network, int srcRack, int dstRack) {
+  List<Way> between(int srcRack, int dstRack) {
     List<Way> ways = new ArrayList<>();
     for (Host from : SOURCES) {
       for (Host to : DESTINATIONS) {
         for (int port : PORTS) {
-          new Walk(network, Addresses.rack(srcRack).host(from.number()), port, ways)
-              .visit(
-                  List.of("tor-" + srcRack),
-                  List.of(Addresses.rack(dstRack).host(to.number())),
-                  from.share() * to.share() / PORTS.size());
+          visit(
+              new Flow(Addresses.rack(srcRack).host(from.number()), port, ways),
+              List.of("tor-" + srcRack),
+              List.of(Addresses.rack(dstRack).host(to.number())),
+              from.share() * to.share() / PORTS.size());
         }
       }
     }
@@ -73,21 +89,37 @@ final class Walk {
   }
 
   /** {@code written} is the destination as each switch of the path received it. */
-  private void visit(List<String> path, List<Prefix> written, double share) {
-    PlainNetwork.Device here = network.device(path.getLast());
-    if (!here.isOn()) {
-      ways.add(new Way(path, "off", share));
-    } else if (returns(path, written)) {
-      ways.add(new Way(path, "loop", share));
-    } else if (denies(here, written.getLast())) {
-      ways.add(new Way(path, "acl_deny", share));
-    } else {
-      Prefix dst =
-          longest(here, "rewrite", written.getLast(), _ -> true)
-              .map(rewrite -> rewrite.prefix("to"))
-              .orElse(written.getLast());
-      route(here, path, plus(written, dst), share);
+  private void visit(Flow flow, List<String> path, List<Prefix> written, double share) {
+    if (flow.ways().size() > MAX_WAYS) {
+      throw new ScenarioException("the pair has too many paths to follow one by one");
     }
+    Tables here = requireNonNull(switches.get(path.getLast()));
+    if (!here.isOn()) {
+      flow.ways().add(new Way(path, "off", share));
+    } else if (returns(path, written)) {
+      flow.ways().add(new Way(path, "loop", share));
+    } else if (denies(here, flow, written.getLast())) {
+      flow.ways().add(new Way(path, "acl_deny", share));
+    } else {
+      Routing routing =
+          routings.computeIfAbsent(
+              new Lookup(path.getLast(), written.getLast()), lookup -> rewrite(here, lookup.dst()));
+      for (Step step : routing.steps()) {
+        if (step.peer().isEmpty()) {
+          flow.ways().add(new Way(path, step.outcome(), share * step.share()));
+        } else {
+          visit(flow, plus(path, step.peer()), plus(written, routing.dst()), share * step.share());
+        }
+      }
+    }
+  }
+
+  private static Routing rewrite(Tables here, Prefix written) {
+    Prefix dst =
+        longest(here, "rewrite", written, _ -> true)
+            .map(rewrite -> rewrite.prefix("to"))
+            .orElse(written);
+    return new Routing(dst, route(here, dst));
   }
 
   private static boolean returns(List<String> path, List<Prefix> written) {
@@ -99,29 +131,25 @@ final class Walk {
     return false;
   }
 
-  private boolean denies(PlainNetwork.Device here, Prefix dst) {
+  private static boolean denies(Tables here, Flow flow, Prefix dst) {
     return here.all("acl").stream()
-        .filter(acl -> acl.prefix("src").contains(src) && acl.prefix("dst").contains(dst))
-        .filter(acl -> acl.number("port") == 0 || acl.number("port") == port)
+        .filter(acl -> acl.prefix("src").contains(flow.src()) && acl.prefix("dst").contains(dst))
+        .filter(acl -> acl.number("port") == 0 || acl.number("port") == flow.port())
         .min(STRONGEST_FIRST)
         .filter(acl -> acl.text("action").equals("deny"))
         .isPresent();
   }
 
-  private void route(
-      PlainNetwork.Device here, List<String> path, List<Prefix> written, double share) {
-    Prefix dst = written.getLast();
+  private static List<Step> route(Tables here, Prefix dst) {
     for (String table : List.of("pinned", "main", "fallback")) {
       Optional<Tuple> route = longest(here, "route", dst, each -> each.text("table").equals(table));
       String action = route.map(each -> each.text("action")).orElse("throw");
       if (action.equals("discard")) {
-        ways.add(new Way(path, "discard", share));
-        return;
+        return ends("discard");
       } else if (action.equals("local")) {
         boolean attached =
             here.all("attached").stream().anyMatch(rack -> rack.prefix("prefix").contains(dst));
-        ways.add(new Way(path, attached ? "delivered" : "wrong_rack", share));
-        return;
+        return ends(attached ? "delivered" : "wrong_rack");
       }
       List<String> next =
           switch (action) {
@@ -129,29 +157,31 @@ final class Walk {
             case "next" -> List.of(route.orElseThrow().text("via"));
             default -> List.of();
           };
-      for (String peer : next) {
-        if (has(here, "link", peer) && !has(here, "port_down", peer)) {
-          visit(plus(path, peer), written, share / next.size());
-        } else {
-          ways.add(new Way(path, "dead_next_hop", share / next.size()));
-        }
-      }
       if (!next.isEmpty()) {
-        return;
+        return next.stream()
+            .map(
+                peer ->
+                    has(here, "link", peer) && !has(here, "port_down", peer)
+                        ? new Step(peer, "", 1.0 / next.size())
+                        : new Step("", "dead_next_hop", 1.0 / next.size()))
+            .toList();
       }
     }
-    boolean rejected = longest(here, "rejected", dst, _ -> true).isPresent();
-    ways.add(new Way(path, rejected ? "table_full" : "no_route", share));
+    return ends(longest(here, "rejected", dst, _ -> true).isPresent() ? "table_full" : "no_route");
+  }
+
+  private static List<Step> ends(String outcome) {
+    return List.of(new Step("", outcome, 1));
   }
 
   private static Optional<Tuple> longest(
-      PlainNetwork.Device here, String relation, Prefix dst, Predicate<Tuple> also) {
+      Tables here, String relation, Prefix dst, Predicate<Tuple> also) {
     return here.all(relation).stream()
         .filter(entry -> entry.prefix("dst").contains(dst) && also.test(entry))
         .min(LONGEST_FIRST);
   }
 
-  private static boolean has(PlainNetwork.Device here, String relation, String peer) {
+  private static boolean has(Tables here, String relation, String peer) {
     return here.all(relation).stream().anyMatch(tuple -> tuple.text("peer").equals(peer));
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
 import io.fabricwise.client.Channels;
 import io.fabricwise.client.LocalCluster;
@@ -23,12 +24,18 @@ import io.fabricwise.wire.FrameReply;
 import io.fabricwise.wire.IngestGrpc;
 import io.grpc.ManagedChannel;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -53,9 +60,11 @@ class LimitsTest {
   }
 
   private static LocalCluster start(Path path) throws Exception {
+    Path temporary = Files.createDirectories(folder.resolve("tmp"));
     LocalCluster started =
         new LocalCluster(
-            LocalCluster.create(path, 1), List.of("-Xmx" + HEAP_MIB + "m", "-XX:+UseG1GC"));
+            LocalCluster.create(path, 1),
+            List.of("-Xmx" + HEAP_MIB + "m", "-XX:+UseG1GC", "-Djava.io.tmpdir=" + temporary));
     started.up();
     return started;
   }
@@ -73,6 +82,10 @@ class LimitsTest {
   private static String line(String device, int seq, String more) {
     return "{\"device\":\"%s\",\"incarnation\":1,\"seq\":%d,\"time\":\"2026-03-01T10:00:00Z\",\"op\":\"derive\",\"relation\":\"r\",\"key\":{\"n\":%d}%s}\n"
         .formatted(device, seq, seq, more);
+  }
+
+  private static String novel(String device, int seq) {
+    return line(device, seq, "").replace("\"r\"", "\"r" + seq + "\"");
   }
 
   private static String citing(String... ids) {
@@ -142,6 +155,51 @@ class LimitsTest {
   }
 
   @Test
+  void bodiesAtOnce() {
+    int half = (HEAP_MIB << 20) / 8 / 2;
+
+    assertThat(turnedAway(2, lingering(half))).isZero();
+    assertThat(turnedAway(2, lingering(half + 1))).isOne();
+    assertThat(turnedAway(24, lingering(16 << 20))).as("twice the heap").isPositive();
+  }
+
+  @Test
+  void loadsAtOnce() {
+    assertThat(turnedAway(4 + 8 + 1, lingering(200_000))).isOne();
+  }
+
+  /** A load that keeps its place, since a node tries a busy one for five seconds. */
+  private static byte[] lingering(int bytes) {
+    String busy = lines(RelationSet.LIMIT + 1, seq -> novel("lingering", seq));
+    return Strings.padEnd(busy, bytes, ' ').getBytes(UTF_8);
+  }
+
+  /** Sends a body many times at once, and counts how often the node had no room for it. */
+  private static long turnedAway(int times, byte[] body) {
+    HttpRequest load =
+        HttpRequest.newBuilder(cluster.folder().nodes().getFirst().url().resolve("/v1/records"))
+            .POST(HttpRequest.BodyPublishers.ofByteArray(body))
+            .build();
+    try (HttpClient http =
+        HttpClient.newBuilder()
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .sslContext(cluster.folder().tls().context())
+            .build()) {
+      List<CompletableFuture<HttpResponse<String>>> sent =
+          Stream.generate(() -> http.sendAsync(load, HttpResponse.BodyHandlers.ofString()))
+              .limit(times)
+              .toList();
+      List<HttpResponse<String>> replies = sent.stream().map(CompletableFuture::join).toList();
+      assertThat(replies)
+          .allSatisfy(
+              reply ->
+                  assertThat(reply.body())
+                      .contains(reply.statusCode() == 503 ? "too many requests" : "relations"));
+      return replies.stream().filter(reply -> reply.statusCode() == 503).count();
+    }
+  }
+
+  @Test
   void frame() throws Exception {
     assertThat(send(frameOf((16 << 20) + 1)).getRefusals(0).getMessage()).contains("16 MiB");
     assertThat(send(frameOf(16 << 20)).getRefusalsList()).isEmpty();
@@ -207,7 +265,7 @@ class LimitsTest {
   @Test
   void relationsOfADeviceAlsoAfterARestart() throws Exception {
     int limit = RelationSet.LIMIT;
-    IntFunction<String> novel = seq -> line("varied", seq, "").replace("\"r\"", "\"r" + seq + "\"");
+    IntFunction<String> novel = seq -> novel("varied", seq);
     assertThat(record(lines(limit + 1, novel)).refusal().reason()).contains(limit + " relations");
     assertThat(record(lines(limit, novel))).isEqualTo(new Recorded(limit, null));
 
@@ -236,6 +294,13 @@ class LimitsTest {
       assertThat(crowded.status().join().devices()).hasSize(limit);
     } finally {
       own.down();
+    }
+  }
+
+  @Test
+  void aRunningNodeKeepsNothingLargeInTheTemporaryFolderForAKillToLeave() throws IOException {
+    try (Stream<Path> files = Files.walk(folder.resolve("tmp"))) {
+      assertThat(files).noneMatch(file -> file.toFile().length() > 1 << 20);
     }
   }
 

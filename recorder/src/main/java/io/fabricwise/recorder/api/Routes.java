@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import com.linecorp.armeria.common.AggregatedHttpRequest;
 import com.linecorp.armeria.common.ContentTooLargeException;
 import com.linecorp.armeria.common.HttpMethod;
+import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.server.ServerBuilder;
@@ -24,6 +25,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -34,6 +36,10 @@ public final class Routes {
   private static final int MAX_BODY_BYTES = 16 << 20;
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final Logger LOG = LoggerFactory.getLogger(Routes.class);
+
+  /** A load's body is on the heap from its first byte, long before it joins a queue. */
+  private static final Semaphore BODY_BYTES =
+      new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / 8, MAX_BODY_BYTES, 1 << 30));
 
   private final ServerBuilder server;
   private final Streams streams;
@@ -112,14 +118,28 @@ public final class Routes {
               } else if (heavy && streams.isStandingBy()) {
                 return failure(new NotNowException("this node is catching up: ask another"));
               }
+              int charge = heavy && method == HttpMethod.POST ? mostBytesOf(request) : 0;
+              if (!BODY_BYTES.tryAcquire(charge)) {
+                // A client that is cut off in the middle of its body never reads the reason.
+                return HttpResponse.of(
+                    request
+                        .subscribe()
+                        .handle((_, _) -> failure(new RejectedExecutionException())));
+              }
               return HttpResponse.of(
                   request
                       .aggregate()
                       .thenApplyAsync(
                           whole -> handler.apply(Gate.grantOf(stillAwaited(context)), whole),
                           workers)
+                      .whenComplete((_, _) -> BODY_BYTES.release(charge))
                       .exceptionally(Routes::failure));
             });
+  }
+
+  private static int mostBytesOf(HttpRequest request) {
+    long declared = request.headers().contentLength();
+    return declared < 0 ? MAX_BODY_BYTES : (int) Math.min(declared, MAX_BODY_BYTES);
   }
 
   /** A long queue would otherwise be spent on requests whose callers have given up. */

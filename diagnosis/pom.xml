@@ -13,6 +13,11 @@
   <artifactId>fabricwise-diagnosis</artifactId>
   <description>Tracing, the differential and replay, as pure functions of a recorded history.</description>
 
+  <properties>
+    <!-- Small, so that the tests of the limits show that they bound the memory too. -->
+    <test.heap>256m</test.heap>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.fabricwise</groupId>

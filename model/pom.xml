@@ -16,6 +16,8 @@
   <properties>
     <!-- Devices link this module, and may run an older Java than the recorders. -->
     <maven.compiler.release>17</maven.compiler.release>
+    <!-- Small, so that the tests of the limits show that they bound the memory too. -->
+    <test.heap>256m</test.heap>
   </properties>
 
   <dependencies>

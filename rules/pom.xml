@@ -13,6 +13,11 @@
   <artifactId>fabricwise-rules</artifactId>
   <description>The rule language, its incremental engine and the standard forwarding rules.</description>
 
+  <properties>
+    <!-- Small, so that the tests of the limits show that they bound the memory too. -->
+    <test.heap>256m</test.heap>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.fabricwise</groupId>

@@ -1,0 +1,34 @@
+package io.fabricwise.diagnosis.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.history.Lookup;
+import io.fabricwise.model.history.MemoryHistory;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** What one search for causes may read and compute. */
+class ReadLimitsTest {
+  private final Reads reads = new Reads(new MemoryHistory());
+
+  @Test
+  void sixtyThousandReads() {
+    List<RecordId> ids =
+        LongStream.rangeClosed(1, 60_000).mapToObj(seq -> new RecordId("app", 1, seq)).toList();
+    reads.<RecordId>completeEach(ids, reads::lookup);
+
+    assertThat(reads.lookup(ids.getLast())).isInstanceOf(Lookup.Missing.class);
+    assertThatThrownBy(() -> reads.complete(() -> reads.lookup(new RecordId("app", 2, 1))))
+        .isInstanceOf(Reads.TooLarge.class);
+  }
+
+  @Test
+  void twentyMillionSteps() {
+    reads.spend(20_000_000);
+
+    assertThatThrownBy(() -> reads.spend(1)).isInstanceOf(Reads.TooLarge.class);
+  }
+}

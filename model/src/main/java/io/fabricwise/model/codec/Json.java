@@ -30,6 +30,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,9 @@ public final class Json {
           .addModule(new Jdk8Module())
           .addModule(modelTypes())
           .build();
+
+  private static final Pattern JACKSON_ADVICE =
+      Pattern.compile("(: enable `| \\((bound as|start marker at|not recognized as one) ).*");
 
   private Json() {}
 
@@ -81,11 +85,16 @@ public final class Json {
       }
       throw new BadInputException(
           "bad JSON: "
-              + (e instanceof JsonProcessingException json
-                  ? json.getOriginalMessage()
-                  : e.getMessage()),
+              + (e instanceof JsonProcessingException json ? reason(json) : e.getMessage()),
           e);
     }
+  }
+
+  private static String reason(JsonProcessingException e) {
+    int line = e.getLocation() == null ? 1 : e.getLocation().getLineNr();
+    // What follows the reason is advice on Jackson's settings, which a user cannot take.
+    String reason = JACKSON_ADVICE.matcher(e.getOriginalMessage()).replaceFirst("");
+    return line > 1 ? "line " + line + ": " + reason : reason;
   }
 
   public static String write(Object value) {

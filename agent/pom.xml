@@ -31,5 +31,9 @@
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.fabricwise</groupId>
+      <artifactId>fabricwise-fuzz</artifactId>
+    </dependency>
   </dependencies>
 </project>

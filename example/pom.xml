@@ -29,5 +29,9 @@
       <artifactId>fabricwise-diagnosis</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.fabricwise</groupId>
+      <artifactId>fabricwise-fuzz</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -23,6 +23,7 @@ import io.fabricwise.model.codec.CountsBlock;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.codec.PacketBlock;
 import io.fabricwise.model.codec.PacketBlockWriter;
+import io.fabricwise.model.codec.PairSeries;
 import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.model.codec.RecordJson;
 import io.fabricwise.model.history.MemoryHistory;
@@ -64,6 +65,10 @@ class FuzzTest extends FuzzSuite {
         Target.of("record", FuzzTest::record, FuzzTest::recordSeeds),
         Target.of("packet-block", FuzzTest::packetBlock, FuzzTest::packetBlockSeeds),
         Target.of("counts-block", FuzzTest::countsBlock, FuzzTest::countsBlockSeeds),
+        Target.of(
+            "pair-series",
+            FuzzTest::pairSeries,
+            () -> List.of(new PairSeries.Writer().write(countsBlockSeeds()))),
         Target.of("rules", FuzzTest::rules, FuzzTest::rulesSeeds),
         Target.of("config-line", FuzzTest::configLine, FuzzTest::configLineSeeds),
         Target.of("scenario", FuzzTest::scenario, FuzzTest::scenarioSeeds).slow(),
@@ -142,6 +147,10 @@ class FuzzTest extends FuzzSuite {
             new CountsBlock(rows, List.of(new Counts.TransitRow(0, Times.SECOND, 3, 10, 9)))
                 .encode())
         .toList();
+  }
+
+  private static void pairSeries(byte[] input) {
+    PairSeries.rows(input, new RackPair(0, 2));
   }
 
   private static void rules(byte[] input) {

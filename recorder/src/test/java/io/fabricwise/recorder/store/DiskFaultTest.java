@@ -71,6 +71,24 @@ class DiskFaultTest {
     }
   }
 
+  @Test
+  void aStreamsNoteAndItsConfirmedPositionSurviveAPowerCutAndACheckpoint() throws IOException {
+    ByteString note = ByteString.copyFromUtf8("perhaps acknowledged");
+    write(3);
+    rig.log(ID).confirm(new StreamLog.Confirmed(2, Mark.NONE));
+    rig.log(ID).writeNote(note);
+    rig.sync();
+
+    rig.cutPowerAndRestart();
+    assertThat(rig.log(ID).note()).isEqualTo(note);
+    assertThat(rig.log(ID).confirmed().length()).isEqualTo(2);
+
+    rig.store.flush();
+    rig.cutPowerAndRestart();
+    assertThat(rig.log(ID).note()).isEqualTo(note);
+    assertThat(held()).isEqualTo(written);
+  }
+
   private static RecordId id(long seq) {
     return new RecordId(ID.device(), 1, seq);
   }

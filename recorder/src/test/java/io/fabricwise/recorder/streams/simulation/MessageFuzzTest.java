@@ -9,7 +9,9 @@ import com.google.protobuf.Parser;
 import io.fabricwise.fuzz.FuzzSuite;
 import io.fabricwise.fuzz.Target;
 import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
+import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.codec.BlockHeader;
 import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.wire.Batch;
@@ -92,7 +94,11 @@ class MessageFuzzTest extends FuzzSuite {
   private static void requireSoundEntries(Kind kind, List<ByteString> entries) {
     for (ByteString entry : entries) {
       if (kind == Kind.KIND_STATE) {
-        RecordCodec.decode(new RecordId("any", 1, 1), entry.toByteArray());
+        StateRecord record = RecordCodec.decode(new RecordId("any", 1, 1), entry.toByteArray());
+        // Only a sweep makes stubs, and it gives them these fields.
+        if (record.op() == Op.EXPIRED) {
+          Stream.of("last_seq", "hash", "floor").forEach(record.tuple()::number);
+        }
       } else {
         BlockHeader.read(entry.toByteArray());
       }

@@ -7,7 +7,6 @@ import io.fabricwise.model.Placement;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.history.MemoryHistory;
-import io.fabricwise.wire.Refusal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -43,12 +42,10 @@ public final class Agent implements AutoCloseable {
   private static final Duration FRAME_PERIOD = Duration.ofMillis(5);
   private static final Duration BLOCK_PERIOD = Duration.ofMillis(20);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
-  private static final int MOST_CLAIMS = 20;
 
-  private final Placement placement;
   private final ClusterClock clock;
   private final Shared shared;
-  private final Budget remembering;
+  private final Claims claims;
   private final LongSupplier watermark;
   private final Duration openTimeout;
   private final List<Lane> lanes = new ArrayList<>();
@@ -60,7 +57,6 @@ public final class Agent implements AutoCloseable {
   private volatile @Nullable String stopped;
 
   private Agent(Transport transport, Placement placement, AgentOptions options) throws IOException {
-    this.placement = placement;
     int nodes = (int) placement.shards().stream().flatMap(List::stream).distinct().count();
     clock = new ClusterClock(options.ticker, nodes, options.startAt);
     shared =
@@ -70,7 +66,6 @@ public final class Agent implements AutoCloseable {
             new Tally(),
             options.whenFull,
             new Runner(this::poll));
-    remembering = new Budget(options.memoryBytes);
     watermark = options.countsWatermark;
     openTimeout = options.openTimeout;
     rota = new Rota<>(Lane.MARK_PERIOD, clock.ticks());
@@ -79,9 +74,10 @@ public final class Agent implements AutoCloseable {
     for (StreamKind kind : StreamKind.values()) {
       lanes.add(new Lane(kind, transport, newest, clock, shared.tally(), random.split()));
     }
+    claims = new Claims(placement, lanes, shared, new Budget(options.memoryBytes));
     spool = options.spoolFolder == null ? null : new Spool(options.spoolFolder, options.spoolBytes);
     for (Spool.Leftover left : spool == null ? List.<Spool.Leftover>of() : spool.recover()) {
-      Outbox outbox = outbox(left.stream(), left.began());
+      Outbox outbox = claims.outbox(left.stream(), left.began());
       outbox.adopt(left.runs());
       leftovers.add(outbox);
     }
@@ -201,48 +197,20 @@ public final class Agent implements AutoCloseable {
     Device last = devices.get(name);
     long first = last == null ? 1 : last.incarnation() + 1;
     return clock.isKnown()
-        ? claim(name, first, 0)
-        : clock.measured().thenCompose(unused -> claim(name, first, 0));
+        ? claim(name, first)
+        : clock.measured().thenCompose(unused -> claim(name, first));
   }
 
-  private CompletableFuture<Device> claim(String name, long incarnation, int attempt) {
-    Outbox state = outbox(new StreamId(name, incarnation, StreamKind.STATE), clock.now());
-    return state
-        .claim()
-        .thenCompose(
-            refused -> {
-              if (refused.isEmpty()) {
-                return CompletableFuture.completedFuture(begin(state));
-              }
-              Refusal refusal = refused.get();
-              if (attempt == MOST_CLAIMS) {
-                throw new RefusedException(
-                    name + " cannot begin recording: " + refusal.getMessage());
-              }
-              // One replica may have taken the claim, so its number is never tried again.
-              long highest =
-                  refusal.getWhy() == Refusal.Why.WHY_SUPERSEDED ? refusal.getNextSeq() : 0;
-              return claim(name, Math.max(incarnation, highest) + 1, attempt + 1);
+  private CompletableFuture<Device> claim(String name, long incarnation) {
+    return claims
+        .claimFrom(name, incarnation)
+        .thenApply(
+            state -> {
+              Device device = new Device(claims.begin(state), claims, clock);
+              rota.add(device);
+              devices.put(name, device);
+              return device;
             });
-  }
-
-  private Device begin(Outbox state) {
-    List<Outbox> outboxes = new ArrayList<>(List.of(state));
-    for (StreamKind kind : List.of(StreamKind.COUNTS, StreamKind.PACKETS)) {
-      outboxes.add(
-          outbox(new StreamId(state.id.device(), state.id.incarnation(), kind), state.began));
-    }
-    Device device = new Device(outboxes, shared, remembering);
-    lanes.get(0).keepMarking(state);
-    rota.add(device);
-    devices.put(device.name(), device);
-    return device;
-  }
-
-  private Outbox outbox(StreamId stream, long began) {
-    Lane lane = lanes.get(stream.kind().ordinal());
-    return new Outbox(
-        stream, began, placement.shardOf(stream.device()), lane, shared.memory(), shared.tally());
   }
 
   private <T> T finish(CompletableFuture<T> future, String what) {
@@ -288,10 +256,14 @@ public final class Agent implements AutoCloseable {
    * Seals waiting packets, marks every stream up to the present, and waits for acknowledgements. It
    * does not wait for devices that are held back or have stopped.
    *
-   * @return false if the time ran out, or if the cluster has refused a device for good
+   * @return false if the time ran out, or if the cluster has refused a device for good or lost its
+   *     records
    */
   public boolean flush(Duration timeout) {
-    return flush(timeout, Device.Seal.PACKETS_TOO) && allOutboxes().noneMatch(Outbox::hasFailed);
+    // A device may go on to another incarnation meanwhile.
+    List<Outbox> before = allOutboxes().toList();
+    return flush(timeout, Device.Seal.PACKETS_TOO)
+        && Stream.concat(before.stream(), allOutboxes()).noneMatch(Outbox::hasFailed);
   }
 
   private boolean flush(Duration timeout, Device.Seal seal) {

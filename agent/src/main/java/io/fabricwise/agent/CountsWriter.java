@@ -57,10 +57,9 @@ final class CountsWriter {
     this.shared = shared;
   }
 
-  /** The last incarnation took its part of the current interval with it. */
-  synchronized void beginAgain() {
-    long start = floor(stream.outbox.began);
-    stream.lose(start, start + Counts.INTERVAL_MICROS, "restarted");
+  /** The last incarnation took the counts up to this time with it, and so part of its interval. */
+  synchronized void missUntil(long time) {
+    stream.lose(floor(stream.outbox.began), floor(time) + Counts.INTERVAL_MICROS, "restarted");
   }
 
   synchronized void sent(long sentAt, RackPair pair, long packets) {

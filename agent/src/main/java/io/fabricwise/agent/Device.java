@@ -1,7 +1,5 @@
 package io.fabricwise.agent;
 
-import static io.fabricwise.model.Checks.check;
-
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Op;
@@ -14,63 +12,65 @@ import io.fabricwise.model.packet.Flow;
 import io.fabricwise.model.packet.RackPair;
 import io.fabricwise.model.packet.Train;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One incarnation of a switch, a controller app or a config repository. Any thread may call it. A
- * call returns as soon as its record is numbered; the record is saved once {@link #acknowledgedSeq}
- * has reached it.
+ * A switch, a controller app or a config repository, from when it is opened until it stops. Any
+ * thread may call it. A call returns as soon as its record is numbered; the record is saved once
+ * {@link #acknowledgedSeq} has reached it.
  *
  * <p>A change throws {@link RefusedException} if memory is full and the agent refuses, and always
  * once the device has stopped. A change that is dropped returns the id of its gap record.
  */
 public final class Device {
-  private final List<Outbox> outboxes;
-  private final StateWriter state;
-  private final CountsWriter counts;
-  private final PacketWriter packets;
+  private final Claims claims;
+  private final ClusterClock clock;
+  private final long opened;
+  private volatile Incarnation current;
+  private volatile LongConsumer onRestart = incarnation -> {};
 
-  /** The outboxes are in the order of {@link StreamKind}. */
-  Device(List<Outbox> outboxes, Shared shared, Budget remembering) {
-    this.outboxes = outboxes;
-    this.state = new StateWriter(outboxes.get(0), shared, remembering);
-    this.counts = new CountsWriter(new BlockStream(outboxes.get(1), state, shared), shared);
-    this.packets = new PacketWriter(new BlockStream(outboxes.get(2), state, shared), shared);
-    if (outboxes.get(0).id.incarnation() > 1) {
-      state.beginAgain();
-      counts.beginAgain();
-    }
+  // Guarded by this.
+  private @Nullable CompletableFuture<Outbox> next;
+  private boolean held;
+
+  Device(Incarnation first, Claims claims, ClusterClock clock) {
+    this.opened = first.number();
+    this.current = first;
+    this.claims = claims;
+    this.clock = clock;
   }
 
   public String name() {
-    return outboxes.get(0).id.device();
+    return outboxes().get(0).id.device();
   }
 
   public long incarnation() {
-    return outboxes.get(0).id.incarnation();
+    return current.number();
   }
 
   /**
    * Records a base tuple, which replaces any with its key. A null source is an unrecorded origin.
    */
   public RecordId insert(Tuple tuple, @Nullable Source source) {
-    return state.change(Op.INSERT, tuple, "", List.of(), source);
+    return current.state.change(Op.INSERT, tuple, "", List.of(), source);
   }
 
   public RecordId delete(Tuple tuple, @Nullable Source source) {
-    return state.change(Op.DELETE, tuple, "", List.of(), source);
+    return current.state.change(Op.DELETE, tuple, "", List.of(), source);
   }
 
   /**
    * Records a tuple that a rule produced, which replaces any with its key. The trigger is first.
    */
   public RecordId derive(Tuple tuple, String rule, List<? extends Cause> causes) {
-    return state.change(Op.DERIVE, tuple, rule, causes, null);
+    return current.state.change(Op.DERIVE, tuple, rule, causes, null);
   }
 
   public RecordId underive(Tuple tuple, String rule, List<? extends Cause> causes) {
-    return state.change(Op.UNDERIVE, tuple, rule, causes, null);
+    return current.state.change(Op.UNDERIVE, tuple, rule, causes, null);
   }
 
   /**
@@ -78,7 +78,18 @@ public final class Device {
    * state is unknown until then; in a first incarnation this does nothing.
    */
   public void restated() {
-    state.restated();
+    restated(opened);
+  }
+
+  /**
+   * Likewise, since {@link #onRestart} named this incarnation. It does nothing if there has been
+   * another restart meanwhile, since the newest then lacks some of the tuples.
+   */
+  public void restated(long incarnation) {
+    Incarnation now = current;
+    if (now.number() == incarnation) {
+      now.state.restated();
+    }
   }
 
   /**
@@ -86,7 +97,17 @@ public final class Device {
    * cite that in place of the gap, if the tuple is still current. Called on the agent's thread.
    */
   public void onRestate(BiConsumer<Tuple, RecordId> listener) {
-    state.onRestate(listener);
+    current.state.onRestate(listener);
+  }
+
+  /**
+   * Tells the device that it has become a new incarnation, because the cluster lost two disks and
+   * some of its records with them. Its state is unknown until it has recorded its tuples again and
+   * called {@link #restated(long)} with this number. Called on the agent's thread, which must not
+   * be kept long.
+   */
+  public void onRestart(LongConsumer listener) {
+    onRestart = listener;
   }
 
   /**
@@ -94,7 +115,7 @@ public final class Device {
    * device is {@link #abandon abandoned}, opened again and restated.
    */
   public boolean hasLostTrack() {
-    return state.hasLostTrack();
+    return current.state.hasLostTrack();
   }
 
   /**
@@ -104,20 +125,20 @@ public final class Device {
    * @param entries the versions that matched, all of this incarnation
    */
   public RecordId template(Tuple description, List<RecordId> entries) {
-    return state.template(description, entries);
+    return current.state.template(description, entries);
   }
 
   /**
    * Changes whenever all templates are retired. A device that keeps template ids must drop them.
    */
   public long templateEpoch() {
-    return state.templateEpoch();
+    return current.state.templateEpoch();
   }
 
   /** Counts packets that entered the fabric here. */
   public void sent(long sentAt, RackPair pair, long count) {
     if (isPositive(count)) {
-      counts.sent(sentAt, pair, count);
+      current.counts.sent(sentAt, pair, count);
     }
   }
 
@@ -128,7 +149,7 @@ public final class Device {
     if (bucket < 0 || bucket >= Counts.BUCKETS) {
       throw new BadInputException("there is no bucket " + bucket);
     } else if (isPositive(received | handled)) {
-      counts.transit(sentAt, bucket, received, handled);
+      current.counts.transit(sentAt, bucket, received, handled);
     }
   }
 
@@ -146,48 +167,46 @@ public final class Device {
   public void ended(long sentAt, Flow flow, Train train) {
     if (train.size() > 0) {
       CountsBlock.checkWitness(flow);
-      packets.add(sentAt, flow, train);
-      counts.ended(sentAt, flow, train.time(0), train.size());
+      current.packets.add(sentAt, flow, train);
+      current.counts.ended(sentAt, flow, train.time(0), train.size());
     }
   }
 
   /** Records rows that are already added up, as history is. The clock must not have passed them. */
   public void addCounts(List<Counts.PairRow> pairs, List<Counts.TransitRow> transit) {
-    counts.add(new CountsBlock(pairs, transit));
+    current.counts.add(new CountsBlock(pairs, transit));
   }
 
-  /** The last state record that is synced on two recorders. */
+  /** The last state record of this incarnation that is synced on two recorders. */
   public long acknowledgedSeq() {
-    return outboxes.get(0).acknowledgedSeq();
+    return outboxes().get(0).acknowledgedSeq();
   }
 
   public long lastSeq() {
-    return outboxes.get(0).lastSeq();
+    return outboxes().get(0).lastSeq();
   }
 
   /** Stops or resumes sending, marks included, as if cut off. Recording goes on meanwhile. */
-  public void holdBack(boolean hold) {
-    outboxes.forEach(outbox -> outbox.holdBack(hold));
+  public synchronized void holdBack(boolean hold) {
+    held = hold;
+    outboxes().forEach(outbox -> outbox.holdBack(hold));
   }
 
   /**
    * Ends this incarnation as a crash would, losing whatever is unacknowledged. Opening the name
    * again begins the next.
    */
-  public void abandon() {
-    outboxes.forEach(outbox -> outbox.stop("it was abandoned"));
-    state.forgetMissed();
+  public synchronized void abandon() {
+    current.stop("it was abandoned");
   }
 
   /** Whether it was abandoned, superseded or refused for good, or its agent has closed. */
   public boolean isStopped() {
-    return outboxes.get(0).isStopped()
-        || outboxes.get(1).isStopped()
-        || outboxes.get(2).isStopped();
+    return current.isStopped();
   }
 
   List<Outbox> outboxes() {
-    return outboxes;
+    return current.outboxes;
   }
 
   /** How much of what is waiting {@link #tend} writes out. */
@@ -199,25 +218,47 @@ public final class Device {
 
   /** Writes the blocks that are due, restates, and moves the marks. False once it has stopped. */
   boolean tend(long now, long watermark, Seal seal) {
-    try {
-      state.tend(now);
-      counts.tend(now, watermark, seal == Seal.EVERYTHING);
-      packets.tend(now, watermark, seal != Seal.WHAT_IS_DUE);
-    } catch (RefusedException e) {
-      check(isStopped(), "a running device refused its own record: %s", e);
+    if (current.isLost() && restart()) {
+      onRestart.accept(incarnation());
     }
-    if (isStopped()) {
-      // One stream that stops takes the others with it, so that the device is seen to be lagging.
-      outboxes.forEach(outbox -> outbox.stop("one of its streams has stopped"));
-      state.forgetMissed();
-    }
+    current.tend(now, watermark, seal);
     return !isStopped();
+  }
+
+  /** Claims the incarnation after a lost one, and says whether it has now gone over to it. */
+  private synchronized boolean restart() {
+    Incarnation lost = current;
+    if (!lost.isLost() || lost.isStopped()) {
+      return false;
+    } else if (next == null) {
+      Log.warn("The cluster has lost records of " + this + ", which begins a new incarnation");
+      lost.outboxes.forEach(Outbox::giveUp);
+      next = claims.claimAfter(lost);
+    }
+    if (next.isCompletedExceptionally()) {
+      lost.stop("another writer has taken over its name");
+      return false;
+    } else if (!next.isDone()) {
+      return false;
+    }
+    Incarnation fresh = claims.begin(next.join());
+    next = null;
+    fresh.state.succeed(lost.state);
+    // No other thread may mark the new streams before they know what went to the old ones.
+    synchronized (fresh.counts) {
+      synchronized (fresh.packets) {
+        current = fresh;
+        fresh.counts.missUntil(clock.now());
+        fresh.packets.missUntil(clock.now());
+      }
+    }
+    holdBack(held);
+    return true;
   }
 
   /** Whether a gap has left work for a later {@link #tend}. */
   boolean isMakingGood() {
-    return !isStopped()
-        && (state.isRestating() || counts.isMarkWaiting() || packets.isMarkWaiting());
+    return current.isMakingGood();
   }
 
   @Override

@@ -191,6 +191,9 @@ final class Lane {
           || refusal.getWhy() == Refusal.Why.WHY_INVALID) {
         sent.outbox().onRefusedForGood(refusal, !flight.abandoned);
       } else if (!flight.abandoned) {
+        if (refusal.getWhy() == Refusal.Why.WHY_HOLE) {
+          sent.outbox().onHole(reply.ticks());
+        }
         backOff(sent.outbox(), reply.ticks());
         putOff++;
       }

@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,9 @@ final class Outbox {
   static final int BATCH_BYTES = 512 << 10;
 
   private static final long SPOOL_AFTER_MICROS = Times.SECOND;
+
+  /** Ample for replicas to copy from each other whatever one of them still has. */
+  private static final long LOST_AFTER_MICROS = 5 * Times.SECOND;
 
   final StreamId id;
   final long began;
@@ -68,6 +72,14 @@ final class Outbox {
   private @Nullable CompletableFuture<Optional<Refusal>> claim;
   private volatile @Nullable String stopped;
 
+  /** When two replicas first said that they lack acknowledged entries, if they still do. */
+  private OptionalLong holeSince = OptionalLong.empty();
+
+  /** It takes entries and drops them, until its device has gone over to a new incarnation. */
+  private volatile boolean lost;
+
+  private boolean adopted;
+
   /** Why the cluster will never take entry {@code invalidSeq}. Those before it are still sent. */
   private @Nullable String failure;
 
@@ -95,12 +107,19 @@ final class Outbox {
     return answer;
   }
 
+  /** Says only that the stream began, which changes nothing where that is known. */
+  synchronized CompletableFuture<Optional<Refusal>> recordBeginning() {
+    mark = began - 1;
+    return claim();
+  }
+
   synchronized void followClock() {
     clocked = true;
   }
 
   /** Takes over what an earlier process left in the spool. */
   synchronized void adopt(List<Spool.Run> runs) {
+    adopted = true;
     runs.forEach(run -> spooled.add(new Spooled(run, 0)));
     acknowledged = runs.get(0).firstSeq() - 1;
     taken = acknowledged;
@@ -112,7 +131,10 @@ final class Outbox {
   /** Numbers an entry, which holds this many packets. */
   synchronized long append(byte[] entry, int packets, long ticks) {
     checkRunning();
-    if (last == taken) {
+    if (lost) {
+      countDropped(1, packets);
+      return ++last;
+    } else if (last == taken) {
       untakenSince = ticks;
     }
     entries.add(entry, packets);
@@ -134,7 +156,7 @@ final class Outbox {
     if (clocked && sentAt - ticks <= 0) {
       mark(horizon);
     }
-    return stopped == null;
+    return stopped == null && !lost;
   }
 
   private void wake() {
@@ -145,7 +167,7 @@ final class Outbox {
   }
 
   private boolean hasWork() {
-    return last > acknowledged || mark > acknowledgedMark || claim != null;
+    return !lost && (last > acknowledged || mark > acknowledgedMark || claim != null);
   }
 
   /**
@@ -232,7 +254,8 @@ final class Outbox {
   void onAcknowledged(Sent sent, long ticks, boolean release) {
     CompletableFuture<Optional<Refusal>> answer;
     synchronized (this) {
-      if (stopped == null && sent.lastSeq() > acknowledged) {
+      holeSince = OptionalLong.empty();
+      if (stopped == null && !lost && sent.lastSeq() > acknowledged) {
         count(sent.lastSeq() - acknowledged, discardThrough(sent.lastSeq()), ticks);
       }
       acknowledgedMark = Math.max(acknowledgedMark, sent.mark());
@@ -269,6 +292,36 @@ final class Outbox {
       spooled.removeFirst().run().release();
     }
     return packets + entries.trimTo(last - seq);
+  }
+
+  /** A batch begins at the first unacknowledged entry, so what is missing was acknowledged. */
+  synchronized void onHole(long ticks) {
+    if (holeSince.isEmpty()) {
+      holeSince = OptionalLong.of(ticks);
+    } else if (ticks - holeSince.getAsLong() >= LOST_AFTER_MICROS) {
+      if (adopted) {
+        fail("the cluster lacks the entries before them");
+      } else {
+        giveUp();
+      }
+    }
+  }
+
+  /** Drops what is unacknowledged and all that is still to come, without refusing it. */
+  synchronized void giveUp() {
+    if (!lost && stopped == null) {
+      countDropped(last - acknowledged, discardThrough(last));
+      lost = true;
+    }
+  }
+
+  private void countDropped(long records, long packets) {
+    tally.droppedRecords.add(clocked ? records : 0);
+    tally.droppedPackets.add(packets);
+  }
+
+  boolean isLost() {
+    return lost;
   }
 
   /** The cluster will never take this stream's next batch. */
@@ -358,7 +411,7 @@ final class Outbox {
   }
 
   private synchronized boolean isDrainedThrough(long seq, long through) {
-    return held || stopped != null || (acknowledged >= seq && acknowledgedMark >= through);
+    return held || lost || stopped != null || (acknowledged >= seq && acknowledgedMark >= through);
   }
 
   synchronized long acknowledgedSeq() {
@@ -375,7 +428,7 @@ final class Outbox {
 
   /** Whether the cluster or the spool, rather than the caller, has ended it. */
   synchronized boolean hasFailed() {
-    return failure != null;
+    return failure != null || lost;
   }
 
   boolean isStopped() {

@@ -25,6 +25,11 @@ final class PacketWriter {
     this.shared = shared;
   }
 
+  /** The last incarnation took the packets up to this time with it. */
+  synchronized void missUntil(long time) {
+    stream.lose(stream.outbox.began, time + 1, "restarted");
+  }
+
   void add(long sentAt, Flow flow, Train train) {
     boolean sealed = false;
     synchronized (this) {

@@ -47,6 +47,7 @@ final class StateWriter {
   private volatile long templateEpoch;
   private long templatesSince;
   private @Nullable RecordId overloadGap;
+  private volatile @Nullable RecordId restartGap;
   private long unknownSince;
   private boolean restarted;
   private boolean lostTrack;
@@ -70,6 +71,19 @@ final class StateWriter {
       restarted = true;
       unknownSince = outbox.began;
       writeGap(StreamKind.STATE, outbox.began, outbox.began, "restarted");
+    }
+  }
+
+  /** Takes over from an incarnation that the cluster has lost, under the same device object. */
+  void succeed(StateWriter lost) {
+    lost.forgetMissed();
+    BiConsumer<Tuple, RecordId> listener;
+    synchronized (lost.outbox) {
+      listener = lost.onRestate;
+    }
+    synchronized (outbox) {
+      onRestate = listener;
+      restartGap = id(1);
     }
   }
 
@@ -225,8 +239,12 @@ final class StateWriter {
     long[] seqs = new long[entries.size()];
     for (int i = 0; i < seqs.length; i++) {
       RecordId entry = entries.get(i);
-      if (entry.incarnation() != outbox.id.incarnation()
-          || !entry.device().equals(outbox.id.device())) {
+      boolean own = entry.device().equals(outbox.id.device());
+      RecordId gap = restartGap;
+      if (own && gap != null && entry.incarnation() < outbox.id.incarnation()) {
+        // The device has not yet restated that entry, and could not know that it had to.
+        return gap;
+      } else if (!own || entry.incarnation() != outbox.id.incarnation()) {
         throw new BadInputException(
             "a template of " + outbox.id + " can cite only its own entries, unlike " + entry);
       }

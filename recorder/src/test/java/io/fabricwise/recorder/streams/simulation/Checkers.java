@@ -117,6 +117,15 @@ final class Checkers {
     return Optional.empty();
   }
 
+  /** Two disks are lost, which no promise covers. */
+  void forgetWhatWasTold() {
+    for (Told stream : told.values()) {
+      stream.length = 0;
+      stream.markTime = 0;
+      stream.entries.clear();
+    }
+  }
+
   /** At all times, what the world was told is on two of the disks that the map counts on. */
   void countCopies() {
     int needed = copiesPromised() - (cluster.lostADisk ? 1 : 0);

@@ -1,0 +1,86 @@
+package io.fabricwise.agent;
+
+import io.fabricwise.model.Placement;
+import io.fabricwise.model.StreamId;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.wire.Refusal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Asks the cluster for incarnations, and sets up their streams. */
+final class Claims {
+  private static final int MOST_CLAIMS = 20;
+
+  private final Placement placement;
+  private final List<Lane> lanes;
+  private final Shared shared;
+  private final Budget remembering;
+
+  /** The lanes are in the order of {@link StreamKind}. */
+  Claims(Placement placement, List<Lane> lanes, Shared shared, Budget remembering) {
+    this.placement = placement;
+    this.lanes = lanes;
+    this.shared = shared;
+    this.remembering = remembering;
+  }
+
+  /** Yields the state stream of the first incarnation from this one on that no writer has used. */
+  CompletableFuture<Outbox> claimFrom(String name, long incarnation) {
+    return claimFrom(name, incarnation, MOST_CLAIMS);
+  }
+
+  /**
+   * Yields the state stream of the incarnation that follows a lost one. If that number is taken,
+   * the name has another writer by now, and is left to it.
+   */
+  CompletableFuture<Outbox> claimAfter(Incarnation lost) {
+    // A stream that is gone altogether would read as a time in which the device held nothing.
+    CompletableFuture<?>[] beginnings =
+        lost.outboxes.stream()
+            .map(gone -> outbox(gone.id, gone.began).recordBeginning())
+            .toArray(CompletableFuture[]::new);
+    String name = lost.outboxes.get(0).id.device();
+    return CompletableFuture.allOf(beginnings)
+        .thenCompose(unused -> claimFrom(name, lost.number() + 1, 0));
+  }
+
+  private CompletableFuture<Outbox> claimFrom(String name, long incarnation, int retries) {
+    Outbox state = outbox(new StreamId(name, incarnation, StreamKind.STATE), shared.clock().now());
+    return state.claim().thenCompose(refused -> afterClaim(state, refused, retries));
+  }
+
+  private CompletableFuture<Outbox> afterClaim(
+      Outbox state, Optional<Refusal> refused, int retries) {
+    if (refused.isEmpty()) {
+      return CompletableFuture.completedFuture(state);
+    }
+    Refusal refusal = refused.get();
+    String name = state.id.device();
+    if (retries == 0) {
+      throw new RefusedException(name + " cannot begin recording: " + refusal.getMessage());
+    }
+    // One replica may have taken the claim, so its number is never tried again.
+    long highest = refusal.getWhy() == Refusal.Why.WHY_SUPERSEDED ? refusal.getNextSeq() : 0;
+    return claimFrom(name, Math.max(state.id.incarnation(), highest) + 1, retries - 1);
+  }
+
+  /** Starts to write, and to mark, an incarnation that has been claimed. */
+  Incarnation begin(Outbox state) {
+    List<Outbox> outboxes = new ArrayList<>(List.of(state));
+    for (StreamKind kind : List.of(StreamKind.COUNTS, StreamKind.PACKETS)) {
+      outboxes.add(
+          outbox(new StreamId(state.id.device(), state.id.incarnation(), kind), state.began));
+    }
+    Incarnation incarnation = new Incarnation(outboxes, shared, remembering);
+    lanes.get(0).keepMarking(state);
+    return incarnation;
+  }
+
+  Outbox outbox(StreamId stream, long began) {
+    Lane lane = lanes.get(stream.kind().ordinal());
+    return new Outbox(
+        stream, began, placement.shardOf(stream.device()), lane, shared.memory(), shared.tally());
+  }
+}

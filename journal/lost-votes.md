@@ -1,5 +1,7 @@
 # A lost disk between rival writers
 
+The stall that this chose has since been [removed](rival-writers.md).
+
 **Problem.** The seeded simulation had been narrowed twice after it failed: no seed had rival writers, a lost disk and overlapping faults
 together, and the checkers ignored a bare claim of an incarnation. This is the review of both, by a model that wrote neither.
 

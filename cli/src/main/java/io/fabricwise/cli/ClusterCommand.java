@@ -31,18 +31,7 @@ final class ClusterCommand {
       @Mixin FolderOption folder,
       @Mixin Output output)
       throws IOException, InterruptedException {
-    require(count == null || (count >= 1 && count <= MAX_NODES), "--nodes is 1 to %s", MAX_NODES);
-    Path path = folder.path();
-    ClusterFolder cluster =
-        ClusterFolder.existsAt(path)
-            ? ClusterFolder.read(path)
-            : LocalCluster.create(path, Objects.requireNonNullElse(count, Placement.COPIES));
-    require(
-        count == null || count == cluster.nodes().size(),
-        "the cluster in %s has %s nodes, not %s",
-        path,
-        cluster.nodes().size(),
-        count);
+    ClusterFolder cluster = readOrCreate(folder.path(), count);
     List<LocalCluster.Running> nodes = new LocalCluster(cluster, List.of()).up();
     if (nodes.size() == 1) {
       Output.note("A cluster of one node keeps one copy: it is for trying things out.");
@@ -62,6 +51,21 @@ final class ClusterCommand {
                             + node.dataDir())
                 .toList());
     return Output.DONE;
+  }
+
+  static ClusterFolder readOrCreate(Path path, @Nullable Integer count) throws IOException {
+    require(count == null || (count >= 1 && count <= MAX_NODES), "--nodes is 1 to %s", MAX_NODES);
+    ClusterFolder cluster =
+        ClusterFolder.existsAt(path)
+            ? ClusterFolder.read(path)
+            : LocalCluster.create(path, Objects.requireNonNullElse(count, Placement.COPIES));
+    require(
+        count == null || count == cluster.nodes().size(),
+        "the cluster in %s has %s nodes, not %s",
+        path,
+        cluster.nodes().size(),
+        count);
+    return cluster;
   }
 
   @Command(name = "down", description = "Stops the nodes and keeps their data.")

@@ -42,7 +42,7 @@ final class CredentialCommand {
               names = "--role",
               required = true,
               paramLabel = "ROLE",
-              description = "device, reader or admin.")
+              description = "device, reader, monitor or admin.")
           String role,
       @Option(
               names = "--devices",

@@ -1,6 +1,7 @@
 package io.fabricwise.cli;
 
 import io.fabricwise.client.Questions;
+import io.fabricwise.model.RecordId;
 import io.fabricwise.model.api.ExportPage;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.codec.RecordJson;
@@ -27,6 +28,7 @@ final class ExportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Questions questions = target.questions().hedgingAfter(Duration.ofSeconds(2));
+    ProgressNotes progress = new ProgressNotes();
     Reason incomplete = null;
     CompletableFuture<byte[]> next = questions.get("export", Map.of("device", device));
     while (next != null) {
@@ -35,6 +37,10 @@ final class ExportCommand implements Callable<Integer> {
           page.next() == null
               ? null
               : questions.get("export", Map.of("device", device, "from", page.next().toString()));
+      RecordId reached = page.next();
+      if (reached != null) {
+        progress.note(() -> "Exporting " + reached);
+      }
       incomplete = incomplete != null ? incomplete : page.incomplete();
       // A progress line after a missing record would vouch for it.
       boolean whole = incomplete == null;

@@ -39,6 +39,8 @@ import picocli.CommandLine.IVersionProvider;
       InitCommand.class,
       ServeCommand.class,
       NodeCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       SimCommand.class,
       CredentialCommand.class,
       BenchCommand.class

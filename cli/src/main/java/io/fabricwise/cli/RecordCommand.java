@@ -28,6 +28,7 @@ final class RecordCommand implements Callable<Integer> {
   @Mixin Target target = new Target();
   @Mixin Output output = new Output();
 
+  private final ProgressNotes progress = new ProgressNotes();
   private long linesSent;
   private long acknowledged;
 
@@ -99,6 +100,7 @@ final class RecordCommand implements Callable<Integer> {
       return new Recorded.Refusal(linesSent + 1, String.valueOf(e.getMessage()), false);
     }
     acknowledged += recorded.acknowledged();
+    progress.note(() -> "Acknowledged " + acknowledged + " lines so far");
     Recorded.Refusal refusal = recorded.refusal();
     if (refusal != null) {
       return new Recorded.Refusal(linesSent + refusal.line(), refusal.reason(), refusal.bad());

@@ -5,7 +5,6 @@ import static io.fabricwise.model.Checks.require;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.recorder.node.NodeMain;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +25,7 @@ final class ServeCommand implements Callable<Integer> {
   @Option(
       names = "--listen",
       paramLabel = "ADDRESS",
-      description = "Listen here, such as on 0.0.0.0, instead of on the node's own address.")
+      description = "Listen here, such as on 0.0.0.0, whatever fabricwise.conf says.")
   @Nullable String listen;
 
   @Mixin FolderOption folder = new FolderOption();
@@ -35,8 +34,9 @@ final class ServeCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     ClusterFolder cluster = ClusterFolder.read(folder.path());
     List<String> here =
-        (node == null ? cluster.names() : List.of(node))
-            .stream().filter(name -> Files.exists(cluster.asNode(name).credential())).toList();
+        cluster.nodesHere().stream()
+            .filter(name -> node == null || name.equals(cluster.node(node).name()))
+            .toList();
     require(
         !here.isEmpty(),
         "%s has no credential of %s: use a folder that `init` or `node add` wrote for a node",

@@ -80,7 +80,7 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
     for (ClusterMap.Member member : map.members()) {
       folder.issueTo(member);
     }
-    Retention.DEFAULTS.write(path);
+    Config.DEFAULTS.write(path);
     folder.write();
     return folder;
   }
@@ -170,7 +170,7 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
     ClusterFolder copy = new ClusterFolder(other, id, map, other.resolve(CREDENTIAL_FILE));
     Credential.read(asNode(name).credential()).write(copy.asNode(name).credential());
     copy.describe(this);
-    Retention.read(path).write(other);
+    config().write(other);
     return other;
   }
 
@@ -248,8 +248,26 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
     return map.placement();
   }
 
+  /** The nodes whose credentials are in this folder, and which can therefore run from it. */
+  public List<String> nodesHere() {
+    return names().stream().filter(name -> Files.exists(asNode(name).credential())).toList();
+  }
+
+  /** Whether the nodes run on other hosts, from folders that were written here. */
+  public boolean hasHostFolders() {
+    return Files.exists(path.resolve(HOSTS_FOLDER));
+  }
+
+  public Config config() {
+    try {
+      return Config.read(path);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   public Path dataDir(String node) {
-    return path.resolve(node).resolve("data");
+    return path.resolve(config().dataDir()).resolve(node).resolve("data").normalize();
   }
 
   public Path logFile(String node) {

@@ -32,6 +32,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -141,7 +142,12 @@ public final class Questions {
 
   /** Asks one node and no other. */
   public Questions only(ClusterFolder.Node node) {
-    return new Questions(http, new Servers(List.of(node.url()), null), hedgeAfter);
+    return only(List.of(node));
+  }
+
+  public Questions only(List<ClusterFolder.Node> nodes) {
+    return new Questions(
+        http, new Servers(nodes.stream().map(ClusterFolder.Node::url).toList(), null), hedgeAfter);
   }
 
   /** Waits this long for a node before also asking another. */
@@ -183,7 +189,7 @@ public final class Questions {
   }
 
   /** Waits for a reply, and throws its failure as it is. */
-  public static <T> T await(CompletableFuture<T> reply) throws IOException, InterruptedException {
+  public static <T> T await(Future<T> reply) throws IOException, InterruptedException {
     try {
       return reply.get();
     } catch (ExecutionException e) {
@@ -319,14 +325,15 @@ public final class Questions {
 
     private void onReply(HttpResponse<byte[]> reply) {
       int status = reply.statusCode();
-      boolean json =
-          reply.headers().firstValue("content-type").orElse("").startsWith("application/json");
-      if (json && status == 200 && reply.headers().firstValue(CUT_OFF_HEADER).isPresent()) {
+      String type = reply.headers().firstValue("content-type").orElse("");
+      boolean json = type.startsWith("application/json");
+      boolean ours = json || type.equals("application/octet-stream");
+      if (ours && status == 200 && reply.headers().firstValue(CUT_OFF_HEADER).isPresent()) {
         secondBest = reply.body();
         CompletableFuture<?> unused =
             result.completeOnTimeout(reply.body(), SECOND_OPINION.toNanos(), TimeUnit.NANOSECONDS);
         throw new CompletionException(new IOException("it is cut off from its cluster"));
-      } else if (json && (status == 200 || status == 422)) {
+      } else if (ours && (status == 200 || status == 422)) {
         result.complete(reply.body());
         return;
       }

@@ -10,6 +10,8 @@ public enum Role {
   DEVICE,
   /** Asks, and writes nothing. */
   READER,
+  /** Reads the metrics, and nothing that was recorded. */
+  MONITOR,
   /** Asks, writes any device, and changes the cluster. */
   ADMIN,
   /** Replicates. */
@@ -26,6 +28,6 @@ public enum Role {
         .orElseThrow(
             () ->
                 new BadInputException(
-                    "a role is device, reader, admin or node, not '" + word + "'"));
+                    "a role is device, reader, monitor, admin or node, not '" + word + "'"));
   }
 }

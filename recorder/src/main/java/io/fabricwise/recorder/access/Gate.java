@@ -40,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Gate implements DecoratingHttpServiceFunction {
   /** These hold nothing recorded. A session is given only for a ticket. */
-  static final Set<String> OPEN = Set.of("/ready", "/", "/page.js", "/page.css", SignIn.SESSION);
+  static final Set<String> OPEN =
+      Set.of("/ready", "/live", "/", "/page.js", "/page.css", SignIn.SESSION);
 
   private static final Set<Role> ASKERS = Set.of(Role.READER, Role.ADMIN);
   private static final Set<Role> WRITERS = Set.of(Role.DEVICE, Role.ADMIN);
@@ -62,6 +63,9 @@ public final class Gate implements DecoratingHttpServiceFunction {
           Map.entry("/v1/losses", ASKERS),
           Map.entry("/v1/impact", ASKERS),
           Map.entry(SignIn.LINKS, ASKERS),
+          Map.entry("/v1/backup/streams", ASKERS),
+          Map.entry("/v1/backup/page", ASKERS),
+          Map.entry("/metrics", Set.of(Role.MONITOR, Role.READER, Role.ADMIN)),
           Map.entry("/v1/records", WRITERS),
           Map.entry("/fabricwise.v1.Ingest/Append", WRITERS),
           Map.entry("/v1/seal", ADMINS),

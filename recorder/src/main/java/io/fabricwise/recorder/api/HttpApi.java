@@ -2,6 +2,7 @@ package io.fabricwise.recorder.api;
 
 import com.linecorp.armeria.server.ServerBuilder;
 import io.fabricwise.diagnosis.Diagnoser;
+import io.fabricwise.model.answer.Answer;
 import io.fabricwise.recorder.access.Revocations;
 import io.fabricwise.recorder.query.ClusterHistory;
 import io.fabricwise.recorder.query.Workers;
@@ -10,6 +11,7 @@ import java.io.Flushable;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
+import java.util.function.Consumer;
 
 /** Gives each group of routes its threads, so that bulk work cannot hold up questions. */
 public final class HttpApi implements AutoCloseable {
@@ -31,11 +33,12 @@ public final class HttpApi implements AutoCloseable {
       Streams streams,
       ClusterHistory history,
       Revocations revocations,
-      Flushable seal) {
+      Flushable seal,
+      Consumer<Answer> onAnswer) {
     Routes prompt = new Routes(server, streams, questions);
     Routes slow = new Routes(server, streams, bulk);
     Diagnoser diagnoser = new Diagnoser();
-    questionsApi = new QuestionsApi(history, diagnoser);
+    questionsApi = new QuestionsApi(history, diagnoser, onAnswer);
     questionsApi.addTo(prompt);
     prompt.get("status", Set.of(), _ -> StatusReport.of(streams, history));
     new ListingsApi(history, diagnoser)

@@ -57,6 +57,11 @@ public final class Parameters {
     return Objects.requireNonNullElse(QuestionParameters.number(given, name), otherwise);
   }
 
+  public long positive(String name) {
+    require(required(name).matches("[1-9]\\d{0,17}"), "'%s' is a number from 1", name);
+    return Long.parseLong(required(name));
+  }
+
   @Nullable Instant time(String name) {
     return QuestionParameters.time(given, name, now);
   }

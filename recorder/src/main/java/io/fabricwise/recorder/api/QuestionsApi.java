@@ -14,15 +14,18 @@ import io.fabricwise.model.api.QuestionParameters;
 import io.fabricwise.recorder.query.ClusterHistory;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 
 /** The questions about one rack pair or one record. */
 final class QuestionsApi implements AutoCloseable {
   private final LongAdder asked = new LongAdder();
   private final ClusterHistory history;
   private final Diagnoser diagnoser;
+  private final Consumer<Answer> onAnswer;
   private final Drill drill;
 
-  QuestionsApi(ClusterHistory history, Diagnoser diagnoser) {
+  QuestionsApi(ClusterHistory history, Diagnoser diagnoser, Consumer<Answer> onAnswer) {
+    this.onAnswer = onAnswer;
     this.history = history;
     this.diagnoser = diagnoser;
     drill = new Drill(history, asked::sum);
@@ -45,7 +48,9 @@ final class QuestionsApi implements AutoCloseable {
 
   private Answer why(Parameters given) {
     asked.increment();
-    return diagnoser.why(history, given.question());
+    Answer answer = diagnoser.why(history, given.question());
+    onAnswer.accept(answer);
+    return answer;
   }
 
   private byte[] evidence(Parameters given) {

@@ -19,7 +19,6 @@ import io.fabricwise.recorder.access.Gate;
 import io.fabricwise.recorder.access.Replies;
 import io.fabricwise.recorder.streams.Streams;
 import java.time.Duration;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
@@ -83,9 +82,9 @@ public final class Routes {
         path,
         (_, request) -> {
           Parameters given = new Parameters(request, known, streams.now());
-          boolean wasCutOff = isCutOff();
+          boolean wasCutOff = !Majority.isHeardBy(streams);
           HttpResponse answer = handler.apply(given);
-          return wasCutOff || isCutOff()
+          return wasCutOff || !Majority.isHeardBy(streams)
               ? answer.mapHeaders(
                   headers -> headers.toBuilder().add(Questions.CUT_OFF_HEADER, "true").build())
               : answer;
@@ -94,11 +93,6 @@ public final class Routes {
 
   public void post(String path, BiFunction<Grant, byte[], HttpResponse> handler) {
     add(HttpMethod.POST, path, (grant, request) -> handler.apply(grant, request.content().array()));
-  }
-
-  private boolean isCutOff() {
-    List<Streams.NodeStatus> nodes = streams.nodes();
-    return 2 * nodes.stream().filter(Streams.NodeStatus::up).count() <= nodes.size();
   }
 
   private void add(

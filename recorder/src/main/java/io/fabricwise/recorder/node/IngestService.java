@@ -3,6 +3,7 @@ package io.fabricwise.recorder.node;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.fabricwise.client.access.Grant;
 import io.fabricwise.recorder.access.Gate;
+import io.fabricwise.recorder.monitoring.Metrics;
 import io.fabricwise.recorder.streams.StreamNode;
 import io.fabricwise.wire.Batch;
 import io.fabricwise.wire.Frame;
@@ -12,6 +13,7 @@ import io.fabricwise.wire.Refusal;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /** The agents' way in. */
 final class IngestService extends IngestGrpc.IngestImplBase {
@@ -19,8 +21,10 @@ final class IngestService extends IngestGrpc.IngestImplBase {
   private static final int WINDOW = 256;
 
   private final StreamNode node;
+  private final Metrics metrics;
 
-  IngestService(StreamNode node) {
+  IngestService(StreamNode node, Metrics metrics) {
+    this.metrics = metrics;
     this.node = node;
   }
 
@@ -54,10 +58,17 @@ final class IngestService extends IngestGrpc.IngestImplBase {
     @Override
     public void onNext(Frame frame) {
       unanswered++;
+      long arrived = System.nanoTime();
+      int bytes = frame.getSerializedSize();
+      Consumer<FrameReply> answer =
+          reply -> {
+            metrics.onFrameAnswered(bytes, reply, System.nanoTime() - arrived);
+            answer(reply);
+          };
       if (frame.getBatchesList().stream().allMatch(batch -> grant.mayWrite(batch.getDevice()))) {
-        node.take(frame, reply -> thread.execute(() -> answer(reply)));
+        node.take(frame, reply -> thread.execute(() -> answer.accept(reply)));
       } else {
-        answer(forbidden(frame));
+        answer.accept(forbidden(frame));
       }
     }
 

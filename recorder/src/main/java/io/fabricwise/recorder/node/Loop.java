@@ -2,6 +2,7 @@ package io.fabricwise.recorder.node;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.fabricwise.recorder.streams.StreamNode;
+import java.time.Duration;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
@@ -13,11 +14,13 @@ import java.util.function.Consumer;
  */
 final class Loop implements Executor, AutoCloseable {
   private static final int TASKS_PER_FLUSH = 32;
+  private static final Duration STUCK_AFTER = Duration.ofSeconds(30);
 
   private final ConcurrentLinkedQueue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Thread thread = new Thread(this::run, "streams");
   private Runnable tick = () -> {};
   private Runnable flush = () -> {};
+  private volatile long nextTick = System.nanoTime();
   private volatile boolean parked;
   private volatile boolean closed;
 
@@ -43,8 +46,12 @@ final class Loop implements Executor, AutoCloseable {
     Uninterruptibles.joinUninterruptibly(thread);
   }
 
+  /** False if one task has held the thread for far longer than any pause of the JVM or the disk. */
+  boolean isTurning() {
+    return System.nanoTime() - nextTick < STUCK_AFTER.toNanos();
+  }
+
   private void run() {
-    long nextTick = System.nanoTime();
     while (!closed) {
       if (System.nanoTime() - nextTick >= 0) {
         nextTick = System.nanoTime() + StreamNode.TICK * 1_000;

@@ -22,6 +22,7 @@ import io.fabricwise.client.Channels;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.recorder.access.Gate;
 import io.fabricwise.recorder.cluster.KnownMap;
+import io.fabricwise.recorder.monitoring.Metrics;
 import io.fabricwise.recorder.store.StreamStore;
 import io.fabricwise.recorder.streams.Clocks;
 import io.fabricwise.recorder.streams.Host;
@@ -74,6 +75,7 @@ public final class Node implements AutoCloseable {
       StreamStore store,
       Clocks clocks,
       Gate gate,
+      Metrics metrics,
       Services services,
       Consumer<Throwable> onFailure)
       throws IOException {
@@ -92,12 +94,12 @@ public final class Node implements AutoCloseable {
                 reader));
     InetSocketAddress address = new InetSocketAddress(listen, folder.node(name).port());
     require(!address.isUnresolved(), "the host name '%s' is not known here", listen);
-    server = server(address, services);
+    server = server(address, metrics, services);
     try {
       server.start().join();
     } catch (CompletionException e) {
       throw new IOException(
-          "%s cannot listen on %s port %d (%s). Is it running already, or does it need --listen?"
+          "%s cannot listen on %s port %d (%s). Is it running already, or does it need `listen` in fabricwise.conf?"
               .formatted(name, listen, address.getPort(), Throwables.getRootCause(e).getMessage()),
           e);
     }
@@ -134,10 +136,10 @@ public final class Node implements AutoCloseable {
     reader.close();
   }
 
-  private Server server(InetSocketAddress address, Services services) {
+  private Server server(InetSocketAddress address, Metrics metrics, Services services) {
     GrpcServiceBuilder grpc =
         GrpcService.builder()
-            .addService(new IngestService(streams))
+            .addService(new IngestService(streams, metrics))
             .addService(new PeerService(streams, loop))
             .maxRequestMessageLength(Channels.MAX_MESSAGE_BYTES);
     ServerBuilder http =
@@ -147,8 +149,10 @@ public final class Node implements AutoCloseable {
             .http2MaxResetFramesPerWindow(RESETS_PER_MINUTE, 60)
             .http2InitialConnectionWindowSize(CONNECTION_WINDOW_BYTES)
             .http2InitialStreamWindowSize(CONNECTION_WINDOW_BYTES)
-            .service("/ready", (_, _) -> readiness());
+            .service("/ready", (_, _) -> readiness())
+            .service("/live", (_, _) -> liveness());
     gate.guard(http);
+    metrics.addTo(http);
     services.addTo(http, grpc, streams);
     // A call of an agent or a peer lasts as long as its sender does; each message has a limit.
     GrpcService calls = grpc.build();
@@ -179,6 +183,13 @@ public final class Node implements AutoCloseable {
             || Status.fromThrowable(cause).getCode() == Status.Code.CANCELLED
         ? LogLevel.TRACE
         : LogLevel.WARN;
+  }
+
+  private HttpResponse liveness() {
+    return loop.isTurning()
+        ? HttpResponse.of("alive\n")
+        : HttpResponse.of(
+            HttpStatus.SERVICE_UNAVAILABLE, MediaType.PLAIN_TEXT_UTF_8, "stuck: restart it\n");
   }
 
   private HttpResponse readiness() {

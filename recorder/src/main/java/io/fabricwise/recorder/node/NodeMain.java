@@ -4,6 +4,7 @@ import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.model.BadInputException;
+import io.fabricwise.recorder.backup.Restore;
 import io.fabricwise.recorder.store.StoreOptions;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,11 +26,15 @@ public final class NodeMain {
     serve(ClusterFolder.read(Path.of(arguments[0])), arguments[1], null);
   }
 
-  /** Runs the node until the process ends, listening on its own address unless given another. */
+  /**
+   * Runs the node until the process ends, listening where its settings say unless told otherwise.
+   */
   public static void serve(ClusterFolder folder, String name, @Nullable String listen)
       throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> crash(failure));
     ClusterFolder.Node address = folder.node(name);
+    Restore.checkNotInterrupted(folder, name);
+    String configured = folder.config().listen().orElse(address.host());
     Supervisor recorder =
         new Supervisor(
             folder.dataDir(name),
@@ -38,7 +43,7 @@ public final class NodeMain {
                 new Recorder(
                     folder,
                     name,
-                    Objects.requireNonNullElse(listen, address.host()),
+                    Objects.requireNonNullElse(listen, configured),
                     StoreOptions.DEFAULTS,
                     RehearsalClocks.fromProperties(),
                     onFailure),
@@ -52,6 +57,7 @@ public final class NodeMain {
 
   private static void stop(Supervisor recorder) {
     try {
+      LOG.info("Stopping: saving what is in memory, so that the next start is quick");
       recorder.close();
       LOG.info("stopped");
     } catch (IOException e) {
@@ -66,7 +72,10 @@ public final class NodeMain {
     if (failure instanceof BadInputException) {
       LOG.error("{}", failure.getMessage());
     } else {
-      LOG.error("stopping at once; the other recorders carry on", failure);
+      LOG.error(
+          "Stopping at once; the other recorders carry on. Start this node again, and if it repeats,"
+              + " check its disk or empty its data folder",
+          failure);
     }
     Runtime.getRuntime().halt(failure instanceof BadInputException ? 2 : 1);
   }

@@ -9,8 +9,14 @@ import io.fabricwise.recorder.access.Gate;
 import io.fabricwise.recorder.access.Revocations;
 import io.fabricwise.recorder.api.HttpApi;
 import io.fabricwise.recorder.api.NodesApi;
+import io.fabricwise.recorder.backup.BackupApi;
 import io.fabricwise.recorder.cluster.KnownMap;
 import io.fabricwise.recorder.keepers.MapKeeper;
+import io.fabricwise.recorder.monitoring.ClusterSurvey;
+import io.fabricwise.recorder.monitoring.DeviceSurvey;
+import io.fabricwise.recorder.monitoring.DiskSurvey;
+import io.fabricwise.recorder.monitoring.Metrics;
+import io.fabricwise.recorder.monitoring.PeerWatch;
 import io.fabricwise.recorder.page.Page;
 import io.fabricwise.recorder.query.Queries;
 import io.fabricwise.recorder.rehearsal.Rehearsal;
@@ -71,11 +77,14 @@ public final class Recorder implements AutoCloseable {
     rehearsal.ifPresent(faults -> parts.register(faults::close));
     StoreOptions used = rehearsal.map(faults -> faults.applyTo(options)).orElse(options);
 
-    Retention retention = Retention.read(folder.path());
-    store =
-        Store.open(folder.dataDir(name), used.within(retention, folder.dataDir(name)), onFailure);
-    parts.register(store::close);
+    Retention retention = folder.config().retention();
     Path data = folder.dataDir(name);
+    StoreOptions budgets = used.within(retention, data);
+    store = Store.open(data, budgets, onFailure);
+    parts.register(store::close);
+    Metrics metrics = new Metrics(folder.id(), name);
+    parts.register(metrics::close);
+    metrics.beforeScrape(new DiskSurvey(metrics, store, budgets, data));
     KnownMap known =
         new KnownMap(ClusterFolder.newerOf(folder.map(), data), map -> save(map, data));
     if (known.map().version() > 1) {
@@ -102,14 +111,25 @@ public final class Recorder implements AutoCloseable {
             store,
             clocks,
             new Gate(folder, revocations),
+            metrics,
             (http, grpc, streams) -> {
               LocalHistory local = store.history(streams::now);
               Queries queries = new Queries(local, local::devices, streams, current);
               parts.register(queries::close);
               grpc.addService(queries.peerService());
               HttpApi api =
-                  new HttpApi(http, streams, queries.history(), revocations, store::flush);
+                  new HttpApi(
+                      http,
+                      streams,
+                      queries.history(),
+                      revocations,
+                      store::flush,
+                      metrics::onAnswer);
               parts.register(api::close);
+              parts.register(new BackupApi(http, streams, store)::close);
+              metrics.beforeScrape(new ClusterSurvey(metrics, streams, folder));
+              metrics.beforeScrape(new DeviceSurvey(metrics, streams, store));
+              parts.register(new PeerWatch(streams, current)::close);
               new Page(() -> current.get().nodes()).addTo(http);
               MapKeeper keeper = parts.register(new MapKeeper(folder, streams));
               NodesApi nodes = new NodesApi(streams, keeper, askedToStop::countDown);

@@ -49,7 +49,7 @@ final class Supervisor implements AutoCloseable {
     Files.createDirectories(data);
     for (int waits = 0; !closed && Disk.LOCAL.freeBytes(data) < ROOM_TO_START_BYTES; waits++) {
       if (waits == 0) {
-        LOG.error("The disk of {} is full; waiting for room", data);
+        LOG.error("The disk of {} is full. Free some of it; the node then starts by itself", data);
       }
       wait(500);
     }

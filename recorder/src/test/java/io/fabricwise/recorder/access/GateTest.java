@@ -139,7 +139,8 @@ class GateTest {
         Map.of(
             Role.DEVICE, "/v1/map|/v1/records|.*Ingest/Append",
             Role.READER,
-                "/v1/(map|nodes|why|evidence|explain|packets|status|export|traffic|tuples|lines|changes|links|losses|impact)",
+                "/metrics|/v1/(backup/.*|map|nodes|why|evidence|explain|packets|status|export|traffic|tuples|lines|changes|links|losses|impact)",
+            Role.MONITOR, "/metrics",
             Role.ADMIN, "(?!.*[pP]eer).*",
             Role.NODE, ".*[pP]eer.*");
     for (Role role : Role.values()) {

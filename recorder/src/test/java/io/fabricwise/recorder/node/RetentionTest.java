@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
+import io.fabricwise.client.ClusterFolder;
+import io.fabricwise.client.LocalCluster;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.Prefix;
@@ -25,6 +27,8 @@ import io.fabricwise.model.codec.CountsBlock;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.packet.Counts;
+import io.fabricwise.recorder.backup.Backup;
+import io.fabricwise.recorder.backup.Restore;
 import io.fabricwise.recorder.streams.Clocks;
 import io.fabricwise.recorder.streams.simulation.Batches;
 import io.fabricwise.wire.Batch;
@@ -32,6 +36,7 @@ import io.fabricwise.wire.Kind;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -58,6 +63,7 @@ class RetentionTest {
 
   @Test
   void aYearOldLineIsStillBlamedWhenItsTimeHasExpired() throws Exception {
+    Path backup = directory.resolve("backup");
     try (SupervisedCluster cluster = new SupervisedCluster(directory, "min_stay = 1s")) {
       String firstState = firstState();
       cluster.record(A, firstState);
@@ -91,6 +97,15 @@ class RetentionTest {
       // Loading the same lines again is harmless, and brings nothing back.
       cluster.record(B, year);
       assertSwept(cluster, B);
+      new Backup(cluster.folder, backup, EnumSet.allOf(StreamKind.class), (_, _) -> {}).take();
+    }
+
+    // A backup brings along what was kept, and what had expired.
+    ClusterFolder single = LocalCluster.create(directory.resolve("restored"), 1);
+    new Restore(backup, (_, _) -> {}).into(single, single.names());
+    try (SupervisedCluster restored = new SupervisedCluster(single)) {
+      assertSwept(restored, A);
+      assertThat(restored.status(A).retention().counts()).isNotNull();
     }
   }
 

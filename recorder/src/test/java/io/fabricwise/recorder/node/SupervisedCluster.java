@@ -7,9 +7,9 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.fabricwise.client.ClusterFolder;
+import io.fabricwise.client.Config;
 import io.fabricwise.client.LocalCluster;
 import io.fabricwise.client.Questions;
-import io.fabricwise.client.Retention;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.answer.Explanation;
 import io.fabricwise.model.api.Status;
@@ -27,7 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.awaitility.core.ConditionFactory;
 
-/** Three recorders in this process, run as {@link NodeMain} runs them. */
+/** Recorders in this process, run as {@link NodeMain} runs them. */
 final class SupervisedCluster implements AutoCloseable {
   final ClusterFolder folder;
   final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
@@ -40,8 +40,13 @@ final class SupervisedCluster implements AutoCloseable {
     startAll();
   }
 
+  SupervisedCluster(ClusterFolder existing) throws IOException, InterruptedException {
+    folder = existing;
+    startAll();
+  }
+
   void setRetention(String lines) throws IOException {
-    Retention.DEFAULTS.overlaid(lines).write(folder.path());
+    Config.DEFAULTS.overlaid(lines).write(folder.path());
   }
 
   static ConditionFactory eventually() {

@@ -3,6 +3,7 @@ package io.fabricwise.recorder.upkeep;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fabricwise.client.Config;
 import io.fabricwise.client.Retention;
 import io.fabricwise.fuzz.FuzzSuite;
 import io.fabricwise.fuzz.Target;
@@ -14,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 
-/** The retention file, and the sets of records that nodes send each other during a sweep. */
+/** The config file, and the sets of records that nodes send each other during a sweep. */
 class UpkeepFuzzTest extends FuzzSuite {
   @Override
   protected List<Target> targets() {
@@ -23,12 +24,12 @@ class UpkeepFuzzTest extends FuzzSuite {
             "retention",
             UpkeepFuzzTest::retention,
             "packets.age = 1h30m\npackets.budget = 1.5GiB # few\nmin_stay = 0s\n",
-            "changes.age=90d\r\ncounts.age = 2.5d\r\nchanges.budget = 60%"),
+            "changes.age=90d\r\ncounts.age = 2.5d\r\nchanges.budget = 60%\nlisten = ::\ndata_dir = /data"),
         Target.of("record-set", UpkeepFuzzTest::recordSet, () -> List.of(someRecords())));
   }
 
   private static void retention(String text) {
-    Retention retention = Retention.DEFAULTS.overlaid(text);
+    Retention retention = Config.DEFAULTS.overlaid(text).retention();
     for (StreamKind kind : StreamKind.values()) {
       assertThat(retention.ageMicros(kind)).isPositive();
       assertThat(retention.stayMicros(kind)).isBetween(0L, retention.ageMicros(kind));

@@ -3,9 +3,9 @@ package io.fabricwise.simulator.run.fault;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.fabricwise.client.ClusterFolder;
+import io.fabricwise.client.Config;
 import io.fabricwise.client.LocalCluster;
 import io.fabricwise.client.RehearsedFault;
-import io.fabricwise.client.Retention;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
 import io.fabricwise.simulator.scenario.Clocks;
@@ -43,7 +43,7 @@ public final class Recorders {
   }
 
   /** The scenario's history stands for time that has passed, so it expires by its dates. */
-  static Retention retention(Scenario scenario) {
+  static Config retention(Scenario scenario) {
     List<String> lines = new ArrayList<>();
     scenario
         .recorders()
@@ -56,7 +56,9 @@ public final class Recorders {
             seconds -> {
               long age = Math.max(1, Math.round(Math.ceil(seconds)));
               long packetsAge =
-                  Math.min(age, Retention.DEFAULTS.ageMicros(StreamKind.PACKETS) / Times.SECOND);
+                  Math.min(
+                      age,
+                      Config.DEFAULTS.retention().ageMicros(StreamKind.PACKETS) / Times.SECOND);
               lines.addAll(
                   List.of(
                       "changes.age = " + age + "s",
@@ -64,7 +66,7 @@ public final class Recorders {
                       "packets.age = " + packetsAge + "s",
                       "min_stay = 5s"));
             });
-    return Retention.DEFAULTS.overlaid(String.join("\n", lines));
+    return Config.DEFAULTS.overlaid(String.join("\n", lines));
   }
 
   public static Recorders given(Scenario scenario, ClusterFolder folder) {

@@ -1,0 +1,189 @@
+package io.fabricwise.recorder.backup;
+
+import static io.fabricwise.model.Checks.require;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.hash.HashingOutputStream;
+import io.fabricwise.client.ClusterFolder;
+import io.fabricwise.client.Questions;
+import io.fabricwise.client.access.PrivateFiles;
+import io.fabricwise.model.ClusterMap;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.api.Status;
+import io.fabricwise.model.codec.Json;
+import java.io.BufferedOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Copies a running cluster into a folder. It first notes where every stream ends, and then copies
+ * up to there: what is confirmed never changes, so recording can go on.
+ */
+public final class Backup {
+  /** All that the root of a new file system holds. */
+  static final String LOST_AND_FOUND = "lost+found";
+
+  private static final int THREADS = 4;
+  private static final Duration HEDGE_AFTER = Duration.ofSeconds(3);
+
+  /** Outlasts a node's restart, so that one does not undo hours of copying. */
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  private static final Duration PAUSE = Duration.ofMillis(250);
+
+  private final ClusterFolder cluster;
+  private final Questions anyNode;
+  private final Map<List<String>, Questions> holders = new ConcurrentHashMap<>();
+  private final Path folder;
+  private final Set<StreamKind> kinds;
+  private final Progress progress;
+  private final AtomicLong entriesCopied = new AtomicLong();
+
+  private interface DeviceTask<T> {
+    T run(int number) throws IOException, InterruptedException;
+  }
+
+  /** Entries of other kinds are left out, and count as expired in a restored cluster. */
+  public Backup(ClusterFolder cluster, Path folder, Set<StreamKind> kinds, Progress progress)
+      throws IOException, InterruptedException {
+    this.anyNode = Questions.to(cluster).hedgingAfter(HEDGE_AFTER);
+    this.cluster =
+        cluster.with(Json.read(Questions.await(anyNode.get("map", Map.of())), ClusterMap.class));
+    this.folder = folder;
+    this.kinds = kinds;
+    this.progress = progress;
+  }
+
+  public Summary take() throws IOException, InterruptedException {
+    require(isVacant(folder), "%s is not an empty folder: give each backup its own", folder);
+    Status status = Questions.await(anyNode.status());
+    if (!status.complete()) {
+      throw new IOException("too few nodes answer to list every device: see `fabricwise status`");
+    }
+    PrivateFiles.createFolders(folder);
+    List<String> names = status.devices().stream().map(Status.Device::device).toList();
+    List<List<Head>> heads = forEachDevice(names.size(), number -> heads(names.get(number)));
+    long entries =
+        heads.stream()
+            .flatMap(List::stream)
+            .filter(head -> kinds.contains(head.kind()))
+            .mapToLong(Head::length)
+            .sum();
+    Manifest manifest =
+        new Manifest(
+            cluster.id(),
+            status.time(),
+            forEachDevice(
+                names.size(),
+                number -> copy(names.get(number), number, heads.get(number), entries)));
+    manifest.write(folder);
+    return manifest.summary();
+  }
+
+  static boolean isVacant(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      return !Files.exists(folder);
+    }
+    try (Stream<Path> files = Files.list(folder)) {
+
+      return files.allMatch(file -> file.endsWith(LOST_AND_FOUND));
+    }
+  }
+
+  private List<Head> heads(String device) throws IOException, InterruptedException {
+    return Json.read(get(device, "streams", Map.of("device", device)), BackupApi.Heads.class)
+        .streams();
+  }
+
+  private Manifest.Device copy(String device, int number, List<Head> heads, long allEntries)
+      throws IOException, InterruptedException {
+    try (FileChannel file =
+        FileChannel.open(
+            Manifest.Device.file(folder, number),
+            Set.of(CREATE_NEW, WRITE),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
+      HashingOutputStream hashed =
+          new HashingOutputStream(Manifest.CHECKSUM, Channels.newOutputStream(file));
+      DataOutputStream out = new DataOutputStream(new BufferedOutputStream(hashed));
+      for (Head head : heads) {
+        for (long seq = 1; kinds.contains(head.kind()) && seq <= head.length(); ) {
+          byte[] page = page(device, head, seq);
+          out.writeInt(page.length);
+          out.write(page);
+          long next = Math.min(Page.decode(page).nextSeq(), head.length() + 1);
+          progress.update(entriesCopied.addAndGet(next - seq), allEntries);
+          seq = next;
+        }
+      }
+      out.flush();
+      file.force(true);
+      return new Manifest.Device(device, number, file.size(), hashed.hash().toString(), heads);
+    }
+  }
+
+  private byte[] page(String device, Head head, long from)
+      throws IOException, InterruptedException {
+    return get(
+        device,
+        "page",
+        Map.of(
+            "device", device,
+            "incarnation", Long.toString(head.incarnation()),
+            "kind", head.kind().word(),
+            "from", Long.toString(from),
+            "to", Long.toString(head.length())));
+  }
+
+  /** Asks the device's nodes, and then any, since its shard may have moved. */
+  private byte[] get(String device, String path, Map<String, String> parameters)
+      throws IOException, InterruptedException {
+    Questions nodes =
+        holders.computeIfAbsent(
+            cluster.map().shardOf(device).nodes(),
+            names -> anyNode.only(names.stream().map(cluster::node).toList()));
+    for (long deadline = System.nanoTime() + PATIENCE.toNanos(); ; nodes = anyNode) {
+      try {
+        return Questions.await(nodes.get("backup/" + path, parameters));
+      } catch (IOException failure) {
+        if (System.nanoTime() > deadline) {
+          throw new IOException("cannot copy " + device + ": " + failure.getMessage(), failure);
+        }
+        Thread.sleep(nodes.equals(anyNode) ? PAUSE : Duration.ZERO);
+      }
+    }
+  }
+
+  private static <T> List<T> forEachDevice(int count, DeviceTask<T> task)
+      throws IOException, InterruptedException {
+    try (ExecutorService threads = Executors.newFixedThreadPool(THREADS)) {
+      try {
+        List<T> results = new ArrayList<>();
+        for (Future<T> result :
+            IntStream.range(0, count).mapToObj(i -> threads.submit(() -> task.run(i))).toList()) {
+          results.add(Questions.await(result));
+        }
+        return results;
+      } finally {
+        threads.shutdownNow();
+      }
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package io.fabricwise.recorder.backup;
+
+import static io.fabricwise.model.Checks.require;
+
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.server.ServerBuilder;
+import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.StreamId;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.Times;
+import io.fabricwise.recorder.api.Parameters;
+import io.fabricwise.recorder.api.Routes;
+import io.fabricwise.recorder.api.Routes.NotNowException;
+import io.fabricwise.recorder.query.Workers;
+import io.fabricwise.recorder.store.Store;
+import io.fabricwise.recorder.store.StreamLog;
+import io.fabricwise.recorder.streams.Streams;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+
+/** Serves this node's copies to a {@link Backup}, on threads that nothing else waits for. */
+public final class BackupApi implements AutoCloseable {
+  private static final int PAGE_BYTES = 1 << 20;
+  private static final long REFRESH_LIMIT_MICROS = 2 * Times.SECOND;
+
+  private final ExecutorService workers = Workers.pool("backup", 2, 32);
+  private final Streams streams;
+  private final Store store;
+
+  record Heads(List<Head> streams) {}
+
+  public BackupApi(ServerBuilder server, Streams streams, Store store) {
+    this.streams = streams;
+    this.store = store;
+    Routes routes = new Routes(server, streams, workers).heavy();
+    routes.get("backup/streams", Set.of("device"), given -> heads(given.device()));
+    routes.serve("backup/page", Set.of("device", "incarnation", "kind", "from", "to"), this::page);
+  }
+
+  private Heads heads(String device) {
+    refresh(device);
+    // State last, so that it has the record of every gap that a mark of the traffic has passed.
+    List<Head> heads =
+        store.streamsOf(device).reversed().stream()
+            .filter(log -> !log.confirmed().isNothing())
+            .map(Head::of)
+            .toList();
+    checkHeld(device);
+    return new Heads(heads.reversed());
+  }
+
+  private HttpResponse page(Parameters given) {
+    StreamId id = new StreamId(given.device(), given.positive("incarnation"), kind(given));
+    long from = given.positive("from");
+    long to = given.positive("to");
+    require(from <= to, "'from' is after 'to'");
+    StreamLog log =
+        store.streamsOf(id.device()).stream()
+            .filter(each -> each.id().equals(id) && each.confirmed().length() >= to)
+            .findFirst()
+            .orElseThrow(() -> new NotNowException("this node lacks entry " + to + " of " + id));
+    StreamLog.Suffix suffix = log.read(from, to, PAGE_BYTES);
+    checkHeld(id.device());
+    return HttpResponse.of(
+        HttpStatus.OK,
+        MediaType.OCTET_STREAM,
+        new Page(id.incarnation(), id.kind(), suffix.firstSeq(), suffix.entries()).encode());
+  }
+
+  private static StreamKind kind(Parameters given) {
+    return Arrays.stream(StreamKind.values())
+        .filter(kind -> kind.word().equals(given.required("kind")))
+        .findFirst()
+        .orElseThrow(() -> new BadInputException("'kind' is state, counts or packets"));
+  }
+
+  /** Asked after a read: a shard is deleted only once the map has taken it from this node. */
+  private void checkHeld(String device) {
+    if (!streams.holds(device)) {
+      throw new NotNowException("this node does not hold " + device);
+    }
+  }
+
+  private void refresh(String device) {
+    checkHeld(device);
+    try {
+      if (!streams
+          .refresh(List.of(device), EnumSet.allOf(StreamKind.class), REFRESH_LIMIT_MICROS)
+          .get()
+          .isEmpty()) {
+        throw new NotNowException("too few replicas answer to tell where " + device + " ends");
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CancellationException("the node is stopping");
+    } catch (ExecutionException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** Returns when no request is using the store any more. */
+  @Override
+  public void close() {
+    workers.shutdownNow();
+    workers.close();
+  }
+}

@@ -1,0 +1,91 @@
+package io.fabricwise.recorder.backup;
+
+import static io.fabricwise.model.Checks.require;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import io.fabricwise.client.access.PrivateFiles;
+import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.codec.Json;
+import io.fabricwise.model.codec.RecordCodec;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * What a backup's folder holds. It is written last, so a folder without one is unfinished.
+ *
+ * @param cluster the id of the cluster that it came from
+ * @param takenAt all that was acknowledged before this cluster time is in the backup
+ */
+record Manifest(String cluster, Instant takenAt, List<Device> devices) {
+  static final String FILE = "backup.json";
+  static final HashFunction CHECKSUM = Hashing.sha256();
+
+  /** The folder's layout, and the entries' encoding. */
+  private static final String FORMAT = "1." + RecordCodec.VERSION;
+
+  /** Its file holds its pages in the order of its streams, each after four bytes of length. */
+  record Device(String name, int number, long bytes, String sha256, List<Head> streams) {
+    static Path file(Path folder, int number) {
+      return folder.resolve(number + ".pages");
+    }
+
+    /** The device's file, once it has been checked. */
+    Path intactFile(Path folder) throws IOException {
+      Path file = file(folder, number);
+      require(
+          MoreFiles.asByteSource(file).hash(CHECKSUM).toString().equals(sha256),
+          "%s is damaged: copy the backup again, or use another",
+          file);
+      return file;
+    }
+  }
+
+  private record Saved(String format, String sha256, Manifest contents) {}
+
+  static Manifest read(Path folder) throws IOException {
+    Path file = folder.resolve(FILE);
+    require(Files.exists(file), "%s holds no finished backup: it has no %s", folder, FILE);
+    try {
+      return parse(Files.readAllBytes(file));
+    } catch (BadInputException e) {
+      throw new BadInputException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  static Manifest parse(byte[] json) {
+    JsonNode format = Json.tree(json).path("format");
+    require(
+        format.asText().equals(FORMAT),
+        "it has format '%s', and this release reads '%s'",
+        format.asText(),
+        FORMAT);
+    Saved saved = Json.read(json, Saved.class);
+    require(
+        saved.contents() != null && saved.contents().checksum().equals(saved.sha256()),
+        "it is damaged");
+    return saved.contents();
+  }
+
+  String text() {
+    return Json.write(new Saved(FORMAT, checksum(), this)) + "\n";
+  }
+
+  void write(Path folder) throws IOException {
+    PrivateFiles.replace(folder.resolve(FILE), text());
+  }
+
+  private String checksum() {
+    return CHECKSUM.hashString(Json.write(this), StandardCharsets.UTF_8).toString();
+  }
+
+  Summary summary() {
+    return new Summary(takenAt, devices.size(), devices.stream().mapToLong(Device::bytes).sum());
+  }
+}

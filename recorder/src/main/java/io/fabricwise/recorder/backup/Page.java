@@ -1,0 +1,52 @@
+package io.fabricwise.recorder.backup;
+
+import static io.fabricwise.model.Checks.require;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.recorder.store.block.Compression;
+import io.fabricwise.wire.Batch;
+import io.fabricwise.wire.Kind;
+import java.util.List;
+
+/** Consecutive entries of one stream. They travel and are saved as a compressed {@link Batch}. */
+record Page(long incarnation, StreamKind kind, long firstSeq, List<ByteString> entries) {
+  /** One entry may take 16 MiB. */
+  private static final int MAX_BYTES = 64 << 20;
+
+  static Page decode(byte[] bytes) {
+    Batch batch;
+    try {
+      long size = bytes.length == 0 ? -1 : Zstd.getFrameContentSize(bytes);
+      require(size >= 0 && size <= MAX_BYTES, "malformed page: it has no size, or too great a one");
+      batch = Batch.parseFrom(Compression.expand(bytes));
+    } catch (ZstdException | InvalidProtocolBufferException e) {
+      throw new BadInputException("malformed page: " + e.getMessage(), e);
+    }
+    require(batch.getKind() != Kind.UNRECOGNIZED, "malformed page: unknown kind of stream");
+    return new Page(
+        batch.getIncarnation(),
+        StreamKind.values()[batch.getKindValue()],
+        batch.getFirstSeq(),
+        batch.getEntriesList());
+  }
+
+  byte[] encode() {
+    return Compression.compress(
+        Batch.newBuilder()
+            .setIncarnation(incarnation)
+            .setKindValue(kind.ordinal())
+            .setFirstSeq(firstSeq)
+            .addAllEntries(entries)
+            .build()
+            .toByteArray());
+  }
+
+  long nextSeq() {
+    return firstSeq + entries.size();
+  }
+}

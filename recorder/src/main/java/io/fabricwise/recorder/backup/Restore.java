@@ -1,0 +1,257 @@
+package io.fabricwise.recorder.backup;
+
+import static io.fabricwise.model.Checks.require;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.protobuf.ByteString;
+import io.fabricwise.client.ClusterFolder;
+import io.fabricwise.client.Config;
+import io.fabricwise.client.access.PrivateFiles;
+import io.fabricwise.model.StreamId;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.recorder.store.Store;
+import io.fabricwise.recorder.store.StoreOptions;
+import io.fabricwise.recorder.store.StreamLog;
+import io.fabricwise.recorder.store.StreamStore.Lane;
+import io.fabricwise.recorder.store.journal.Disk;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * Fills new nodes' stores from a backup, before their first start. Each takes its own shards from
+ * the same bytes, so the replicas agree without ever having met.
+ */
+public final class Restore {
+  private static final int CONNECT_MILLIS = 1_000;
+
+  private final Path backup;
+  private final Manifest manifest;
+  private final Progress progress;
+  private final AtomicReference<Throwable> storeFailure = new AtomicReference<>();
+  private long bytesRead;
+  private long bytesToRead;
+
+  /** Refuses a folder that holds no finished backup. */
+  public Restore(Path backup, Progress progress) throws IOException {
+    this.backup = backup;
+    this.manifest = Manifest.read(backup);
+    this.progress = progress;
+  }
+
+  public Summary summary() {
+    return manifest.summary();
+  }
+
+  /** A node with only a part of its history would deny the rest. */
+  public static void checkNotInterrupted(ClusterFolder cluster, String node) {
+    require(
+        !Files.exists(unfinished(cluster, node)),
+        "a restore of %s has not finished: run `fabricwise restore` again",
+        node);
+  }
+
+  private static Path unfinished(ClusterFolder cluster, String node) {
+    return cluster.path().resolve(node).resolve("restore.unfinished");
+  }
+
+  /** Returns the tiers whose oldest entries did not fit into some node's budget. */
+  public Set<StreamKind> into(ClusterFolder cluster, List<String> nodes) throws IOException {
+    checkNeverStarted(cluster);
+    for (String node : nodes) {
+      require(
+          Files.exists(unfinished(cluster, node)) || Backup.isVacant(cluster.dataDir(node)),
+          "%s already has data, in %s. Restore into a new cluster, before its first start",
+          node,
+          cluster.dataDir(node));
+      bytesToRead += share(cluster, node).stream().mapToLong(Manifest.Device::bytes).sum();
+    }
+    // Until all are filled, none may start: some shards would be empty on all their nodes.
+    for (String node : nodes) {
+      if (!Files.exists(unfinished(cluster, node))) {
+        PrivateFiles.replace(unfinished(cluster, node), backup.toAbsolutePath() + "\n");
+      }
+    }
+    Set<StreamKind> cut = EnumSet.noneOf(StreamKind.class);
+    try (FileChannel marker =
+            FileChannel.open(unfinished(cluster, nodes.getFirst()), StandardOpenOption.WRITE);
+        FileLock lock = marker.tryLock()) {
+      require(lock != null, "another restore into %s is running", cluster.path());
+      for (String node : nodes) {
+        Path data = Files.createDirectories(cluster.dataDir(node));
+        empty(data);
+        StoreOptions options = StoreOptions.DEFAULTS.within(cluster.config().retention(), data);
+        cut.addAll(fill(data, options, share(cluster, node)));
+      }
+      for (String node : nodes) {
+        Files.delete(unfinished(cluster, node));
+        Disk.LOCAL.syncDirectory(cluster.path().resolve(node));
+      }
+    }
+    return cut;
+  }
+
+  /** Restored replicas agree with each other, and not with any that has recorded by itself. */
+  private void checkNeverStarted(ClusterFolder cluster) {
+    require(
+        !cluster.id().equals(manifest.cluster()),
+        "%s is the cluster that the backup came from. Restore into a new one; a node that has"
+            + " lost its disk needs no backup, since the others refill it",
+        cluster.path());
+    for (ClusterFolder.Node node : cluster.nodes()) {
+      require(
+          !isListening(node),
+          "%s is running, at %s. Restore into a new cluster, before its first start",
+          node.name(),
+          node.url());
+    }
+  }
+
+  private static boolean isListening(ClusterFolder.Node node) {
+    try (Socket socket = new Socket()) {
+      socket.connect(new InetSocketAddress(node.host(), node.port()), CONNECT_MILLIS);
+      return true;
+    } catch (IOException notRunning) {
+      return false;
+    }
+  }
+
+  private static void empty(Path data) throws IOException {
+    for (Path left : MoreFiles.listFiles(data)) {
+      if (!left.endsWith(Backup.LOST_AND_FOUND)) {
+        MoreFiles.deleteRecursively(left, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+    }
+  }
+
+  private List<Manifest.Device> share(ClusterFolder cluster, String node) {
+    return manifest.devices().stream()
+        .filter(device -> cluster.map().shardOf(device.name()).nodes().contains(node))
+        .toList();
+  }
+
+  private Set<StreamKind> fill(Path data, StoreOptions options, List<Manifest.Device> devices)
+      throws IOException {
+    Set<StreamKind> cut = EnumSet.noneOf(StreamKind.class);
+    try (Store store = Store.open(data, options, storeFailure::set)) {
+      Map<StreamLog, Long> firstSeqs = new HashMap<>();
+      for (Manifest.Device device : devices) {
+        load(store, device, firstSeqs);
+      }
+      flush(store);
+      firstSeqs.forEach(
+          (log, first) -> {
+            if (log.read(first, first, 1).firstSeq() > first) {
+              cut.add(log.id().kind());
+            }
+          });
+      // The store lets them go in its own time, perhaps only once the node has started.
+      Store.Usage usage = store.usage();
+      if (usage.packets() > options.packetBudgetBytes()) {
+        cut.add(StreamKind.PACKETS);
+      }
+      if (usage.counts() > options.countsBudgetBytes()) {
+        cut.add(StreamKind.COUNTS);
+      }
+    }
+    checkStore();
+    return cut;
+  }
+
+  /** Notes in {@code firstSeqs} the oldest entry that each stream was given. */
+  private void load(Store store, Manifest.Device device, Map<StreamLog, Long> firstSeqs)
+      throws IOException {
+    Path file = device.intactFile(backup);
+    Map<StreamId, StreamLog> logs = new LinkedHashMap<>();
+    for (Head head : device.streams()) {
+      StreamId id = new StreamId(device.name(), head.incarnation(), head.kind());
+      logs.put(id, store.create(id, head.began()));
+    }
+    try (DataInputStream in =
+        new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+      for (long left = device.bytes(); left > 0; ) {
+        byte[] bytes = in.readNBytes(in.readInt());
+        Page page = Page.decode(bytes);
+        StreamLog log =
+            Objects.requireNonNull(
+                logs.get(new StreamId(device.name(), page.incarnation(), page.kind())));
+        if (skipExpired(log, page.firstSeq() - 1)) {
+          firstSeqs.remove(log);
+        }
+        if (append(store, log, page)) {
+          firstSeqs.putIfAbsent(log, page.firstSeq());
+        }
+        left -= Integer.BYTES + bytes.length;
+        bytesRead += Integer.BYTES + bytes.length;
+        progress.update(bytesRead, bytesToRead);
+      }
+    }
+    for (Head head : device.streams()) {
+      StreamLog log =
+          Objects.requireNonNull(
+              logs.get(new StreamId(device.name(), head.incarnation(), head.kind())));
+      skipExpired(log, head.length());
+      log.mark(head.mark());
+      log.confirm(new StreamLog.Confirmed(log.length(), head.mark()));
+    }
+  }
+
+  /** The hash there may be anything, as long as it is the same on every node. */
+  private static boolean skipExpired(StreamLog log, long through) {
+    if (through <= log.length()) {
+      return false;
+    }
+    log.skipTo(through, 0);
+    return true;
+  }
+
+  private boolean append(Store store, StreamLog log, Page page) throws IOException {
+    // The store completes a run of stubs by itself, and so may be past the page's start.
+    int held = (int) Math.min(log.length() + 1 - page.firstSeq(), page.entries().size());
+    List<ByteString> entries = page.entries().subList(held, page.entries().size());
+    if (entries.isEmpty()) {
+      return false;
+    }
+    Lane lane = Lane.of(page.kind());
+    if (!store.hasRoom(lane)) {
+      flush(store);
+      if (!store.hasRoom(lane)) {
+        throw new IOException(
+            "the backup does not fit: free some disk, raise changes.budget in "
+                + Config.FILE
+                + ", or restore into more nodes");
+      }
+    }
+    log.append(entries);
+    log.confirm(new StreamLog.Confirmed(log.length(), log.confirmed().mark()));
+    return true;
+  }
+
+  private void flush(Store store) throws IOException {
+    checkStore();
+    store.flush();
+  }
+
+  private void checkStore() throws IOException {
+    Throwable failure = storeFailure.get();
+    if (failure != null) {
+      throw new IOException("the store failed: " + failure, failure);
+    }
+  }
+}

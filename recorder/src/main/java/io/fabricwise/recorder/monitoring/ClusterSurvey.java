@@ -1,0 +1,74 @@
+package io.fabricwise.recorder.monitoring;
+
+import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
+
+import io.fabricwise.client.ClusterFolder;
+import io.fabricwise.client.access.Credential;
+import io.fabricwise.model.ClusterMap;
+import io.fabricwise.recorder.streams.StreamNode;
+import io.fabricwise.recorder.streams.Streams.NodeStatus;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Set;
+
+/** This node's view of its peers, and of the copies that they and it hold. */
+public final class ClusterSurvey implements Runnable {
+  private final Gauges gauges;
+  private final StreamNode node;
+  private final ClusterFolder folder;
+
+  /** The folder's credential is the node's. */
+  public ClusterSurvey(Metrics metrics, StreamNode node, ClusterFolder folder) {
+    this.gauges = new Gauges(metrics);
+    this.node = node;
+    this.folder = folder;
+  }
+
+  @Override
+  public void run() {
+    List<NodeStatus> nodes = node.nodes();
+    gauges.set("ready", "1 once this node serves", node.isReady() ? 1 : 0);
+    gauges.set(
+        "peer.up",
+        "1 if this node hears the peer",
+        "peer",
+        nodes.stream().collect(toMap(NodeStatus::name, peer -> peer.up() ? 1 : 0)));
+    surveyShards(
+        nodes.stream()
+            .filter(peer -> peer.up() && peer.caughtUp())
+            .map(NodeStatus::name)
+            .collect(toSet()));
+    StreamNode.Gauges own = node.gauges();
+    gauges.set("streams.behind", "Streams that this node has yet to copy", own.streamsBehind());
+    gauges.set("streams.disputed", "Devices whose replicas disagree", own.disputed().size());
+    gauges.set("in.flight.bytes", "Frames that wait for their replicas", own.inFlightBytes());
+    try {
+      gauges.set(
+          "credential.expiry.timestamp.seconds",
+          "When this node's certificate expires",
+          Credential.readCertificate(folder.credential())
+              .getNotAfter()
+              .toInstant()
+              .getEpochSecond());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void surveyShards(Set<String> whole) {
+    int missingCopy = 0;
+    int unavailable = 0;
+    int moving = 0;
+    for (ClusterMap.Shard shard : node.map().shards()) {
+      long copies = shard.nodes().stream().filter(whole::contains).count();
+      missingCopy += copies < shard.nodes().size() ? 1 : 0;
+      unavailable += 2 * copies <= shard.nodes().size() ? 1 : 0;
+      moving += shard.move() != null ? 1 : 0;
+    }
+    gauges.set("shards.missing.copies", "Shards with a node down or catching up", missingCopy);
+    gauges.set("shards.unavailable", "Shards with most nodes down or catching up", unavailable);
+    gauges.set("shards.moving", "Shards on their way to another node", moving);
+  }
+}

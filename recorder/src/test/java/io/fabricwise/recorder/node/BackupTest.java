@@ -1,0 +1,173 @@
+package io.fabricwise.recorder.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
+import io.fabricwise.client.ClusterFolder;
+import io.fabricwise.client.Config;
+import io.fabricwise.client.LocalCluster;
+import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.codec.Json;
+import io.fabricwise.model.history.Coverage;
+import io.fabricwise.recorder.backup.Backup;
+import io.fabricwise.recorder.backup.Restore;
+import io.fabricwise.recorder.store.Store;
+import io.fabricwise.recorder.store.StoreOptions;
+import io.fabricwise.recorder.streams.simulation.Batches;
+import io.fabricwise.wire.Kind;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One backup, taken with a node down, and all that can go wrong in restoring it. */
+class BackupTest {
+  private static final String A = "recorder-0";
+
+  @TempDir static Path shared;
+  @TempDir Path directory;
+  private static ClusterFolder source;
+  private static RecordId last;
+  private static ByteString packets;
+  private static byte[] explained;
+
+  @BeforeAll
+  static void takeBackups() throws Exception {
+    long began = (Times.of(Instant.now()) / Times.SECOND - 60) * Times.SECOND;
+    try (SupervisedCluster cluster = new SupervisedCluster(shared.resolve("source"), "")) {
+      source = cluster.folder;
+      cluster.stop("recorder-2");
+      Lines lines = new Lines(began);
+      last = lines.derive("app-0", note(0));
+      for (int i = 1; i < 20; i++) {
+        last = lines.derive("app-" + i, note(i), last);
+      }
+      // Several pages.
+      for (int i = 0; i < 3_000; i++) {
+        lines.derive("busy", Tuple.of("note", Map.of("n", i), Map.of("text", "x".repeat(900))));
+      }
+      last = lines.derive("busy", note(-1), last);
+      cluster.record(A, lines.take());
+      packets = Batches.packetBlock(began, 100);
+      var batch = Batches.batch("probe", 1, packets).setKind(Kind.KIND_PACKETS).setBegan(began);
+      cluster.streams(A).append(Batches.frame(List.of(batch.build()))).join();
+      explained = explain(cluster);
+      take("all", EnumSet.allOf(StreamKind.class));
+      take("no-packets", EnumSet.of(StreamKind.STATE, StreamKind.COUNTS));
+      assertThatThrownBy(() -> take("all", Set.of())).hasMessageContaining("not an empty folder");
+    }
+  }
+
+  @Test
+  void aLargerClusterGivesTheSameAnswerAndGoesOnRecording() throws Exception {
+    ClusterFolder target = LocalCluster.create(directory, 4);
+    assertThat(restore(shared.resolve("all"), target)).isEmpty();
+
+    try (SupervisedCluster cluster = new SupervisedCluster(target)) {
+      assertThat(cluster.explain(A, last).vertices()).hasSize(21);
+      assertThat(Json.tree(explain(cluster)).get("vertices"))
+          .isEqualTo(Json.tree(explained).get("vertices"));
+      String holder = target.placement().nodesOf("probe").getFirst();
+      assertThat(cluster.store(holder).streamsOf("probe").getFirst().read(1, 1, 1).entries())
+          .containsExactly(packets);
+
+      cluster.record(
+          A,
+          """
+          {"device":"busy","incarnation":1,"seq":3002,"time":"%s","op":"derive","relation":"note",\
+          "key":{},"rule":"next","causes":["%s"]}"""
+              .formatted(Instant.now(), last));
+      assertThat(cluster.explain(A, last.withSeq(3002)).vertices()).hasSize(22);
+      assertThatThrownBy(() -> restore(shared.resolve("all"), target))
+          .hasMessageContaining("is running");
+    }
+    assertThatThrownBy(() -> restore(shared.resolve("all"), target))
+        .hasMessageContaining("already has data");
+  }
+
+  @Test
+  void packetsThatWereLeftOutCountAsExpired() throws Exception {
+    ClusterFolder target = LocalCluster.create(directory, 1);
+    restore(shared.resolve("no-packets"), target);
+
+    try (Store store = Store.open(target.dataDir(A), StoreOptions.DEFAULTS, _ -> {})) {
+      Coverage coverage = store.history(() -> 0).coverage("probe", StreamKind.PACKETS);
+      assertThat(coverage.expiredBefore()).isGreaterThan(coverage.completeThrough());
+    }
+  }
+
+  @Test
+  void packetsOverTheBudgetAreReported() throws Exception {
+    ClusterFolder target = LocalCluster.create(directory, 1);
+    Config.DEFAULTS.overlaid("packets.budget = 1B").write(directory);
+
+    assertThat(restore(shared.resolve("all"), target)).containsExactly(StreamKind.PACKETS);
+  }
+
+  @Test
+  void aDamagedFileIsNamedAndTheNodeCannotStartUntilARestoreFinishes() throws Exception {
+    Path copy = copyOfBackup();
+    byte[] bytes = Files.readAllBytes(copy.resolve("7.pages"));
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(copy.resolve("7.pages"), bytes);
+    ClusterFolder target = LocalCluster.create(directory.resolve("target"), 1);
+
+    assertThatThrownBy(() -> restore(copy, target)).hasMessageContaining("7.pages is damaged");
+    assertThatThrownBy(() -> Restore.checkNotInterrupted(target, A))
+        .isInstanceOf(BadInputException.class);
+
+    restore(shared.resolve("all"), target);
+    Restore.checkNotInterrupted(target, A);
+  }
+
+  @Test
+  void anEditedOrMissingManifestIsRefusedAndSoIsTheSourceCluster() throws Exception {
+    Path manifest = copyOfBackup().resolve("backup.json");
+    Files.writeString(manifest, Files.readString(manifest).replace("app-7", "app-70"));
+    assertThatThrownBy(() -> restore(manifest.getParent(), source))
+        .hasMessageContaining("backup.json: it is damaged");
+
+    Files.delete(manifest);
+    assertThatThrownBy(() -> restore(manifest.getParent(), source))
+        .hasMessageContaining("no finished backup");
+    assertThatThrownBy(() -> restore(shared.resolve("all"), source))
+        .hasMessageContaining("the cluster that the backup came from");
+  }
+
+  private Path copyOfBackup() throws IOException {
+    Path copy = Files.createDirectory(directory.resolve("copy"));
+    for (Path file : MoreFiles.listFiles(shared.resolve("all"))) {
+      Files.copy(file, copy.resolve(file.getFileName()));
+    }
+    return copy;
+  }
+
+  private static void take(String name, Set<StreamKind> kinds) throws Exception {
+    new Backup(source, shared.resolve(name), kinds, (_, _) -> {}).take();
+  }
+
+  private static Set<StreamKind> restore(Path backup, ClusterFolder target) throws IOException {
+    return new Restore(backup, (_, _) -> {}).into(target, target.names());
+  }
+
+  private static byte[] explain(SupervisedCluster cluster) {
+    return cluster.ask(A).get("explain", Map.of("id", last.toString())).join();
+  }
+
+  private static Tuple note(int number) {
+    return Tuple.of("note", Map.of("n", number), Map.of());
+  }
+}

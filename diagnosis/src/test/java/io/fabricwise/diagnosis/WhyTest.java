@@ -147,6 +147,24 @@ class WhyTest {
   }
 
   @Test
+  void aFaultMadeJustBeforeARepairIsNoPartOfTheRepair() {
+    RecordId first = fabric.at(2).addLine(12);
+    fabric.derive("agg-0-0", deny(rack(2), 0), first);
+    RecordId hidden = fabric.at(5.99).addLine(13);
+    fabric.derive("agg-1-0", deny(rack(2), 0), hidden);
+    RecordId drain =
+        fabric
+            .at(6)
+            .insert(
+                "config",
+                Tuple.of("line", Map.of("line", 60), Map.of()),
+                new Source.Line("net.conf", 60, "r2", "ops", "drain"));
+    fabric.underive("tor-0", member(2, "agg-0-0"), drain);
+
+    assertThat(askAt(10).causes()).extracting(RootCause::vertex).containsExactly(first, hidden);
+  }
+
+  @Test
   void ofSeveralSpellsTheLatestIsDiagnosedAndTheOthersAreListed() {
     Tuple discard = route("pinned", rack(2), "discard", "");
     fabric.derive("tor-0", discard, fabric.at(1).addLine(20));
@@ -157,7 +175,10 @@ class WhyTest {
     Answer answer = askAt(10);
 
     assertThat(answer.causes()).extracting(RootCause::vertex).containsExactly(again);
-    assertThat(answer.context().earlier()).extracting(Loss::ended).containsExactly(instant(2));
+    assertThat(answer.context().earlier())
+        .singleElement()
+        .extracting(Loss::began, Loss::ended)
+        .containsExactly(instant(1), instant(2));
   }
 
   @Test

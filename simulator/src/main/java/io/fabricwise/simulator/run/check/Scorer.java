@@ -90,10 +90,12 @@ public final class Scorer {
 
   /**
    * The truth's relation is that of its causes alone, each taken whole. An answer has a cause for
-   * each link or switch of a change.
+   * each link or switch of a change. But no part, and no further cause, makes it enough to undo one
+   * of causes that are each sufficient.
    */
   private boolean isComparable(Truth truth, JsonNode answer) {
-    return answer.path("causes").size() <= truth.causes().size() && !namesContext(truth, answer);
+    return truth.relation().filter("each_sufficient"::equals).isPresent()
+        || (answer.path("causes").size() <= truth.causes().size() && !namesContext(truth, answer));
   }
 
   private boolean namesContext(Truth truth, JsonNode answer) {

@@ -70,6 +70,17 @@ class ScorerTest {
     assertThat(grade(TRUTH, RIGHT.replace(", " + CUT, ""))).isEqualTo(Grade.WRONG);
   }
 
+  @Test
+  void aFurtherCauseDoesNotExcuseCallingSufficientCausesJoint() {
+    String truth = TRUTH.replace("joint", "each_sufficient");
+    String answer =
+        RIGHT.replace(
+            CUT, CUT + ", {'kind': 'controller', 'app': 'te', 'version': '1.1', 'rule': 'paths'}");
+
+    assertThat(grade(truth, answer)).isEqualTo(Grade.WRONG);
+    assertThat(grade(truth, answer.replace("joint", "each_sufficient"))).isEqualTo(Grade.RIGHT);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -7,6 +7,12 @@ import { Row, Table } from "./table";
 import { When, windowOf } from "./when";
 import { count, list, outcomes, plural, time } from "./words";
 
+function headline(pairs: { lost: number }[]): string {
+  const idle = pairs.filter(({ lost }) => lost === 0).length;
+  const more = idle > 0 ? ` and ${count(idle)} more would have` : "";
+  return `${plural(pairs.length - idle, "rack pair")} lost packets${more}`;
+}
+
 export function Losses({ place: { since, until, change } }: { place: Parameters }) {
   const loaded = useReply(change ? "impact" : "losses", { since, until, change, limit: "200" });
   return (
@@ -25,17 +31,18 @@ export function Losses({ place: { since, until, change } }: { place: Parameters 
         <button type="submit">List losses</button>
       </form>
       <Shown loaded={loaded}>
-        {({ pairs, truncated, window, missing }) => (
+        {({ pairs, truncated, idle_included, window, missing }) => (
           <>
             <Limits of={{ missing }} what="this list" />
             <section>
               <h1>
                 {truncated && "The worst "}
-                {plural(pairs.length, "rack pair")} lost packets{change && ` because of ${change}`}
+                {headline(pairs)}
+                {change && ` because of ${change}`}
               </h1>
               <p class="quiet">
-                {time(window.since)} to {time(window.until)}, worst first. A pair that sent nothing
-                is not listed.
+                {time(window.since)} to {time(window.until)}, worst first.
+                {!idle_included && " A pair that sent nothing is not listed."}
               </p>
               {pairs.length > 0 && (
                 <Table heads={["Pair", "Lost", "Sent", "How and where"]}>

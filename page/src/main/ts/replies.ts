@@ -154,6 +154,7 @@ export interface Status {
 export interface LossList extends Limited {
   window: Window;
   truncated: boolean;
+  idle_included: boolean;
   pairs: {
     racks: { src: number; dst: number };
     sent: number;

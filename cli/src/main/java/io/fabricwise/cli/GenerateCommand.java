@@ -3,6 +3,10 @@ package io.fabricwise.cli;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.diagnosis.Diagnoser;
+import io.fabricwise.diagnosis.LossSearch;
+import io.fabricwise.model.answer.LossList;
+import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.history.MemoryHistory;
 import io.fabricwise.simulator.generator.Generated;
 import io.fabricwise.simulator.generator.Kind;
 import io.fabricwise.simulator.generator.Survey;
@@ -12,7 +16,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -51,6 +57,12 @@ final class GenerateCommand implements Callable<Integer> {
       description = "Diagnose only the incident of --seed, and write it as a file for 'sim run'.")
   @Nullable Path file;
 
+  @Option(
+      names = "--lists",
+      description =
+          "Check 'losses' and each change's 'impact', over all rack pairs, and not 'why'.")
+  boolean lists;
+
   @Mixin Output output = new Output();
 
   @Override
@@ -61,13 +73,28 @@ final class GenerateCommand implements Callable<Integer> {
       require(count == null && kinds.isEmpty(), "--write goes with --seed, not --count or --kind");
       Files.writeString(file, Generated.of(seed).text());
     }
+    Set<Kind> among = kinds.isEmpty() ? EnumSet.allOf(Kind.class) : EnumSet.copyOf(kinds);
     Survey survey =
-        Survey.run(
-            seed,
-            incidents,
-            kinds.isEmpty() ? EnumSet.allOf(Kind.class) : EnumSet.copyOf(kinds),
-            (history, question) -> new Diagnoser().why(history, question));
+        lists
+            ? Survey.ofLists(seed, incidents, among, GenerateCommand::list)
+            : Survey.run(
+                seed,
+                incidents,
+                among,
+                (history, question) -> new Diagnoser().why(history, question));
     output.print(survey, survey::text);
     return survey.held() ? Output.DONE : Output.FAILED;
+  }
+
+  static List<LossList> list(MemoryHistory history, Question question, List<String> changes) {
+    Supplier<LossSearch> search =
+        () ->
+            new LossSearch(
+                history, history.devices(), new Diagnoser(), LossSearch.MAX_DEVICE_SECONDS);
+    int all = Integer.MAX_VALUE;
+    List<LossList> lists = new ArrayList<>();
+    lists.add(search.get().losses(question.since(), question.until(), all));
+    lists.addAll(search.get().impacts(changes, question.since(), question.until(), all));
+    return lists;
   }
 }

@@ -19,8 +19,12 @@ import io.fabricwise.model.packet.RackPair;
 import io.fabricwise.rules.forwarding.HeaderSpace;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The fabric's description at one moment: its racks, and the devices that control and watch it. */
@@ -76,6 +80,28 @@ final class Inventory {
     return Read.Select.at(Relations.INVENTORY_DEVICE, Relations.RACK, filter, time);
   }
 
+  /** Every rack's prefixes, by its number, and the monitors. */
+  record Roll(SortedMap<Integer, List<Rack>> racks, List<String> monitors, Coverage coverage) {
+    /** Whether they are two listed racks with an address family in common. */
+    boolean canAsk(RackPair pair) {
+      return pair.src() != pair.dst()
+          && firstEnds(
+                  racks.getOrDefault(pair.src(), List.of()),
+                  racks.getOrDefault(pair.dst(), List.of()))
+              .isPresent();
+    }
+  }
+
+  static Roll roll(History history, long time) {
+    List<Result<StateRecord>> found =
+        history.read(List.of(all(Relations.RACK, time), all(Relations.MONITOR, time)));
+    return new Roll(
+        racks(found.getFirst()).stream()
+            .collect(Collectors.groupingBy(Rack::number, TreeMap::new, Collectors.toList())),
+        devices(found.getLast()).toList(),
+        found.getFirst().coverage());
+  }
+
   /** The rack's number, or -1 if it is not named by one. */
   static int number(String typed) {
     Matcher numbered = NUMBERED.matcher(typed.strip());
@@ -104,15 +130,19 @@ final class Inventory {
   private static Ends match(
       String src, Result<StateRecord> sources, String dst, Result<StateRecord> destinations) {
     List<Rack> to = one(dst, destinations);
-    return one(src, sources).stream()
-        .flatMap(
-            from ->
-                to.stream()
-                    .filter(rack -> rack.prefix().v6() == from.prefix().v6())
-                    .map(rack -> new Ends(from, rack)))
-        .findFirst()
+    return firstEnds(one(src, sources), to)
         .orElseThrow(
             () -> new BadInputException(src + " and " + dst + " have no address family in common"));
+  }
+
+  private static Optional<Ends> firstEnds(List<Rack> sources, List<Rack> destinations) {
+    return sources.stream()
+        .flatMap(
+            from ->
+                destinations.stream()
+                    .filter(rack -> rack.prefix().v6() == from.prefix().v6())
+                    .map(rack -> new Ends(from, rack)))
+        .findFirst();
   }
 
   private static List<Rack> one(String typed, Result<StateRecord> found) {

@@ -16,10 +16,14 @@ import io.fabricwise.diagnosis.traffic.UnusedPorts;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Loss;
+import io.fabricwise.model.answer.LossList;
+import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.history.History;
+import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.HeaderSpace;
 import io.fabricwise.rules.forwarding.Ports;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -75,8 +79,8 @@ final class Losses {
         : Optional.of(faults.getLast());
   }
 
-  private boolean isLater(UnexplainedLoss.Run run, Spell fault) {
-    return unexplained.outlasts(run, fault.ended());
+  private static boolean isLater(UnexplainedLoss.Run run, Spell fault) {
+    return run.lastSeen() > fault.ended() && !run.endsWith(fault);
   }
 
   private Optional<UnexplainedLoss.Run> latestRun() {
@@ -91,6 +95,13 @@ final class Losses {
             .map(spell -> spell.moment(sweep.until()))
             .or(() -> latestRun().map(UnexplainedLoss.Run::began))
             .orElse(sweep.since());
+    need(from, needs);
+    if (fault.flatMap(spell -> latestRun().filter(run -> run.endsWith(spell))).isPresent()) {
+      needs.add(new Missing(sweep.route().source(), Reason.UNRECORDED));
+    }
+  }
+
+  private void need(long from, Needs needs) {
     sweep.needState(from, sweep.until(), needs);
     used.stream()
         .filter(judged -> judged.leak().to() > from)
@@ -105,6 +116,39 @@ final class Losses {
         counts.need(leak.from(), needs);
       }
     }
+  }
+
+  /** The moments at which the faults' causes may differ, latest first. */
+  List<Long> moments() {
+    return faults.reversed().stream()
+        .flatMap(spell -> spell.moments(sweep.until()).stream())
+        .toList();
+  }
+
+  /** All the window's faults and unexplained loss, by symptom, and none of its transients. */
+  LossList.Pair tally(Needs needs) {
+    Map<Outcome, List<Leak>> bySymptom = new EnumMap<>(Outcome.class);
+    used.stream()
+        .filter(judged -> judged.kind() == Kind.LASTING)
+        .map(Judged::leak)
+        .forEach(
+            leak ->
+                bySymptom.computeIfAbsent(leak.site().outcome(), _ -> new ArrayList<>()).add(leak));
+    List<LossList.Drop> drops = new ArrayList<>();
+    bySymptom.forEach(
+        (symptom, leaks) ->
+            drops.add(
+                new LossList.Drop(
+                    symptom,
+                    leaks.stream()
+                        .flatMap(leak -> leak.branch().at().stream())
+                        .distinct()
+                        .sorted()
+                        .toList(),
+                    counts.dropped(leaks))));
+    unexplained.runs().forEach(run -> drops.add(unexplained.drop(run, needs)));
+    need(sweep.since(), needs);
+    return LossList.Pair.of(scope.ends().pair(), counts.sent(0, Long.MAX_VALUE), drops);
   }
 
   /** The latest loss that only the counts show, if it is the latest of all. */

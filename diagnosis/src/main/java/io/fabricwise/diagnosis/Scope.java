@@ -52,7 +52,7 @@ record Scope(
     long earliestEnd,
     long recordingBegan) {
 
-  private static final long DEFAULT_WINDOW = 15 * Times.MINUTE;
+  static final long DEFAULT_WINDOW = 15 * Times.MINUTE;
 
   /** The question could not be placed in the recorded history. */
   record Unplaced(Missing missing, Window window, RackPair racks) {}

@@ -64,12 +64,16 @@ public final class Listings {
   }
 
   public static List<String> of(LossList list) {
+    long idle = list.pairs().stream().filter(pair -> pair.lost() == 0).count();
+    long losing = list.pairs().size() - idle;
     List<String> lines = new ArrayList<>(Words.limits(list.missing(), List.of()));
     lines.add(
         (list.truncated() ? "The worst " : "")
-            + list.pairs().size()
-            + (list.pairs().size() == 1 ? " rack pair" : " rack pairs")
-            + " lost packets, "
+            + losing
+            + (losing == 1 ? " rack pair" : " rack pairs")
+            + " lost packets"
+            + (idle == 0 ? "" : " and " + idle + " more would have")
+            + ", "
             + Words.window(list.window())
             + (list.truncated() ? " (--limit shows more)" : ""));
     for (LossList.Pair pair : list.pairs()) {
@@ -82,6 +86,9 @@ public final class Listings {
               pair.lost(),
               pair.sent(),
               pair.drops().stream().map(Listings::drop).collect(Collectors.joining("; "))));
+    }
+    if (!list.idleIncluded()) {
+      lines.add("A pair that sent nothing is not listed. 'why' answers for any pair.");
     }
     return lines;
   }

@@ -20,8 +20,8 @@ import java.util.stream.Stream;
  * @param leaks in order of beginning
  */
 public record Spell(List<Judged> leaks) {
-  /** By this time a fault has reached all the switches that it will. */
-  private static final long ESTABLISHED = 250 * Times.MILLISECOND;
+  /** By this time a leak shows its fault whole, or a later leak will. */
+  private static final long ESTABLISHED = 20 * Times.MILLISECOND;
 
   /** Joins leaks that overlap or touch. They must be in order of beginning. */
   public static List<Spell> of(List<Judged> leaks) {

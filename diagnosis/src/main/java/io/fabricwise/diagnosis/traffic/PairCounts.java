@@ -3,6 +3,7 @@ package io.fabricwise.diagnosis.traffic;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Range;
+import io.fabricwise.diagnosis.spell.Leak;
 import io.fabricwise.diagnosis.spell.Needs;
 import io.fabricwise.diagnosis.spell.Sweep;
 import io.fabricwise.diagnosis.trace.Site;
@@ -71,7 +72,7 @@ public final class PairCounts {
   }
 
   /** The end of the last interval that a counts mark at this time covers. */
-  private static long closedBy(long mark) {
+  static long closedBy(long mark) {
     return Math.floorDiv(mark - Counts.GRACE_MICROS, Counts.INTERVAL_MICROS)
         * Counts.INTERVAL_MICROS;
   }
@@ -157,6 +158,22 @@ public final class PairCounts {
    */
   public boolean sawDrop(Set<Site> sites, long from, long end) {
     return dropped(sites, interval -> interval.from < end && from < interval.to) > 0;
+  }
+
+  /** The packets reported dropped by any of these leaks. */
+  public long dropped(List<Leak> leaks) {
+    return intervals.stream()
+        .mapToLong(
+            interval ->
+                interval.dropped(
+                    drop ->
+                        leaks.stream()
+                            .anyMatch(
+                                leak ->
+                                    interval.from < leak.to()
+                                        && leak.from() < interval.to
+                                        && explains(leak.site(), drop))))
+        .sum();
   }
 
   private long dropped(Set<Site> sites, Predicate<Interval> when) {

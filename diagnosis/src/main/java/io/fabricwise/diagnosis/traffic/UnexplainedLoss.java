@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.spell.Leak;
 import io.fabricwise.diagnosis.spell.Needs;
+import io.fabricwise.diagnosis.spell.Spell;
 import io.fabricwise.diagnosis.spell.Sweep;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Loss;
+import io.fabricwise.model.answer.LossList;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Result;
@@ -52,6 +54,13 @@ public final class UnexplainedLoss {
     /** The end of its last lossy interval. */
     public long lastSeen() {
       return intervals.getLast().to;
+    }
+
+    /** Whether it went on into a fault, and the counts are too coarse to tell which ended first. */
+    public boolean endsWith(Spell fault) {
+      return fault.began() < lastSeen()
+          && intervals.getLast().from <= fault.ended()
+          && fault.ended() < lastSeen() + Counts.INTERVAL_MICROS;
     }
   }
 
@@ -137,15 +146,10 @@ public final class UnexplainedLoss {
     return runs;
   }
 
-  /**
-   * Whether a run went on after a time. Within its last interval, that is judged by how much of an
-   * interval's usual loss had come about.
-   */
-  public boolean outlasts(Run run, long time) {
-    Interval last = run.intervals.getLast();
-    double usual =
-        run.intervals.stream().mapToDouble(each -> share(List.of(each))).max().orElseThrow();
-    return last.from + (long) ((last.to - last.from) * share(List.of(last)) / usual) > time;
+  /** The packets that a run lost. */
+  public LossList.Drop drop(Run run, Needs needs) {
+    Loss loss = describe(run, needs);
+    return new LossList.Drop(loss.symptom(), loss.at(), run.lost);
   }
 
   /** Asks every switch on the branches where the run's packets went. */

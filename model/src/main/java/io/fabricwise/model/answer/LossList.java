@@ -11,16 +11,24 @@ import java.util.List;
  * The rack pairs that lost packets in a window, the worst first.
  *
  * @param truncated whether there are more than were asked for
+ * @param idleIncluded whether pairs that sent nothing were traced too, and listed if broken
  */
 @JsonIgnoreProperties(value = "complete", allowGetters = true)
-@JsonPropertyOrder({"complete", "missing", "window", "truncated", "pairs"})
-public record LossList(List<Missing> missing, Window window, boolean truncated, List<Pair> pairs) {
+@JsonPropertyOrder({"complete", "missing", "window", "truncated", "idle_included", "pairs"})
+public record LossList(
+    List<Missing> missing,
+    Window window,
+    boolean truncated,
+    boolean idleIncluded,
+    List<Pair> pairs) {
   /** The counts are the pair's in the whole window. */
-  public record Pair(RackPair racks, long sent, long lost, List<Drop> drops) {}
+  public record Pair(RackPair racks, long sent, long lost, List<Drop> drops) {
+    public static Pair of(RackPair racks, long sent, List<Drop> drops) {
+      return new Pair(racks, sent, drops.stream().mapToLong(Drop::packets).sum(), drops);
+    }
+  }
 
-  /**
-   * Packets lost in one way. {@code at} is empty for silent loss, which only {@code why} places.
-   */
+  /** Packets lost in one way. There are none if only the tables show the fault. */
   public record Drop(Outcome symptom, List<String> at, long packets) {}
 
   public LossList {

@@ -40,6 +40,9 @@ public enum Kind {
   NO_TRAFFIC(Faults::noTraffic, _ -> true),
   HEALTHY(Faults::transients, says("no_fault"));
 
+  /** Silent loss must last this long to be sure to show in the counts. */
+  static final double EVIDENT_SECONDS = 2;
+
   private final Fault fault;
   private final Predicate<Finding> fits;
 
@@ -68,7 +71,7 @@ public enum Kind {
   /** A decoy can steer the packets off the bad switch before enough are lost to tell. */
   private static boolean showsInCounts(Finding finding) {
     double seconds = Math.min(finding.spell().to(), Draft.ASKED_AT) - finding.spell().from();
-    return finding.verdict().equals("unexplained") && seconds >= 2;
+    return finding.verdict().equals("unexplained") && seconds >= EVIDENT_SECONDS;
   }
 
   void plant(Draft draft) {

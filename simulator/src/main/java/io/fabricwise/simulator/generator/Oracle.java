@@ -67,6 +67,11 @@ public final class Oracle {
     return timeline.floorEntry(seconds).getValue();
   }
 
+  /** Whether the fabric has a path for the pair when nothing is wrong. */
+  boolean isJoined() {
+    return cures(undos(Times.INITIAL), Times.INITIAL);
+  }
+
   /** Empty if there is loss that no three undos end, as when the fabric itself has no path. */
   public Optional<Finding> find(Span window) {
     Double last = timeline.lowerKey(window.to());
@@ -89,7 +94,7 @@ public final class Oracle {
     List<List<Undo>> cures = List.of();
     List<String> steering = new ArrayList<>();
     String verdict = "unexplained";
-    if (losses.stream().anyMatch(way -> !way.outcome().equals("silent"))) {
+    if (losses.stream().anyMatch(way -> !way.isSilent())) {
       Set<Undo> undos = undos(moment);
       for (Undo undo : List.copyOf(undos)) {
         if (onlySteered(undo, spell)) {

@@ -69,6 +69,15 @@ final class Reruns {
     return states;
   }
 
+  /** How long each state lasts, of those that begin before a window ends, up to that end. */
+  List<Span> spans(Span window) {
+    return states.headMap(window.to()).keySet().stream()
+        .map(
+            from ->
+                new Span(from, Math.min(window.to(), Math.nextUp(requireNonNull(ends.get(from))))))
+        .toList();
+  }
+
   /** The state that begins at a second, had some changes not been made. */
   Walk without(Set<Undo> undone, double seconds) {
     return reruns.computeIfAbsent(new Rerun(undone, seconds), this::run);

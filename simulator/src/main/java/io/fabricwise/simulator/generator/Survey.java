@@ -24,7 +24,7 @@ import java.util.stream.LongStream;
  *
  * @param kinds for each kind, how many answers got each grade
  * @param misses every incident that was not answered rightly
- * @param unscored the right answers that passed over loss which is not scored
+ * @param unscored the right answers for which the truth left something open
  */
 public record Survey(
     long seed,
@@ -37,16 +37,26 @@ public record Survey(
 
   public record Outcome(long seed, Kind kind, Grade grade, String reason) {}
 
-  /** Plays the first {@code count} incidents of these kinds from a seed on, on all cores. */
+  /** Asks why, of the first {@code count} incidents of these kinds from a seed on, on all cores. */
   public static Survey run(
       long seed, int count, Set<Kind> among, BiFunction<History, Question, Answer> why) {
+    return judged(seed, count, among, (incident, run) -> askWhy(incident, run, why));
+  }
+
+  /** The same, but lists each incident's losses and the impact of all its changes. */
+  public static Survey ofLists(long seed, int count, Set<Kind> among, ListJudge.Lister lister) {
+    return judged(seed, count, among, (incident, run) -> new ListJudge(incident, run).rule(lister));
+  }
+
+  private static Survey judged(
+      long seed, int count, Set<Kind> among, BiFunction<Generated, VirtualRun, Ruling> trial) {
     long[] seeds =
         LongStream.iterate(seed, next -> next + 1)
             .filter(each -> among.contains(Kind.of(each)))
             .limit(count)
             .toArray();
     List<Outcome> outcomes =
-        Arrays.stream(seeds).parallel().mapToObj(each -> play(each, why)).toList();
+        Arrays.stream(seeds).parallel().mapToObj(each -> play(each, trial)).toList();
     Map<Grade, Integer> total = zeros();
     Map<Kind, Map<Grade, Integer>> kinds = new EnumMap<>(Kind.class);
     for (Outcome outcome : outcomes) {
@@ -70,16 +80,19 @@ public record Survey(
     return grades;
   }
 
-  private static Outcome play(long seed, BiFunction<History, Question, Answer> why) {
-    Generated incident = Generated.of(seed);
+  private static Ruling askWhy(
+      Generated incident, VirtualRun run, BiFunction<History, Question, Answer> why) {
     var asked = incident.question();
+    run.playUntil(asked.at());
+    Answer answer = why.apply(run.history(), run.question(asked.src(), asked.dst(), asked.about()));
+    return new Judge(incident.scenario(), incident.oracle(), run.clock()).rule(asked, answer);
+  }
+
+  private static Outcome play(long seed, BiFunction<Generated, VirtualRun, Ruling> trial) {
+    Generated incident = Generated.of(seed);
     Ruling ruling;
     try {
-      var run = new VirtualRun(incident.scenario());
-      run.playUntil(asked.at());
-      Answer answer =
-          why.apply(run.history(), run.question(asked.src(), asked.dst(), asked.about()));
-      ruling = new Judge(incident.scenario(), incident.oracle(), run.clock()).rule(asked, answer);
+      ruling = trial.apply(incident, new VirtualRun(incident.scenario()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (RuntimeException e) {

@@ -48,6 +48,10 @@ final class Walk {
       return !outcome.equals("delivered");
     }
 
+    boolean isSilent() {
+      return outcome.equals("silent");
+    }
+
     /** The switches at which the packets may be said to die. */
     List<String> places() {
       return path.subList(path.indexOf(path.getLast()), path.size());

@@ -1,0 +1,116 @@
+package io.fabricwise.diagnosis;
+
+import static io.fabricwise.diagnosis.TinyFabric.PAIR;
+import static io.fabricwise.diagnosis.TinyFabric.deny;
+import static io.fabricwise.diagnosis.TinyFabric.instant;
+import static io.fabricwise.diagnosis.TinyFabric.member;
+import static io.fabricwise.diagnosis.TinyFabric.rack;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Source;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.LossList;
+import io.fabricwise.model.history.MemoryHistory;
+import io.fabricwise.model.packet.Outcome;
+import io.fabricwise.model.packet.RackPair;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class LossSearchTest {
+  private final TinyFabric fabric = new TinyFabric();
+
+  private LossSearch search() {
+    MemoryHistory history = fabric.through(20);
+    return new LossSearch(
+        history, history.devices(), new Diagnoser(), LossSearch.MAX_DEVICE_SECONDS);
+  }
+
+  private void growPastTracingEveryPair() {
+    for (int rack = 4; rack <= LossSearch.MAX_RACKS; rack++) {
+      fabric.insert(
+          "inventory",
+          Tuple.of(
+              "rack", Map.of("rack", rack, "prefix", rack(rack)), Map.of("switch", "tor-" + rack)),
+          Source.INVENTORY);
+    }
+  }
+
+  private void denyRack2() {
+    fabric.derive("tor-2", deny(rack(2), 0), fabric.at(5).addLine(12));
+    fabric.traffic(6, 100, 0);
+    fabric.count("tor-2", 6, Outcome.ACL_DENY, 100);
+  }
+
+  @Test
+  void inASmallFabricBrokenPairsThatSentNothingComeLast() {
+    denyRack2();
+
+    LossList list = search().losses(null, null, 100);
+
+    assertThat(list.complete()).isTrue();
+    assertThat(list.idleIncluded()).isTrue();
+    assertThat(list.pairs().getFirst())
+        .isEqualTo(
+            new LossList.Pair(
+                PAIR,
+                100,
+                100,
+                List.of(new LossList.Drop(Outcome.ACL_DENY, List.of("tor-2"), 100))));
+    assertThat(list.pairs())
+        .extracting(LossList.Pair::racks)
+        .containsExactly(PAIR, new RackPair(1, 2), new RackPair(3, 2));
+    assertThat(search().losses(null, null, 2).truncated()).isTrue();
+  }
+
+  @Test
+  void inALargeFabricTheCountsChooseThePairsAndBoundTheWindow() {
+    growPastTracingEveryPair();
+    denyRack2();
+
+    LossList list = search().impact("net.conf:12", null, null, 100);
+
+    assertThat(list.complete()).isTrue();
+    assertThat(list.idleIncluded()).isFalse();
+    assertThat(list.pairs()).extracting(LossList.Pair::racks).containsExactly(PAIR);
+    assertThatThrownBy(() -> search().losses(instant(-86_400), null, 100))
+        .hasMessageContaining("s long at most");
+  }
+
+  @Test
+  void aDeadSwitchThatRoutingAvoidedLeavesTheListEmptyAndComplete() {
+    growPastTracingEveryPair();
+    fabric.traffic(5, 100, 95);
+    fabric.count("agg-0-1", 5, Outcome.DEAD_NEXT_HOP, 5);
+    fabric.at(4.8).silence("spine-1-1");
+    RecordId down =
+        fabric
+            .at(5)
+            .insert(
+                "monitor",
+                Tuple.of("switch_down", Map.of("device", "spine-1-1"), Map.of()),
+                new Source.Event("switch_down", List.of("spine-1-1"), ""));
+    fabric.at(5.2).underive("agg-0-1", member(2, "spine-1-1"), down);
+
+    LossList list = search().losses(null, null, 100);
+
+    assertThat(list.pairs()).isEmpty();
+    assertThat(list.complete()).isTrue();
+  }
+
+  @Test
+  void aCauseThatWasRepairedWhileAnotherKeptUpTheSpellStillHadItsImpact() {
+    Tuple route = TinyFabric.route("main", rack(2), "group", "to-2");
+    fabric.underive("tor-0", route, fabric.at(2).removeLine(3));
+    RecordId second = fabric.at(4).addLine(13);
+    fabric.derive("tor-0", deny(rack(2), 0), second);
+    fabric.derive("tor-0", route, fabric.at(6).addLine(3));
+
+    assertThat(search().impacts(List.of("net.conf:3", second.toString()), null, null, 100))
+        .allSatisfy(
+            list -> assertThat(list.pairs()).extracting(LossList.Pair::racks).contains(PAIR));
+    assertThat(search().impact("net.conf:4", null, null, 100).pairs()).isEmpty();
+  }
+}

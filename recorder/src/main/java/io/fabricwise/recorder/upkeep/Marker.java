@@ -1,6 +1,7 @@
 package io.fabricwise.recorder.upkeep;
 
 import com.google.protobuf.ByteString;
+import io.fabricwise.client.Questions;
 import io.fabricwise.diagnosis.proof.Ancestry;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.RecordId;
@@ -60,7 +61,14 @@ final class Marker {
   }
 
   private void catchUpOn(Collection<String> devices) throws IOException {
-    Set<String> unsure = streams.refresh(devices, Set.of(StreamKind.STATE), REFRESH_MICROS).join();
+    Set<String> unsure;
+    try {
+      // Not with join: a node that is stopping never replies, and interrupts instead.
+      unsure = Questions.await(streams.refresh(devices, Set.of(StreamKind.STATE), REFRESH_MICROS));
+    } catch (InterruptedException stopping) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the node is stopping");
+    }
     if (!unsure.isEmpty()) {
       throw new IOException("too few replicas of " + unsure.iterator().next() + " answer");
     }

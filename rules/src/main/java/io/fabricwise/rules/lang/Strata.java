@@ -1,15 +1,14 @@
 package io.fabricwise.rules.lang;
 
 import com.google.common.graph.GraphBuilder;
-import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** Puts derived relations in an order in which each can be computed from those before it. */
 public final class Strata {
@@ -39,19 +38,18 @@ public final class Strata {
       reads.addNode(head);
       rule.reads().forEach(read -> reads.putEdge(head, read.atom().relation()));
     }
-    Map<String, Set<String>> needs = new HashMap<>();
-    reads.nodes().forEach(relation -> needs.put(relation, Graphs.reachableNodes(reads, relation)));
+    Needs needs = new Needs(reads);
     stateRules.forEach(rule -> checkRecursion(rule, declarations, needs));
 
     // Relations that need each other need the same set, and one that needs another needs more.
-    Map<Set<String>, List<String>> groups = new LinkedHashMap<>();
+    Map<BitSet, List<String>> groups = new LinkedHashMap<>();
     for (String relation : declarations.keySet()) {
       if (firstRules.containsKey(relation)) {
-        groups.computeIfAbsent(needs.get(relation), _ -> new ArrayList<>()).add(relation);
+        groups.computeIfAbsent(needs.of(relation), _ -> new ArrayList<>()).add(relation);
       }
     }
     return groups.entrySet().stream()
-        .sorted(Comparator.comparingInt(group -> group.getKey().size()))
+        .sorted(Comparator.comparingInt(group -> group.getKey().cardinality()))
         .map(Map.Entry::getValue)
         .map(
             group ->
@@ -63,11 +61,11 @@ public final class Strata {
   }
 
   private static void checkRecursion(
-      Rule rule, Map<String, Declaration> declarations, Map<String, Set<String>> needs) {
+      Rule rule, Map<String, Declaration> declarations, Needs needs) {
     String head = rule.head().relation();
     for (Literal.Reads read : rule.reads()) {
       Atom atom = read.atom();
-      if (!needs.getOrDefault(atom.relation(), Set.of()).contains(head)) {
+      if (!needs.includes(atom.relation(), head)) {
         continue;
       }
       String cycle = head + " depends on itself through ";

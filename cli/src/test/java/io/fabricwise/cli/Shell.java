@@ -9,6 +9,7 @@ import io.fabricwise.model.codec.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** Runs the command as a user would: in a process of its own, against one cluster folder. */
@@ -51,6 +52,10 @@ record Shell(Path folder) {
             .redirectInput(in.toFile())
             .redirectOutput(out.toFile())
             .redirectError(err.toFile());
+    if (Collections.disjoint(List.of(arguments), List.of("demo", "lab", "sim", "bench"))) {
+      // Half of a short command's CPU would go to a compiler whose work it never gets to use.
+      builder.command().addAll(1, List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"));
+    }
     builder.environment().put("FABRICWISE_CLUSTER", clusterPath().toString());
     return new Run(builder.start().waitFor(), Files.readString(out), Files.readString(err));
   }

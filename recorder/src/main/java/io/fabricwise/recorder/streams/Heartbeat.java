@@ -22,18 +22,26 @@ final class Heartbeat {
   private final ClusterClock clock;
   private final DiskWitness witness;
   private final Standing standing;
+  private final Readiness readiness;
   private final long run;
   private long nextAt = Long.MIN_VALUE;
   private Arrivals synced = new Arrivals(0, List.of());
   private boolean syncing;
   private volatile Report.Keeper keeper = Report.Keeper.NONE;
 
-  Heartbeat(Host host, Peers peers, ClusterClock clock, DiskWitness witness, Standing standing) {
+  Heartbeat(
+      Host host,
+      Peers peers,
+      ClusterClock clock,
+      DiskWitness witness,
+      Standing standing,
+      Readiness readiness) {
     this.host = host;
     this.peers = peers;
     this.clock = clock;
     this.witness = witness;
     this.standing = standing;
+    this.readiness = readiness;
     run = standing.run();
   }
 
@@ -102,6 +110,7 @@ final class Heartbeat {
       }
       clock.onPong(from, pong);
       peers.answered(from);
+      readiness.onRoundTrip(host.now() - pong.getPing().getSentAt());
     }
   }
 }

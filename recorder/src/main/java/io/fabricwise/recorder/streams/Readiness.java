@@ -8,15 +8,15 @@ import java.util.List;
 /**
  * When a node that has started takes up its share of agents and questions. Cold code that copies
  * and votes can use every core, and more work on top makes the node drop in and out of the cluster.
- * So while all the others serve, it stands by until it has kept up for a while.
+ * So it is ready only once it has kept up for a while, and until then it stands by, unless another
+ * node does not serve. Being needed does not make it ready: a node that stalls takes its peers for
+ * dead, and whoever restarts the cluster would go on to stop the next.
  */
 final class Readiness {
   private static final long STEADY_FOR = SECOND;
   private static final long STALL = 125 * MILLISECOND;
+  private static final long SLOW_PING = 250 * MILLISECOND;
   private static final long MOST_WAIT = 15 * SECOND;
-
-  /** Long enough for every peer to say whether it serves. */
-  private static final long LISTEN_FOR = 250 * MILLISECOND;
 
   private final Host host;
   private final Peers peers;
@@ -44,6 +44,13 @@ final class Readiness {
     return standingBy;
   }
 
+  /** A ping also passes through the network's threads, which the loop's own pace does not show. */
+  void onRoundTrip(long micros) {
+    if (micros > SLOW_PING) {
+      unsteadyAt = host.now();
+    }
+  }
+
   /**
    * @param met it knows the time, and has surveyed the peers that are up
    * @param level it has next to nothing left to copy
@@ -66,7 +73,7 @@ final class Readiness {
             && (empty
                 || others.isEmpty()
                 || now - unsteadyAt >= STEADY_FOR
-                || now - unmetAt >= (needed ? LISTEN_FOR : MOST_WAIT));
+                || now - unmetAt >= MOST_WAIT);
     standingBy = !ready && !needed;
   }
 }

@@ -65,9 +65,9 @@ public final class StreamNode implements Streams {
     peers = new Peers(host);
     clock = new ClusterClock(host);
     standing = new Standing(host, replica, peers, witness);
-    heartbeat = new Heartbeat(host, peers, clock, witness, standing);
-    coordinator = new Coordinator(host, this::send, peers, clock);
     readiness = new Readiness(host, peers);
+    heartbeat = new Heartbeat(host, peers, clock, witness, standing, readiness);
+    coordinator = new Coordinator(host, this::send, peers, clock);
     intake = new Intake(host, clock, peers, coordinator, readiness);
     resender = new Resender(host, intake);
     stragglers = new Stragglers(host, replica, peers, coordinator);
@@ -158,7 +158,9 @@ public final class StreamNode implements Streams {
   }
 
   public Gauges gauges() {
-    return gauges;
+    Gauges last = gauges;
+    return new Gauges(
+        intake.inFlightBytes(), last.streamsBehind(), last.copiedBytes(), last.disputed());
   }
 
   public ClusterMap map() {

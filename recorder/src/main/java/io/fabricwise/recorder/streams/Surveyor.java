@@ -24,6 +24,10 @@ import java.util.Set;
  */
 final class Surveyor {
   private static final int SHARDS_PER_PAGE = 16;
+
+  /** The node cannot vote until the first pass is over, and round trips are slow on cold code. */
+  private static final int SHARDS_PER_FIRST_PAGE = 64;
+
   private static final long PAGE_INTERVAL = 150 * MILLISECOND;
   private static final long TIMEOUT = 500 * MILLISECOND;
 
@@ -126,12 +130,16 @@ final class Surveyor {
     if (host.now() < pass.notBefore || !peers.isUp(peer) || !standing.maySurvey()) {
       return;
     }
-    pass.epoch = standing.epoch();
-    pass.surveyId = host.random().nextLong();
     pass.notBefore = host.now() + TIMEOUT;
-    pass.shards = standing.unsurveyed(peer, SHARDS_PER_PAGE);
-    if (pass.shards.isEmpty()) {
-      pass.shards = nextPage(peer, pass);
+    List<Integer> owed = standing.unsurveyed(peer, SHARDS_PER_FIRST_PAGE);
+    // A repeat keeps its id, or a peer that always took longer than the timeout would never count.
+    if (pass.surveyId == 0
+        || pass.epoch != standing.epoch()
+        || owed.isEmpty()
+        || !owed.equals(pass.shards)) {
+      pass.epoch = standing.epoch();
+      pass.surveyId = host.random().nextLong();
+      pass.shards = owed.isEmpty() ? nextPage(peer, pass) : owed;
     }
     if (!pass.shards.isEmpty()) {
       Survey.Builder survey =

@@ -7,6 +7,7 @@ import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.recorder.cluster.Membership;
 import io.fabricwise.recorder.cluster.Planner;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -27,6 +28,7 @@ final class MapChanges {
   private final SimulatedCluster cluster;
   private final Timeline time;
   private Machine leader;
+  private Machine barred;
   private int switches;
 
   MapChanges(SimulatedCluster cluster) {
@@ -37,6 +39,16 @@ final class MapChanges {
 
   void start() {
     time.every(300 * MILLISECOND, this::plan);
+  }
+
+  /** A leader hears of each map without the network, so a node that must not hear cannot lead. */
+  void barFromLeading(Machine machine) {
+    barred = machine;
+    leader = time.anyOf(candidates());
+  }
+
+  private List<Machine> candidates() {
+    return cluster.members().stream().filter(machine -> !machine.equals(barred)).toList();
   }
 
   /** How many times a shard has changed its nodes. */
@@ -100,7 +112,7 @@ final class MapChanges {
 
   private void plan() {
     if (!leader.isAwake() || !cluster.members().contains(leader) || time.chance(0.1)) {
-      leader = time.anyOf(cluster.members());
+      leader = time.anyOf(candidates());
     }
     if (led) {
       leader.inProcess(

@@ -102,6 +102,7 @@ class MoveTest extends Story {
     beginMove();
     changes.drain(c);
     awaitStep(Step.COPYING, d);
+    changes.barFromLeading(c);
     lose(PeerMessage::hasMap, c);
     awaitStep(Step.ENDED, d);
     time.runFor(SECOND);

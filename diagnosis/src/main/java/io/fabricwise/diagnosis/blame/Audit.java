@@ -89,13 +89,17 @@ final class Audit {
         samples.addAll(onLivingSwitches(world));
       }
     }
-    past.distrust()
-        .forecasts()
-        .forEach(
-            (rule, places) ->
-                past.distrust()
-                    .breakersOf(rule)
-                    .forEach(deploy -> samples(rule, deploy, places).forEach(samples::add)));
+    for (Distrust.Bug bug : past.distrust().bugs()) {
+      Set<Place> asked = past.distrust().forecasts().getOrDefault(bug.rule(), Set.of());
+      DeclaredRule text = bug.rule().current();
+      if (!asked.isEmpty() && text != null) {
+        // What the rule does elsewhere shows which of their values mark those left out.
+        List<Fact> omitted = past.distrust().conductOf(bug).someOmitted();
+        Stream.of(asked, omitted.stream().map(Fact::place).toList(), outputs(text))
+            .flatMap(places -> samples(bug.rule(), bug.since(), places))
+            .forEach(samples::add);
+      }
+    }
     take(samples);
   }
 

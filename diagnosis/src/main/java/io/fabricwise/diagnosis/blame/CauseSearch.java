@@ -48,9 +48,9 @@ final class CauseSearch {
    * @param recent the time from which a removal can have begun the loss
    */
   CauseSearch(Past past, Trials trials, Audit audit, long recent) {
-    this.audit = audit;
     this.past = past;
     this.trials = trials;
+    this.audit = audit;
     this.recent = recent;
   }
 

@@ -25,6 +25,9 @@ import java.util.TreeSet;
 final class Trials {
   private static final int MAX_TRIALS = 2_000;
 
+  /** A replay is kept whole, at about 2 KB for each switch and header space that it reaches. */
+  private static final int MAX_KEPT_ARRIVALS = 200_000;
+
   private final Past past;
   private final Incident incident;
   private final Explorer explorer;
@@ -32,6 +35,7 @@ final class Trials {
   private final Map<Set<Change>, Candidates> explored = new HashMap<>();
   private final Map<Set<Change>, Trial> traced = new HashMap<>();
   private int trials;
+  private int keptArrivals;
 
   Trials(Past past, Incident incident, Explorer explorer) {
     this.past = past;
@@ -92,9 +96,15 @@ final class Trials {
   }
 
   private Trial run(List<Trial.Undo> undone, World world) {
-    Trial known =
-        traced.computeIfAbsent(
-            world.undone(), _ -> new Trial(undone, world, incident.retracer().over(world)));
+    Trial known = traced.get(world.undone());
+    if (known == null) {
+      known = new Trial(undone, world, incident.retracer().over(world));
+      keptArrivals += known.trace().ways().size();
+      if (keptArrivals > MAX_KEPT_ARRIVALS) {
+        throw new Reads.TooLarge();
+      }
+      traced.put(world.undone(), known);
+    }
     return new Trial(undone, known.world(), known.trace());
   }
 
@@ -176,5 +186,6 @@ final class Trials {
   void forget() {
     explored.keySet().removeIf(undone -> !undone.isEmpty());
     traced.clear();
+    keptArrivals = 0;
   }
 }

@@ -101,6 +101,9 @@ final class Lineage {
       return;
     }
     Fact before = past.rulebook().ruleOf(last) == null ? reissue.at(last) : lastKept(versions);
+    if (before == null && last.op().adds()) {
+      before = bySoundRule(last);
+    }
     if (!Objects.equals(Fact.tupleOf(before), last.op().adds() ? last.tuple() : null)) {
       delta.put(Place.of(last), Optional.ofNullable(before));
       Rulebook.Named rule = past.rulebook().ruleOf(last);
@@ -109,6 +112,26 @@ final class Lineage {
               ? !Forwarding.REPORTED.contains(last.tuple().relation())
               : past.distrust().isBroken(rule);
     }
+  }
+
+  /** What the other rules put on a key that a broken one gives up. */
+  private @Nullable Fact bySoundRule(StateRecord record) {
+    String relation = record.tuple().relation();
+    Rulebook.Named maker = past.rulebook().ruleOf(record);
+    if (maker == null
+        || !past.distrust().isBroken(maker)
+        || Forwarding.isWritten(relation)
+        || past.rulebook().isRecursive(relation)) {
+      return null;
+    }
+    List<DeclaredRule> sound =
+        Rulebook.without(
+            undone,
+            past.rulebook().deriving(relation).stream()
+                .filter(named -> !past.distrust().isBroken(named))
+                .toList());
+    Derivation derived = Derivation.at(past.reads(), sound, Place.of(record), world);
+    return derived == null ? null : derived.fact();
   }
 
   /**

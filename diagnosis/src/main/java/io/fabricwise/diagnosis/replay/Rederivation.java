@@ -5,23 +5,17 @@ import static java.util.Objects.requireNonNull;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
-import io.fabricwise.model.Value;
 import io.fabricwise.rules.plan.Pattern;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,6 +40,7 @@ final class Rederivation {
   private final Set<Change> undone;
   private final State recorded;
   private final State replayed;
+  private final Arbiter arbiter;
 
   private final Set<Rulebook.Named> rolledBack = new HashSet<>();
   private final Set<Rulebook.Named> toMend = new HashSet<>();
@@ -54,9 +49,6 @@ final class Rederivation {
   private final Set<String> unlisted = new HashSet<>();
   private final Map<Query, List<Affected>> affected = new HashMap<>();
   private final Set<Rulebook.Named> differing = new HashSet<>();
-  private final Map<Rulebook.Named, SortedSet<Place>> countedOn = new LinkedHashMap<>();
-  private final Map<Rulebook.Named, Place> rivals = new LinkedHashMap<>();
-  private boolean mended;
 
   /** A differing tuple in one atom, through which the rule may fire in the world or the record. */
   private record Input(int atom, Fact fact, boolean inWorld) {}
@@ -85,6 +77,7 @@ final class Rederivation {
         .map(App.Text::rule)
         .filter(Objects::nonNull)
         .forEach(rule -> roots.add(rule.head().name()));
+    arbiter = new Arbiter(past, world, recorded, replayed, toMend);
   }
 
   private State consulting(State state) {
@@ -99,25 +92,12 @@ final class Rederivation {
     return roots;
   }
 
-  /** Whether an app was made to follow a rule that it declares and breaks. */
-  boolean mended() {
-    return mended;
-  }
-
-  Map<Rulebook.Named, SortedSet<Place>> countedOn() {
-    return countedOn;
-  }
-
-  Map<Rulebook.Named, Place> rivals() {
-    return rivals;
+  Arbiter arbiter() {
+    return arbiter;
   }
 
   boolean revives(String device) {
     return revived.contains(device);
-  }
-
-  private void countOn(Rulebook.Named rule, Place place) {
-    countedOn.computeIfAbsent(rule, _ -> new TreeSet<>()).add(place);
   }
 
   boolean differsBy(Rulebook.Named rule) {
@@ -125,19 +105,7 @@ final class Rederivation {
   }
 
   List<DeclaredRule> rules(String relation) {
-    return after(past.rulebook().deriving(relation));
-  }
-
-  private static List<DeclaredRule> before(Collection<Rulebook.Named> rules) {
-    return replayable(rules.stream().map(Rulebook.Named::current));
-  }
-
-  private List<DeclaredRule> after(Collection<Rulebook.Named> rules) {
-    return replayable(rules.stream().map(named -> named.without(undone)));
-  }
-
-  private static List<DeclaredRule> replayable(Stream<@Nullable DeclaredRule> rules) {
-    return rules.filter(Objects::nonNull).filter(rule -> !rule.keeps()).toList();
+    return Rulebook.without(undone, past.rulebook().deriving(relation));
   }
 
   void undo(Query query, Map<Place, Optional<Fact>> delta) {
@@ -173,45 +141,12 @@ final class Rederivation {
           Fact actual = world.recordedAt(place, isOnSwitch(query) ? query : place.query());
           Fact now = fresh.get(place);
           if (now == null || !isSettled(now, actual, touched.size())) {
-            now = decide(place, requireNonNull(keys.get(place)), actual);
-          }
-          if (now == null && actual != null && !Forwarding.RELATIONS.contains(query.relation())) {
-            now = uncovered(actual, requireNonNull(keys.get(place)));
+            now = arbiter.decide(place, requireNonNull(keys.get(place)), actual);
           }
           if (!Objects.equals(Fact.tupleOf(now), Fact.tupleOf(actual))) {
             delta.put(place, Optional.ofNullable(now));
           }
         });
-  }
-
-  /** What another app's broken rule had put on a key before an undone deploy took the key over. */
-  private @Nullable Fact uncovered(Fact gone, Set<App> makers) {
-    Place place = gone.place();
-    if (makers.stream().allMatch(app -> Collections.disjoint(app.deploys(), undone))) {
-      return null;
-    }
-    List<Rulebook.Named> others =
-        past.rulebook().deriving(place.key().relation()).stream()
-            .filter(named -> !makers.contains(named.app()))
-            .filter(
-                named ->
-                    before(List.of(named)).stream()
-                        .anyMatch(rule -> Join.of(reads, rule, place.query()) != null))
-            .toList();
-    others.forEach(named -> rivals.putIfAbsent(named, place));
-    StateRecord record =
-        others.stream().anyMatch(past.distrust()::isBroken) ? past.recordOf(gone) : null;
-    StateRecord displaced = record == null ? null : past.previous(record);
-    if (displaced == null || displaced.op().removes() || world.descends(displaced)) {
-      return null;
-    }
-    Rulebook.Named rule = past.rulebook().ruleOf(displaced);
-    boolean stands =
-        rule != null
-            && others.contains(rule)
-            && past.distrust().isBroken(rule)
-            && Collections.disjoint(past.distrust().breakersOf(rule), undone);
-    return stands ? Fact.of(displaced) : null;
   }
 
   /**
@@ -304,7 +239,7 @@ final class Rederivation {
       note(keys, head.place(), named);
       if (input.inWorld() && rule.head().value().isEmpty()) {
         fresh.put(head.place(), head);
-        countOn(named, head.place());
+        arbiter.countOn(named, head.place());
       }
     }
   }
@@ -322,11 +257,16 @@ final class Rederivation {
           if (toMend.contains(named)) {
             past.moment().select(query).forEach(fact -> was.put(fact.place(), fact.tuple()));
           } else {
-            derive(before(List.of(named)), query, limited(recorded, query, lookups))
+            derive(Rulebook.inForce(List.of(named)), query, limited(recorded, query, lookups))
                 .forEach((place, derived) -> was.put(place, derived.fact().tuple()));
           }
         },
-        () -> now.putAll(derive(after(List.of(named)), query, limited(replayed, query, lookups))));
+        () ->
+            now.putAll(
+                derive(
+                    Rulebook.without(undone, List.of(named)),
+                    query,
+                    limited(replayed, query, lookups))));
     now.forEach(
         (place, derived) -> {
           Tuple old = was.remove(place);
@@ -335,7 +275,7 @@ final class Rederivation {
           }
           if (old == null && !toMend.contains(named)) {
             fresh.put(place, derived.fact());
-            countOn(named, place);
+            arbiter.countOn(named, place);
           }
         });
     was.keySet().forEach(place -> note(keys, place, named));
@@ -368,98 +308,14 @@ final class Rederivation {
   }
 
   /**
-   * What a key holds in the world. Where the record and the rules disagree, an undo must not be
-   * credited with setting that right, so only what the undo itself alters is taken from the rules.
-   */
-  private @Nullable Fact decide(Place place, Set<App> apps, @Nullable Fact actual) {
-    // Apps share their own relations, but an entry on a switch belongs to one of them.
-    List<Rulebook.Named> rules =
-        past.rulebook().deriving(place.key().relation()).stream()
-            .filter(
-                named ->
-                    apps.contains(named.app()) || !Forwarding.isWritten(place.key().relation()))
-            .toList();
-    StateRecord record =
-        actual != null && actual.tuple().shape().valueNames().isEmpty()
-            ? past.recordOf(actual)
-            : null;
-    @Nullable Derivation[] both = new Derivation[2];
-    reads.both(
-        () -> both[0] = past.derive(before(rules), place, recorded, record),
-        () -> both[1] = past.derive(after(rules), place, replayed, record));
-    Derivation was = both[0];
-    Derivation derived = reliable(both[1], was, rules);
-    Fact now = derived == null ? null : derived.fact();
-    if (Derivation.agrees(was, actual)) {
-      mended |= derived != null && toMend.contains(past.rulebook().named(derived.rule()));
-      return Derivation.agrees(derived, actual) ? actual : now;
-    } else if (isMended(place, derived == null ? was : derived, actual)) {
-      mended = true;
-      return now;
-    } else if (was != null && now == null && isOfOtherRule(actual, was)) {
-      return actual;
-    } else if (was == null || now == null) {
-      return was == null && now == null ? actual : now;
-    }
-    if (actual != null) {
-      return merged(was.fact().tuple(), now.tuple(), actual);
-    }
-    // What one rule left out, another may derive once the undo lets it fire.
-    List<DeclaredRule> other = List.of(requireNonNull(derived).rule());
-    return Derivation.at(reads, other, place, recorded) == null ? now : null;
-  }
-
-  private boolean isOfOtherRule(@Nullable Fact actual, Derivation derived) {
-    StateRecord record = past.recordOf(actual);
-    return record != null
-        && !past.rulebook().named(derived.rule()).equals(past.rulebook().ruleOf(record));
-  }
-
-  /** The derivation, or the next best if the app would leave that one out. */
-  private @Nullable Derivation reliable(
-      @Nullable Derivation derived, @Nullable Derivation was, List<Rulebook.Named> rules) {
-    if (derived == null
-        || (was != null
-            && was.rule().equals(derived.rule())
-            && was.fact().equals(derived.fact()))) {
-      return derived;
-    }
-    Rulebook.Named named = past.rulebook().named(derived.rule());
-    Place place = derived.fact().place();
-    if (!past.distrust().mayOmit(named, derived.fact(), undone)) {
-      countOn(named, place);
-      return derived;
-    }
-    List<Rulebook.Named> others = rules.stream().filter(rule -> !rule.equals(named)).toList();
-    return reliable(Derivation.at(reads, after(others), place, replayed), was, others);
-  }
-
-  private boolean isMended(Place place, @Nullable Derivation derived, @Nullable Fact actual) {
-    if (toMend.isEmpty()
-        || past.distrust().blamesOther(place, undone)
-        || (place.key().relation().equals(Relations.ROUTE) && past.rejection(place) != null)) {
-      return false;
-    }
-    StateRecord record = past.recordOf(actual);
-    return (record != null && toMend.contains(past.rulebook().ruleOf(record)))
-        || (derived != null && toMend.contains(past.rulebook().named(derived.rule())));
-  }
-
-  /** The recorded tuple, with the undo's effect on those fields in which it followed the rule. */
-  private static Fact merged(Tuple was, Tuple now, Fact actual) {
-    Map<String, Value> fields = actual.tuple().valueFields();
-    fields.replaceAll((name, value) -> value.equals(was.find(name)) ? now.get(name) : value);
-    Tuple tuple = Tuple.of(now.relation(), actual.tuple().keyFields(), fields);
-    return tuple.equals(actual.tuple()) ? actual : new Fact(actual.device(), tuple, null);
-  }
-
-  /**
    * A dead switch reported nothing, so its recorded tables are stale and only the rules can say.
    */
   private void restate(Query query, List<Rulebook.Named> rules, Map<Place, Optional<Fact>> delta) {
-    reads.both(() -> past.moment().select(query), () -> derive(after(rules), query, replayed));
-    SortedMap<Place, Derivation> now = derive(after(rules), query, replayed);
-    now.values().removeIf(derived -> reliable(derived, null, List.of()) == null);
+    reads.both(
+        () -> past.moment().select(query),
+        () -> derive(Rulebook.without(undone, rules), query, replayed));
+    SortedMap<Place, Derivation> now = derive(Rulebook.without(undone, rules), query, replayed);
+    now.values().removeIf(derived -> !arbiter.isReliable(derived));
     reads.<Fact>each(
         past.moment().select(query),
         fact -> {
@@ -483,8 +339,11 @@ final class Rederivation {
             ? past.moment().select(query).stream()
                 .map(fact -> new Fact(fact.device(), fact.tuple(), null))
                 .collect(Collectors.toSet())
-            : Fixpoint.of(past, query, relation -> before(rulebook.deriving(relation)), recorded);
-    mended |= mends && !was.equals(now);
+            : Fixpoint.of(
+                past, query, relation -> Rulebook.inForce(rulebook.deriving(relation)), recorded);
+    if (mends && !was.equals(now)) {
+      arbiter.noteMended();
+    }
     was.stream()
         .filter(fact -> !now.contains(fact))
         .forEach(fact -> delta.put(fact.place(), Optional.empty()));

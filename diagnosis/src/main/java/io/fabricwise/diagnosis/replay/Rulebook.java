@@ -130,6 +130,20 @@ public final class Rulebook {
         .orElseThrow();
   }
 
+  /** The present texts that a replay can run: all but those that keep. */
+  static List<DeclaredRule> inForce(Collection<Named> rules) {
+    return without(Set.of(), rules);
+  }
+
+  /** The same, had these deploys never happened. */
+  static List<DeclaredRule> without(Set<Change> undone, Collection<Named> rules) {
+    return rules.stream()
+        .map(named -> named.without(undone))
+        .filter(Objects::nonNull)
+        .filter(rule -> !rule.keeps())
+        .toList();
+  }
+
   /** The relations that a keep rule derives. */
   Set<String> kept() {
     return kept;

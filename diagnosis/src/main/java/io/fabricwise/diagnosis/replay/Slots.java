@@ -2,9 +2,11 @@ package io.fabricwise.diagnosis.replay;
 
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.Value;
 import io.fabricwise.model.history.KeyFilter;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -26,6 +28,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class Slots {
   private static final int MAX_MOMENTS = 32;
+
+  /** Records this close together are taken for one change on its way through the apps. */
+  private static final long ONE_CHANGE = Times.SECOND / 2_000;
+
+  /** How far from those records the state is read, so that it is not caught half changed. */
+  private static final long MARGIN = Times.SECOND / 200;
+
+  /** Quiet moments on either side of a change. */
+  private record Step(long before, long after) {}
 
   private final Past past;
   private final Set<Change> undone;
@@ -54,8 +65,25 @@ final class Slots {
     if (more.size() <= MAX_MOMENTS) {
       moments.addAll(more);
     }
-    boolean faithful = play(route, moments, false) == (past.rejection(route) != null);
-    return faithful ? Optional.of(play(route, moments, true)) : Optional.empty();
+    List<Step> steps = steps(moments);
+    boolean faithful = play(route, steps, false) == (past.rejection(route) != null);
+    return faithful ? Optional.of(play(route, steps, true)) : Optional.empty();
+  }
+
+  private List<Step> steps(NavigableSet<Long> moments) {
+    List<Step> steps = new ArrayList<>();
+    long before = moments.first();
+    for (long time : moments) {
+      Long next = moments.higher(time);
+      if (next == null) {
+        steps.add(new Step(before, time));
+      } else if (next - time >= ONE_CHANGE) {
+        long margin = Math.min(MARGIN, (next - time) / 2);
+        steps.add(new Step(before, time + margin));
+        before = next - margin;
+      }
+    }
+    return steps;
   }
 
   /**
@@ -85,17 +113,17 @@ final class Slots {
     return times;
   }
 
-  private boolean play(Place route, NavigableSet<Long> moments, boolean undo) {
-    past.reads().<Long>each(moments, time -> wanted(route, world(time, undo)));
-    Tuple held = wanted(route, world(moments.first(), undo));
+  private boolean play(Place route, List<Step> steps, boolean undo) {
+    past.reads().<Step>each(steps, step -> wanted(route, world(step.after(), undo)));
+    Tuple held = wanted(route, world(steps.getFirst().after(), undo));
     boolean refused = false;
-    for (long time : moments.tailSet(moments.first(), false)) {
-      World now = world(time, undo);
+    for (Step step : steps.subList(1, steps.size())) {
+      World now = world(step.after(), undo);
       Tuple wanted = wanted(route, now);
       if (now.select(Past.fullness(route)).isEmpty()) {
         refused = false;
       } else if (!Forwarding.alike(held, wanted)) {
-        refused = needsSlot(route.device(), refused ? null : held, wanted, time, undo);
+        refused = needsSlot(route.device(), refused ? null : held, wanted, step, undo);
       }
       held = wanted;
     }
@@ -103,15 +131,15 @@ final class Slots {
   }
 
   private boolean needsSlot(
-      String device, @Nullable Tuple installed, @Nullable Tuple wanted, long time, boolean undo) {
+      String device, @Nullable Tuple installed, @Nullable Tuple wanted, Step step, boolean undo) {
     if (isHole(installed) || isHole(wanted)) {
       // Where a summary stands for many routes, closing a hole in it is installing one.
       return wanted == null;
     } else if (installed == null || wanted == null) {
       return wanted != null;
     }
-    Set<String> next = nextHops(device, wanted, world(time, undo));
-    return !next.isEmpty() && !next.equals(nextHops(device, installed, world(time - 1, undo)));
+    Set<String> next = nextHops(device, wanted, world(step.after(), undo));
+    return !next.isEmpty() && !next.equals(nextHops(device, installed, world(step.before(), undo)));
   }
 
   static boolean isHole(@Nullable Tuple route) {

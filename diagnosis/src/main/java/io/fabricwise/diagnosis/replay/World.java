@@ -91,7 +91,7 @@ public final class World implements State, TableSource {
 
   /** Whether what has been worked out so far rests only on rules that the apps keep to. */
   public boolean isCertain() {
-    return !lineage.guessed() && !rederivation.mended();
+    return !lineage.guessed() && !rederivation.arbiter().mended();
   }
 
   /**
@@ -114,12 +114,12 @@ public final class World implements State, TableSource {
 
   /** The keys to which each rule has given a tuple that the record may lack. */
   public Map<Rulebook.Named, SortedSet<Place>> countedOn() {
-    return Collections.unmodifiableMap(rederivation.countedOn());
+    return Collections.unmodifiableMap(rederivation.arbiter().countedOn());
   }
 
   /** Other apps' rules that could derive a key which an undone deploy has given up. */
   public Map<Rulebook.Named, Place> rivals() {
-    return Collections.unmodifiableMap(rederivation.rivals());
+    return Collections.unmodifiableMap(rederivation.arbiter().rivals());
   }
 
   /** Whether a switch is dead in the record and alive here. */

@@ -15,6 +15,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Diagnosis against the definition of a cause: the whole scenario is played again without each set
@@ -30,6 +31,8 @@ class RandomCausesTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
+  // Once wrong: full tables whose changes take several records, and two bugs on one key.
+  @ValueSource(longs = {200861, 201791, 201886, 201322, 303093, 303757})
   void namesTheChangesWhoseUndoingEndsTheLoss(long seed) {
     RandomIncident incident = new RandomIncident(seed);
     RecordedRehearsal recorded = new RecordedRehearsal(incident.without(Set.of()));

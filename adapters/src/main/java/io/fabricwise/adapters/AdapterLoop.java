@@ -87,7 +87,10 @@ public final class AdapterLoop implements AutoCloseable {
 
   private Device open() {
     if (device == null) {
-      device = agent.device(name);
+      Device opened = agent.device(name);
+      // If the cluster loses records, the session fails at its next call and so restates.
+      opened.onRestart(_ -> opened.abandon());
+      device = opened;
     }
     return device;
   }

@@ -186,6 +186,14 @@ public final class Device {
     return outboxes().get(0).lastSeq();
   }
 
+  /**
+   * For a writer that only hears of the device's changes: says that it has recorded all of them up
+   * to this time. From the first call on, this incarnation's state is marked complete no further.
+   */
+  public void vouchThrough(long time) {
+    outboxes().get(0).limitMarks(time);
+  }
+
   /** Stops or resumes sending, marks included, as if cut off. Recording goes on meanwhile. */
   public synchronized void holdBack(boolean hold) {
     held = hold;

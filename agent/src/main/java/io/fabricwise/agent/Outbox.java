@@ -57,6 +57,7 @@ final class Outbox {
   private long last;
   private long mark;
   private long acknowledgedMark;
+  private long markLimit = Long.MAX_VALUE;
 
   // When the oldest entry that was taken, and the oldest that was not, were appended.
   private long takenSince;
@@ -145,10 +146,16 @@ final class Outbox {
 
   /** Says that the entries so far are all there will be through this time. */
   synchronized void mark(long time) {
-    if (time > mark && time >= began) {
-      mark = time;
+    long through = Math.min(time, markLimit);
+    if (through > mark && through >= began) {
+      mark = through;
       wake();
     }
+  }
+
+  /** Keeps later marks from passing this time. */
+  synchronized void limitMarks(long time) {
+    markLimit = time;
   }
 
   /** Sends a mark alone, unless a batch has gone since {@code ticks}. False once it never will. */
@@ -194,8 +201,8 @@ final class Outbox {
           List.copyOf(builder.getEntriesList().subList(0, (int) (lastSeq - acknowledged)));
       builder.clearEntries().addAllEntries(good);
     }
-    if (clocked && horizon >= began) {
-      mark = Math.max(mark, horizon);
+    if (clocked && Math.min(horizon, markLimit) >= began) {
+      mark = Math.max(mark, Math.min(horizon, markLimit));
     }
     long through = lastSeq == last && failure == null ? mark : markInside(builder);
     frame.add(builder.setCompleteThrough(through).setClaimed(claim == null).build());
@@ -242,7 +249,8 @@ final class Outbox {
       return 0;
     }
     long time = RecordCodec.time(batch.getEntries(batch.getEntriesCount() - 1).toByteArray());
-    return time > began ? time - 1 : 0;
+    long through = Math.min(time - 1, markLimit);
+    return through >= began ? through : 0;
   }
 
   /** The lane is done with the last batch, whatever became of it, and may have the next. */

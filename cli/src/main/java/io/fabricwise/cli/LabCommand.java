@@ -12,7 +12,7 @@ import picocli.CommandLine.Command;
 @Command(
     name = "lab",
     description = "Does what demo does, on real switches or routers in network namespaces.",
-    subcommands = {})
+    subcommands = {OvsLabCommand.class})
 final class LabCommand {
   abstract static class Run extends ShowCommand {
     abstract Lab lab();

@@ -1,0 +1,64 @@
+package io.fabricwise.adapters.lab.ovs;
+
+import io.fabricwise.adapters.lab.Bench;
+import io.fabricwise.adapters.lab.Lab;
+import io.fabricwise.agent.Agent;
+import io.fabricwise.agent.AgentOptions;
+import io.fabricwise.client.ClusterFolder;
+import io.fabricwise.model.answer.Question;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/** Breaks an {@link OvsFabric} among decoys. The seed picks the fault and its line. */
+public final class OvsLab implements Lab {
+  /** With the second that a lost ping takes, longer than any loss needs to count as a fault. */
+  private static final Duration SETTLING = Duration.ofMillis(1_500);
+
+  @Override
+  public List<Need> needs() {
+    return OpenVswitch.NEEDS;
+  }
+
+  @Override
+  public Question run(Bench bench, ClusterFolder cluster, long seed, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    progress.accept("starting Open vSwitch with four leaves and two spines, in " + bench.folder());
+    Agent agent = bench.keep(Agent.connect(cluster, new AgentOptions()));
+    OvsFabric fabric = new OvsFabric(bench, agent, new SplittableRandom(seed));
+    progress.accept("rack 17 pings rack 903: all " + OvsFabric.SENDERS + " answered");
+    fabric.setLink(18, 1, false);
+    strike(fabric, OvsFault.values()[Math.floorMod(seed, OvsFault.values().length)], progress);
+    return Question.of("17", "903");
+  }
+
+  /** Returns once real pings have been lost to the fault, and it is old enough to ask about. */
+  public static OvsFault.Planted strike(OvsFabric fabric, OvsFault fault, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    fabric.decoy();
+    OvsFault.Planted planted = fault.plant(fabric);
+    fabric.decoy();
+    fabric.decoy();
+    progress.accept(
+        "breaking it among harmless changes, with " + planted.story() + ": " + planted.culprit());
+    Bench.await(
+        "pings to fail",
+        () -> {
+          int lost = fabric.lostPings();
+          if (lost > 0) {
+            progress.accept(
+                "rack 17 pings rack 903: " + lost + " of " + OvsFabric.SENDERS + " lost");
+          }
+          return lost > 0;
+        });
+    if (fault == OvsFault.REPAIRED_FILTER) {
+      planted.repair().run();
+      Bench.await("pings to be answered again", () -> fabric.lostPings() == 0);
+      progress.accept("repaired: all pings are answered again");
+    }
+    Thread.sleep(SETTLING);
+    return planted;
+  }
+}

@@ -1,0 +1,245 @@
+package io.fabricwise.adapters.openflow;
+
+import io.fabricwise.adapters.inventory.Inventory;
+import io.fabricwise.adapters.inventory.LinkMonitor;
+import io.fabricwise.adapters.openflow.Wiring.Peer;
+import io.fabricwise.agent.Device;
+import io.fabricwise.model.Cause;
+import io.fabricwise.model.Relations;
+import io.fabricwise.model.Source;
+import io.fabricwise.model.Tuple;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * What has been recorded of one switch. It outlives a connection, so that an entry that sat out a
+ * gap keeps its origin, and one that went in the gap gets its removal. Confined to one thread.
+ */
+final class Bridge {
+  private static final String INSTALL = "install";
+  private static final String WATCH_PORT = "watch_port";
+  private static final int MAX_WARNINGS = 20;
+
+  private record Held<T>(T entry, List<Tuple> tuples, List<Cause> origin) {}
+
+  private final String name;
+  private final Inventory inventory;
+  private final LinkMonitor links;
+  private final Consumer<String> log;
+  private final Wiring wiring;
+  private final Origins origins;
+  private final Translation translation;
+
+  private final Map<Flow.Key, Held<Flow>> flows = new LinkedHashMap<>();
+  private final Map<String, Held<Group>> groups = new LinkedHashMap<>();
+  private final Set<String> down = new HashSet<>();
+  private final Map<String, Cause> lastEvent = new HashMap<>();
+  private List<Tuple> deafPorts = List.of();
+  private int warnings;
+
+  Bridge(
+      String name, Inventory inventory, FlowFiles files, LinkMonitor links, Consumer<String> log) {
+    this.name = name;
+    this.inventory = inventory;
+    this.links = links;
+    this.log = log;
+    wiring = new Wiring(name, inventory);
+    origins = new Origins(name, inventory, files, wiring);
+    translation = new Translation(inventory, wiring);
+  }
+
+  /** Records the whole switch in a new incarnation. Returns how many flows it has. */
+  int restate(Device device, News whole) {
+    boolean firstContact = device.incarnation() == 1;
+    inventory.recordCables(device);
+    translation.outlets().forEach(outlet -> device.insert(outlet, Source.INVENTORY));
+    wiring.forgetPorts();
+    whole.ports.forEach(wiring::update);
+    down.clear();
+    deafPorts = List.of();
+    recordPorts(device);
+    for (Peer peer : wiring.peers()) {
+      if (wiring.portTo(peer).isEmpty()) {
+        log.accept(
+            name
+                + " has no port "
+                + peer.port()
+                + ", so the link to "
+                + peer.name()
+                + " counts as down");
+      } else if (!down.contains(peer.name())) {
+        links.up(name, peer.name()).ifPresent(repair -> lastEvent.put(peer.name(), repair));
+      }
+    }
+
+    recordGroups(device, Objects.requireNonNullElse(whole.groups, List.of()), true, firstContact);
+    Map<Flow.Key, Flow> present = new LinkedHashMap<>();
+    for (News.Update update : whole.flows) {
+      present.compute(update.flow().key(), (_, _) -> update.removed() ? null : update.flow());
+    }
+    List.copyOf(flows.keySet()).stream()
+        .filter(key -> !present.containsKey(key))
+        .forEach(key -> remove(device, key));
+    for (Flow flow : present.values()) {
+      Held<Flow> before = flows.get(flow.key());
+      List<Cause> origin =
+          before != null && before.entry().equals(flow)
+              ? before.origin()
+              : firstContact
+                  ? List.of()
+                  : origins.ofAdding(flow, before == null ? null : before.entry());
+      put(device, flow, List.of(), origin);
+    }
+    // Last, so that all of the above counts as the first recorded state.
+    translation.entrance().forEach(route -> device.insert(route, Source.INVENTORY));
+    device.restated();
+    return present.size();
+  }
+
+  void apply(Device device, News news) {
+    for (Port port : news.ports) {
+      if (wiring.update(port)) {
+        // No line asked for what a flow means once its port has another number.
+        for (Held<Flow> held : List.copyOf(flows.values())) {
+          if (!translation.of(held.entry()).equals(held.tuples())) {
+            put(device, held.entry(), held.tuples(), List.of());
+          }
+        }
+      }
+      recordPorts(device);
+      reviewBuckets(device, port);
+    }
+    if (news.groups != null) {
+      recordGroups(device, news.groups, false, false);
+    }
+    for (News.Update update : news.flows) {
+      Flow flow = update.flow();
+      Held<Flow> before = flows.get(flow.key());
+      if (update.removed()) {
+        remove(device, flow.key());
+      } else if (before == null) {
+        put(device, flow, List.of(), origins.ofAdding(flow, null));
+      } else if (!before.entry().equals(flow)) {
+        put(device, flow, before.tuples(), origins.ofAdding(flow, before.entry()));
+      }
+    }
+  }
+
+  private void put(Device device, Flow flow, List<Tuple> before, List<Cause> origin) {
+    List<Tuple> tuples = translation.of(flow);
+    flows.put(flow.key(), new Held<>(flow, tuples, origin));
+    replace(device, before, tuples, INSTALL, origin);
+    if (tuples.getFirst().find(Translation.UNMODELLED) != null && warnings++ < MAX_WARNINGS) {
+      log.accept(
+          "%s: table=%d,priority=%d,%s cannot be modelled (%s); answers that meet it are incomplete"
+              .formatted(
+                  name,
+                  flow.key().table(),
+                  flow.key().priority(),
+                  flow.key().match(),
+                  tuples.getFirst().text(Translation.UNMODELLED)));
+    }
+  }
+
+  private void remove(Device device, Flow.Key key) {
+    Held<Flow> gone = flows.remove(key);
+    if (gone != null) {
+      replace(device, gone.tuples(), List.of(), INSTALL, origins.ofRemoving(gone.entry()));
+    }
+  }
+
+  private void recordGroups(
+      Device device, List<Group> all, boolean restating, boolean firstContact) {
+    Set<String> gone = new HashSet<>(groups.keySet());
+    for (Group group : all) {
+      gone.remove(group.id());
+      Held<Group> before = groups.get(group.id());
+      boolean same = before != null && before.entry().equals(group);
+      if (restating || !same) {
+        List<Cause> origin =
+            before != null && same
+                ? before.origin()
+                : firstContact ? List.of() : origins.ofAdding(group);
+        List<Tuple> members = translation.of(group);
+        List<Tuple> earlier = new ArrayList<>(before == null ? List.of() : before.tuples());
+        if (restating) {
+          earlier.removeIf(member -> same || members.contains(member));
+        }
+        groups.put(group.id(), new Held<>(group, members, origin));
+        replace(device, earlier, members, INSTALL, origin);
+      }
+    }
+    for (Held<Group> held : List.copyOf(groups.values())) {
+      if (gone.contains(held.entry().id())) {
+        groups.remove(held.entry().id());
+        replace(device, held.tuples(), List.of(), INSTALL, origins.ofRemoving(held.entry()));
+      }
+    }
+  }
+
+  /** A group steers around a port that it watches, and says nothing of it. */
+  private void reviewBuckets(Device device, Port port) {
+    List<Cause> event =
+        wiring.behind(port.number()).map(peer -> lastEvent.get(peer.name())).stream().toList();
+    groups.replaceAll(
+        (_, held) -> {
+          List<Tuple> members = translation.of(held.entry());
+          List<Tuple> both =
+              Stream.concat(held.tuples().stream(), members.stream()).distinct().toList();
+          List<Cause> causes =
+              event.isEmpty()
+                  ? event
+                  : Stream.concat(event.stream(), held.origin().stream()).toList();
+          replace(device, held.tuples(), both, WATCH_PORT, causes);
+          replace(device, both, members, WATCH_PORT, event);
+          return new Held<>(held.entry(), members, held.origin());
+        });
+  }
+
+  private void recordPorts(Device device) {
+    for (Peer peer : wiring.peers()) {
+      Tuple tuple = Tuple.of(Relations.PORT_DOWN, Map.of("peer", peer.name()), Map.of());
+      boolean sends = wiring.portTo(peer).filter(Port::sends).isPresent();
+      if (!sends && down.add(peer.name())) {
+        Cause failure = links.down(name, peer.name());
+        lastEvent.put(peer.name(), failure);
+        device.derive(tuple, "port_status", List.of(failure));
+      } else if (sends && down.remove(peer.name())) {
+        Cause repair = links.up(name, peer.name()).orElseThrow();
+        lastEvent.put(peer.name(), repair);
+        device.underive(tuple, "port_status", List.of(repair));
+      }
+    }
+    List<Tuple> deaf = translation.deafPorts();
+    replace(device, deafPorts, deaf, INSTALL, List.of());
+    deafPorts = deaf;
+  }
+
+  /** Adds before it removes, so that no loss is recorded that never happened. */
+  private static void replace(
+      Device device, List<Tuple> before, List<Tuple> now, String rule, List<Cause> causes) {
+    for (Tuple tuple : now.stream().filter(each -> !before.contains(each)).toList()) {
+      if (causes.isEmpty()) {
+        device.insert(tuple, null);
+      } else {
+        device.derive(tuple, rule, causes);
+      }
+    }
+    List<Tuple.Key> kept = before.isEmpty() ? List.of() : now.stream().map(Tuple::key).toList();
+    for (Tuple tuple : before.stream().filter(each -> !kept.contains(each.key())).toList()) {
+      if (causes.isEmpty()) {
+        device.delete(tuple, null);
+      } else {
+        device.underive(tuple, rule, causes);
+      }
+    }
+  }
+}

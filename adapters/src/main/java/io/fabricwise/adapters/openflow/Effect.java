@@ -1,0 +1,61 @@
+package io.fabricwise.adapters.openflow;
+
+import io.fabricwise.model.Prefix;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a list of actions does to a packet's way.
+ *
+ * @param target a port, group or table; or what it is that cannot be modelled
+ * @param to the packet's new destination, if it gets one
+ */
+record Effect(Kind kind, String target, @Nullable Prefix to) {
+  enum Kind {
+    DROP,
+    OUTPUT,
+    GROUP,
+    GOTO,
+    UNMODELLED
+  }
+
+  static Effect unmodelled(String what) {
+    return new Effect(Kind.UNMODELLED, what, null);
+  }
+
+  /** Text and wire name unmodelled actions differently, so any two of those count as alike. */
+  boolean isLike(Effect other) {
+    return equals(other) || (kind == Kind.UNMODELLED && other.kind == kind);
+  }
+
+  /** Takes the actions in order. Those that cannot change the packet's way are left out. */
+  static final class Builder {
+    private @Nullable Effect effect;
+    private @Nullable Prefix to;
+
+    void send(Kind kind, String target) {
+      if (effect == null) {
+        effect = new Effect(kind, target, to);
+      } else {
+        unknown("more than one output");
+      }
+    }
+
+    void rewrite(Prefix address) {
+      if (effect == null) {
+        to = address;
+      } else {
+        unknown("a rewrite after an output");
+      }
+    }
+
+    void unknown(String what) {
+      if (effect == null || effect.kind() != Kind.UNMODELLED) {
+        effect = unmodelled(what);
+      }
+    }
+
+    Effect build() {
+      return effect == null ? new Effect(Kind.DROP, "", null) : effect;
+    }
+  }
+}

@@ -1,0 +1,197 @@
+package io.fabricwise.adapters.openflow;
+
+import static io.fabricwise.model.Checks.require;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fabricwise.adapters.Bytes;
+import io.fabricwise.model.BadInputException;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The few OpenFlow 1.4 messages that watching a switch takes. */
+@SuppressWarnings("ByteBufferBackingArray") // Each buffer is allocated here, to its exact size.
+final class Messages {
+  static final int VERSION = 5;
+  static final int HEADER_BYTES = 8;
+
+  static final int HELLO = 0;
+  static final int ERROR = 1;
+  static final int ECHO_REQUEST = 2;
+  static final int ECHO_REPLY = 3;
+  static final int GET_CONFIG_REQUEST = 7;
+  static final int GET_CONFIG_REPLY = 8;
+  static final int BARRIER_REQUEST = 20;
+  static final int BARRIER_REPLY = 21;
+  private static final int SET_CONFIG = 9;
+  private static final int PORT_STATUS = 12;
+  private static final int MULTIPART_REQUEST = 18;
+  private static final int MULTIPART_REPLY = 19;
+  private static final int SET_ASYNC = 28;
+  private static final int REQUEST_FORWARD = 32;
+
+  private static final int GROUP_DESC = 7;
+  private static final int PORT_DESC = 13;
+  private static final int FLOW_MONITOR = 16;
+
+  private static final int FLOW_REMOVED = 2;
+  private static final int FLOW_MODIFIED = 3;
+  private static final int PAUSED = 5;
+  private static final int PORT_DELETED = 1;
+  private static final int ANY = -1;
+
+  private Messages() {}
+
+  static int type(byte[] message) {
+    return message[1] & 0xff;
+  }
+
+  static byte[] bare(int type) {
+    return message(type, 0).array();
+  }
+
+  /** Asks for changes of ports and groups, and for no packets. */
+  static byte[] setAsync() {
+    ByteBuffer out = message(SET_ASYNC, 12 * 8);
+    for (int property = 0; property < 12; property++) {
+      int reasons =
+          switch (property / 2) {
+            case 1 -> 0b111; // Ports that are added, deleted or modified.
+            case 5 -> 0b1; // Other connections' group changes.
+            default -> 0;
+          };
+      out.putShort((short) property).putShort((short) 8).putInt(reasons);
+    }
+    return out.array();
+  }
+
+  /**
+   * Open vSwitch volunteers nothing until the connection has a packet-in length. The same message
+   * sets how the whole switch treats fragments, so it repeats the flags that the switch gave.
+   */
+  static byte[] setConfig(byte[] configReply) {
+    require(configReply.length >= HEADER_BYTES + 2, "the switch's configuration is cut short");
+    return message(SET_CONFIG, 4).put(configReply, HEADER_BYTES, 2).putShort((short) 128).array();
+  }
+
+  static byte[] listPorts() {
+    return multipart(PORT_DESC, 0).array();
+  }
+
+  static byte[] listGroups() {
+    return multipart(GROUP_DESC, 0).array();
+  }
+
+  /** Every table's flows now, then each add, delete and modify, with the instructions. */
+  static byte[] monitorFlows() {
+    ByteBuffer out = multipart(FLOW_MONITOR, 24);
+    out.putInt(0).putInt(ANY).putInt(ANY).putShort((short) 0x1f).put((byte) ANY).put((byte) 0);
+    return out.putShort((short) 1).putShort((short) 4).array();
+  }
+
+  private static ByteBuffer message(int type, int bodyBytes) {
+    int length = HEADER_BYTES + bodyBytes;
+    return ByteBuffer.allocate(length)
+        .put((byte) VERSION)
+        .put((byte) type)
+        .putShort((short) length)
+        .putInt(0);
+  }
+
+  private static ByteBuffer multipart(int type, int bodyBytes) {
+    return message(MULTIPART_REQUEST, 8 + bodyBytes).putShort((short) type).put(new byte[6]);
+  }
+
+  /** Adds what a message says about the tables. An error from the switch is bad input. */
+  static void read(byte[] message, News news) {
+    try {
+      ByteBuffer in = ByteBuffer.wrap(message);
+      Bytes.skip(in, HEADER_BYTES);
+      switch (type(message)) {
+        case ERROR ->
+            throw new BadInputException(
+                "the switch refused a request (error type %d, code %d): it must speak OpenFlow 1.4, with the flow monitor"
+                    .formatted(Bytes.u16(in), Bytes.u16(in)));
+        case MULTIPART_REPLY -> readList(in, news);
+        case PORT_STATUS -> {
+          boolean deleted = Bytes.take(in, 8).get() == PORT_DELETED;
+          Port port = port(in);
+          news.ports.add(deleted ? port.deleted() : port);
+        }
+        case REQUEST_FORWARD -> news.groupsChanged = true;
+        default -> {}
+      }
+    } catch (BufferUnderflowException e) {
+      throw new BadInputException("an OpenFlow message is cut short", e);
+    }
+  }
+
+  private static void readList(ByteBuffer in, News news) {
+    switch (Bytes.u16(Bytes.take(in, 8))) {
+      case PORT_DESC -> {
+        while (in.hasRemaining()) {
+          news.ports.add(port(in));
+        }
+      }
+      case GROUP_DESC -> {
+        List<Group> groups = news.groups == null ? new ArrayList<>() : news.groups;
+        while (in.hasRemaining()) {
+          groups.add(group(Bytes.take(in, Bytes.u16(in) - 2)));
+        }
+        news.groups = groups;
+      }
+      case FLOW_MONITOR -> {
+        while (in.hasRemaining()) {
+          update(Bytes.take(in, Bytes.u16(in) - 2), news);
+        }
+      }
+      default -> {}
+    }
+  }
+
+  private static void update(ByteBuffer in, News news) {
+    int event = Bytes.u16(in);
+    news.paused |= event == PAUSED;
+    if (event <= FLOW_MODIFIED) {
+      int table = Bytes.take(in, 6).get() & 0xff;
+      int priority = Bytes.u16(Bytes.take(in, 6));
+      long cookie = in.getLong();
+      Flow.Key key = new Flow.Key(table, priority, FlowWire.match(in));
+      news.flows.add(
+          new News.Update(new Flow(key, cookie, FlowWire.instructions(in)), event == FLOW_REMOVED));
+    }
+  }
+
+  private static Port port(ByteBuffer whole) {
+    String number = Bytes.u32Text(whole);
+    ByteBuffer in = Bytes.take(whole, Bytes.u16(whole) - 6);
+    Bytes.skip(in, 10);
+    String name = UTF_8.decode(Bytes.take(in, 16)).toString().split("\0", -1)[0];
+    int config = in.getInt();
+    int state = in.getInt();
+    boolean up = (config & 1) == 0 && (state & 1) == 0;
+    boolean forwards = (config & 32) == 0;
+    return new Port(number, name, up && forwards, up && (state & 4) != 0, (config & 4) != 0);
+  }
+
+  private static Group group(ByteBuffer in) {
+    int number = Bytes.take(in, 2).get() & 0xff;
+    String id = Bytes.u32Text(in);
+    require(number < Group.Type.values().length, "group %s has the unknown type %d", id, number);
+    Group.Type type = Group.Type.values()[number];
+    List<Group.Bucket> buckets = new ArrayList<>();
+    while (in.hasRemaining()) {
+      ByteBuffer bucket = Bytes.take(in, Bytes.u16(in) - 2);
+      int weight = Bytes.u16(bucket);
+      int watched = bucket.getInt();
+      boolean watchesGroup = Bytes.take(bucket, 8).getInt() != ANY;
+      Effect effect = watchesGroup ? Effect.unmodelled("watch_group") : FlowWire.actions(bucket);
+      if (weight > 0 || type != Group.Type.SELECT) {
+        buckets.add(
+            new Group.Bucket(watched == ANY ? "" : Integer.toUnsignedString(watched), effect));
+      }
+    }
+    return new Group(id, type, buckets);
+  }
+}

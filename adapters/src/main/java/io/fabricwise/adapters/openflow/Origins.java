@@ -1,0 +1,91 @@
+package io.fabricwise.adapters.openflow;
+
+import io.fabricwise.adapters.inventory.Inventory;
+import io.fabricwise.model.Cause;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Tuple;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds who asked for a change on one switch. A cookie alone is no proof, since an entry keeps it
+ * when someone else modifies the entry. No causes means an unrecorded origin.
+ */
+final class Origins {
+  private final String name;
+  private final String stem;
+  private final Optional<String> controller;
+  private final FlowFiles files;
+  private final Wiring wiring;
+  private final FlowSyntax syntax;
+
+  Origins(String name, Inventory inventory, FlowFiles files, Wiring wiring) {
+    this.name = name;
+    this.stem = inventory.setting(name, "files").orElse(name);
+    this.controller = inventory.setting(name, "controller");
+    this.files = files;
+    this.wiring = wiring;
+    this.syntax = new FlowSyntax(wiring::number);
+  }
+
+  List<Cause> ofAdding(Flow flow, @Nullable Flow replaced) {
+    boolean ownCookie = replaced == null || replaced.cookie() != flow.cookie();
+    return causes(
+        line(flow, files::asking).or(() -> ownCookie ? claim("cookie", flow) : Optional.empty()));
+  }
+
+  List<Cause> ofRemoving(Flow flow) {
+    return causes(line(flow, files::withdrawing).or(() -> claim("cookie_withdrawn", flow)));
+  }
+
+  List<Cause> ofAdding(Group group) {
+    return causes(files.asking(key(group), says(group)));
+  }
+
+  List<Cause> ofRemoving(Group group) {
+    return causes(files.withdrawing(key(group), says(group)));
+  }
+
+  private Tuple.Key key(Group group) {
+    return FlowFiles.key(stem + FlowFiles.GROUPS, group.id());
+  }
+
+  private Predicate<String> says(Group group) {
+    return text -> syntax.group(text).filter(group::equals).isPresent();
+  }
+
+  /** A line may give the input port by its number or by its name. */
+  private Optional<Cause> line(
+      Flow flow, BiFunction<Tuple.Key, Predicate<String>, Optional<RecordId>> search) {
+    Flow.Key key = flow.key();
+    return Stream.of(key.match().inPort(), wiring.name(key.match().inPort()))
+        .distinct()
+        .map(port -> new Flow.Key(key.table(), key.priority(), key.match().onPort(port)))
+        .map(written -> FlowFiles.key(stem + FlowFiles.FLOWS, written))
+        .<Cause>flatMap(
+            line ->
+                search
+                    .apply(line, text -> syntax.flow(text).filter(flow::isLike).isPresent())
+                    .stream())
+        .findFirst();
+  }
+
+  private Optional<Cause> claim(String relation, Flow flow) {
+    return controller
+        .filter(_ -> flow.cookie() != 0)
+        .map(
+            device ->
+                new Cause.ByKey(
+                    device,
+                    Tuple.Key.of(relation, Map.of("switch", name, "cookie", flow.cookieText()))));
+  }
+
+  private static List<Cause> causes(Optional<? extends Cause> cause) {
+    return cause.<List<Cause>>map(List::of).orElse(List.of());
+  }
+}

@@ -1,0 +1,154 @@
+package io.fabricwise.adapters.openflow;
+
+import io.fabricwise.adapters.AdapterLoop;
+import io.fabricwise.agent.Agent;
+import io.fabricwise.agent.Device;
+import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.Times;
+import java.io.IOException;
+import java.net.SocketAddress;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Watches one switch in rounds. A round sends a barrier and records all that comes before its
+ * reply, so the device is then complete through the time at which the barrier was sent, and no
+ * further.
+ */
+final class SwitchSession implements AdapterLoop.Session {
+  private static final Duration IDLE_ROUND = Duration.ofMillis(100);
+  private static final Duration SILENCE_LIMIT = Duration.ofSeconds(10);
+
+  /** An update carries no time. One that may be older than this is not passed off as new. */
+  private static final long LATE_MICROS = 2 * Times.SECOND;
+
+  private static final int MAX_UPDATES = 2_000_000;
+
+  private final Agent agent;
+  private final SocketAddress address;
+  private final Bridge bridge;
+  private final FlowFiles files;
+  private final Consumer<String> log;
+
+  SwitchSession(
+      Agent agent, SocketAddress address, Bridge bridge, FlowFiles files, Consumer<String> log) {
+    this.agent = agent;
+    this.address = address;
+    this.bridge = bridge;
+    this.files = files;
+    this.log = log;
+  }
+
+  @Override
+  public void run(Supplier<Device> opener) throws IOException, InterruptedException {
+    try (Connection connection = Connection.open(address)) {
+      News whole = new News();
+      subscribe(connection, whole);
+      finishRound(connection, whole);
+      refreshFiles();
+      Device device = opener.get();
+      device.vouchThrough(0);
+      int flows = bridge.restate(device, whole);
+      long heard = agent.now();
+      log.accept(device.name() + ": recording, from " + flows + " flows");
+      boolean groupsChanged = whole.groupsChanged;
+      for (boolean first = true; ; first = false) {
+        News news = new News();
+        news.groupsChanged = groupsChanged;
+        byte[] message = connection.receive(groupsChanged || first ? Duration.ZERO : IDLE_ROUND);
+        if (message != null) {
+          take(connection, message, news);
+        }
+        if (device.isStopped()) {
+          throw new IOException("its recording was ended");
+        }
+        long asked = agent.now();
+        finishRound(connection, news);
+        if (!news.isEmpty()) {
+          refreshFiles();
+          if (agent.now() - heard > LATE_MICROS) {
+            throw new IOException("changes were heard too late to be dated, which leaves a gap");
+          }
+          bridge.apply(device, news);
+        }
+        groupsChanged = news.groupsChanged;
+        if (!groupsChanged) {
+          device.vouchThrough(asked);
+        }
+        heard = asked;
+      }
+    }
+  }
+
+  private void subscribe(Connection connection, News news)
+      throws IOException, InterruptedException {
+    connection.send(Messages.bare(Messages.HELLO));
+    byte[] hello = await(connection, Messages.HELLO, news);
+    if (hello[0] < Messages.VERSION) {
+      throw new IOException(
+          "the switch does not offer OpenFlow 1.4: add OpenFlow14 to the bridge's protocols");
+    }
+    connection.send(Messages.setAsync());
+    connection.send(Messages.bare(Messages.GET_CONFIG_REQUEST));
+    connection.send(Messages.setConfig(await(connection, Messages.GET_CONFIG_REPLY, news)));
+    connection.send(Messages.listPorts());
+    connection.send(Messages.monitorFlows());
+    news.groupsChanged = true;
+  }
+
+  /**
+   * The monitor leaves groups out, so their table is read again whenever someone has written it.
+   */
+  private void finishRound(Connection connection, News news)
+      throws IOException, InterruptedException {
+    connection.send(Messages.bare(Messages.BARRIER_REQUEST));
+    await(connection, Messages.BARRIER_REPLY, news);
+    if (news.groupsChanged) {
+      news.groupsChanged = false;
+      connection.send(Messages.listGroups());
+      connection.send(Messages.bare(Messages.BARRIER_REQUEST));
+      await(connection, Messages.BARRIER_REPLY, news);
+    }
+  }
+
+  private byte[] await(Connection connection, int type, News news)
+      throws IOException, InterruptedException {
+    while (true) {
+      byte[] message = connection.receive(SILENCE_LIMIT);
+      if (message == null) {
+        throw new IOException(
+            "the switch has not answered for " + SILENCE_LIMIT.toSeconds() + " s");
+      } else if (Messages.type(message) == type) {
+        return message;
+      }
+      take(connection, message, news);
+    }
+  }
+
+  private static void take(Connection connection, byte[] message, News news) throws IOException {
+    if (Messages.type(message) == Messages.ECHO_REQUEST) {
+      message[1] = Messages.ECHO_REPLY;
+      connection.send(message);
+      return;
+    }
+    Messages.read(message, news);
+    if (news.paused) {
+      throw new IOException("the switch paused its flow monitor, which leaves a gap");
+    } else if (news.flows.size()
+            + news.ports.size()
+            + (news.groups == null ? 0 : news.groups.size())
+        > MAX_UPDATES) {
+      throw new IOException("the switch sent more than " + MAX_UPDATES + " entries at once");
+    }
+  }
+
+  /** A file is saved before it is applied, so it must be read after its flows were heard of. */
+  private void refreshFiles() {
+    try {
+      files.refresh();
+    } catch (IOException | BadInputException _) {
+      // The files' own loop reports this. Meanwhile new entries have no recorded origin.
+    }
+  }
+}

@@ -1,0 +1,225 @@
+package io.fabricwise.adapters.openflow;
+
+import io.fabricwise.adapters.inventory.Inventory;
+import io.fabricwise.adapters.openflow.Effect.Kind;
+import io.fabricwise.adapters.openflow.Wiring.Peer;
+import io.fabricwise.model.Prefix;
+import io.fabricwise.model.Relations;
+import io.fabricwise.model.Tuple;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Says in the standard forwarding relations what one switch's flows, groups and ports mean. */
+final class Translation {
+  /** The value field that says why an entry cannot be modelled. */
+  static final String UNMODELLED = "unmodelled";
+
+  private static final int ABOVE_EVERY_FLOW = 65_536;
+
+  private final Wiring wiring;
+
+  /** All of IPv4, all of IPv6, or both: whichever the racks use. */
+  private final List<Prefix> families;
+
+  Translation(Inventory inventory, Wiring wiring) {
+    this.wiring = wiring;
+    families =
+        inventory.racks().stream().map(rack -> rack.prefix().withLength(0)).distinct().toList();
+  }
+
+  /** The routes that hand every packet to table 0. */
+  List<Tuple> entrance() {
+    return families.stream()
+        .map(
+            all ->
+                Tuple.of(
+                    Relations.ROUTE,
+                    Map.of("table", "pinned", "dst", all, "name", "openflow"),
+                    Map.of("action", "flows", "via", "0")))
+        .toList();
+  }
+
+  List<Tuple> outlets() {
+    return wiring.peers().stream()
+        .flatMap(
+            peer ->
+                peer.racks().stream()
+                    .map(
+                        rack ->
+                            Tuple.of(
+                                Relations.OUTLET,
+                                Map.of("name", peer.name(), "prefix", rack),
+                                Map.of())))
+        .toList();
+  }
+
+  /**
+   * Nearly always one tuple. A flow that no rack's packets can match is kept as another relation.
+   */
+  List<Tuple> of(Flow flow) {
+    Match match = flow.key().match();
+    Peer sender = match.inPort().isEmpty() ? null : wiring.behind(match.inPort()).orElse(null);
+    boolean named = sender != null && sender.namesItself();
+    boolean outlet = sender != null && !sender.racks().isEmpty();
+    String from = sender == null ? "*" : named ? sender.name() : "";
+    Effect effect =
+        sender != null && !named && !outlet
+            ? Effect.unmodelled("in_port, for a neighbour that is no OpenFlow switch")
+            : modelled(flow);
+    List<Tuple> tuples = new ArrayList<>(1);
+    for (Prefix all : sender == null && !match.inPort().isEmpty() ? List.<Prefix>of() : families) {
+      Prefix src = Objects.requireNonNullElse(match.src(), all);
+      Prefix dst = Objects.requireNonNullElse(match.dst(), all);
+      if (match.ethType() == Match.ANY || match.ethType() == (all.v6() ? Match.IPV6 : Match.IPV4)) {
+        for (Prefix source :
+            sender != null && outlet ? within(src, sender.racks()) : List.of(src)) {
+          tuples.add(entry(flow, from, source, dst, effect));
+        }
+      }
+    }
+    return tuples.isEmpty()
+        ? List.of(
+            Tuple.of(
+                "other_flow",
+                Map.of(
+                    "table",
+                    flow.key().table(),
+                    "priority",
+                    flow.key().priority(),
+                    "name",
+                    match.toString()),
+                Map.of("cookie", flow.cookieText())))
+        : tuples;
+  }
+
+  private static List<Prefix> within(Prefix src, List<Prefix> racks) {
+    return racks.stream()
+        .filter(src::overlaps)
+        .map(rack -> rack.contains(src) ? src : rack)
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * A traced packet has a port but no protocol. It stands for TCP, so a flow for one TCP port is
+   * exact; the other ports stand for everything else too. A drop is true whatever it drops.
+   */
+  private Effect modelled(Flow flow) {
+    Match match = flow.key().match();
+    Effect effect = flow.effect();
+    boolean tcp = match.protocol() == Match.TCP;
+    boolean onePort = match.port() > 0;
+    boolean exact = effect.kind() == Kind.DROP ? tcp || onePort : tcp && onePort;
+    if (!match.rest().isEmpty()) {
+      return Effect.unmodelled("the match " + match.rest().getFirst());
+    } else if (match.port() == 0 || (match.protocol() != Match.ANY && !exact)) {
+      return Effect.unmodelled("the match on IP protocol " + match.protocol());
+    } else if (effect.kind() == Kind.GOTO
+        && !isLater(Integer.parseInt(effect.target()), flow.key().table())) {
+      return Effect.unmodelled("a resubmit to no later table");
+    } else if (effect.kind() == Kind.OUTPUT && wiring.nextHop(effect.target()).isEmpty()) {
+      return Effect.unmodelled("output to " + wiring.describe(effect.target()));
+    }
+    return effect;
+  }
+
+  /** A resubmit to table 255 means the same table. */
+  private static boolean isLater(int table, int than) {
+    return table > than && table != 255;
+  }
+
+  private Tuple entry(Flow flow, String from, Prefix src, Prefix dst, Effect effect) {
+    Match match = flow.key().match();
+    boolean filters =
+        match.src() != null || match.protocol() != Match.ANY || !match.inPort().isEmpty();
+    Map<String, Object> value = new HashMap<>();
+    value.put(
+        "action",
+        switch (effect.kind()) {
+          case DROP -> filters ? "deny" : "discard";
+          case OUTPUT -> "next";
+          case GROUP -> "group";
+          case GOTO -> "goto";
+          case UNMODELLED -> UNMODELLED;
+        });
+    value.put(
+        "via",
+        switch (effect.kind()) {
+          case OUTPUT -> wiring.nextHop(effect.target());
+          case GROUP, GOTO -> effect.target();
+          case DROP, UNMODELLED -> "";
+        });
+    Prefix to = effect.to();
+    value.put("to", to != null && to.v6() == dst.v6() ? to : dst.withLength(0));
+    value.put("cookie", flow.cookieText());
+    if (effect.kind() == Kind.UNMODELLED) {
+      value.put(UNMODELLED, effect.target());
+    }
+    Flow.Key key = flow.key();
+    return Tuple.of(
+        Relations.FLOW,
+        Map.of(
+            "table",
+            key.table(),
+            "priority",
+            key.priority(),
+            "from",
+            from,
+            "src",
+            src,
+            "dst",
+            dst,
+            "port",
+            Math.max(0, match.port()),
+            "name",
+            match.toString()),
+        value);
+  }
+
+  /** The members that the switch would use now. One with no name cannot be modelled. */
+  List<Tuple> of(Group group) {
+    Stream<Group.Bucket> live = group.buckets().stream().filter(this::isLive);
+    Stream<String> nextHops =
+        switch (group.type()) {
+          case SELECT -> live.map(this::nextHop);
+          case FAST_FAILOVER -> live.limit(1).map(this::nextHop);
+          case ALL, INDIRECT ->
+              group.buckets().size() > 1
+                  ? Stream.of("")
+                  : group.buckets().stream().map(this::nextHop);
+        };
+    return nextHops
+        .distinct()
+        .map(
+            next -> Tuple.of(Relations.MEMBER, Map.of("group", group.id(), "next", next), Map.of()))
+        .toList();
+  }
+
+  private boolean isLive(Group.Bucket bucket) {
+    return bucket.watched().isEmpty()
+        || wiring.port(bucket.watched()).filter(Port::live).isPresent();
+  }
+
+  private String nextHop(Group.Bucket bucket) {
+    return bucket.effect().kind() == Kind.OUTPUT ? wiring.nextHop(bucket.effect().target()) : "";
+  }
+
+  /** A port that is set to receive nothing acts as a flow above all others. */
+  List<Tuple> deafPorts() {
+    List<Tuple> tuples = new ArrayList<>();
+    for (Peer peer : wiring.peers()) {
+      for (Port port : wiring.portTo(peer).filter(Port::deaf).stream().toList()) {
+        Match match = new Match.Builder().build().onPort(port.number());
+        tuples.addAll(
+            of(
+                new Flow(
+                    new Flow.Key(0, ABOVE_EVERY_FLOW, match), 0, new Effect.Builder().build())));
+      }
+    }
+    return tuples;
+  }
+}

@@ -1,0 +1,139 @@
+package io.fabricwise.adapters.openflow;
+
+import static io.fabricwise.model.Checks.require;
+
+import io.fabricwise.adapters.inventory.Inventory;
+import io.fabricwise.model.Prefix;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** One switch's ports, and what the inventory says is behind each. */
+final class Wiring {
+  private static final Map<String, String> RESERVED =
+      Map.of(
+          "in_port", "4294967288",
+          "table", "4294967289",
+          "normal", "4294967290",
+          "flood", "4294967291",
+          "all", "4294967292",
+          "controller", "4294967293",
+          "local", "4294967294");
+
+  /**
+   * A neighbour, or an outlet: a port that racks hang off.
+   *
+   * @param port as the inventory gives it
+   * @param racks empty for a neighbour
+   * @param namesItself whether it forwards by flow tables, whose packets say who sent them
+   */
+  record Peer(String name, String port, List<Prefix> racks, boolean namesItself) {}
+
+  private final Map<String, Peer> peers = new LinkedHashMap<>();
+  private final Map<String, Port> ports = new HashMap<>();
+  private final Map<String, String> numbers = new HashMap<>();
+
+  Wiring(String device, Inventory inventory) {
+    Set<String> neighbours = new HashSet<>();
+    for (Inventory.Link link : inventory.linksOf(device)) {
+      String far = link.far().device();
+      String port = link.near().port();
+      require(
+          !port.isEmpty(), "the link from %s to %s needs a port, as in %s:1", device, far, device);
+      require(
+          neighbours.add(far), "%s has two links to %s, which cannot be told apart", device, far);
+      peers.put(
+          port,
+          new Peer(
+              far, port, List.of(), inventory.setting(far, OpenFlowAdapter.ADDRESS).isPresent()));
+    }
+    for (Inventory.Rack rack : inventory.racksOf(device)) {
+      String port = rack.at().port();
+      require(!port.isEmpty(), "rack %d needs a port, as in %s:1", rack.number(), device);
+      // One rack may have prefixes on several ports, so the rack's name alone would not do.
+      String name = "rack-" + rack.number();
+      boolean taken = peers.values().stream().anyMatch(peer -> peer.name().equals(name));
+      peers
+          .computeIfAbsent(
+              port, _ -> new Peer(taken ? name + ":" + port : name, port, new ArrayList<>(), false))
+          .racks()
+          .add(rack.prefix());
+    }
+  }
+
+  Collection<Peer> peers() {
+    return peers.values();
+  }
+
+  void forgetPorts() {
+    ports.clear();
+    numbers.clear();
+  }
+
+  /** Returns whether a number now stands for another port than before. */
+  boolean update(Port port) {
+    Port before = ports.put(port.number(), port);
+    if (before != null && before.name().equals(port.name())) {
+      return false;
+    } else if (before != null) {
+      numbers.remove(before.name());
+    }
+    String earlier = numbers.put(port.name(), port.number());
+    if (earlier != null) {
+      ports.remove(earlier);
+    }
+    return true;
+  }
+
+  /** A port's number, given that or its name. */
+  String number(String word) {
+    String known = numbers.get(word);
+    return known != null && !word.matches("\\d+")
+        ? known
+        : RESERVED.getOrDefault(word.toLowerCase(Locale.ROOT), word);
+  }
+
+  String name(String number) {
+    return port(number).map(Port::name).orElse(number);
+  }
+
+  Optional<Port> port(String number) {
+    return Optional.ofNullable(ports.get(number));
+  }
+
+  Optional<Port> portTo(Peer peer) {
+    return port(number(peer.port()));
+  }
+
+  Optional<Peer> behind(String number) {
+    return Optional.ofNullable(peers.get(number))
+        .or(() -> Optional.ofNullable(peers.get(name(number))));
+  }
+
+  /**
+   * Where a packet goes that is output to this port. It is empty if that is not known, and names no
+   * link if there is no such port.
+   */
+  String nextHop(String number) {
+    return behind(number)
+        .map(Peer::name)
+        .orElse(
+            ports.containsKey(number) || RESERVED.containsValue(number) ? "" : "port " + number);
+  }
+
+  /** The name that ovs-ofctl has for a port, for messages. */
+  String describe(String number) {
+    return RESERVED.entrySet().stream()
+        .filter(each -> each.getValue().equals(number))
+        .map(each -> each.getKey().toUpperCase(Locale.ROOT))
+        .findFirst()
+        .orElse(name(number) + ", which is not in the inventory");
+  }
+}

@@ -1,0 +1,5 @@
+/**
+ * Records Open vSwitch from its OpenFlow 1.4 flow monitor. Each entry becomes a {@code flow} tuple
+ * that cites the line or the derivation that asked for it, and no other. The adapter only reads.
+ */
+package io.fabricwise.adapters.openflow;

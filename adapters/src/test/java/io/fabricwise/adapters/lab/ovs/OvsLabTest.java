@@ -1,0 +1,59 @@
+package io.fabricwise.adapters.lab.ovs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import io.fabricwise.adapters.LiveHistory;
+import io.fabricwise.adapters.lab.Bench;
+import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.answer.Verdict;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** One fabric takes every fault in turn, so each earlier fault and repair is one more decoy. */
+class OvsLabTest {
+  private static final LiveHistory LIVE = new LiveHistory();
+  private static Bench bench;
+  private static OvsFabric fabric;
+
+  @BeforeAll
+  static void build() throws Exception {
+    Bench.obstacle(OpenVswitch.NEEDS).ifPresent(why -> abort(why));
+    bench = new Bench();
+    fabric =
+        new OvsFabric(
+            bench, bench.keep(LIVE.newAgent()), new SplittableRandom(Long.getLong("seed", 1)));
+    fabric.setLink(18, 1, false);
+  }
+
+  @AfterAll
+  static void nothingIsLeftBehind() throws Exception {
+    if (bench != null) {
+      bench.close();
+      assertThat(Files.exists(bench.folder())).isFalse();
+      assertThat(bench.run("ip", "netns")).doesNotContain(bench.folder().getFileName().toString());
+      assertThat(ProcessHandle.current().children()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void pingsFailAndTheCulpritIsNamed(OvsFault fault) throws Exception {
+    OvsFault.Planted planted = OvsLab.strike(fabric, fault, _ -> {});
+    LIVE.awaitRecorded(LiveHistory.now(), List.of("leaf-17", "leaf-903", "spine-0", "spine-1"));
+    Answer answer = LIVE.why(Question.of("17", "903"));
+    planted.repair().run();
+    Bench.await("the repair", () -> fabric.lostPings() == 0);
+
+    assertThat(LiveHistory.culprits(answer)).containsExactly(planted.culprit());
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.verdict()).isEqualTo(Verdict.CAUSE);
+    assertThat(answer.loss().ended() != null).isEqualTo(fault == OvsFault.REPAIRED_FILTER);
+  }
+}

@@ -1,14 +1,19 @@
 package io.fabricwise.cli;
 
+import static io.fabricwise.model.Checks.require;
+
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.simulator.run.Report;
 import io.fabricwise.simulator.run.Simulator;
+import io.fabricwise.simulator.run.TestBed;
 import io.fabricwise.simulator.scenario.Scenario;
 import io.fabricwise.simulator.scenario.ScenarioReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,6 +24,22 @@ import picocli.CommandLine.Parameters;
     description = "Rehearses incidents on a simulated fabric.",
     subcommands = GenerateCommand.class)
 final class SimCommand {
+  static final class Spread {
+    @Option(
+        names = "--hosts",
+        required = true,
+        paramLabel = "FILE",
+        description = "Spread the simulator over these hosts: one HOST or HOST:PORT a line.")
+    Path hosts = Path.of("");
+
+    @Option(
+        names = "--share",
+        required = true,
+        paramLabel = "N",
+        description = "This host's place in that file, from 0. Share 0 writes the report.")
+    int share;
+  }
+
   @Command(
       name = "run",
       description =
@@ -35,13 +56,31 @@ final class SimCommand {
           @Nullable Path answersFile,
       @Option(names = "--cluster", paramLabel = "DIR", description = "Record into this cluster.")
           @Nullable Path cluster,
+      @ArgGroup(exclusive = false) @Nullable Spread spread,
       @Mixin Output output)
       throws IOException, InterruptedException {
     Scenario scenario = ScenarioReader.read(file);
-    Report report =
-        cluster == null
-            ? Simulator.run(scenario, Output::note)
-            : Simulator.run(scenario, ClusterFolder.read(cluster), Output::note);
+    Report report;
+    if (cluster == null) {
+      require(
+          spread == null, "--hosts needs --cluster: the shares record into a cluster that is up");
+      report = Simulator.run(scenario, Output::note);
+    } else if (spread == null) {
+      report = Simulator.run(scenario, ClusterFolder.read(cluster), Output::note);
+    } else {
+      var bed =
+          new TestBed(
+              scenario,
+              Files.readString(file),
+              ClusterFolder.read(cluster),
+              TestBed.readAddresses(spread.hosts));
+      if (spread.share != 0) {
+        TestBed.Ending ending = bed.follow(spread.share, Output::note);
+        output.print(ending, () -> List.of(ending.message()));
+        return ending.held() ? Output.DONE : Output.FAILED;
+      }
+      report = bed.lead(Output::note);
+    }
     output.print(report.json(), () -> report.text().lines().toList());
     if (reportFile != null) {
       Files.writeString(reportFile, report.json().toPrettyString() + "\n");

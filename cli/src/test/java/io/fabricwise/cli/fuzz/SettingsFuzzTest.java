@@ -14,6 +14,7 @@ import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.packet.PacketId;
+import io.fabricwise.simulator.run.TestBed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,6 +40,11 @@ class SettingsFuzzTest extends FuzzSuite {
              "members": [{"name": "a", "host": "::1", "port": 1}, {"name": "b", "host": "b", "port": 2}],
              "shards": [{"epoch": 1, "nodes": ["a"], "move": {"from": "a", "to": "b", "switched": false}}]}
             """),
+        Target.ofText(
+                "hosts-file",
+                text -> TestBed.readAddresses(Files.writeString(folder.resolve("hosts"), text)),
+                "# bed\nsim-0\nsim-1:7451\n[::1]:80\n")
+            .slow(),
         Target.ofText(
             "word",
             SettingsFuzzTest::word,

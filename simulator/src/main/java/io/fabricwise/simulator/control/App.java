@@ -142,7 +142,7 @@ final class App {
           rule.name(), declare(Relations.RULE, Map.of("name", rule.name()), rule.text(), causes));
     }
     engines.deploy(
-        name, rules.with(bugs), causes.getFirst(), rule -> requireNonNull(ruleTuples.get(rule)));
+        new Step.Deploy(name, rules.with(bugs), causes.getFirst(), Map.copyOf(ruleTuples)));
   }
 
   /**

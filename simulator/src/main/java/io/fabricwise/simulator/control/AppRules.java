@@ -36,13 +36,15 @@ final class AppRules {
           Map.entry("mitigation", List.of("route")));
 
   private final String app;
+  private final Division division;
   private final BugRules bugRules;
   private final Set<String> statements = new LinkedHashSet<>();
   private final List<BugRules.Planted> planted = new ArrayList<>();
   private final Map<String, Rule> sound = new LinkedHashMap<>();
 
-  AppRules(Scenario scenario, Fabric fabric, LineEdits edits, String app) {
+  AppRules(Scenario scenario, Fabric fabric, Division division, LineEdits edits, String app) {
     this.app = app;
+    this.division = division;
     bugRules = new BugRules(scenario, fabric, edits, app);
     files(scenario).forEach(file -> Schema.rules("apps/" + file, app).forEach(this::add));
     add(bugRules.read("tenant"));
@@ -75,7 +77,7 @@ final class AppRules {
   }
 
   private void add(Rule rule) {
-    sound.put(rule.name(), rule);
+    sound.put(rule.name(), division.locate(rule));
   }
 
   private void link(String statement) {
@@ -141,8 +143,9 @@ final class AppRules {
   /** Whether a line of this statement in the app's file has an effect, or is meant to have none. */
   boolean understands(String statement) {
     return statements.contains(statement)
-        || List.of("tenant", "comment", "label").contains(statement)
-        || (statement.equals("tag") && app.equals("routing"));
+        || List.of("comment", "label").contains(statement)
+        || (!division.divided()
+            && (statement.equals("tenant") || (statement.equals("tag") && app.equals("routing"))));
   }
 
   List<BugRules.Planted> planted() {

@@ -14,14 +14,21 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Harmless changes. Each edits a config line, which the rules carry to a slice of switches. The
  * next line is drawn from those that serve whichever shares are behind, so every share is met
  * whatever the slices' sizes.
+ *
+ * <p>Where other machines have some of the lines, a trial on samples of them all shows what falls
+ * to this one.
  */
 final class Background {
+  private static final int TRIAL_EDITS = 200_000;
+
   /** A share of the changes that is to come from certain lines. */
   private static final class Share {
     private final double wanted;
@@ -33,6 +40,9 @@ final class Background {
       this.covers = covers;
     }
   }
+
+  /** This machine's lines, and the fraction of all changes that they make. */
+  private record Part(Mix mix, double fraction) {}
 
   private record Edit(BackgroundLine line, long draw) {
     int changes() {
@@ -95,22 +105,26 @@ final class Background {
   private final Scenario scenario;
   private final Fabric fabric;
   private final List<BackgroundLine> lines;
-  private final ConfigRepository config;
-  private final Engines engines;
-  private final Mix steady;
-  private final Map<Names, Mix> bursts = new ConcurrentHashMap<>();
+  private final List<BackgroundLine> samples;
+  private final Predicate<Slices.Slice> isOwn;
+  private final ToIntFunction<BackgroundLine> commit;
+  private final Part steady;
+  private final Map<Names, Part> bursts = new ConcurrentHashMap<>();
 
+  /** {@code commit} makes an edited line take effect, and returns the number of changes. */
   Background(
       Scenario scenario,
       Fabric fabric,
       List<BackgroundLine> lines,
-      ConfigRepository config,
-      Engines engines) {
+      List<BackgroundLine> samples,
+      Predicate<Slices.Slice> isOwn,
+      ToIntFunction<BackgroundLine> commit) {
     this.scenario = scenario;
     this.fabric = fabric;
     this.lines = lines;
-    this.config = config;
-    this.engines = engines;
+    this.samples = samples;
+    this.isOwn = isOwn;
+    this.commit = commit;
     List<Share> shares = new ArrayList<>(List.of(inUse()));
     for (ChangeRate.Hot hot : scenario.changeRate().hot()) {
       Set<String> apps =
@@ -119,7 +133,31 @@ final class Background {
           new Share(
               hot.share(), apps.isEmpty() ? on(hot.devices()) : line -> apps.contains(line.app())));
     }
-    steady = new Mix(lines, shares, scenario.seed() + 1);
+    steady = part(_ -> true, shares, scenario.seed() + 1);
+  }
+
+  private Part part(Predicate<BackgroundLine> among, List<Share> shares, long seed) {
+    List<BackgroundLine> own = lines.stream().filter(among).toList();
+    List<BackgroundLine> all = samples.stream().filter(among).toList();
+    if (all.stream().map(BackgroundLine::slice).allMatch(isOwn)) {
+      return new Part(new Mix(own, shares, seed), 1);
+    }
+    var trial = new Mix(all, shares, seed);
+    List<Edit> edits =
+        Stream.generate(trial::next)
+            .limit(TRIAL_EDITS)
+            .filter(edit -> isOwn.test(edit.line().slice()))
+            .toList();
+    double made = changes(edits, _ -> true);
+    List<Share> here =
+        shares.stream()
+            .map(share -> new Share(changes(edits, share.covers) / made, share.covers))
+            .toList();
+    return new Part(new Mix(own, here, seed), made / trial.made);
+  }
+
+  private static double changes(List<Edit> edits, Predicate<BackgroundLine> covers) {
+    return edits.stream().filter(edit -> covers.test(edit.line())).mapToInt(Edit::changes).sum();
   }
 
   static boolean isApp(ChangeRate.Hot hot, String app) {
@@ -142,16 +180,23 @@ final class Background {
 
   /** The devices are switches that receive the burst, or apps that cause it. */
   long burst(long changes, Names devices) {
-    Mix mix =
+    Part part =
         bursts.computeIfAbsent(
             devices,
             _ -> {
               Predicate<BackgroundLine> hit =
                   on(devices).or(line -> devices.matches(Schema.device(line.app())));
-              return new Mix(
-                  lines.stream().filter(hit).toList(), List.of(inUse()), scenario.seed() + 2);
+              return part(hit, List.of(inUse()), scenario.seed() + 2);
             });
-    return make(mix, changes);
+    return make(part, changes);
+  }
+
+  /** Both numbers are for the whole fabric. */
+  private long make(Part part, long changes) {
+    return part.fraction() == 0
+        ? changes
+        : Math.round(
+            make(part.mix(), (long) Math.ceil(changes * part.fraction())) / part.fraction());
   }
 
   private long make(Mix mix, long changes) {
@@ -164,7 +209,7 @@ final class Background {
       BackgroundLine line = edit.line();
       synchronized (line) {
         line.edit(edit.draw(), fabric.pods());
-        made += engines.apply(config.write(line.app(), line.number(), line.text()));
+        made += commit.applyAsInt(line);
       }
     }
     return made;

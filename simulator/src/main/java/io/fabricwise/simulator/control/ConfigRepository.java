@@ -24,10 +24,23 @@ final class ConfigRepository {
       List.of("netops", "provisioning", "rollout", "on-call");
 
   private final Network network;
+  private final String device;
+  private final String fileSuffix;
   private final Map<String, Map<Integer, String>> files = new HashMap<>();
   private final AtomicLong revisions = new AtomicLong();
 
   ConfigRepository(Network network) {
+    this(network, Schema.CONFIG, "");
+  }
+
+  /** A worker's own files, such as {@code te.3.conf} on {@code config-3}. */
+  ConfigRepository(Network network, int worker) {
+    this(network, Schema.CONFIG + "-" + worker, "." + worker);
+  }
+
+  private ConfigRepository(Network network, String device, String fileSuffix) {
+    this.device = device;
+    this.fileSuffix = fileSuffix;
     this.network = network;
     Schema.APPS.forEach(app -> files.put(app, new ConcurrentHashMap<>()));
   }
@@ -61,12 +74,13 @@ final class ConfigRepository {
   List<Fact> commit(String app, Map<Integer, String> edits, Consumer<Tuple> check) {
     record Edit(int line, String before, String after, @Nullable Tuple tuple) {}
     Map<Integer, String> lines = lines(app);
+    String file = Schema.file(app + fileSuffix);
     List<Edit> parsed = new ArrayList<>();
     edits.forEach(
         (line, text) -> {
           String before = lines.getOrDefault(line, "");
           if (!before.equals(text.strip())) {
-            Tuple tuple = ConfigSyntax.parse(app, line, text);
+            Tuple tuple = ConfigSyntax.parse(app, file, line, text);
             if (tuple != null) {
               check.accept(tuple);
             }
@@ -77,18 +91,18 @@ final class ConfigRepository {
     long number = revisions.incrementAndGet();
     String revision = "r" + number;
     String author = AUTHORS.get((int) (number % AUTHORS.size()));
-    String file = Schema.file(app);
+
     List<Fact> facts = new ArrayList<>();
     for (Edit edit : parsed) {
-      Tuple old = ConfigSyntax.parse(app, edit.line(), edit.before());
+      Tuple old = ConfigSyntax.parse(app, file, edit.line(), edit.before());
       Tuple tuple = edit.tuple();
       if (old != null && (tuple == null || !tuple.key().equals(old.key()))) {
         Source source = new Source.Line(file, edit.line(), revision, author, edit.before());
-        facts.add(Fact.delete(network, Schema.CONFIG, old, source));
+        facts.add(Fact.delete(network, device, old, source));
       }
       if (tuple != null && !tuple.equals(old)) {
         Source source = new Source.Line(file, edit.line(), revision, author, edit.after());
-        facts.add(Fact.insert(network, Schema.CONFIG, tuple, source));
+        facts.add(Fact.insert(network, device, tuple, source));
       }
       lines.compute(edit.line(), (_, _) -> edit.after().isEmpty() ? null : edit.after());
     }

@@ -42,13 +42,13 @@ final class ConfigSyntax {
   }
 
   /** The line's tuple, or null if it says nothing. */
-  static @Nullable Tuple parse(String app, int line, String text) {
+  static @Nullable Tuple parse(String app, String file, int line, String text) {
     int comment = text.indexOf('#');
     List<String> words = WORDS.splitToList(comment < 0 ? text : text.substring(0, comment));
     if (words.isEmpty()) {
       return null;
     }
-    String name = name(Schema.file(app), line);
+    String name = name(file, line);
     try {
       return statement(app, name, words);
     } catch (IllegalArgumentException e) {

@@ -22,7 +22,8 @@ public interface ControlPlane {
 
   /**
    * Makes about this many harmless switch-table changes, with the scenario's hot devices and in-use
-   * share. Calls from several threads run side by side.
+   * share. Calls from several threads run side by side. Each share is given the whole fabric's
+   * number, and makes its part of them.
    *
    * @return how many it made; a line changes tens of switches, so carry the difference over
    */

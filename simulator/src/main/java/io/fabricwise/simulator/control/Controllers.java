@@ -10,6 +10,9 @@ import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.rules.lang.Rule;
 import io.fabricwise.simulator.fabric.Fabric;
+import io.fabricwise.simulator.hosts.Call;
+import io.fabricwise.simulator.hosts.Codec;
+import io.fabricwise.simulator.hosts.Hosts;
 import io.fabricwise.simulator.scenario.Bug;
 import io.fabricwise.simulator.scenario.Change;
 import io.fabricwise.simulator.scenario.Incident;
@@ -19,6 +22,7 @@ import io.fabricwise.simulator.scenario.Scenario;
 import io.fabricwise.simulator.scenario.Span;
 import io.fabricwise.simulator.scenario.Times;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -27,9 +31,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** The config repository and the twelve apps, playing one scenario on a network. */
+/**
+ * The config repository and the twelve apps, playing one scenario on a network. Every share has
+ * one. The one that leads takes the steps, and the others do as it says.
+ */
 public final class Controllers implements ControlPlane {
   /** Every device that is written to, apart from the switches. */
   public static final List<String> DEVICES =
@@ -43,21 +49,26 @@ public final class Controllers implements ControlPlane {
    */
   private static final double SETTLE_SHARE = 0.25;
 
-  private record Step(double seconds, Runnable action) {}
+  private static final Call<Call.Nothing, Call.Nothing> DESCRIBE =
+      Call.query("describe-switches", Codec.NOTHING);
+
+  private record Due(double seconds, Runnable action) {}
 
   private final Scenario scenario;
   private final Fabric fabric;
   private final Network network;
-  private final List<Slices.Slice> slices;
+  private final Hosts hosts;
+  private final Division division;
   private final LineEdits edits;
   private final ConfigRepository config;
-  private final SwitchWriter writer;
+  private final Switches switches;
+  private final Workers workers;
   private final Engines engines;
   private final PhysicalEvents events;
   private final Map<String, App> apps = new LinkedHashMap<>();
-  private final List<Step> steps = new ArrayList<>();
+  private final List<Due> steps = new ArrayList<>();
   private volatile int stepsTaken;
-  private volatile @Nullable Background background;
+  private boolean loaded;
 
   /** Throws {@link ScenarioException} for a change that cannot be made on this fabric. */
   public Controllers(Scenario scenario, Fabric fabric, Network network) {
@@ -66,18 +77,36 @@ public final class Controllers implements ControlPlane {
 
   /** Plays the scenario as if the changes with the {@code omitted} ids had never been made. */
   public Controllers(Scenario scenario, Fabric fabric, Network network, Set<String> omitted) {
+    this(scenario, fabric, network, omitted, Hosts.alone());
+  }
+
+  public Controllers(
+      Scenario scenario, Fabric fabric, Network network, Set<String> omitted, Hosts hosts) {
     ChangeCheck.checkAll(scenario, fabric);
     this.scenario = scenario;
     this.fabric = fabric;
     this.network = network;
-    slices = Slices.of(fabric, scenario.changeRate());
+    this.hosts = hosts;
+    division = Division.of(scenario, fabric);
     edits = new LineEdits(scenario);
     config = new ConfigRepository(network);
-    writer = new SwitchWriter(fabric, network, reissuedOn(scenario, fabric));
-    engines = new Engines(fabric, slices, network, writer);
-    events = new PhysicalEvents(fabric, network, engines);
+    switches = new Switches(fabric, network, hosts, reissuedOn(scenario, fabric));
+    workers = new Workers(scenario, fabric, network, hosts, division, switches, config);
+    engines = new Engines(scenario, fabric, network, division, workers);
+    events = new PhysicalEvents(fabric, network, engines, switches);
+    hosts.obey(
+        DESCRIBE,
+        _ ->
+            Arrays.stream(switches.own())
+                .forEach(
+                    device -> Inventory.describeSwitch(fabric, device, network.tables(device))));
+    if (!hosts.leads()) {
+      return;
+    }
     for (String app : Schema.APPS) {
-      apps.put(app, new App(app, new AppRules(scenario, fabric, edits, app), network, engines));
+      apps.put(
+          app,
+          new App(app, new AppRules(scenario, fabric, division, edits, app), network, engines));
     }
     for (Change change : scenario.changes()) {
       if (!omitted.contains(change.id())) {
@@ -87,7 +116,7 @@ public final class Controllers implements ControlPlane {
         at(change.at(), app(app)::skipFailover);
       }
     }
-    steps.sort(Comparator.comparingDouble(Step::seconds));
+    steps.sort(Comparator.comparingDouble(Due::seconds));
   }
 
   /** An innocent deploy touches the paths that are asked about, or it would tempt nobody. */
@@ -131,7 +160,7 @@ public final class Controllers implements ControlPlane {
 
   private void at(double seconds, Runnable action) {
     if (seconds < Times.NEVER) {
-      steps.add(new Step(seconds, action));
+      steps.add(new Due(seconds, action));
     }
   }
 
@@ -141,7 +170,7 @@ public final class Controllers implements ControlPlane {
         () -> {
           RecordId id = app.deploy(change);
           if (deploy.bug().isEmpty()) {
-            writer.reissue(deploy.app(), id);
+            switches.reissue(deploy.app(), id);
           }
         };
     plan(change, make, () -> app.rollBack(change));
@@ -173,15 +202,21 @@ public final class Controllers implements ControlPlane {
 
   @Override
   public synchronized void load() {
-    check(background == null, "the control plane is loaded already");
-    List<Fact> inventory = Inventory.describe(fabric, slices, network);
+    check(!loaded, "the control plane is loaded already");
+    loaded = true;
+    hosts.all(DESCRIBE);
+    List<Fact> inventory = Inventory.describe(fabric, division.slices(), network);
     apps.values().forEach(App::start);
     engines.apply(inventory);
-    FirstConfig first = new FirstConfig(scenario, fabric, slices, edits);
-    first.files().forEach((app, lines) -> engines.apply(config.commit(app, lines, _ -> {})));
+    FirstConfig first = FirstConfig.shared(scenario, fabric, division, edits);
+    if (division.divided()) {
+      first.files().forEach((app, lines) -> engines.apply(config.commit(app, lines, _ -> {})));
+      workers.configure();
+    } else {
+      workers.commit(0, first, engines::apply);
+    }
     advanceTo(Times.INITIAL);
     engines.fillTables();
-    background = new Background(scenario, fabric, first.background(), config, engines);
   }
 
   @Override
@@ -202,12 +237,22 @@ public final class Controllers implements ControlPlane {
 
   @Override
   public long background(long changes) {
-    return requireNonNull(background, "load first").steady(changes);
+    return workers.background().steady(changes);
   }
 
   @Override
   public long burst(long changes, Names devices) {
-    return requireNonNull(background, "load first").burst(changes, devices);
+    return workers.background().burst(changes, devices);
+  }
+
+  /** Waits until the switches of other shares have made the changes so far. */
+  public void flush() {
+    switches.flush();
+  }
+
+  /** The shares that make background changes. */
+  public int busyShares() {
+    return Math.min(division.workers(), hosts.count());
   }
 
   /** The rules of an app's first version. */

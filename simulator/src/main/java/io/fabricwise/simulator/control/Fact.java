@@ -3,9 +3,20 @@ package io.fabricwise.simulator.control;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.simulator.hosts.Codec;
 
-/** A base tuple that has been recorded as inserted or deleted, on its way to the rules. */
+/** A tuple that has been recorded as there or gone, on its way to the rules. */
 record Fact(String device, Tuple tuple, RecordId id, boolean present) {
+  static final Codec<Fact> CODEC =
+      new Codec<>(
+          (out, fact) -> {
+            out.text(fact.device);
+            out.tuple(fact.tuple);
+            Codec.ID.write(out, fact.id);
+            Codec.TRUTH.write(out, fact.present);
+          },
+          in -> new Fact(in.text(), in.tuple(), Codec.ID.read(in), Codec.TRUTH.read(in)));
+
   static Fact insert(Network network, String device, Tuple tuple, Source source) {
     return new Fact(device, tuple, network.log(device).insert(tuple, source), true);
   }

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -30,36 +31,75 @@ final class FirstConfig {
 
   private final Scenario scenario;
   private final Fabric fabric;
-  private final LineEdits edits;
+  private final Set<LineEdits.Place> reserved;
   private final SplittableRandom random;
   private final Map<String, Map<Integer, String>> files = new LinkedHashMap<>();
   private final Map<String, Integer> lastLines = new HashMap<>();
   private final List<BackgroundLine> background = new ArrayList<>();
 
-  FirstConfig(Scenario scenario, Fabric fabric, List<Slices.Slice> slices, LineEdits edits) {
+  private FirstConfig(Scenario scenario, Fabric fabric, Set<LineEdits.Place> reserved, long seed) {
     this.scenario = scenario;
     this.fabric = fabric;
-    this.edits = edits;
-    random = new SplittableRandom(scenario.seed());
+    this.reserved = reserved;
+    random = new SplittableRandom(seed);
     Schema.APPS.forEach(app -> files.put(app, new TreeMap<>()));
-    edits.first().forEach((place, text) -> file(place.app()).put(place.line(), text));
+  }
+
+  /** The files that a scenario's changes edit. They also hold an only worker's lines. */
+  static FirstConfig shared(Scenario scenario, Fabric fabric, Division division, LineEdits edits) {
+    var first = new FirstConfig(scenario, fabric, edits.first().keySet(), scenario.seed());
+    edits.first().forEach((place, text) -> first.file(place.app()).put(place.line(), text));
     for (int rack = 0; rack < fabric.racks(); rack++) {
       if (!edits.announces(rack)) {
-        file("routing")
-            .put(nextLine("routing"), ConfigSyntax.announcement(rack, fabric.name(rack)));
+        first
+            .file("routing")
+            .put(first.nextLine("routing"), ConfigSyntax.announcement(rack, fabric.name(rack)));
       }
     }
-    slices.forEach(this::addTenants);
-    if (scenario.changeRate().inUseShare() > 0) {
-      addTags(slices.stream().filter(slice -> slice.role() != Role.TOR).toList());
+    if (!division.divided()) {
+      first.addWorker(division, 0);
     }
+    return first;
+  }
+
+  /** The files of one of several workers. */
+  static FirstConfig ofWorker(Scenario scenario, Fabric fabric, Division division, int worker) {
+    var first =
+        new FirstConfig(
+            scenario, fabric, Set.of(), new SplittableRandom(scenario.seed() + worker).nextLong());
+    first.addWorker(division, worker);
+    return first;
+  }
+
+  /** One line of each kind that each slice has, which stand for the lines of all workers. */
+  static List<BackgroundLine> samples(Scenario scenario, Fabric fabric, Division division) {
+    var first = new FirstConfig(scenario, fabric, Set.of(), scenario.seed());
+    for (Slices.Slice slice : division.slices()) {
+      first.tenantApps(slice).stream().distinct().forEach(app -> first.addTenant(app, slice));
+      if (first.isTagged(slice)) {
+        first.add(BackgroundLine.tag(first.nextLine("routing"), slice, Addresses.rack(0)));
+      }
+    }
+    return first.background;
+  }
+
+  private void addWorker(Division division, int worker) {
+    List<Slices.Slice> slices =
+        division.slices().stream().filter(slice -> slice.worker() == worker).toList();
+    slices.forEach(slice -> tenantApps(slice).forEach(app -> addTenant(app, slice)));
+    addTags(
+        slices.stream().filter(this::isTagged).toList(),
+        (int) division.slices().stream().filter(this::isTagged).count());
+    int lines = Math.ceilDiv(scenario.tables().configLinesPerApp(), division.workers());
     for (String app : Schema.APPS) {
-      for (int line = nextLine(app);
-          line <= scenario.tables().configLinesPerApp();
-          line = nextLine(app)) {
+      for (int line = nextLine(app); line <= lines; line = nextLine(app)) {
         file(app).put(line, "label text=tenant-" + random.nextInt(100_000));
       }
     }
+  }
+
+  private boolean isTagged(Slices.Slice slice) {
+    return scenario.changeRate().inUseShare() > 0 && slice.role() != Role.TOR;
   }
 
   /** Each app's lines, by number. */
@@ -71,7 +111,8 @@ final class FirstConfig {
     return background;
   }
 
-  private void addTenants(Slices.Slice slice) {
+  /** The app of each of the slice's tenant lines. */
+  private List<String> tenantApps(Slices.Slice slice) {
     Tables tables = scenario.tables();
     ChangeRate rate = scenario.changeRate();
     List<String> apps = new ArrayList<>();
@@ -94,8 +135,11 @@ final class FirstConfig {
         apps.add(app);
       }
     }
-    apps.forEach(
-        app -> add(BackgroundLine.tenant(app, nextLine(app), slice, fabric.pods(), random)));
+    return apps;
+  }
+
+  private void addTenant(String app, Slices.Slice slice) {
+    add(BackgroundLine.tenant(app, nextLine(app), slice, fabric.pods(), random));
   }
 
   private int computedRoutes(Slices.Slice slice) {
@@ -119,7 +163,7 @@ final class FirstConfig {
   /**
    * Above the ToRs nearly every computed route carries traffic. Tags take up to half of the file.
    */
-  private void addTags(List<Slices.Slice> slices) {
+  private void addTags(List<Slices.Slice> slices, int taggedSlices) {
     List<Prefix> routes =
         new ArrayList<>(
             scenario.tables().perPod()
@@ -127,7 +171,7 @@ final class FirstConfig {
                 : IntStream.range(0, fabric.racks()).mapToObj(Addresses::rack).toList());
     for (Slices.Slice slice : slices) {
       int count =
-          Math.max(MIN_TAGS_PER_SLICE, scenario.tables().configLinesPerApp() / 2 / slices.size());
+          Math.max(MIN_TAGS_PER_SLICE, scenario.tables().configLinesPerApp() / 2 / taggedSlices);
       Collections.shuffle(routes, random);
       routes.stream()
           .limit(count)
@@ -153,7 +197,7 @@ final class FirstConfig {
     int line;
     do {
       line = lastLines.merge(app, 1, Integer::sum);
-    } while (edits.first().containsKey(new LineEdits.Place(app, line)));
+    } while (reserved.contains(new LineEdits.Place(app, line)));
     return line;
   }
 

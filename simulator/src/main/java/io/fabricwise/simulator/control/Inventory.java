@@ -58,7 +58,6 @@ final class Inventory {
           "cable",
           Map.of("a", name, "b", fabric.name(peer)),
           Map.of("direction", peer > device ? "up" : "down"));
-      onSwitch(device, Relations.LINK, Map.of("peer", fabric.name(peer)));
     }
     if (slice.role() == Role.AGG) {
       add("pod_agg", Map.of("pod", pod, "agg", name), Map.of());
@@ -83,7 +82,7 @@ final class Inventory {
         Relations.RACK,
         Map.of("rack", rack, "prefix", Addresses.rack(rack)),
         Map.of("switch", fabric.name(rack)));
-    onSwitch(rack, Relations.ATTACHED, Map.of("prefix", Addresses.rack(rack)));
+
     for (Match.Half half : Match.Half.values()) {
       addMatch(new Match.Rack(rack, half), "pinned");
     }
@@ -102,7 +101,17 @@ final class Inventory {
             network, Relations.INVENTORY_DEVICE, Tuple.of(relation, key, value), Source.INVENTORY));
   }
 
-  private void onSwitch(int device, String relation, Map<String, ?> key) {
-    network.tables(device).insert(Tuple.of(relation, key, Map.of()), Source.INVENTORY);
+  /** Records what a switch knows of itself. */
+  static void describeSwitch(Fabric fabric, int device, SwitchTables tables) {
+    for (int peer : fabric.neighbours(device)) {
+      onSwitch(tables, Relations.LINK, Map.of("peer", fabric.name(peer)));
+    }
+    if (fabric.role(device) == Role.TOR) {
+      onSwitch(tables, Relations.ATTACHED, Map.of("prefix", Addresses.rack(device)));
+    }
+  }
+
+  private static void onSwitch(SwitchTables tables, String relation, Map<String, ?> key) {
+    tables.insert(Tuple.of(relation, key, Map.of()), Source.INVENTORY);
   }
 }

@@ -17,7 +17,8 @@ import java.util.Set;
  * source on, and only then does a port close.
  */
 final class MakeBeforeBreak {
-  private enum Phase {
+  enum Phase {
+    SET_ROOM,
     OPEN_PORT,
     ADD_AGG_DOWN,
     ADD_SPINE_DOWN,
@@ -52,7 +53,8 @@ final class MakeBeforeBreak {
     this.fabric = fabric;
   }
 
-  static List<TableChange> order(Fabric fabric, List<TableChange> changes) {
+  /** The phases that have any change, in order. */
+  static Map<Phase, List<TableChange>> phases(Fabric fabric, List<TableChange> changes) {
     MakeBeforeBreak order = new MakeBeforeBreak(fabric);
     for (TableChange change : changes) {
       if (change.is(Relations.MEMBER)
@@ -64,13 +66,15 @@ final class MakeBeforeBreak {
     Map<Phase, List<TableChange>> phases = new EnumMap<>(Phase.class);
     changes.forEach(
         change -> phases.computeIfAbsent(order.phase(change), _ -> new ArrayList<>()).add(change));
-    return phases.values().stream().flatMap(List::stream).toList();
+    return phases;
   }
 
   private Phase phase(TableChange change) {
     boolean install = change.install();
     Role role = fabric.role(change.device());
-    if (change.is(Relations.PORT_DOWN)) {
+    if (change.is(Relations.TABLE_FULL)) {
+      return Phase.SET_ROOM;
+    } else if (change.is(Relations.PORT_DOWN)) {
       return install ? Phase.CLOSE_PORT : Phase.OPEN_PORT;
     } else if (change.is(Relations.MEMBER)) {
       return install ? addMember(change, role) : dropMember(change, role);

@@ -45,6 +45,7 @@ final class PhysicalEvents {
   private final Fabric fabric;
   private final Network network;
   private final Engines engines;
+  private final Switches switches;
 
   /** How many changes hold each part down: it returns when the last is undone. */
   private final Map<Part, Integer> down = new HashMap<>();
@@ -52,7 +53,8 @@ final class PhysicalEvents {
   /** The events that routing has yet to hear of. */
   private final Map<Part, RecordId> settling = new HashMap<>();
 
-  PhysicalEvents(Fabric fabric, Network network, Engines engines) {
+  PhysicalEvents(Fabric fabric, Network network, Engines engines, Switches switches) {
+    this.switches = switches;
     this.fabric = fabric;
     this.network = network;
     this.engines = engines;
@@ -118,7 +120,7 @@ final class PhysicalEvents {
 
   private void power(Part part, boolean on) {
     if (!part.isLink()) {
-      network.tables(fabric.index(part.devices().getFirst())).power(on);
+      switches.power(fabric.index(part.devices().getFirst()), on);
     }
   }
 }

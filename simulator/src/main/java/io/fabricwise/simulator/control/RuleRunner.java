@@ -1,7 +1,6 @@
 package io.fabricwise.simulator.control;
 
 import io.fabricwise.model.RecordId;
-import io.fabricwise.model.Relations;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.rules.engine.Engine;
 import io.fabricwise.rules.engine.Listener;
@@ -11,7 +10,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 
 /**
  * One rule engine, joined to the network. A firing on an app is recorded at once. Those on switches
@@ -20,15 +21,21 @@ import java.util.function.Function;
 final class RuleRunner implements Listener<RecordId> {
   private final Fabric fabric;
   private final Network network;
-  private final SwitchWriter writer;
+  private final IntPredicate serves;
+  private final Consumer<Fact> recorded;
   private final Engine<RecordId> engine = new Engine<>(this);
   private final Map<RecordId, RecordId> undeclared = new HashMap<>();
   private List<TableChange> staged = new ArrayList<>();
 
-  RuleRunner(Fabric fabric, Network network, SwitchWriter writer) {
+  /**
+   * Firings on switches that it does not serve are left out. {@code recorded} hears of those on
+   * apps.
+   */
+  RuleRunner(Fabric fabric, Network network, IntPredicate serves, Consumer<Fact> recorded) {
     this.fabric = fabric;
     this.network = network;
-    this.writer = writer;
+    this.serves = serves;
+    this.recorded = recorded;
   }
 
   void deploy(String app, Program program, RecordId deploy, Function<String, RecordId> ruleTuples) {
@@ -78,39 +85,31 @@ final class RuleRunner implements Listener<RecordId> {
     return changes;
   }
 
-  /** Runs the rules and updates the switches. Returns the number of changes. */
-  int step() {
-    List<TableChange> changes = MakeBeforeBreak.order(fabric, run());
-    changes.forEach(writer::write);
-    return changes.size();
-  }
-
   @Override
   public RecordId derived(
       String owner, String rule, String device, Tuple tuple, List<RecordId> causes) {
-    return fabric.has(device)
-        ? onSwitch(
-            new TableChange(owner, rule, fabric.index(device), tuple, withDeploy(causes), true))
-        : network.log(device).derive(tuple, rule, withDeploy(causes));
+    return fired(owner, rule, device, tuple, withDeploy(causes), true);
   }
 
   @Override
   public RecordId underived(
       String owner, String rule, String device, Tuple tuple, List<RecordId> causes) {
-    return fabric.has(device)
-        ? onSwitch(
-            new TableChange(owner, rule, fabric.index(device), tuple, withDeploy(causes), false))
-        : network.log(device).underive(tuple, rule, withDeploy(causes));
+    return fired(owner, rule, device, tuple, withDeploy(causes), false);
   }
 
-  private RecordId onSwitch(TableChange change) {
-    if (change.is(Relations.TABLE_FULL)) {
-      RecordId id = writer.send(change);
-      writer.setFull(change.device(), change.install(), id);
+  private RecordId fired(
+      String owner, String rule, String device, Tuple tuple, List<RecordId> causes, boolean adds) {
+    if (!fabric.has(device)) {
+      DeviceLog log = network.log(device);
+      RecordId id = adds ? log.derive(tuple, rule, causes) : log.underive(tuple, rule, causes);
+      recorded.accept(new Fact(device, tuple, id, adds));
       return id;
     }
-    staged.add(change);
+    int number = fabric.index(device);
+    if (serves.test(number)) {
+      staged.add(new TableChange(owner, rule, number, tuple, causes, adds));
+    }
     // It has no id yet. No rule reads a switch's tables, so its trigger can stand in.
-    return change.causes().getFirst();
+    return causes.getFirst();
   }
 }

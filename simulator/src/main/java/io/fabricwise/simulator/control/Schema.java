@@ -58,6 +58,11 @@ final class Schema {
     return app + ".conf";
   }
 
+  static boolean isOutput(String relation) {
+    Declaration declaration = RELATIONS.get(relation);
+    return declaration != null && declaration.kind() == Declaration.Kind.OUTPUT;
+  }
+
   static String appOf(String file) {
     String app = file.replaceFirst("\\.conf$", "");
     require(APPS.contains(app) && !app.equals(file), "no app reads %s", file);

@@ -2,6 +2,7 @@ package io.fabricwise.simulator.control;
 
 import com.google.common.collect.Lists;
 import io.fabricwise.simulator.fabric.Fabric;
+import io.fabricwise.simulator.fabric.Layout;
 import io.fabricwise.simulator.fabric.Role;
 import io.fabricwise.simulator.scenario.ChangeRate;
 import io.fabricwise.simulator.scenario.Names;
@@ -16,25 +17,28 @@ import java.util.stream.Stream;
  * or burst pattern, so those changes land exactly where the scenario says.
  */
 final class Slices {
-  static final String TOR_BAND = "tors";
+
   private static final int MAX_SWITCHES = 48;
 
-  /** {@code pod} is {@link Fabric#NONE} above the ToRs. */
-  record Slice(int number, Role role, int pod, List<Integer> switches) {
+  /**
+   * {@code pod} is {@link Fabric#NONE} above the ToRs. The {@code suffix} names the worker, if
+   * there are several.
+   */
+  record Slice(int number, Role role, int pod, List<Integer> switches, int worker, String suffix) {
     String name() {
-      return role + "s-" + number;
+      return role + "s-" + number + suffix;
     }
 
     /** The switches whose rack routes are retagged together. */
     String band() {
-      return role == Role.TOR ? TOR_BAND : name();
+      return role == Role.TOR ? "tors" + suffix : name();
     }
   }
 
   private Slices() {}
 
-  static List<Slice> of(Fabric fabric, ChangeRate rate) {
-    record Kind(Role role, int pod, List<Boolean> patterns) {}
+  static List<Slice> of(Fabric fabric, ChangeRate rate, int workers) {
+    record Kind(Role role, int pod, int zone, List<Boolean> patterns) {}
     List<Names> patterns =
         Stream.concat(
                 rate.hot().stream().map(ChangeRate.Hot::devices),
@@ -49,15 +53,25 @@ final class Slices {
           new Kind(
               role,
               role == Role.TOR ? fabric.pod(device) : Fabric.NONE,
+              workers > 1 ? fabric.zone(device) : Fabric.NONE,
               patterns.stream().map(names -> names.matches(name)).toList());
       kinds.computeIfAbsent(kind, _ -> new ArrayList<>()).add(device);
     }
+    var layout = new Layout(fabric, workers);
     List<Slice> slices = new ArrayList<>();
     kinds.forEach(
         (kind, switches) -> {
           int size = Math.ceilDiv(switches.size(), Math.ceilDiv(switches.size(), MAX_SWITCHES));
           for (List<Integer> part : Lists.partition(switches, size)) {
-            slices.add(new Slice(slices.size(), kind.role(), kind.pod(), List.copyOf(part)));
+            int worker = layout.shareOf(part.get(part.size() / 2));
+            slices.add(
+                new Slice(
+                    slices.size(),
+                    kind.role(),
+                    kind.pod(),
+                    List.copyOf(part),
+                    worker,
+                    workers > 1 ? "/" + worker : ""));
           }
         });
     return slices;

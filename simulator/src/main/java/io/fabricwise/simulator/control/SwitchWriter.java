@@ -15,7 +15,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The last step from the apps to the switches. */
+/** Makes changes on this share's switches. */
 final class SwitchWriter {
   private static final int MAX_REISSUED_PER_SWITCH = 500;
 
@@ -41,7 +41,7 @@ final class SwitchWriter {
   }
 
   /** Starts or stops rejecting routes, for a change of {@code table_full}. */
-  void setFull(int device, boolean isFull, RecordId id) {
+  private void setFull(int device, boolean isFull, RecordId id) {
     if (isFull) {
       full.putIfAbsent(device, new FullTable(network.tables(device), id));
     } else {
@@ -65,12 +65,16 @@ final class SwitchWriter {
 
   /** Skips the check for room, as the first state does. */
   void make(TableChange change) {
+    if (change.is(Relations.TABLE_FULL)) {
+      setFull(change.device(), change.install(), send(change));
+      return;
+    }
     // Remembered first: a re-issue that comes between the two must not bring back an old entry.
     remember(change, change.install());
     send(change);
   }
 
-  RecordId send(TableChange change) {
+  private RecordId send(TableChange change) {
     SwitchTables tables = network.tables(change.device());
     return change.install()
         ? tables.derive(change.tuple(), change.rule(), change.causes())

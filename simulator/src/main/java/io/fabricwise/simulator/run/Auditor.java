@@ -2,10 +2,7 @@ package io.fabricwise.simulator.run;
 
 import com.google.common.util.concurrent.Futures;
 import io.fabricwise.agent.AgentStats;
-import io.fabricwise.agent.Device;
 import io.fabricwise.model.packet.PacketId;
-import io.fabricwise.simulator.dataplane.Agents;
-import io.fabricwise.simulator.dataplane.Reporter;
 import io.fabricwise.simulator.dataplane.Reporter.Written;
 import io.fabricwise.simulator.dataplane.Sender;
 import io.fabricwise.simulator.run.check.Asked;
@@ -19,9 +16,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -33,7 +28,7 @@ final class Auditor {
   private static final int MOST_SAMPLES = 200;
   private static final double SAMPLE_SECONDS = 0.5;
 
-  private record Unacknowledged(Written written, Device device) {}
+  private record Unacknowledged(Written written, int share) {}
 
   private record Acknowledged(Written written, double at) {}
 
@@ -46,7 +41,6 @@ final class Auditor {
   private final List<Written> records = new ArrayList<>();
   private final List<Sender.Sample> packets = new ArrayList<>();
   private final List<PacketId> found = new ArrayList<>();
-  private final Map<String, Double> silentSince = new HashMap<>();
 
   Auditor(Playback playback, Promises promises) {
     this.playback = playback;
@@ -57,39 +51,32 @@ final class Auditor {
 
   /** Runs until the run ends. */
   void watch(Tally tally) throws InterruptedException {
-    List<Reporter> devices = playback.simulation.network.reporters();
-    List<Sender> senders = playback.simulation.traffic.senders();
+
     double every = Math.max(SAMPLE_SECONDS, scenario.durationSeconds() / MOST_SAMPLES);
     double statusAt = Promises.FRESH_SECONDS;
     while (playback.until(playback.seconds() + every)) {
       double now = playback.seconds();
-      sample(devices.get(random.nextInt(devices.size())), now);
-      senders.get(random.nextInt(senders.size())).sample().ifPresent(packets::add);
-      for (Reporter device : devices) {
-        silentSince.compute(
-            device.name(),
-            (_, since) -> !device.silent() ? null : since == null ? Double.valueOf(now) : since);
-      }
+      sample(random.nextInt(playback.simulation.hosts.count()), now);
       if (tally.beyondPromise(new Span(now, now + Promises.FRESH_SECONDS))) {
         continue;
       }
       checkRecords(now);
       if (now >= statusAt) {
         statusAt = now + Promises.FRESH_SECONDS;
-        promises.checkLagging(() -> silentFor(devices, Promises.FRESH_SECONDS + 1, now));
+        promises.checkLagging(() -> playback.samples.silentSince(now - Promises.FRESH_SECONDS - 1));
       }
     }
   }
 
-  private void sample(Reporter device, double now) {
-    Device writer = device.device();
-    Written latest = device.latest();
-    if (latest != null && writer == device.device()) {
-      pending.add(new Unacknowledged(latest, writer));
-    }
+  private void sample(int share, double now) {
+    packets.addAll(playback.samples.packet(share));
+    playback
+        .samples
+        .record(share)
+        .forEach(written -> pending.add(new Unacknowledged(written, share)));
     pending.removeIf(
         sample ->
-            sample.device().acknowledgedSeq() >= sample.written().id().seq()
+            playback.samples.isAcknowledged(sample.share(), sample.written())
                 && ripening.add(new Acknowledged(sample.written(), now)));
   }
 
@@ -103,15 +90,6 @@ final class Auditor {
     }
   }
 
-  private List<String> silentFor(List<Reporter> devices, double seconds, double now) {
-    return devices.stream()
-        .filter(
-            device ->
-                device.silent() && silentSince.getOrDefault(device.name(), now) + seconds <= now)
-        .map(Reporter::name)
-        .toList();
-  }
-
   /** The sampled packets that the recorders listed. */
   List<PacketId> foundPackets() {
     return List.copyOf(found);
@@ -120,7 +98,7 @@ final class Auditor {
   /** Call once the run is over, every fault is healed, and the agents are flushed. */
   void checkAfterwards(Tally tally) throws InterruptedException {
     promises.findLiveNodes();
-    promises.checkCounts(playback.simulation.network.reporters());
+    promises.checkCounts(playback.samples.acknowledged());
     checkNothingVanished();
     ripening.forEach(sample -> records.add(sample.written()));
     checkEach(records, promises::checkEverywhere);
@@ -158,18 +136,18 @@ final class Auditor {
 
   /** Whatever the agents were given is acknowledged, or else covered by a recorded gap. */
   private void checkNothingVanished() {
-    Agents agents = playback.simulation.agents;
-    long sent = playback.simulation.traffic.offered();
-    long taken = agents.total(AgentStats::offeredPackets);
+    Gauges.Sum totals = playback.gauges.read();
+    long sent = totals.of(Gauges.Totals::sentPackets);
+    long taken = totals.ofAgents(AgentStats::offeredPackets);
     promises.note(
         Promise.NO_SILENT_LOSS,
         taken == sent
             ? ""
             : "the agents count " + taken + " of the " + sent + " packets given to them");
-    boolean dropped = agents.total(stats -> stats.droppedPackets() + stats.droppedRecords()) > 0;
+    boolean dropped = totals.ofAgents(stats -> stats.droppedPackets() + stats.droppedRecords()) > 0;
     promises.note(
         Promise.NO_SILENT_LOSS,
-        dropped && agents.total(AgentStats::gapMicros) == 0
+        dropped && totals.ofAgents(AgentStats::gapMicros) == 0
             ? "the agents dropped data and recorded no gap"
             : "");
   }

@@ -3,7 +3,6 @@ package io.fabricwise.simulator.run;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fabricwise.agent.AgentStats;
 import io.fabricwise.model.codec.Json;
-import io.fabricwise.simulator.dataplane.Agents;
 import io.fabricwise.simulator.run.Meter.Reading;
 import io.fabricwise.simulator.run.check.Asked;
 import io.fabricwise.simulator.run.check.Score.Grade;
@@ -17,6 +16,9 @@ import org.HdrHistogram.Histogram;
 
 /** Gathers a report's figures under the names that the scenario format gives them. */
 final class Figures {
+  /** In every report, measured or not. */
+  static final List<String> OF_DISK = List.of("disk_bytes_per_record", "disk_bytes_per_packet");
+
   final ObjectNode json = Json.MAPPER.createObjectNode();
 
   /** NaN is a figure that could not be measured. */
@@ -60,7 +62,7 @@ final class Figures {
     json.putObject(name).put("p50", sizes.getValueAtPercentile(50)).put("max", sizes.getMaxValue());
   }
 
-  void rates(Meter meter, Agents agents) {
+  void rates(Meter meter, Gauges.Sum totals) {
     ObjectNode acks = json.putObject("ack_ms");
     put(acks, "p50", meter.ackMillis(50));
     put(acks, "p99", meter.ackMillis(99));
@@ -77,7 +79,7 @@ final class Figures {
     put("recorder_cores", meter.rate(Reading::recorderCpuSeconds, busiest));
     put("agent_cores", meter.rate(Reading::agentCpuSeconds, busiest));
     put("simulator_cores", meter.rate(Reading::simulatorCpuSeconds, busiest));
-    put("refused_changes", (double) agents.total(AgentStats::refusedRecords));
+    put("refused_changes", (double) totals.ofAgents(AgentStats::refusedRecords));
   }
 
   /** {@code grown} is what the timed run added to the disks. */

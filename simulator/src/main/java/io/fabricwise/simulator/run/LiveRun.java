@@ -15,6 +15,7 @@ import io.fabricwise.simulator.run.check.Promises;
 import io.fabricwise.simulator.run.check.Tally;
 import io.fabricwise.simulator.run.fault.DiskUse;
 import io.fabricwise.simulator.run.fault.NodeFaults;
+import io.fabricwise.simulator.run.fault.OutsideFaults;
 import io.fabricwise.simulator.run.fault.Recorders;
 import io.fabricwise.simulator.run.fault.Recovery;
 import io.fabricwise.simulator.run.fault.Usage;
@@ -24,11 +25,13 @@ import io.fabricwise.simulator.scenario.RecorderFault;
 import io.fabricwise.simulator.scenario.Scenario;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * One timed run against a cluster that is up: the load, the faults, the questions and the verdict.
@@ -51,6 +54,7 @@ final class LiveRun {
   private final Usage usage;
   private final Recovery recovery;
   private final NodeFaults faults;
+  private final OutsideFaults outside;
   private final Meter meter;
   private final Asker asker;
   private final Auditor auditor;
@@ -67,6 +71,7 @@ final class LiveRun {
     usage = new Usage(nodes);
     recovery = new Recovery(cluster);
     faults = new NodeFaults(nodes, usage, recovery);
+    outside = new OutsideFaults(nodes, recovery);
     meter = new Meter(playback, usage, tally);
     asker = new Asker(playback, cluster, tally);
     auditor = new Auditor(playback, promises);
@@ -83,13 +88,13 @@ final class LiveRun {
       play(progress);
     }
     progress.accept("checking the promises");
-    simulation.agentFaults.advanceTo(Double.POSITIVE_INFINITY);
-    boolean drained = simulation.agents.flush(DRAIN_LIMIT);
-    meter.read(playback.seconds());
+    simulation.healAgents();
+    boolean drained = simulation.flush(DRAIN_LIMIT);
+    Gauges.Sum totals = meter.read(playback.seconds());
     auditor.checkAfterwards(tally);
-    Figures figures = figures(before, drained);
+    Figures figures = figures(before, drained, totals);
     figures.put("wall_clock_s", (System.nanoTime() - beganNanos) / 1e9);
-    judge(figures.json);
+    judge(figures.json, totals);
     return new Report(
         scenario.name(), List.copyOf(violations), List.copyOf(notes), figures.json, tally.asked());
   }
@@ -101,7 +106,24 @@ final class LiveRun {
     playback.spawn("auditor", () -> auditor.watch(tally));
     playback.spawn("fault-timer", asker::timeFaults);
     for (RecorderFault fault : scenario.recorderFaults()) {
-      if (!fault.kind().hitsAgents()) {
+      if (outside.concerns(fault)) {
+        progress.accept(
+            "the "
+                + fault.describe()
+                + " is yours to make, at "
+                + playback
+                    .startedAt()
+                    .plusMillis(Math.round(fault.at() * 1000))
+                    .truncatedTo(ChronoUnit.MILLIS));
+        playback.spawn(
+            "fault",
+            () ->
+                outside.watch(
+                    fault,
+                    playback::until,
+                    playback::seconds,
+                    span -> tally.observed(fault, span)));
+      } else if (!fault.kind().hitsAgents()) {
         playback.spawn(
             "fault",
             () ->
@@ -120,15 +142,16 @@ final class LiveRun {
     }
   }
 
-  private Figures figures(DiskUse before, boolean drained) throws InterruptedException {
+  private Figures figures(DiskUse before, boolean drained, Gauges.Sum totals)
+      throws InterruptedException {
     var figures = new Figures();
     figures.questions(tally);
     figures.put("fault_to_answer_s", asker.faultToAnswerSeconds());
     figures.put("recorded_share", recordedShare(drained));
-    figures.rates(meter, simulation.agents);
+    figures.rates(meter, totals);
     figures.put("recorder_memory", usage.peakBytes() > 0 ? usage.peakBytes() : Double.NaN);
     try {
-      askCluster(figures, before);
+      askCluster(figures, before, totals);
     } catch (IOException e) {
       violations.add("the recorders could not all be measured after the run: " + e.getMessage());
     }
@@ -136,8 +159,11 @@ final class LiveRun {
     figures.put("catch_up_s", recovery.catchUpSeconds());
     figures.put("copies_restored_s", recovery.copiesRestoredSeconds());
     figures.put(
-        "simulator_lag_s", Math.max(playback.trafficLagSeconds(), playback.changeLagSeconds()));
-    scenario.mustHold().report().stream()
+        "simulator_lag_s",
+        Math.max(
+            totals.most(Gauges.Totals::trafficLagSeconds),
+            totals.most(Gauges.Totals::changeLagSeconds)));
+    Stream.concat(Figures.OF_DISK.stream(), scenario.mustHold().report().stream())
         .filter(name -> !figures.json.has(name))
         .forEach(figures.json::putNull);
     var checks = figures.json.putObject("promise_checks");
@@ -146,13 +172,13 @@ final class LiveRun {
     return figures;
   }
 
-  private void askCluster(Figures figures, DiskUse before)
+  private void askCluster(Figures figures, DiskUse before, Gauges.Sum totals)
       throws IOException, InterruptedException {
     Questions questions = Questions.to(cluster);
     Status status = Questions.await(questions.status());
     // The agents know the gaps in counts and packets; only the recorders know what a crash left
     // out.
-    long gapMicros = simulation.agents.total(AgentStats::gapMicros);
+    long gapMicros = totals.ofAgents(AgentStats::gapMicros);
     for (Status.Device device : status.devices()) {
       for (Status.Gap gap : device.gaps()) {
         long from = Math.max(Times.of(gap.from()), simulation.clock.initialTime());
@@ -163,6 +189,10 @@ final class LiveRun {
     NaiveCapture naive = NaiveCapture.measure(questions, auditor.foundPackets());
     figures.put("naive_vertices_per_packet", naive.vertices());
     figures.put("naive_bytes_per_packet", naive.bytes());
+    if (!usage.seesAll()) {
+      notes.add("not every recorder runs on this machine, so their CPU and disk are not measured");
+      return;
+    }
     DiskUse after = DiskUse.of(cluster);
     figures.disk(after.since(before), after.total(), meter, simulation.plan);
     double nodes = cluster.nodes().size();
@@ -187,7 +217,7 @@ final class LiveRun {
     return offered == 0 ? 1 : 1 - (Math.max(0, dropped - excused) + Math.max(0, stuck)) / offered;
   }
 
-  private void judge(JsonNode figures) {
+  private void judge(JsonNode figures, Gauges.Sum totals) {
     MustHold must = scenario.mustHold();
     for (Promise promise : Promise.values()) {
       List<String> into = must.promises().contains(promise) ? violations : notes;
@@ -219,13 +249,15 @@ final class LiveRun {
                         one.asking().question().at())));
     must.wallClockSeconds()
         .ifPresent(most -> atMost("wall_clock_s", figures.path("wall_clock_s"), most));
-    keptUp("traffic", playback.trafficLagSeconds());
-    keptUp("changes", playback.changeLagSeconds());
+    keptUp("traffic", totals.most(Gauges.Totals::trafficLagSeconds));
+    keptUp("changes", totals.most(Gauges.Totals::changeLagSeconds));
     violations.addAll(faults.failures());
+    violations.addAll(outside.failures());
+    notes.addAll(outside.notes());
     if (!scenario.recorders().oneMachine() && usage.peakBytes() > 0) {
       notes.add("the scenario asks for a machine for each recorder, and some ran on this one");
     }
-    violations.addAll(simulation.agentFaults.notMade());
+    violations.addAll(playback.gauges.faultsNotMade());
     if (scenario.clocks().outliers().stream()
         .anyMatch(outlier -> outlier.devices().among(cluster.names()).isEmpty())) {
       notes.add("agents never read a wall clock, so a device's offset or step changes nothing");

@@ -1,14 +1,12 @@
 package io.fabricwise.simulator.run;
 
 import io.fabricwise.agent.AgentStats;
-import io.fabricwise.simulator.dataplane.Agents;
 import io.fabricwise.simulator.run.check.Tally;
 import io.fabricwise.simulator.run.fault.Usage;
 import io.fabricwise.simulator.scenario.ChangeRate;
 import io.fabricwise.simulator.scenario.Scenario;
 import io.fabricwise.simulator.scenario.Span;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -36,7 +34,7 @@ final class Meter {
 
   private final Playback playback;
   private final Scenario scenario;
-  private final Agents agents;
+
   private final Usage usage;
   private final Tally tally;
   private final List<Reading> readings = new ArrayList<>();
@@ -46,7 +44,7 @@ final class Meter {
   Meter(Playback playback, Usage usage, Tally tally) {
     this.playback = playback;
     this.scenario = playback.simulation.plan.scenario();
-    this.agents = playback.simulation.agents;
+
     this.usage = usage;
     this.tally = tally;
   }
@@ -60,8 +58,8 @@ final class Meter {
   /** Runs for the scenario's duration. */
   void watch(Consumer<String> progress) throws IOException, InterruptedException {
     for (int second = 1; second <= scenario.durationSeconds() && playback.until(second); second++) {
-      read(playback.seconds());
-      if (playback.backedUp() || growth(Reading::dropped, new Span(second - 1, second)) > 0) {
+      if (read(playback.seconds()).backedUp()
+          || growth(Reading::dropped, new Span(second - 1, second)) > 0) {
         tally.overloaded(second);
       }
       if (second % PROGRESS_EVERY == 0) {
@@ -79,32 +77,28 @@ final class Meter {
     }
   }
 
-  synchronized void read(double at) throws IOException {
+  synchronized Gauges.Sum read(double at) throws IOException {
     usage.sample();
-    backedUp |= at > 0 && playback.backedUp();
-    agents
-        .all()
-        .forEach(
-            agent -> {
-              Histogram acks = agent.takeAckMicros();
-              if (!scenario.mustHold().excuses(at)) {
-                ackMicros.add(acks);
-              }
-            });
+    Gauges.Sum totals = playback.gauges.read();
+    backedUp |= at > 0 && totals.backedUp();
+    Histogram acks = playback.gauges.takeAckMicros();
+    if (!scenario.mustHold().excuses(at)) {
+      ackMicros.add(acks);
+    }
     readings.add(
         new Reading(
             at,
-            playback.simulation.network.changes(),
-            agents.total(AgentStats::offeredRecords),
-            agents.total(AgentStats::acknowledgedRecords),
-            agents.total(AgentStats::offeredPackets),
-            agents.total(AgentStats::acknowledgedPackets),
-            agents.total(
+            totals.of(Gauges.Totals::changes),
+            totals.ofAgents(AgentStats::offeredRecords),
+            totals.ofAgents(AgentStats::acknowledgedRecords),
+            totals.ofAgents(AgentStats::offeredPackets),
+            totals.ofAgents(AgentStats::acknowledgedPackets),
+            totals.ofAgents(
                 stats -> stats.droppedRecords() + stats.refusedRecords() + stats.droppedPackets()),
             usage.cpuSeconds(),
-            agents.total(AgentStats::threadCpuNanos) / 1e9,
-            ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos()
-                / 1e9));
+            totals.ofAgents(AgentStats::threadCpuNanos) / 1e9,
+            totals.of(Gauges.Totals::cpuNanos) / 1e9));
+    return totals;
   }
 
   /** The phase with the most changes a second, or else the whole run. */

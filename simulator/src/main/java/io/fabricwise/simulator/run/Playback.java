@@ -5,20 +5,23 @@ import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.AgentOptions;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.model.Times;
-import io.fabricwise.model.packet.Counts;
 import io.fabricwise.simulator.dataplane.Agents;
 import io.fabricwise.simulator.dataplane.Sender;
+import io.fabricwise.simulator.hosts.Call;
+import io.fabricwise.simulator.hosts.Call.Nothing;
+import io.fabricwise.simulator.hosts.Codec;
+import io.fabricwise.simulator.hosts.Hosts;
 import io.fabricwise.simulator.run.plan.Plan;
-import io.fabricwise.simulator.scenario.ChangeRate;
 import io.fabricwise.simulator.scenario.Scenario;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.DoubleAccumulator;
 import java.util.function.Consumer;
@@ -26,13 +29,24 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
-/** A simulation that runs in real time, on threads of its own, and records into a cluster. */
+/**
+ * A share of a simulation that runs in real time, on threads of its own, and records into a
+ * cluster. The share that leads loads, starts and finishes them all.
+ */
 final class Playback implements AutoCloseable {
   private static final double PACKETS_PER_THREAD = 2e6;
   private static final double CHANGES_PER_THREAD = 1e5;
   private static final int SWITCHES_PER_AGENT = 3000;
   private static final long AGENT_BYTES = Runtime.getRuntime().maxMemory() / 6;
   private static final double IDLE_SECONDS = 0.002;
+
+  /** Time for every share to hear of the start before it comes. */
+  private static final long START_NOTICE = 500 * Times.MILLISECOND;
+
+  private static final Call<Nothing, Nothing> GO_LIVE = Call.query("go-live", Codec.NOTHING);
+  private static final Call<Nothing, Nothing> LEAD_IN = Call.query("lead-in", Codec.NOTHING);
+  private static final Call<Long, Nothing> START = Call.order("start", Codec.NUMBER);
+  private static final Call<Nothing, Nothing> FINISH = Call.query("finish", Codec.NOTHING);
 
   /** Work for one of the run's threads. */
   interface Task {
@@ -43,28 +57,42 @@ final class Playback implements AutoCloseable {
   private final Scenario scenario;
   private final Agents agents;
 
-  /** For each sender, a time before which it will count nothing more. */
-  private final AtomicLongArray sendingFrom;
-
-  private final List<Thread> threads = new ArrayList<>();
+  final Gauges gauges;
+  final Samples samples;
+  private final Hosts hosts;
+  private final Tide tide;
+  private final List<Thread> threads = new CopyOnWriteArrayList<>();
   private final CountDownLatch over = new CountDownLatch(1);
   private final AtomicReference<Throwable> failure = new AtomicReference<>();
   private final DoubleAccumulator trafficLag = new DoubleAccumulator(Math::max, 0);
   private final DoubleAccumulator changeLag = new DoubleAccumulator(Math::max, 0);
-  private volatile long startNanos;
+  private volatile long startNanos = System.nanoTime() + Long.MAX_VALUE / 2;
   private volatile Instant startedAt = Instant.EPOCH;
 
   Playback(Plan plan, ClusterFolder cluster) throws IOException, InterruptedException {
-    this(plan, RunClock.on(cluster, plan), options -> Agent.connect(cluster, options));
+    this(plan, RunClock.on(cluster, plan), cluster, Hosts.alone());
   }
 
-  Playback(Plan plan, RunClock clock, Function<AgentOptions, Agent> connect) {
+  Playback(Plan plan, RunClock clock, ClusterFolder cluster, Hosts hosts) {
+    this(plan, clock, options -> Agent.connect(cluster, options), hosts);
+  }
+
+  Playback(Plan plan, RunClock clock, Function<AgentOptions, Agent> connect, Hosts hosts) {
     scenario = plan.scenario();
-    int senders = threadsFor(scenario.traffic().packetsPerSecond() / PACKETS_PER_THREAD);
-    sendingFrom = new AtomicLongArray(senders);
-    holdCountsFrom(Long.MAX_VALUE);
-    int machines = 1 + Math.ceilDiv(plan.fabric().size(), SWITCHES_PER_AGENT);
-    var random = new SplittableRandom(scenario.seed());
+    this.hosts = hosts;
+    boolean alone = hosts.count() == 1;
+    // A train that crosses shares costs about twice as much.
+    int senders =
+        threadsFor(
+            scenario.traffic().packetsPerSecond()
+                / PACKETS_PER_THREAD
+                / hosts.count()
+                * (alone ? 1 : 2));
+    tide = new Tide(senders);
+    // Alone, it takes a second agent to have two clocks.
+    int machines =
+        (alone ? 1 : 0) + Math.ceilDiv(plan.fabric().size(), SWITCHES_PER_AGENT * hosts.count());
+    var random = new SplittableRandom(scenario.seed() + hosts.here());
     List<Agent> all = new ArrayList<>();
     agents = new Agents(all);
     try {
@@ -74,14 +102,25 @@ final class Playback implements AutoCloseable {
                 .memoryBytes(AGENT_BYTES / machines)
                 .ticker(wrongClock(random))
                 .startAt(clock.initialTime())
-                .countsWatermark(this::countsWatermark);
+                .countsWatermark(tide::watermark);
         all.add(connect.apply(options));
       }
-      simulation = new Simulation(plan, clock, agents, senders);
+      simulation = new Simulation(plan, clock, agents, senders, hosts);
     } catch (RuntimeException e) {
       agents.close();
       throw e;
     }
+    gauges = new Gauges(this);
+    samples = new Samples(this);
+    hosts.obey(
+        GO_LIVE,
+        _ -> {
+          agents.all().forEach(Agent::goLive);
+          tide.begin(simulation, this::throwFailure);
+        });
+    hosts.obey(LEAD_IN, _ -> leadIn());
+    hosts.obey(START, this::startAt);
+    hosts.obey(FINISH, _ -> stop());
   }
 
   private static int threadsFor(double load) {
@@ -97,20 +136,6 @@ final class Playback implements AutoCloseable {
     return () -> Times.DAY + skew + (long) ((System.nanoTime() - origin) * rate / 1000);
   }
 
-  private void holdCountsFrom(long time) {
-    for (int i = 0; i < sendingFrom.length(); i++) {
-      sendingFrom.set(i, time);
-    }
-  }
-
-  private long countsWatermark() {
-    long oldest = Long.MAX_VALUE;
-    for (int i = 0; i < sendingFrom.length(); i++) {
-      oldest = Math.min(oldest, sendingFrom.get(i));
-    }
-    return oldest - Math.floorMod(oldest, Counts.INTERVAL_MICROS);
-  }
-
   /** Records the first state and the history, and brings the agents up to the present. */
   void load(Consumer<String> progress) throws IOException {
     progress.accept(
@@ -120,40 +145,41 @@ final class Playback implements AutoCloseable {
       progress.accept("recording " + Math.round(-simulation.clock.firstSecond()) + " s of history");
     }
     simulation.loadHistory();
-    agents.all().forEach(Agent::goLive);
-    holdCountsFrom(agents.now());
-    IntStream.range(0, sendingFrom.length()).parallel().forEach(this::leadIn);
+    hosts.all(GO_LIVE);
+    if (hosts.count() > 1) {
+      spawn("tide", () -> tide.lead(simulation, this::running));
+    }
+    hosts.all(LEAD_IN);
     simulation.flush("the first packets");
   }
 
-  private void leadIn(int index) {
-    Sender sender = simulation.traffic.senders().get(index);
-    for (long now = agents.now(); sender.leadIn(now); now = agents.now()) {
-      sendingFrom.set(index, now);
+  /** Starts the senders, and waits until they have sent the traffic that leads up to the run. */
+  private void leadIn() throws IOException, InterruptedException {
+    int senders = simulation.traffic.senders().size();
+    var ledIn = new CountDownLatch(senders);
+    IntStream.range(0, senders).forEach(i -> spawn("traffic-" + i, () -> send(i, ledIn)));
+    while (!ledIn.await(100, TimeUnit.MILLISECONDS) && running()) {
+      // A failure ends the run.
     }
-    sender.finish();
-    sendingFrom.set(index, Long.MAX_VALUE);
+    throwFailure();
   }
 
   /** Starts the timed run. */
-  void start() {
-    long now = agents.now();
-    holdCountsFrom(now);
-    simulation.clock.startAt(now);
-    startNanos = System.nanoTime();
-    startedAt = Instant.now();
+  void start() throws InterruptedException {
+    hosts.all(START, agents.now() + (hosts.count() > 1 ? START_NOTICE : 0));
+    until(0);
+  }
+
+  private void startAt(long time) {
+    simulation.clock.startAt(time);
+    Duration ahead = Duration.ofNanos(1000 * (time - agents.now()));
+    startedAt = Instant.now().plus(ahead);
+    startNanos = System.nanoTime() + ahead.toNanos();
     spawn("timeline", this::takeSteps);
-    double peak =
-        scenario.changeRate().phases().stream()
-            .mapToDouble(ChangeRate.Phase::perSecond)
-            .max()
-            .orElse(0);
+    spawn("silences", samples::watchSilences);
+    double peak = scenario.changeRate().peakPerSecond() / simulation.control.busyShares();
     for (int i = threadsFor(peak / CHANGES_PER_THREAD); i > 0; i--) {
       spawn("changes-" + i, this::makeChanges);
-    }
-    for (int i = 0; i < sendingFrom.length(); i++) {
-      int sender = i;
-      spawn("traffic-" + i, () -> send(sender));
     }
   }
 
@@ -166,6 +192,7 @@ final class Playback implements AutoCloseable {
 
   private void makeChanges() throws InterruptedException {
     double caughtUp = 0;
+    until(0);
     while (running() && caughtUp < scenario.durationSeconds()) {
       double seconds = seconds();
       double due = Math.min(seconds, scenario.durationSeconds());
@@ -180,17 +207,24 @@ final class Playback implements AutoCloseable {
     }
   }
 
-  private void send(int index) throws InterruptedException {
+  /** Runs from the lead-in to the end: other shares' trains come before and after its own. */
+  private void send(int index, CountDownLatch ledIn) throws InterruptedException {
     Sender sender = simulation.traffic.senders().get(index);
     try {
-      for (boolean done = false; running() && !done; ) {
+      for (boolean more = true; more && running(); ) {
+        long now = agents.now();
+        more = sender.carry(0, now) || !tide.allowsSending(now) || sender.leadIn(now);
+        tide.sendingFrom(index, now);
+      }
+      ledIn.countDown();
+      while (running()) {
         double seconds = seconds();
         long now = agents.now();
-        double due = Math.min(seconds, scenario.durationSeconds());
-        double behind = simulation.network.betweenCrashes(() -> sender.send(due, now));
-        sendingFrom.set(index, now);
-        trafficLag.accumulate(behind == 0 ? 0 : behind + seconds - due);
-        done = behind == 0 && (due < seconds || !until(seconds + IDLE_SECONDS));
+        double behind = simulation.network.betweenCrashes(() -> sendSome(sender, seconds, now));
+        tide.sendingFrom(index, now);
+        if (behind == 0) {
+          over.await((long) (IDLE_SECONDS * 1e6), TimeUnit.MICROSECONDS);
+        }
       }
       simulation.network.betweenCrashes(
           () -> {
@@ -198,8 +232,27 @@ final class Playback implements AutoCloseable {
             return 0;
           });
     } finally {
-      sendingFrom.set(index, Long.MAX_VALUE);
+      tide.sendingFrom(index, Long.MAX_VALUE);
     }
+  }
+
+  /** Returns 0 if there is nothing more to do for now. */
+  private double sendSome(Sender sender, double seconds, long now) {
+    boolean more = sender.carry(Math.max(0, seconds), now);
+    if (seconds < 0) {
+      return more ? 1 : 0;
+    }
+    if (more || !tide.allowsSending(now)) {
+      // The sender says how far behind it is only when it sends.
+      trafficLag.accumulate((double) (now - tide.watermark()) / Times.SECOND - 1);
+
+      return more ? 1 : 0;
+    }
+    double due = Math.min(seconds, scenario.durationSeconds());
+    double behind = sender.send(due, now);
+    trafficLag.accumulate(behind == 0 ? 0 : behind + seconds - due);
+
+    return behind;
   }
 
   /** Runs a task beside the others. Its failure ends the run. */
@@ -221,7 +274,7 @@ final class Playback implements AutoCloseable {
     return thread;
   }
 
-  /** Seconds since the timed run began. */
+  /** Seconds since the timed run began; negative until then. */
   double seconds() {
     return (System.nanoTime() - startNanos) / 1e9;
   }
@@ -256,13 +309,23 @@ final class Playback implements AutoCloseable {
   }
 
   /** Ends the run, waits for its threads, and throws what any of them failed with. */
-  void finish() throws IOException, InterruptedException {
+  void finish() {
+    hosts.all(FINISH);
+  }
+
+  private void stop() throws IOException, InterruptedException {
     over.countDown();
     for (Thread thread : threads) {
       while (failure.get() == null && thread.isAlive()) {
         thread.join(100);
       }
     }
+    throwFailure();
+    simulation.control.flush();
+    tide.end();
+  }
+
+  private void throwFailure() throws IOException {
     Throwable failed = failure.get();
     if (failed != null) {
       Throwables.throwIfUnchecked(failed);

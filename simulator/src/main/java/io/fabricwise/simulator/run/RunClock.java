@@ -61,6 +61,11 @@ public final class RunClock {
     return new RunClock(plan.scenario(), now + wait);
   }
 
+  /** Gives another share the same clock, as its {@code now}. */
+  long historyEnd() {
+    return historyEnd;
+  }
+
   /** Where history begins: a whole number, and 0 if there is none. */
   double firstSecond() {
     return firstSecond;

@@ -2,11 +2,14 @@ package io.fabricwise.simulator.run;
 
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Question;
-import io.fabricwise.simulator.control.ControlPlane;
 import io.fabricwise.simulator.control.Controllers;
 import io.fabricwise.simulator.dataplane.Agents;
 import io.fabricwise.simulator.dataplane.DataPlane;
 import io.fabricwise.simulator.dataplane.TrafficSource;
+import io.fabricwise.simulator.hosts.Call;
+import io.fabricwise.simulator.hosts.Call.Nothing;
+import io.fabricwise.simulator.hosts.Codec;
+import io.fabricwise.simulator.hosts.Hosts;
 import io.fabricwise.simulator.run.check.Tally;
 import io.fabricwise.simulator.run.fault.AgentFaults;
 import io.fabricwise.simulator.run.plan.Plan;
@@ -15,54 +18,90 @@ import io.fabricwise.simulator.scenario.Span;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.DoubleConsumer;
 
-/** A scenario's network, with its parts joined. Whoever drives it keeps the time. */
+/**
+ * One share of a scenario's network, with its parts joined. Whoever drives it keeps the time. The
+ * share that leads loads it and plays its history, for all of them in step.
+ */
 final class Simulation {
   private static final Duration LOAD_LIMIT = Duration.ofMinutes(10);
 
   /** However long history is, its changes are made in about this many steps. */
   private static final double HISTORY_TICKS = 100_000;
 
+  /** Fewer, where each is a round trip. */
+  private static final double SPREAD_HISTORY_TICKS = 5_000;
+
   private static final double JUST_BEFORE_START = -1e-6;
+
+  private static final Call<Nothing, Nothing> RESTATED = Call.query("restated", Codec.NOTHING);
+  private static final Call<Long, Boolean> FLUSH = new Call<>("flush", Codec.NUMBER, Codec.TRUTH);
+  private static final Call<Double, Nothing> ADVANCE = Call.order("advance", Codec.SECONDS);
+  private static final Call<Double, Nothing> HIT_AGENTS = Call.order("hit-agents", Codec.SECONDS);
+  private static final Call<Double, Nothing> CHANGE = Call.order("change", Codec.SECONDS);
+  private static final Call<Span, Nothing> BEGIN_PAST =
+      Call.order("begin-past", Codec.json(Span.class));
+  private static final Call<Nothing, Long> CARRY_PAST = Call.query("carry-past", Codec.NUMBER);
+  private static final Call<Nothing, Nothing> END_PAST = Call.query("end-past", Codec.NOTHING);
+
+  final Hosts hosts;
 
   final Plan plan;
   final RunClock clock;
   final Agents agents;
   final DataPlane network;
-  final ControlPlane control;
+  final Controllers control;
   final TrafficSource traffic;
   final ChangePacer pacer;
   final AgentFaults agentFaults;
   private double reached;
 
   /** The agents' time must stand at the clock's initial time. */
-  Simulation(Plan plan, RunClock clock, Agents agents, int senders) {
+  Simulation(Plan plan, RunClock clock, Agents agents, int senders, Hosts hosts) {
+    this.hosts = hosts;
     Scenario scenario = plan.scenario();
     this.plan = plan;
     this.clock = clock;
     this.agents = agents;
-    network = new DataPlane(plan.fabric(), agents, AgentFaults.crashing(scenario));
+    network = new DataPlane(plan.fabric(), agents, AgentFaults.crashing(scenario), hosts);
     traffic =
         new TrafficSource(scenario, network, plan.activePairs(), plan.scriptedPairs(), senders);
-    control = new Controllers(scenario, plan.fabric(), network);
+    control = new Controllers(scenario, plan.fabric(), network, Set.of(), hosts);
     pacer = new ChangePacer(scenario.changeRate(), control, clock.firstSecond(), scenario.seed());
     agentFaults = new AgentFaults(scenario, network);
     reached = clock.firstSecond();
+    hosts.obey(RESTATED, _ -> network.reporters().forEach(each -> each.device().restated()));
+    hosts.serve(FLUSH, millis -> agents.flush(Duration.ofMillis(millis)));
+    hosts.obey(ADVANCE, seconds -> agents.advanceTo(clock.time(seconds)));
+    hosts.obey(HIT_AGENTS, agentFaults::advanceTo);
+    hosts.obey(
+        CHANGE,
+        seconds -> {
+          pacer.makeAll(seconds);
+          control.flush();
+        });
+    hosts.obey(BEGIN_PAST, this::beginPast);
+    hosts.serve(CARRY_PAST, _ -> traffic.carryPast());
+    hosts.obey(END_PAST, _ -> traffic.endPast());
   }
 
   /** Records the first state, and returns once it is acknowledged. */
   void load() throws IOException {
     control.load();
-    network.reporters().forEach(reporter -> reporter.device().restated());
+    hosts.all(RESTATED);
     flush("the first state");
   }
 
   /** Plays the time before the run with backdated stamps, and returns once it is acknowledged. */
   void loadHistory() throws IOException {
-    double every = Math.rint(plan.scenario().traffic().historyStepSeconds());
-    double tick = Math.max(0.1, -clock.firstSecond() / HISTORY_TICKS);
+    double every = countsStepSeconds();
+    double tick =
+        Math.max(
+            0.1,
+            -clock.firstSecond() / (hosts.count() == 1 ? HISTORY_TICKS : SPREAD_HISTORY_TICKS));
     NavigableSet<Double> edges = new TreeSet<>(traffic.edges().boxed().toList());
     edges.add(0.0);
     for (double from = clock.firstSecond(); from < 0; ) {
@@ -72,22 +111,43 @@ final class Simulation {
       double change = Math.min(nextStepSeconds(), edges.tailSet(from, false).getFirst());
       double to = Math.min(Math.ceil(change), (Math.floor(from / every) + 1) * every);
       playUntil((from + to) / 2, tick, _ -> {});
-      long begins = clock.time(from);
-      traffic.beginPast(
-          begins,
-          begins + Math.round((to - from) * Times.SECOND),
-          (from + to) / 2,
-          -clock.firstSecond() / every);
-      traffic.endPast();
+      hosts.all(BEGIN_PAST, new Span(from, to));
+      while (hosts.all(CARRY_PAST).stream().anyMatch(flows -> flows > 0)) {
+        // Each round takes the flows across one more share.
+      }
+      hosts.all(END_PAST);
       from = to;
     }
     playUntil(JUST_BEFORE_START, tick, _ -> {});
-    agents.advanceTo(clock.time(JUST_BEFORE_START));
+    hosts.all(ADVANCE, JUST_BEFORE_START);
     flush("the history");
   }
 
+  private double countsStepSeconds() {
+    return Math.rint(plan.scenario().traffic().historyStepSeconds());
+  }
+
+  private void beginPast(Span span) {
+    long begins = clock.time(span.from());
+    traffic.beginPast(
+        begins,
+        begins + Math.round(span.seconds() * Times.SECOND),
+        (span.from() + span.to()) / 2,
+        -clock.firstSecond() / countsStepSeconds());
+  }
+
+  /** Returns whether all that every share has recorded so far is acknowledged in time. */
+  boolean flush(Duration limit) {
+    return !hosts.all(FLUSH, limit.toMillis()).contains(false);
+  }
+
+  /** Ends every fault of an agent. */
+  void healAgents() {
+    hosts.all(HIT_AGENTS, Double.POSITIVE_INFINITY);
+  }
+
   void flush(String what) throws IOException {
-    if (!agents.flush(LOAD_LIMIT)) {
+    if (!flush(LOAD_LIMIT)) {
       throw new IOException(
           "the recorders did not take " + what + " within " + LOAD_LIMIT.toMinutes() + " minutes");
     }
@@ -97,13 +157,14 @@ final class Simulation {
   void playUntil(double end, double tick, DoubleConsumer atEachStop) {
     while (reached < end || nextStepSeconds() <= end) {
       reached = Math.max(reached, Math.min(Math.min(end, reached + tick), nextStepSeconds()));
-      agents.advanceTo(clock.time(reached));
+      hosts.all(ADVANCE, reached);
       if (nextStepSeconds() <= reached) {
         // Set time outruns the marks, and a device that this step silences can send no later one.
-        agents.flush(LOAD_LIMIT);
-        takeSteps(reached);
+        flush(LOAD_LIMIT);
+        hosts.all(HIT_AGENTS, reached);
+        control.advanceTo(reached);
       }
-      pacer.makeAll(reached);
+      hosts.all(CHANGE, reached);
       atEachStop.accept(reached);
     }
   }
@@ -113,6 +174,7 @@ final class Simulation {
     return Math.min(control.nextStepSeconds(), agentFaults.nextStepSeconds());
   }
 
+  /** In the timed run, each share takes its own. */
   void takeSteps(double seconds) {
     agentFaults.advanceTo(seconds);
     control.advanceTo(seconds);

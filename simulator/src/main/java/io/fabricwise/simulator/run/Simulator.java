@@ -1,6 +1,7 @@
 package io.fabricwise.simulator.run;
 
 import io.fabricwise.client.ClusterFolder;
+import io.fabricwise.simulator.hosts.Hosts;
 import io.fabricwise.simulator.run.fault.Recorders;
 import io.fabricwise.simulator.run.plan.Plan;
 import io.fabricwise.simulator.scenario.Scenario;
@@ -18,7 +19,7 @@ public final class Simulator {
     Recorders nodes = Recorders.create(scenario);
     progress.accept(
         "starting " + scenario.recorders().count() + " recorders in " + nodes.folder().path());
-    return run(plan, nodes, progress);
+    return run(plan, nodes, Hosts.alone(), _ -> {}, progress);
   }
 
   /**
@@ -26,17 +27,22 @@ public final class Simulator {
    */
   public static Report run(Scenario scenario, ClusterFolder cluster, Consumer<String> progress)
       throws IOException, InterruptedException {
-    return run(Plan.of(scenario), Recorders.given(scenario, cluster), progress);
+    return run(
+        Plan.of(scenario), Recorders.given(scenario, cluster), Hosts.alone(), _ -> {}, progress);
   }
 
-  private static Report run(Plan plan, Recorders nodes, Consumer<String> progress)
+  /** {@code begin} has the other shares set themselves up. */
+  static Report run(
+      Plan plan, Recorders nodes, Hosts hosts, Consumer<RunClock> begin, Consumer<String> progress)
       throws IOException, InterruptedException {
     long began = System.nanoTime();
     var cleanUp = new Thread(() -> release(nodes, progress));
     Runtime.getRuntime().addShutdownHook(cleanUp);
     try {
       nodes.up();
-      try (var playback = new Playback(plan, nodes.folder())) {
+      RunClock clock = RunClock.on(nodes.folder(), plan);
+      try (var playback = new Playback(plan, clock, nodes.folder(), hosts)) {
+        begin.accept(clock);
         return new LiveRun(playback, nodes).run(began, progress);
       }
     } finally {

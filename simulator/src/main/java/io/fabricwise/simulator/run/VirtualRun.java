@@ -10,6 +10,7 @@ import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.MemoryHistory;
 import io.fabricwise.simulator.dataplane.Agents;
 import io.fabricwise.simulator.dataplane.Sender;
+import io.fabricwise.simulator.hosts.Hosts;
 import io.fabricwise.simulator.run.check.Asked;
 import io.fabricwise.simulator.run.check.Tally;
 import io.fabricwise.simulator.run.plan.Asking;
@@ -44,7 +45,7 @@ public final class VirtualRun {
     var clock = new RunClock(scenario, start);
     var agents =
         new Agents(List.of(Agent.into(history, new AgentOptions().startAt(clock.initialTime()))));
-    simulation = new Simulation(Plan.of(scenario), clock, agents, 1);
+    simulation = new Simulation(Plan.of(scenario), clock, agents, 1, Hosts.alone());
     sender = simulation.traffic.senders().getFirst();
     simulation.load();
     simulation.loadHistory();

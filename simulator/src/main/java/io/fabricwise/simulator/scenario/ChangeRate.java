@@ -8,6 +8,11 @@ public record ChangeRate(
   public static final ChangeRate NONE =
       new ChangeRate(List.of(), List.of(), List.of(), 0, Past.NONE);
 
+  /** The most changes a second in any phase. */
+  public double peakPerSecond() {
+    return phases.stream().mapToDouble(Phase::perSecond).max().orElse(0);
+  }
+
   public record Phase(double from, double to, double perSecond) {}
 
   public record Burst(double at, long rules, double overSeconds, Names devices) {}

@@ -53,6 +53,14 @@ public record Scenario(
   }
 
   public Scenario withIncidents(List<Incident> others) {
+    return with(tables, others);
+  }
+
+  public Scenario withTables(Tables others) {
+    return with(others, incidents);
+  }
+
+  private Scenario with(Tables tables, List<Incident> others) {
     return new Scenario(
         name,
         seed,

@@ -189,7 +189,8 @@ public final class ScenarioReader {
         f.or("computed_routes", "per_rack", v -> v.oneOf("per_rack", "per_pod")).equals("per_pod"),
         f.section("routes", PerTier.ZERO, perTier),
         f.section("acl_entries", PerTier.ZERO, perTier),
-        f.or("config_lines_per_app", 0, Yaml::count));
+        f.or("config_lines_per_app", 0, Yaml::count),
+        f.or("app_workers", 0, Yaml::count));
   }
 
   private static ChangeRate changeRate(Fields f, Span run) {

@@ -5,6 +5,7 @@ import io.fabricwise.agent.AgentStats;
 import io.fabricwise.agent.Transport;
 import io.fabricwise.model.Placement;
 import io.fabricwise.model.Times;
+import io.fabricwise.simulator.hosts.Hosts;
 import io.fabricwise.simulator.run.plan.Plan;
 import io.fabricwise.simulator.scenario.ScenarioReader;
 import io.fabricwise.wire.Frame;
@@ -45,7 +46,8 @@ public final class DiscardedLoad {
         new Playback(
             plan,
             new RunClock(plan.scenario(), Times.of(Instant.now())),
-            options -> Agent.start(discard, oneNode, options))) {
+            options -> Agent.start(discard, oneNode, options),
+            Hosts.alone())) {
       playback.load(
           step -> System.out.printf("%.1f s: %s%n", (System.nanoTime() - began) / 1e9, step));
       long[] before = totals(playback.simulation);

@@ -13,7 +13,6 @@ import io.fabricwise.model.api.QuestionParameters;
 import io.fabricwise.model.api.Status;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.packet.PacketId;
-import io.fabricwise.simulator.dataplane.Reporter;
 import io.fabricwise.simulator.dataplane.Reporter.Written;
 import io.fabricwise.simulator.dataplane.Sender.Sample;
 import io.fabricwise.simulator.scenario.MustHold.Promise;
@@ -113,9 +112,7 @@ public final class Promises {
   }
 
   /** The recorders must hold at least as many of each device's records as they acknowledged. */
-  public void checkCounts(List<Reporter> devices) throws InterruptedException {
-    Map<String, Long> acknowledged = new HashMap<>();
-    devices.forEach(device -> acknowledged.put(device.name(), device.device().acknowledgedSeq()));
+  public void checkCounts(Map<String, Long> acknowledged) throws InterruptedException {
     Map<String, Long> held = new HashMap<>();
     try {
       Questions.await(anyNode.status())
@@ -125,14 +122,14 @@ public final class Promises {
       note(Promise.DURABLE, "status failed: " + e.getMessage());
       return;
     }
-    for (Reporter device : devices) {
-      long wanted = acknowledged.getOrDefault(device.name(), 0L);
-      long found = held.getOrDefault(device.name(), 0L);
+    for (Map.Entry<String, Long> device : acknowledged.entrySet()) {
+      long wanted = device.getValue();
+      long found = held.getOrDefault(device.getKey(), 0L);
       note(
           Promise.DURABLE,
           found >= wanted
               ? ""
-              : device.name()
+              : device.getKey()
                   + " had "
                   + wanted
                   + " records acknowledged, and "

@@ -37,6 +37,7 @@ public final class Tally {
   private final Histogram proofDevices = new Histogram(4);
   private final NavigableSet<Double> overloadedAt = new ConcurrentSkipListSet<>();
   private final Map<RecorderFault, Double> servingAt = new ConcurrentHashMap<>();
+  private final Map<RecorderFault, Span> observed = new ConcurrentHashMap<>();
   private int keptWrong;
 
   public Tally(Scenario scenario, Function<String, List<Blame>> blame) {
@@ -124,7 +125,8 @@ public final class Tally {
         .anyMatch(
             fault ->
                 fault.beyondPromise()
-                    && span.overlaps(new Span(fault.at(), endOf(fault) + RECOVERY_SECONDS)));
+                    && span.overlaps(
+                        new Span(spanOf(fault).from(), endOf(fault) + RECOVERY_SECONDS)));
   }
 
   /** Notes when all the nodes that a fault hit were serving again. */
@@ -132,8 +134,20 @@ public final class Tally {
     servingAt.put(fault, seconds);
   }
 
+  /** Notes when a fault that was made from outside really kept its nodes down. */
+  public void observed(RecorderFault fault, Span span) {
+    observed.put(fault, span);
+  }
+
+  private Span spanOf(RecorderFault fault) {
+    return observed.getOrDefault(fault, fault.span());
+  }
+
   /** A process that is still starting is still down. */
   private double endOf(RecorderFault fault) {
+    if (observed.containsKey(fault)) {
+      return spanOf(fault).to();
+    }
     double latest = fault.until() + (fault.kind().endsProcess() ? RESTART_SECONDS : 0);
     return Math.min(latest, servingAt.getOrDefault(fault, latest));
   }
@@ -174,6 +188,6 @@ public final class Tally {
 
   private boolean isOneDown(double at) {
     return scenario.recorderFaults().stream()
-        .anyMatch(fault -> !fault.kind().hitsAgents() && fault.span().contains(at));
+        .anyMatch(fault -> !fault.kind().hitsAgents() && spanOf(fault).contains(at));
   }
 }

@@ -48,8 +48,16 @@ public final class Usage {
     }
   }
 
+  /** Whether every recorder has been seen to run on this machine. */
+  public synchronized boolean seesAll() {
+    return nanosByNode.size() == cluster.folder().names().size();
+  }
+
+  /** NaN unless it {@link #seesAll}. */
   public synchronized double cpuSeconds() {
-    return nanosByNode.values().stream().mapToLong(Long::longValue).sum() / 1e9;
+    return !seesAll()
+        ? Double.NaN
+        : nanosByNode.values().stream().mapToLong(Long::longValue).sum() / 1e9;
   }
 
   /** The most that any one node has held. */

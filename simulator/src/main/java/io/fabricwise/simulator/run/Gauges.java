@@ -1,0 +1,109 @@
+package io.fabricwise.simulator.run;
+
+import io.fabricwise.agent.Agent;
+import io.fabricwise.agent.AgentStats;
+import io.fabricwise.model.codec.Wire;
+import io.fabricwise.simulator.hosts.Call;
+import io.fabricwise.simulator.hosts.Call.Nothing;
+import io.fabricwise.simulator.hosts.Codec;
+import io.fabricwise.simulator.hosts.Hosts;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
+import org.HdrHistogram.Histogram;
+
+/** The running totals of all shares. */
+final class Gauges {
+  /** One share's totals since its agents started. */
+  record Totals(
+      List<AgentStats> agents,
+      long changes,
+      long sentPackets,
+      long cpuNanos,
+      boolean backedUp,
+      double trafficLagSeconds,
+      double changeLagSeconds) {}
+
+  /** Every share's, at about one moment. */
+  record Sum(List<Totals> shares) {
+    long ofAgents(ToLongFunction<AgentStats> figure) {
+      return shares.stream().flatMap(share -> share.agents().stream()).mapToLong(figure).sum();
+    }
+
+    long of(ToLongFunction<Totals> figure) {
+      return shares.stream().mapToLong(figure).sum();
+    }
+
+    double most(ToDoubleFunction<Totals> figure) {
+      return shares.stream().mapToDouble(figure).max().orElseThrow();
+    }
+
+    boolean backedUp() {
+      return shares.stream().anyMatch(Totals::backedUp);
+    }
+  }
+
+  private static final Call<Nothing, Totals> TOTALS =
+      Call.query("totals", Codec.json(Totals.class));
+  private static final Call<Nothing, Histogram> ACKS =
+      Call.query("acks", new Codec<>(Gauges::write, Gauges::readHistogram));
+  private static final Call<Nothing, List<String>> NOT_MADE =
+      Call.query("not-made", Codec.TEXT.list());
+
+  private final Hosts hosts;
+
+  Gauges(Playback playback) {
+    Simulation simulation = playback.simulation;
+    hosts = simulation.hosts;
+    hosts.serve(
+        TOTALS,
+        _ ->
+            new Totals(
+                simulation.agents.all().stream().map(Agent::stats).toList(),
+                simulation.network.changes(),
+                simulation.traffic.offered(),
+                ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos(),
+                playback.backedUp(),
+                playback.trafficLagSeconds(),
+                playback.changeLagSeconds()));
+    hosts.serve(
+        ACKS, _ -> sum(simulation.agents.all().stream().map(Agent::takeAckMicros).toList()));
+    hosts.serve(NOT_MADE, _ -> simulation.agentFaults.notMade());
+  }
+
+  Sum read() {
+    return new Sum(hosts.all(TOTALS));
+  }
+
+  /** The waits for acknowledgement since the last call. */
+  Histogram takeAckMicros() {
+    return sum(hosts.all(ACKS));
+  }
+
+  /** The faults of agents that no share could make. */
+  List<String> faultsNotMade() {
+    List<List<String>> each = hosts.all(NOT_MADE);
+    return each.getFirst().stream()
+        .filter(fault -> each.stream().allMatch(share -> share.contains(fault)))
+        .toList();
+  }
+
+  private static Histogram sum(List<Histogram> parts) {
+    var sum = new Histogram(3);
+    parts.forEach(sum::add);
+    return sum;
+  }
+
+  private static void write(Wire.Out out, Histogram histogram) {
+    ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+    int length = histogram.encodeIntoByteBuffer(buffer);
+    out.bytes(Arrays.copyOf(buffer.array(), length));
+  }
+
+  private static Histogram readHistogram(Wire.In in) {
+    return Histogram.decodeFromByteBuffer(ByteBuffer.wrap(in.bytes()), 0);
+  }
+}

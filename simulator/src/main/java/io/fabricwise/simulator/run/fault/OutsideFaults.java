@@ -1,0 +1,171 @@
+package io.fabricwise.simulator.run.fault;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fabricwise.client.Channels;
+import io.fabricwise.client.ClusterFolder;
+import io.fabricwise.simulator.scenario.RecorderFault;
+import io.fabricwise.simulator.scenario.Span;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
+import java.util.function.Predicate;
+
+/**
+ * Faults of recorders on other machines. The run cannot make those, so it watches for them: one
+ * counts when its nodes have stopped answering, and for as long as they have.
+ */
+public final class OutsideFaults {
+  private static final double PROBE_SECONDS = 0.2;
+  private static final Duration PROBE_LIMIT = Duration.ofSeconds(1);
+
+  /** How much earlier than planned a fault may come. */
+  private static final double EARLY_SECONDS = 10;
+
+  /** A shorter silence is a slow node, unless the fault itself is planned to be short. */
+  private static final double LEAST_OUTAGE_SECONDS = 3;
+
+  private final Recorders recorders;
+  private final ClusterFolder cluster;
+  private final Recovery recovery;
+
+  /** Nodes whose present outage stands for a fault already. */
+  private final Set<String> claimed = ConcurrentHashMap.newKeySet();
+
+  private final List<String> failures = new CopyOnWriteArrayList<>();
+  private final List<String> notes = new CopyOnWriteArrayList<>();
+
+  public OutsideFaults(Recorders recorders, Recovery recovery) {
+    this.recorders = recorders;
+    this.cluster = recorders.folder();
+    this.recovery = recovery;
+  }
+
+  /** Whether the fault hits a node that runs elsewhere, in a way that shows from here. */
+  public boolean concerns(RecorderFault fault) throws IOException {
+    boolean shows =
+        fault.kind().endsProcess()
+            || fault.kind() == RecorderFault.Kind.PAUSE
+            || (fault.kind() == RecorderFault.Kind.PARTITION
+                && fault.fromSide() == RecorderFault.Side.EVERYONE);
+    for (String node : shows && !recorders.own() ? candidates(fault) : List.<String>of()) {
+      if (recorders.processes().process(node).isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean hitsAny(RecorderFault fault) {
+    return fault.target().patterns().contains(RecorderFault.BUSIEST);
+  }
+
+  private List<String> candidates(RecorderFault fault) {
+    return hitsAny(fault) ? cluster.names() : fault.target().among(cluster.names());
+  }
+
+  /**
+   * Returns when the fault has come and gone, or the run ends. {@code down} hears its span so far.
+   */
+  public void watch(
+      RecorderFault fault, NodeFaults.Waiter waiter, DoubleSupplier seconds, Consumer<Span> down)
+      throws InterruptedException {
+    List<String> nodes = candidates(fault);
+    double least = Math.min(LEAST_OUTAGE_SECONDS, fault.span().seconds() / 2);
+    Map<String, Double> lastAnswer = new HashMap<>();
+    List<String> hit = List.of();
+    try (HttpClient http = Channels.http(cluster)) {
+      for (double at = fault.at() - EARLY_SECONDS; hit.isEmpty() && waiter.until(at); ) {
+        double now = seconds.getAsDouble();
+        List<String> silent = silent(http, nodes);
+        for (String node : nodes) {
+          if (!silent.contains(node) || claimed.contains(node) || !lastAnswer.containsKey(node)) {
+            lastAnswer.put(node, now);
+          }
+        }
+        hit = claim(fault, nodes, node -> now - lastAnswer.getOrDefault(node, now) >= least);
+        at = now + PROBE_SECONDS;
+      }
+      if (hit.isEmpty()) {
+        failures.add(
+            fault.describe()
+                + " could not be made from this machine, and was not seen to be made from outside");
+        return;
+      }
+      double from =
+          hit.stream()
+              .mapToDouble(node -> requireNonNull(lastAnswer.get(node)))
+              .min()
+              .orElseThrow();
+      long hitNanos = System.nanoTime() - Math.round((seconds.getAsDouble() - from) * 1e9);
+      down.accept(new Span(from, Double.POSITIVE_INFINITY));
+      boolean back = false;
+      while (!back && waiter.until(seconds.getAsDouble() + PROBE_SECONDS)) {
+        back = silent(http, hit).isEmpty();
+      }
+      Span span = new Span(from, seconds.getAsDouble());
+      down.accept(span);
+      hit.forEach(claimed::remove);
+      notes.add(
+          String.format(
+              Locale.ROOT,
+              "the %s was made from outside: %s did not answer from %.1f s to %.1f s",
+              fault.describe(),
+              String.join(", ", hit),
+              span.from(),
+              span.to()));
+      long served = System.nanoTime();
+      for (String node : back ? hit : List.<String>of()) {
+        recovery.await(fault, node, hitNanos, served, () -> claimed.contains(node));
+      }
+    }
+  }
+
+  /** The nodes that the fault has hit, or none if it has not yet hit all that it should. */
+  private synchronized List<String> claim(
+      RecorderFault fault, List<String> nodes, Predicate<String> isOut) {
+    List<String> out =
+        nodes.stream().filter(node -> !claimed.contains(node) && isOut.test(node)).toList();
+    List<String> hit =
+        hitsAny(fault) ? out.stream().limit(1).toList() : out.equals(nodes) ? out : List.of();
+    claimed.addAll(hit);
+    return hit;
+  }
+
+  private List<String> silent(HttpClient http, List<String> nodes) {
+    Map<String, CompletableFuture<Boolean>> answers = new LinkedHashMap<>();
+    for (String node : nodes) {
+      HttpRequest ready =
+          HttpRequest.newBuilder(cluster.node(node).url().resolve("/ready"))
+              .timeout(PROBE_LIMIT)
+              .build();
+      answers.put(
+          node,
+          http.sendAsync(ready, HttpResponse.BodyHandlers.discarding())
+              .handle((reply, failure) -> failure == null && reply.statusCode() == 200));
+    }
+    return nodes.stream().filter(node -> !requireNonNull(answers.get(node)).join()).toList();
+  }
+
+  public List<String> failures() {
+    return List.copyOf(failures);
+  }
+
+  /** When each fault was seen. */
+  public List<String> notes() {
+    return List.copyOf(notes);
+  }
+}

@@ -103,7 +103,7 @@ final class Inquiry {
         (sweep, needs) ->
             attempt(
                 new Convergence(history, ancestry, sweep, scope.inventory().controlPlane())
-                    .withWholeRepairs(),
+                    .withWholeRepairs(needs),
                 needs));
   }
 
@@ -144,6 +144,7 @@ final class Inquiry {
       boolean behind = missing.reason() == Reason.LAGGING || missing.reason() == Reason.IN_FLIGHT;
       needs.add(missing, behind ? history.mark(missing.device()) : 0);
     }
+    history.unreachable().forEach(needs::add);
     return needs.missing();
   }
 

@@ -191,17 +191,18 @@ public final class LossSearch {
 
   private Optional<Traced> trace(Marks marks, Scope scope) {
     Ancestry ancestry = new Ancestry(marks);
+    Needs needs = new Needs(Long.MAX_VALUE);
     Sweep sweep =
         new Convergence(
                 marks,
                 ancestry,
                 scope.route().sweep(marks, scope.since(), scope.until()),
                 scope.inventory().controlPlane())
-            .withWholeRepairs();
-    Needs needs = new Needs(Long.MAX_VALUE);
+            .withWholeRepairs(needs);
     Losses losses = new Losses(marks, ancestry, scope, sweep, needs);
     LossList.Pair pair = losses.tally(needs);
     missing.addAll(needs.missing());
+    missing.addAll(marks.unreachable());
     return pair.drops().isEmpty()
         ? Optional.empty()
         : Optional.of(new Traced(pair, losses.moments()));

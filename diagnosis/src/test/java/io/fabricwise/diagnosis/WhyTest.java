@@ -256,6 +256,26 @@ class WhyTest {
   }
 
   @Test
+  void aRouteThatANewRuleDerivesFromAnOldLineWasRepairedByThatRule() {
+    Tuple route = route("main", rack(2), "group", "to-2");
+    RecordId old = fabric.at(1).addLine(60);
+    fabric.underive("tor-0", route, fabric.at(5).removeLine(3));
+    RecordId rule =
+        fabric
+            .at(7)
+            .insert(
+                "app",
+                Tuple.of(
+                    "rule", Map.of("name", "rule"), Map.of("text", "routes by the other line")),
+                new Source.Deploy("routing", "1.1"));
+    fabric.derive("tor-0", route, old, rule);
+
+    assertThat(askAt(20).loss())
+        .extracting(Loss::began, Loss::ended)
+        .containsExactly(instant(5), instant(7));
+  }
+
+  @Test
   void aRouteThatArrivesLateInItsOwnUpdateIsATransient() {
     RecordId line = fabric.at(5).addLine(60);
     fabric.at(5.01).underive("spine-0-0", route("main", rack(2), "group", "to-2"), line);

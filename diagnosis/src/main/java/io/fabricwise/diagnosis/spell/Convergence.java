@@ -84,7 +84,7 @@ public final class Convergence {
    * The sweep, or a longer one if it begins while a fault is being repaired. Cut off from its
    * start, such a leak is younger than its repair, and would pass for a transient.
    */
-  public Sweep withWholeRepairs() {
+  public Sweep withWholeRepairs(Needs needs) {
     long since = sweep.since();
     long earliest = Math.max(sweep.began(sweep.route().source()), since - MAX_TRANSIENT - 1);
     Set<Site> doubtful =
@@ -94,14 +94,22 @@ public final class Convergence {
     if (doubtful.isEmpty()) {
       return sweep;
     }
+    Convergence earlier = from(earliest);
+    // Where a leak began is known only if the moment before it is.
+    Needs lacking = new Needs(Long.MAX_VALUE);
+    Leak.of(earlier.sweep).stream()
+        .filter(leak -> leak.covers(since) && doubtful.contains(leak.site()))
+        .forEach(
+            leak -> earlier.sweep.needState(Math.max(earliest, leak.from() - 1), since, lacking));
+    lacking.missing().forEach(needs::add);
     long start =
-        from(earliest)
+        earlier
             .leaksAt(since, Kind.LASTING)
             .filter(leak -> doubtful.contains(leak.site()))
             .mapToLong(Leak::from)
             .min()
             .orElse(since);
-    return start < since ? from(start).withWholeRepairs() : sweep;
+    return start < since ? from(start).withWholeRepairs(needs) : sweep;
   }
 
   private Convergence from(long since) {
@@ -120,7 +128,7 @@ public final class Convergence {
     List<Leak> leaks = Leak.of(sweep);
     List<Leak> endings = withEndsAfterTheWindow(leaks, needs);
     Map<RecordId, Link> origins =
-        ancestry.origins(endings.stream().flatMap(leak -> leak.endedBy().stream()).toList());
+        Origins.of(ancestry, endings.stream().flatMap(leak -> leak.endedBy().stream()).toList());
     long firstWorked =
         sweep.since() > sweep.began(sweep.route().source())
             ? 0
@@ -190,7 +198,7 @@ public final class Convergence {
             || (Overtaking.isFailure(origin)
                 && leak.mayBeRerouting()
                 && (leak.begunBy().isEmpty()
-                    || ancestry.origins(leak.begunBy()).values().stream()
+                    || Origins.of(ancestry, leak.begunBy()).values().stream()
                         .anyMatch(
                             first ->
                                 !(first instanceof Link.To(StateRecord r))
@@ -213,8 +221,8 @@ public final class Convergence {
             .map(Change::record)
             .filter(Objects::nonNull)
             .toList();
-    Map<RecordId, Link> origins = ancestry.origins(recent);
-    Collection<Link> repairs = ancestry.origins(judged.leak().endedBy()).values();
+    Map<RecordId, Link> origins = Origins.of(ancestry, recent);
+    Collection<Link> repairs = Origins.of(ancestry, judged.leak().endedBy()).values();
     return recent.stream()
         .filter(
             record ->

@@ -8,11 +8,13 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Lagging;
+import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Lookup;
 import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
 import io.fabricwise.model.packet.Packet;
 import io.fabricwise.model.packet.PacketId;
@@ -21,6 +23,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -30,6 +33,7 @@ import java.util.TreeSet;
  * replicas differ, so it keeps the least: only that holds for everything read.
  */
 public final class Marks implements History {
+  private final Set<String> unreachable = new TreeSet<>();
   private final History history;
   private final long now;
   private final SortedMap<String, Coverage> state = new TreeMap<>();
@@ -83,6 +87,14 @@ public final class Marks implements History {
     return lagging;
   }
 
+  /**
+   * The devices for which some read found no replica. Other reads may have, so a step that took an
+   * empty result at its word would otherwise go unnoticed.
+   */
+  public List<Missing> unreachable() {
+    return unreachable.stream().map(device -> new Missing(device, Reason.UNREACHABLE)).toList();
+  }
+
   /** The time when the question began. */
   @Override
   public long now() {
@@ -91,13 +103,23 @@ public final class Marks implements History {
 
   @Override
   public Map<RecordId, Lookup<StateRecord>> records(Collection<RecordId> ids) {
-    return history.records(ids);
+    Map<RecordId, Lookup<StateRecord>> found = history.records(ids);
+    for (RecordId id : ids) {
+      if (found.get(id) instanceof Lookup.Missing<StateRecord>(Reason why)
+          && why == Reason.UNREACHABLE) {
+        unreachable.add(id.device());
+      }
+    }
+    return found;
   }
 
   @Override
   public <T> List<Result<T>> read(List<? extends Read<? extends T>> reads) {
     List<Result<T>> results = history.read(reads);
     for (int i = 0; i < reads.size(); i++) {
+      if (!results.get(i).coverage().reachable()) {
+        unreachable.add(reads.get(i).device());
+      }
       if (reads.get(i).stream() == StreamKind.STATE) {
         state.merge(reads.get(i).device(), results.get(i).coverage(), Marks::lesser);
       }

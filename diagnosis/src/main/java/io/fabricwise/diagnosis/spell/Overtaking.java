@@ -149,7 +149,7 @@ final class Overtaking {
             : List.of();
     List<StateRecord> starts =
         Stream.concat(leak.begunBy().stream(), found(ancestry.records(death))).toList();
-    return found(ancestry.origins(starts).values())
+    return found(Origins.of(ancestry, starts).values())
         .filter(Overtaking::isFailure)
         .distinct()
         .toList();
@@ -177,7 +177,7 @@ final class Overtaking {
             .map(Change::record)
             .filter(Objects::nonNull)
             .toList();
-    return found(ancestry.origins(updates).values())
+    return found(Origins.of(ancestry, updates).values())
         .anyMatch(origin -> isFailure(origin) && origin.time() <= leak.from());
   }
 

@@ -89,7 +89,7 @@ final class Reaction {
             .flatMap(result -> result.items().stream())
             .filter(record -> record.time() >= change.time() && !record.causes().isEmpty())
             .toList();
-    Map<RecordId, Link> origins = ancestry.origins(later);
+    Map<RecordId, Link> origins = Origins.of(ancestry, later);
     return later.stream()
         .filter(
             record ->

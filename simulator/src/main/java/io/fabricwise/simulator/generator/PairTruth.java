@@ -69,11 +69,12 @@ final class PairTruth {
    */
   private void addCauses(Oracle oracle, Span state, boolean scored, boolean last) {
     Optional<Finding> finding = oracle.find(new Span(Times.INITIAL, state.to()));
+    boolean converged = oracle.reruns().hasConverged(Math.nextDown(state.to()));
     causesUnknown |= finding.isEmpty() && oracle.isJoined();
     finding.ifPresent(
         found -> {
           allowed.addAll(found.allowed());
-          if (scored && (last || found.cures().getFirst().size() == 1)) {
+          if (scored && (last || (converged && found.cures().getFirst().size() == 1))) {
             needed.addAll(found.truth().causes());
           }
         });

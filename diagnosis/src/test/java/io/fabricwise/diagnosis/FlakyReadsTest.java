@@ -1,0 +1,98 @@
+package io.fabricwise.diagnosis;
+
+import static io.fabricwise.diagnosis.TinyFabric.deny;
+import static io.fabricwise.diagnosis.TinyFabric.instant;
+import static io.fabricwise.diagnosis.TinyFabric.rack;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.history.History;
+import io.fabricwise.model.history.Lookup;
+import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.history.Result;
+import io.fabricwise.model.packet.Packet;
+import io.fabricwise.model.packet.PacketId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node that stalls can find a device unreachable in one read, and reach it in all the others. */
+class FlakyReadsTest {
+  private static final class Flaky implements History {
+    private final History history;
+    private int untilFailure;
+
+    Flaky(History history, int untilFailure) {
+      this.history = history;
+      this.untilFailure = untilFailure;
+    }
+
+    @Override
+    public long now() {
+      return history.now();
+    }
+
+    @Override
+    public Map<RecordId, Lookup<StateRecord>> records(Collection<RecordId> ids) {
+      Map<RecordId, Lookup<StateRecord>> found = new HashMap<>(history.records(ids));
+      for (RecordId id : ids) {
+        if (untilFailure-- == 0) {
+          found.put(id, new Lookup.Missing<>(Reason.UNREACHABLE));
+        }
+      }
+      return found;
+    }
+
+    @Override
+    public <T> List<Result<T>> read(List<? extends Read<? extends T>> reads) {
+      List<Result<T>> results = new ArrayList<>(history.<T>read(reads));
+      results.replaceAll(result -> untilFailure-- == 0 ? Result.unreachable() : result);
+      return results;
+    }
+
+    @Override
+    public Lookup<Packet> packet(PacketId id) {
+      return history.packet(id);
+    }
+  }
+
+  /** The window begins before the spell, inside it, during its repair, and after it. */
+  @ParameterizedTest
+  @ValueSource(doubles = {4, 5.5, 6.1, 7})
+  void whicheverReadFailsTheAnswerIsTheSameOrIncomplete(double since) {
+    TinyFabric fabric = new TinyFabric();
+    fabric.derive("tor-2", deny(rack(2), 0), fabric.at(5).addLine(12));
+    RecordId repair = fabric.at(6).removeLine(12);
+    fabric.at(6.2).underive("tor-2", deny(rack(2), 0), repair);
+    fabric.traffic(8, 100, 100);
+    History history = fabric.through(20);
+    Question question = Question.of("0", "2").during(instant(since), instant(10));
+    Diagnoser diagnoser = new Diagnoser();
+    Answer truth = diagnoser.why(history, question);
+    assertThat(truth.complete()).isTrue();
+
+    for (int read = 0; ; read++) {
+      Flaky flaky = new Flaky(history, read);
+      Answer answer = diagnoser.why(flaky, question);
+      if (answer.complete()) {
+        assertThat(answer)
+            .as("read %s fails", read)
+            .usingRecursiveComparison()
+            .ignoringFields("lagging")
+            .isEqualTo(truth);
+      }
+      if (flaky.untilFailure >= 0) {
+        assertThat(read).isPositive();
+        return;
+      }
+    }
+  }
+}

@@ -6,6 +6,7 @@ import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.simulator.run.Report;
 import io.fabricwise.simulator.run.Simulator;
 import io.fabricwise.simulator.run.TestBed;
+import io.fabricwise.simulator.scenario.Scaling;
 import io.fabricwise.simulator.scenario.Scenario;
 import io.fabricwise.simulator.scenario.ScenarioReader;
 import java.io.IOException;
@@ -56,10 +57,23 @@ final class SimCommand {
           @Nullable Path answersFile,
       @Option(names = "--cluster", paramLabel = "DIR", description = "Record into this cluster.")
           @Nullable Path cluster,
+      @Option(
+              names = "--zones",
+              paramLabel = "N",
+              description =
+                  "Run this many of the fabric's zones, with recorders and load in proportion.")
+          @Nullable Integer zones,
+      @Option(
+              names = "--load",
+              paramLabel = "X",
+              description = "Multiply the changes, packets and active pairs by X.")
+          @Nullable Double load,
       @ArgGroup(exclusive = false) @Nullable Spread spread,
       @Mixin Output output)
       throws IOException, InterruptedException {
     Scenario scenario = ScenarioReader.read(file);
+    scenario = zones == null ? scenario : Scaling.toZones(scenario, zones);
+    scenario = load == null ? scenario : Scaling.timesLoad(scenario, load);
     Report report;
     if (cluster == null) {
       require(
@@ -71,7 +85,7 @@ final class SimCommand {
       var bed =
           new TestBed(
               scenario,
-              Files.readString(file),
+              zones + " " + load + "\n" + Files.readString(file).replace("\uFEFF", ""),
               ClusterFolder.read(cluster),
               TestBed.readAddresses(spread.hosts));
       if (spread.share != 0) {

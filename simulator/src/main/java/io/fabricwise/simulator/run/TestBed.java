@@ -67,13 +67,13 @@ public final class TestBed {
     this.cluster = cluster;
     this.addresses = List.copyOf(addresses);
     this.fingerprint =
-        Hashing.sha256().hashString(lines(source) + " " + addresses, UTF_8).toString();
+        Hashing.sha256().hashString(source.lines().toList() + " " + addresses, UTF_8).toString();
   }
 
   /** Reads one {@code HOST} or {@code HOST:PORT} from each line. {@code #} starts a comment. */
   public static List<HostAndPort> readAddresses(Path file) throws IOException {
     Set<HostAndPort> addresses = new LinkedHashSet<>();
-    List<String> lines = lines(Files.readString(file));
+    List<String> lines = Files.readString(file).replace("\uFEFF", "").lines().toList();
     for (int i = 0; i < lines.size(); i++) {
       String text = lines.get(i).replaceFirst("#.*", "").strip();
       String where = file + ":" + (i + 1);
@@ -92,10 +92,6 @@ public final class TestBed {
     }
     require(!addresses.isEmpty(), "%s lists no host", file);
     return List.copyOf(addresses);
-  }
-
-  private static List<String> lines(String text) {
-    return text.replaceFirst("^\uFEFF", "").lines().toList();
   }
 
   private static HostAndPort address(String where, String text) {

@@ -15,7 +15,7 @@ import java.util.function.Function;
 
 /** Reads a scenario file. Only {@code fabric} is required. */
 public final class ScenarioReader {
-  private static final int MAX_RACKS = 65_536;
+  static final int MAX_RACKS = 65_536;
   private static final String[] FIGURES = {
     "restart_s",
     "catch_up_s",

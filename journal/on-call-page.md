@@ -40,14 +40,24 @@ On a 32-core machine with a load average between 100 and 200, in headless Chromi
 
 Neither the page nor `losses` was measured on the Tallgrass fabric.
 
-## losses and impact go by the counts
+## Which pairs losses and impact list
 
-Tracing every pair would also find pairs that carry nothing, but thousands of racks make millions of pairs.
-The counts name exactly the pairs that did lose packets, at the cost of decoding every switch's blocks, which
-is why the window is bounded. So these lists differ from the generator's truth, which is about tables: they
-leave out a broken pair that sent nothing, and include drops during convergence. `LossListsTest` checks only
-what both agree on. That held on 200 incidents, but 23 of them have windows longer than a node accepts, and
-passed only with the bound lifted. A bound on rows read, not on time, would admit them.
+At first they went by the counts alone. That listed drops during convergence, left out a broken pair that sent nothing, and
+refused the windows of 23 generated incidents in 200. So the test could check only what the counts and the truth agree on.
+
+| Option | Outcome |
+|---|---|
+| Trace every pair | Kept up to 50 racks. Tallgrass has 29 million pairs |
+| One pass over all tables for each destination | Rejected on paper. It reads the whole state, 42 million records there |
+| Start from the window's changes | Rejected on paper. It misses older faults, and nothing leads from a change to its entries |
+| Let the counts choose the pairs, and trace those | Kept for larger fabrics. The list says that idle pairs are left out. The window is still bounded, since every ToR's every second is decoded; lifting that needs an index of drops in the store |
+
+On the demo's 954 switches either command takes 2 s, the JVM's start included.
+
+`why` describes a spell at its end, which is not enough for `impact`: a line that was removed while another fault kept the spell
+going had an impact too. So each leak is diagnosed at its end and soon after its start. With "soon" at 250 ms, 6 of 270
+incidents lacked a pair, mostly because a decoy had changed the causes by then. At 20 ms two were left. One was the truth's fault, which
+scored a stretch within convergence. The other showed a [wrong trigger](transients.md).
 
 ## What the screenshots showed
 

@@ -34,3 +34,16 @@ significant and came out as `no_fault`.
 Intervals in which a leak opens or closes are left out of the search, but were not left out when the
 symptom was chosen. A short discard route inside a 2% silent loss lent it its symptom and its switch.
 In virtual time the route had changed exactly on interval boundaries.
+
+## Silent loss among transients
+
+Leaving those intervals out had a price. With several failures during 3 s of silent loss, nothing was left to compare: 5 of
+150 such incidents were wrong, two of them as `no_fault`. An unsteady interval now counts if it lost clearly more than all
+reported drops and 50 ms of each leak's share. It is never evidence that the loss is over, and one alone is no spell, since
+one large flow in flight can fill it. A dead switch spoils only the intervals in which packets ended there.
+
+That left 2 wrong of 500, in which the silent loss outlasted a fault in the tables by 28 and 151 ms. I had guessed the end from
+how much of its usual loss the last interval held. Counts of whole seconds cannot tell, so that answer is now incomplete.
+
+When the lossy switch died 3 s before the question, only one clean interval followed, and the loss was not called over. The
+tables show at once that the packets no longer pass that switch, and that now ends the spell too.

@@ -33,6 +33,32 @@ windows. The truth is always `no_fault`.
   switch had been powered off in virtual time, where no marks are sent between questions. Two such
   scenarios in real time gave 120 right answers of 120.
 
+## A fault that a second change ended
+
+Any leak that a failure began and a second failure ended within 2 s was called overtaken. That hid real
+faults of 0.15 to 0.72 s in 3 of 2,000 unseen incidents, and a drain hid one in the next 3,000.
+
+| Option | Outcome |
+|---|---|
+| Replay the declared rules just before the second change | Rejected on paper. The wait for convergence is itself a tuple, so the rules give the leak whether or not routing is about to end it. An undeclared bug is invisible to them |
+| The second failure's own reaction time as the convergence time | Kept only as a guard. A drain, or a port that goes down upstream, acts at once and measures nothing |
+| Scan the controllers for everything that the failure set off | History has no read by time alone, and no index from a cause to its effects |
+| The same, looking only in the relations that the declared rules derive from the failure | Kept. If all of it was over before the second change, nothing more was coming |
+
+A controller that declares no rules and records nothing at a failure may have ignored it or been about to act.
+That answer is incomplete. To provoke the case I made all decoys failures, drains, shutdowns and pinned routes
+within 3 s of the fault. Of 1,050 such incidents with a fault in the tables or none, none was wrong.
+
+Three more came from asking about every pair, and from giving each bug an end:
+
+- The rule engine cites a rule last even when its deploy set the firing off. So a deploy that brought a route back seemed
+  to have been set off by the inventory, and the fault that it ended was a transient. A rule that is newer than the first
+  cause is now the trigger.
+- A member for a switch that is no neighbour has no `port_down`, and so did not count as installed dead (1 of 400).
+- A look-back sweep that found a switch unreachable took it for one with no loss. The outside check got two complete, wrong
+  answers from a stalling node that way. Guarding each sweep would miss the next one, so any unreachable read now makes the
+  answer incomplete. The price is that a device which could not have mattered is named too.
+
 ## The end of the window
 
 A leak that is open at the end cannot be judged, and a complete answer must repeat. Always reading 2 s
@@ -43,3 +69,8 @@ shows after 0.25 to 2 s. Those times are judgement, not measurement.
 I first assumed that a spell's last moment was the one to diagnose. It is not: a repair reaches the
 switches one by one, so the last moment shows one switch of three. The same trigger chain gives the time
 of the repair, and the diagnosis is made just before it.
+
+That moment was 20 ms before the repair, so that changes made together count as one. A second fault made in those 20 ms was
+missed (1 in about 12,000), so the step back now stops at a failure or a line of another revision. It still passes over an
+earlier undoing (1 in 9,000, seed 10008444). A shorter step would hide that in virtual time, where a change takes no time,
+and would split changes that are made together in real time, so I left it.

@@ -276,6 +276,15 @@ class WhyTest {
   }
 
   @Test
+  void aMemberThatNeverHadALinkIsAFaultHoweverSoonItGoes() {
+    RecordId line = fabric.at(5).addLine(60);
+    fabric.derive("tor-0", member(2, "tor-2"), line);
+    fabric.underive("tor-0", member(2, "tor-2"), fabric.at(5.6).removeLine(60));
+
+    assertThat(askAt(10).causes()).extracting(RootCause::vertex).containsExactly(line);
+  }
+
+  @Test
   void aRouteThatArrivesLateInItsOwnUpdateIsATransient() {
     RecordId line = fabric.at(5).addLine(60);
     fabric.at(5.01).underive("spine-0-0", route("main", rack(2), "group", "to-2"), line);

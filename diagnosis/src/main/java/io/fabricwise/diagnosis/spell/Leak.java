@@ -87,6 +87,11 @@ public record Leak(
 
   /** A member that is installed dead is the controller's doing, and not the failure's alone. */
   private boolean wasInstalledDead() {
+    if (branch.last().choices().getLast().tuple().relation().equals(Relations.MEMBER)) {
+      // It has no link, and never had one unless a link went as the leak began.
+      return !begunBy.isEmpty()
+          && begunBy.stream().noneMatch(record -> record.tuple().relation().equals(Relations.LINK));
+    }
     List<RecordId> own =
         branch.last().choices().stream()
             .map(Entry::id)

@@ -36,6 +36,10 @@ public sealed interface Read<T> {
       return new Select(device, relation, filter, time, time);
     }
 
+    public Select during(long newSince, long newUntil) {
+      return new Select(device, relation, filter, newSince, newUntil, withRemoved);
+    }
+
     /** Every version of one key. */
     public static Select versions(String device, Tuple.Key key, long until) {
       return new Select(device, key.relation(), KeyFilter.exactly(key), 0, until);

@@ -49,9 +49,6 @@ public final class Node implements AutoCloseable {
 
   private static final int CONNECTION_WINDOW_BYTES = 4 << 20;
 
-  /** A peer resets every read that outlasts its deadline, and after a pause that is thousands. */
-  private static final int RESETS_PER_MINUTE = 30_000;
-
   private final Loop loop = new Loop();
   private final ExecutorService reader =
       Executors.newFixedThreadPool(2, Thread.ofPlatform().name("streams-read-", 0).factory());
@@ -146,7 +143,6 @@ public final class Node implements AutoCloseable {
         Server.builder()
             .port(address, SessionProtocol.HTTPS)
             .workerGroup(workers, false)
-            .http2MaxResetFramesPerWindow(RESETS_PER_MINUTE, 60)
             .http2InitialConnectionWindowSize(CONNECTION_WINDOW_BYTES)
             .http2InitialStreamWindowSize(CONNECTION_WINDOW_BYTES)
             .service("/ready", (_, _) -> readiness())

@@ -114,7 +114,7 @@ public final class Recorder implements AutoCloseable {
             metrics,
             (http, grpc, streams) -> {
               LocalHistory local = store.history(streams::now);
-              Queries queries = new Queries(local, local::devices, streams, current);
+              Queries queries = new Queries(local, streams, current);
               parts.register(queries::close);
               grpc.addService(queries.peerService());
               HttpApi api =

@@ -6,8 +6,6 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
-import io.fabricwise.model.Times;
-import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.KeyFilter;
@@ -17,10 +15,15 @@ import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
 import io.fabricwise.model.packet.Packet;
 import io.fabricwise.model.packet.PacketId;
+import io.fabricwise.recorder.store.index.LastChanges;
 import io.fabricwise.recorder.streams.Streams;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -34,21 +37,21 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Every device's history, wherever it is held. Safe for many questions at once. */
 public final class ClusterHistory implements History {
-  /** An idle agent's newest mark can be this old, so no other replica would have a newer one. */
-  private static final long MARK_AGE_MICROS = 600 * Times.MILLISECOND;
-
-  private static final long CACHED_BYTES = 16 << 20;
+  private static final long CACHED_BYTES =
+      Math.min(48 << 20, Runtime.getRuntime().maxMemory() / 32);
 
   private final Streams streams;
   private final Replicas replicas;
+  private final QuietTables quiet = new QuietTables();
   private final Cache<RecordId, StateRecord> cache =
       Caffeine.newBuilder()
           .maximumWeight(CACHED_BYTES)
           .executor(Runnable::run)
-          .<RecordId, StateRecord>weigher((_, record) -> RecordCodec.encode(record).length)
+          .<RecordId, StateRecord>weigher((_, record) -> HeapBytes.of(record))
           .build();
 
   /**
@@ -69,11 +72,59 @@ public final class ClusterHistory implements History {
   @Override
   @SuppressWarnings("unchecked") // Each kind of read fixes its own item type.
   public <T> List<Result<T>> read(List<? extends Read<? extends T>> reads) {
-    long newest = now() - MARK_AGE_MICROS;
-    List<WantResult> wants =
-        reads.stream().map(read -> new WantResult(read, Math.min(read.until(), newest))).toList();
+    long now = now();
+    Result<?>[] results = new Result<?>[reads.size()];
+    // One read brings a device's standing up to date, which may then answer its other reads.
+    List<WantResult> first = new ArrayList<>();
+    IntList waiting = new IntArrayList();
+    Set<String> asked = new HashSet<>();
+    for (int i = 0; i < results.length; i++) {
+      Read<?> read = reads.get(i);
+      QuietTables.Standing known =
+          read instanceof Read.Select ? quiet.standing(read.device()) : null;
+      Result<?> found = known == null ? null : quiet.find(known, (Read.Select) read);
+      if (found == null) {
+        first.add(new WantResult(read, i, now));
+        asked.add(read.device());
+      } else if (requireNonNull(known).isCurrentFor(read, now)) {
+        results[i] = found;
+      } else {
+        waiting.add(i);
+      }
+    }
+    waiting.removeIf(
+        (int i) ->
+            asked.add(reads.get(i).device()) && first.add(new WantResult(reads.get(i), i, now)));
+    fetch(first, results);
+
+    List<WantResult> second = new ArrayList<>();
+    for (int i : waiting) {
+      Read.Select select = (Read.Select) reads.get(i);
+      QuietTables.Standing known = quiet.standing(select.device());
+      Result<?> found =
+          known != null && known.isCurrentFor(select, now) ? quiet.find(known, select) : null;
+      if (found == null) {
+        second.add(new WantResult(select, i, now));
+      } else {
+        results[i] = found;
+      }
+    }
+    fetch(second, results);
+    return (List<Result<T>>) (List<?>) Arrays.asList(results);
+  }
+
+  @SuppressWarnings("unchecked") // A select yields state records.
+  private void fetch(List<WantResult> wants, Result<?>[] results) {
+    if (wants.isEmpty()) {
+      return;
+    }
     Gather.fetch(replicas, wants);
-    return wants.stream().map(want -> (Result<T>) want.result()).toList();
+    for (WantResult want : wants) {
+      results[want.place] = want.result();
+      if (want.read instanceof Read.Select select && want.changes != null && want.settled()) {
+        quiet.keep(select, (Result<StateRecord>) want.result(), want.changes, want.now);
+      }
+    }
   }
 
   @Override
@@ -112,6 +163,7 @@ public final class ClusterHistory implements History {
   /** After a sweep, so that every node says the same of a record that has expired. */
   public void forgetRecords() {
     cache.invalidateAll();
+    quiet.forget();
   }
 
   /** Consecutive records, for an export: they would only push useful ones out of the cache. */
@@ -151,7 +203,9 @@ public final class ClusterHistory implements History {
   }
 
   public Extent extent(String device) {
-    WantResult want = new WantResult(coverageOf(device, now()), Long.MAX_VALUE);
+    // No mark reaches that far, so the replica always checks with its peers.
+    Read.Select toTheEnd = coverageOf(device, 0).during(now(), Long.MAX_VALUE);
+    WantResult want = new WantResult(toTheEnd, 0, Long.MAX_VALUE);
     Gather.fetch(replicas, List.of(want));
     return new Extent(want.result().coverage(), want.certain);
   }
@@ -188,13 +242,16 @@ public final class ClusterHistory implements History {
 
   private static final class WantResult extends Gather.Want {
     private final Read<?> read;
-    private final long needed;
+    private final int place;
+    private final long now;
     private Result<Object> best = Result.unreachable();
+    private @Nullable LastChanges changes;
 
-    WantResult(Read<?> read, long needed) {
+    WantResult(Read<?> read, int place, long now) {
       super(read.device());
       this.read = read;
-      this.needed = needed;
+      this.place = place;
+      this.now = now;
     }
 
     @Override
@@ -209,17 +266,13 @@ public final class ClusterHistory implements History {
       certain &= result.coverage().reachable();
       if (certain || result.coverage().completeThrough() >= best.coverage().completeThrough()) {
         best = result;
+        changes = reply.changes().get(device);
       }
     }
 
     @Override
     boolean settled() {
-      Coverage coverage = best.coverage();
-      // A replica that was away for the whole of an earlier incarnation shows no sign of it.
-      return coverage
-              .unknownDuring(Math.max(read.since(), coverage.expiredBefore()), needed)
-              .isEmpty()
-          && (read.since() >= coverage.began() || coverage.lives().getFirst().incarnation() == 1);
+      return Doubt.settles(best.coverage(), read, now);
     }
 
     /** "Never heard of it" counts only from a replica that has checked with its peers. */

@@ -7,15 +7,17 @@ import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
-import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Lookup;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Result;
 import io.fabricwise.model.packet.Packet;
 import io.fabricwise.model.packet.PacketId;
+import io.fabricwise.recorder.store.LocalHistory;
+import io.fabricwise.recorder.store.index.LastChanges;
 import io.fabricwise.recorder.streams.Streams;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,22 +26,18 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
 
 /** Serves reads from this node's store, for its own questions and for its peers'. */
 final class LocalReplica implements Replica {
   private static final long REFRESH_LIMIT_MICROS = 500 * Times.MILLISECOND;
   private static final int MAX_ANCESTORS = 512;
 
-  private final History store;
-  private final Supplier<List<String>> deviceNames;
+  private final LocalHistory store;
   private final Streams streams;
   private final Executor readers;
 
-  LocalReplica(
-      History store, Supplier<List<String>> deviceNames, Streams streams, Executor readers) {
+  LocalReplica(LocalHistory store, Streams streams, Executor readers) {
     this.store = store;
-    this.deviceNames = deviceNames;
     this.streams = streams;
     this.readers = readers;
   }
@@ -69,20 +67,27 @@ final class LocalReplica implements Replica {
 
   @Override
   public CompletableFuture<List<String>> devices() {
-    return CompletableFuture.supplyAsync(deviceNames, readers);
+    return CompletableFuture.supplyAsync(store::devices, readers);
   }
 
   private Reply read(Request request, Set<String> certain) {
     List<Result<Object>> results = new ArrayList<>(store.read(request.reads()));
     Map<RecordId, Lookup<StateRecord>> records = withAncestors(request.records());
     List<Lookup<Packet>> packets = request.packets().stream().map(store::packet).toList();
+    Map<String, LastChanges> changes = HashMap.newHashMap(results.size());
+    for (Read<?> read : request.reads()) {
+      if (read instanceof Read.Select && !changes.containsKey(read.device())) {
+        store.lastChanges(read.device()).ifPresent(last -> changes.put(read.device(), last));
+      }
+    }
     // Asked after the reads: a shard is deleted only once the map has taken it from this node.
     for (int i = 0; i < results.size(); i++) {
       if (!streams.holds(request.reads().get(i).device())) {
         results.set(i, Result.unreachable());
       }
     }
-    return new Reply(results, records, packets, Set.copyOf(Sets.filter(certain, streams::holds)));
+    return new Reply(
+        results, records, packets, Set.copyOf(Sets.filter(certain, streams::holds)), changes);
   }
 
   /** Follows the edges that this node holds, which saves the asker a round trip for each. */

@@ -1,9 +1,13 @@
 package io.fabricwise.recorder.query;
 
+import static io.fabricwise.model.Checks.require;
+
+import com.google.protobuf.UnsafeByteOperations;
 import io.fabricwise.wire.DeviceNames;
 import io.fabricwise.wire.PackedReads;
 import io.fabricwise.wire.PeerReadsGrpc;
 import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -19,35 +23,60 @@ final class PeerReadService extends PeerReadsGrpc.PeerReadsImplBase {
   }
 
   @Override
-  public void fetch(PackedReads request, StreamObserver<PackedReads> observer) {
-    reply(
-        observer,
-        CompletableFuture.completedFuture(request).thenComposeAsync(this::fetch, readers));
+  public StreamObserver<PackedReads> fetch(StreamObserver<PackedReads> replies) {
+    // With a handler, a reply to a peer that has gone is dropped, and throws nothing.
+    ((ServerCallStreamObserver<PackedReads>) replies).setOnCancelHandler(() -> {});
+    return new StreamObserver<>() {
+      @Override
+      public void onNext(PackedReads request) {
+        var _ =
+            CompletableFuture.completedFuture(request)
+                .thenComposeAsync(PeerReadService.this::read, readers)
+                .exceptionally(error -> PackedReads.newBuilder().setError(error.toString()))
+                .thenAccept(reply -> send(reply.setId(request.getId()).build()));
+      }
+
+      private synchronized void send(PackedReads reply) {
+        replies.onNext(reply);
+      }
+
+      @Override
+      public void onError(Throwable error) {}
+
+      @Override
+      public synchronized void onCompleted() {
+        replies.onCompleted();
+      }
+    };
   }
 
-  private CompletableFuture<PackedReads> fetch(PackedReads request) {
+  private CompletableFuture<PackedReads.Builder> read(PackedReads request) {
+    require(
+        request.getVersion() == ReadCodec.VERSION,
+        "reads of format %s are not understood",
+        request.getVersion());
     return local
-        .fetch(ReadCodec.request(RemoteReplica.unpack(request)))
-        .thenApply(reply -> RemoteReplica.pack(ReadCodec.encode(reply)));
+        .fetch(ReadCodec.request(request.getBody().toByteArray()))
+        .thenApply(
+            reply ->
+                PackedReads.newBuilder()
+                    .setBody(UnsafeByteOperations.unsafeWrap(ReadCodec.encode(reply))));
   }
 
   @Override
   public void listDevices(DeviceNames unused, StreamObserver<DeviceNames> observer) {
-    reply(
-        observer,
-        local.devices().thenApply(names -> DeviceNames.newBuilder().addAllNames(names).build()));
-  }
-
-  private static <T> void reply(StreamObserver<T> observer, CompletableFuture<T> result) {
     var _ =
-        result.whenComplete(
-            (value, error) -> {
-              if (error == null) {
-                observer.onNext(value);
-                observer.onCompleted();
-              } else {
-                observer.onError(Status.INTERNAL.withDescription(error.toString()).asException());
-              }
-            });
+        local
+            .devices()
+            .whenComplete(
+                (names, error) -> {
+                  if (error == null) {
+                    observer.onNext(DeviceNames.newBuilder().addAllNames(names).build());
+                    observer.onCompleted();
+                  } else {
+                    observer.onError(
+                        Status.INTERNAL.withDescription(error.toString()).asException());
+                  }
+                });
   }
 }

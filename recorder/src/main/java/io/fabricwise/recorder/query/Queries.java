@@ -2,11 +2,9 @@ package io.fabricwise.recorder.query;
 
 import io.fabricwise.client.Channels;
 import io.fabricwise.client.ClusterFolder;
-import io.fabricwise.model.history.History;
+import io.fabricwise.recorder.store.LocalHistory;
 import io.fabricwise.recorder.streams.Streams;
 import io.grpc.BindableService;
-import io.grpc.ManagedChannel;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -17,16 +15,12 @@ import java.util.function.Supplier;
  */
 public final class Queries implements AutoCloseable {
   private final ExecutorService readers = Workers.pool("peer-read", 8, 4096);
-  private final Map<ClusterFolder.Node, ManagedChannel> channels = new ConcurrentHashMap<>();
+  private final Map<ClusterFolder.Node, RemoteReplica> peers = new ConcurrentHashMap<>();
   private final LocalReplica local;
   private final ClusterHistory history;
 
-  public Queries(
-      History store,
-      Supplier<List<String>> deviceNames,
-      Streams streams,
-      Supplier<ClusterFolder> cluster) {
-    local = new LocalReplica(store, deviceNames, streams, readers);
+  public Queries(LocalHistory store, Streams streams, Supplier<ClusterFolder> cluster) {
+    local = new LocalReplica(store, streams, readers);
     history =
         new ClusterHistory(
             streams, node -> node.equals(streams.self()) ? local : remote(cluster.get(), node));
@@ -37,8 +31,8 @@ public final class Queries implements AutoCloseable {
     if (cluster.map().member(name).isEmpty()) {
       return Replica.GONE;
     }
-    return new RemoteReplica(
-        channels.computeIfAbsent(cluster.node(name), _ -> Channels.open(cluster, name)));
+    return peers.computeIfAbsent(
+        cluster.node(name), _ -> new RemoteReplica(Channels.open(cluster, name)));
   }
 
   public ClusterHistory history() {
@@ -52,7 +46,7 @@ public final class Queries implements AutoCloseable {
   /** Returns when no read is using the store any more. */
   @Override
   public void close() {
-    channels.values().forEach(ManagedChannel::shutdownNow);
+    peers.values().forEach(RemoteReplica::close);
     readers.close();
   }
 }

@@ -21,6 +21,7 @@ import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.model.packet.Packet;
 import io.fabricwise.model.packet.PacketId;
 import io.fabricwise.model.packet.RackPair;
+import io.fabricwise.recorder.store.index.LastChanges;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -78,6 +79,13 @@ final class ReadCodec {
         });
     writeAll(out, reply.packets(), lookup -> write(out, lookup));
     writeAll(out, reply.certain(), out::text);
+    writeAll(
+        out,
+        reply.changes().entrySet(),
+        entry -> {
+          out.text(entry.getKey());
+          entry.getValue().writeTo(out);
+        });
     return out.toBytes();
   }
 
@@ -89,8 +97,13 @@ final class ReadCodec {
     for (int left = in.count(); left > 0; left--) {
       records.put(recordId(in), lookup(in, StateRecord.class));
     }
-    return new Replica.Reply(
-        results, records, readAll(in, () -> lookup(in, Packet.class)), Set.copyOf(in.texts()));
+    List<Lookup<Packet>> packets = readAll(in, () -> lookup(in, Packet.class));
+    Set<String> certain = Set.copyOf(in.texts());
+    Map<String, LastChanges> changes = new LinkedHashMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      changes.put(in.text(), LastChanges.read(in));
+    }
+    return new Replica.Reply(results, records, packets, certain, changes);
   }
 
   private static void write(Wire.Out out, Read<?> read) {

@@ -1,20 +1,18 @@
 package io.fabricwise.recorder.query;
 
-import static io.fabricwise.model.Checks.require;
-
-import com.google.protobuf.UnsafeByteOperations;
 import io.fabricwise.wire.DeviceNames;
-import io.fabricwise.wire.PackedReads;
 import io.fabricwise.wire.PeerReadsGrpc;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A peer's share of the history. */
-final class RemoteReplica implements Replica {
+final class RemoteReplica implements Replica, AutoCloseable {
   private final ManagedChannel channel;
+  private @Nullable ReadCall call;
 
   RemoteReplica(ManagedChannel channel) {
     this.channel = channel;
@@ -22,39 +20,41 @@ final class RemoteReplica implements Replica {
 
   @Override
   public CompletableFuture<Reply> fetch(Request request) {
-    CompletableFuture<PackedReads> reply = new CompletableFuture<>();
-    stub().fetch(pack(ReadCodec.encode(request)), into(reply));
-    return reply.thenApply(packed -> ReadCodec.reply(unpack(packed)));
+    return call().send(ReadCodec.encode(request)).thenApply(ReadCodec::reply);
+  }
+
+  private synchronized ReadCall call() {
+    if (call != null && call.isSilent()) {
+      // A machine that lost power never closes its connections.
+      call.cancel();
+      channel.enterIdle();
+    }
+    if (call == null || call.hasEnded()) {
+      call = new ReadCall(connected());
+    }
+    return call;
+  }
+
+  @Override
+  public void close() {
+    channel.shutdownNow();
   }
 
   @Override
   public CompletableFuture<List<String>> devices() {
     CompletableFuture<DeviceNames> reply = new CompletableFuture<>();
-    stub().listDevices(DeviceNames.getDefaultInstance(), into(reply));
+    PeerReadsGrpc.newStub(connected())
+        .withDeadlineAfter(Gather.LIMIT)
+        .listDevices(DeviceNames.getDefaultInstance(), into(reply));
     return reply.thenApply(DeviceNames::getNamesList);
   }
 
-  static PackedReads pack(byte[] body) {
-    return PackedReads.newBuilder()
-        .setVersion(ReadCodec.VERSION)
-        .setBody(UnsafeByteOperations.unsafeWrap(body))
-        .build();
-  }
-
-  static byte[] unpack(PackedReads packed) {
-    require(
-        packed.getVersion() == ReadCodec.VERSION,
-        "reads of format %s are not understood",
-        packed.getVersion());
-    return packed.getBody().toByteArray();
-  }
-
-  private PeerReadsGrpc.PeerReadsStub stub() {
+  private ManagedChannel connected() {
     // A peer is asked because it is heard from again, so do not wait out the channel's back-off.
     if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
       channel.resetConnectBackoff();
     }
-    return PeerReadsGrpc.newStub(channel).withDeadlineAfter(Gather.LIMIT);
+    return channel;
   }
 
   private static <T> StreamObserver<T> into(CompletableFuture<T> future) {

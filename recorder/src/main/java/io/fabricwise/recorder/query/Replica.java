@@ -7,6 +7,7 @@ import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Result;
 import io.fabricwise.model.packet.Packet;
 import io.fabricwise.model.packet.PacketId;
+import io.fabricwise.recorder.store.index.LastChanges;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -45,10 +46,12 @@ interface Replica {
    * Results and packets are in the request's order. Records may include ancestors.
    *
    * @param certain the devices whose refresh showed that nothing acknowledged is missing here
+   * @param changes for the devices that were selected from, as of their results or later
    */
   record Reply(
       List<Result<Object>> results,
       Map<RecordId, Lookup<StateRecord>> records,
       List<Lookup<Packet>> packets,
-      Set<String> certain) {}
+      Set<String> certain,
+      Map<String, LastChanges> changes) {}
 }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** The nodes that can be read from, and the order in which to try them. */
@@ -42,7 +43,11 @@ final class Replicas {
   /** Notes a request that is overdue. Heartbeats take much longer to show a paused node. */
   void stalledOn(String node, CompletableFuture<?> request) {
     stalled.add(node);
-    var _ = request.whenComplete((_, _) -> stalled.remove(node));
+    var _ =
+        request
+            .copy()
+            .orTimeout(Gather.LIMIT.toNanos(), TimeUnit.NANOSECONDS)
+            .whenComplete((_, _) -> stalled.remove(node));
   }
 
   /**

@@ -13,12 +13,14 @@ import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
 import io.fabricwise.model.packet.Packet;
 import io.fabricwise.model.packet.PacketId;
+import io.fabricwise.recorder.store.index.LastChanges;
 import io.fabricwise.recorder.store.shelf.ShelfException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +58,20 @@ public final class LocalHistory implements History {
   /** Reads nothing from the disk. */
   public Coverage coverage(String device, StreamKind kind) {
     return coverage(device, kind, views(device, kind));
+  }
+
+  /** Of all the device's incarnations; empty if its index cannot be read. */
+  public Optional<LastChanges> lastChanges(String device) {
+    return orElse(
+        Optional.empty(),
+        device,
+        () -> {
+          LastChanges all = LastChanges.NONE;
+          for (StreamView view : views(device, StreamKind.STATE)) {
+            all = all.with(view.lastChanges());
+          }
+          return Optional.of(all);
+        });
   }
 
   private List<StreamView> views(String device, StreamKind kind) {

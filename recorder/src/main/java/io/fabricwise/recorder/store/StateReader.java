@@ -48,7 +48,7 @@ final class StateReader {
   }
 
   private List<StateRecord> newestFirst(Read.Select select, boolean isCurrent) {
-    if (!view.stream().index().mayHold(view, select.relation(), view.confirmed().length())) {
+    if (view.lastChanges().of(select.relation()) == 0) {
       return List.of();
     }
     // Times never go back, so every row before the opening extent is at or before `since`.

@@ -11,7 +11,7 @@ import java.util.List;
 
 /** The layout of a node's data folder. */
 public record StoreFolder(Path journal, Path state, Path counts, Path packets) {
-  private static final String FORMAT = "fabricwise store 3";
+  private static final String FORMAT = "fabricwise store 4";
   private static final String ASIDE = "damaged";
   private static final String MOVING_ASIDE = "damaged.moving";
 

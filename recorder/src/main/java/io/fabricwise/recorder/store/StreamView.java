@@ -9,6 +9,7 @@ import io.fabricwise.recorder.store.StreamLog.Suffix;
 import io.fabricwise.recorder.store.block.Compression;
 import io.fabricwise.recorder.store.block.Rows;
 import io.fabricwise.recorder.store.block.StateBlock;
+import io.fabricwise.recorder.store.index.LastChanges;
 import io.fabricwise.recorder.store.index.RowSource;
 import io.fabricwise.recorder.store.shelf.Key;
 import io.fabricwise.recorder.store.shelf.ShelfException;
@@ -27,6 +28,10 @@ import java.util.function.LongPredicate;
 record StreamView(
     StoredStream stream, Catalog catalog, Tail tail, Confirmed confirmed, long latestLiveSet)
     implements RowSource {
+
+  LastChanges lastChanges() {
+    return stream.index().lastChanges(this, confirmed.length());
+  }
 
   Key key(Extent extent) {
     boolean state = stream.id().kind() == StreamKind.STATE;

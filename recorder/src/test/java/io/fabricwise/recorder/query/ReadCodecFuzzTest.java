@@ -7,6 +7,7 @@ import io.fabricwise.fuzz.Target;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Value;
+import io.fabricwise.model.codec.Wire;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Lookup;
@@ -18,6 +19,7 @@ import io.fabricwise.model.packet.Flow;
 import io.fabricwise.model.packet.Packet;
 import io.fabricwise.model.packet.PacketId;
 import io.fabricwise.recorder.store.RandomRecords;
+import io.fabricwise.recorder.store.index.LastChanges;
 import io.fabricwise.recorder.streams.simulation.Batches;
 import java.util.List;
 import java.util.Map;
@@ -81,6 +83,7 @@ class ReadCodecFuzzTest extends FuzzSuite {
             List.of(new Result<>(items, coverage)),
             Map.of(RECORD, new Lookup.Found<>(record)),
             List.of(new Lookup.Found<>(packet), new Lookup.Missing<>(Reason.EXPIRED)),
-            Set.of("tor-17")));
+            Set.of("tor-17"),
+            Map.of("tor-17", LastChanges.read(new Wire.In(new byte[] {2, 5, 8, 9, 2})))));
   }
 }

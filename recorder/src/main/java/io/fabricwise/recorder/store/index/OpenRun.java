@@ -3,6 +3,7 @@ package io.fabricwise.recorder.store.index;
 import io.fabricwise.model.Shape;
 import io.fabricwise.model.codec.Wire;
 import io.fabricwise.recorder.store.block.Rows;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntIterator;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -29,11 +30,13 @@ final class OpenRun implements Terms.Sink {
     return rows;
   }
 
-  void addRow(byte[] bytes, int from, int to) {
+  /** Also notes the row's time under its relation. */
+  void addRow(byte[] bytes, int from, int to, Int2LongMap timeOfRelation) {
     Wire.In in = new Wire.In(bytes, from, to - from);
     if (Rows.op(in).changesState()) {
-      Rows.time(in);
+      long time = Rows.time(in);
       Shape shape = in.shape();
+      timeOfRelation.mergeLong(Terms.relationOf(shape.relation()), time, Math::max);
       if (shape.keySize() == 0) {
         add(Terms.column(shape.relation(), Terms.NO_FIELD), 0);
       }
@@ -76,16 +79,6 @@ final class OpenRun implements Terms.Sink {
       }
     }
     report(present, found);
-  }
-
-  /** Whether any row is of the relation that this column belongs to. */
-  boolean holds(int anyColumn) {
-    for (IntIterator each = columns.keySet().iterator(); each.hasNext(); ) {
-      if (Terms.sameRelation(each.nextInt(), anyColumn)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private void report(BitSet passed, LongConsumer found) {

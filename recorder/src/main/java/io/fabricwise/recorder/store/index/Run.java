@@ -5,7 +5,6 @@ import io.fabricwise.recorder.store.block.Compression;
 import io.fabricwise.recorder.store.shelf.Key;
 import io.fabricwise.recorder.store.shelf.Shelf;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -138,12 +137,6 @@ final class Run implements Shelf.Cached {
     report(offsets, found);
   }
 
-  void addRelationsTo(IntSet relations) {
-    for (int column : columns) {
-      relations.add(Terms.relationOf(column));
-    }
-  }
-
   private void report(IntArrayList offsets, LongConsumer found) {
     for (int i = 0; i < offsets.size(); i++) {
       if (i == 0 || offsets.getInt(i) != offsets.getInt(i - 1)) {
@@ -167,11 +160,16 @@ final class Run implements Shelf.Cached {
 
   private void scan(Search search, IntConsumer offsets) {
     int column = search.column();
+    int opened = -1;
+    long[] postings = {};
     for (int i = 0; i < search.ranges().size(); i += 2) {
       long first = search.ranges().getLong(i);
       long last = search.ranges().getLong(i + 1);
       for (int page = pageOf(column, first), end = pageOf(column, last); page <= end; page++) {
-        long[] postings = shelf.get(id.page(page), Page::decode).postings();
+        if (page != opened) {
+          postings = shelf.get(id.page(page), Page::decode).postings();
+          opened = page;
+        }
         int to = endInPage(column, page);
         int at = placeOf(postings, startInPage(column, page), to, first);
         for (; at < to && postings[at] <= last; at++) {

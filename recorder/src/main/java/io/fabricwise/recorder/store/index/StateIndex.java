@@ -1,19 +1,17 @@
 package io.fabricwise.recorder.store.index;
 
-import com.google.common.collect.Sets;
 import io.fabricwise.model.codec.Wire;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.recorder.store.block.StateBlock;
 import io.fabricwise.recorder.store.shelf.Key;
 import io.fabricwise.recorder.store.shelf.Shelf;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
@@ -36,13 +34,13 @@ public final class StateIndex {
   // Guarded by this.
   private List<RunId> runs = List.of();
   private OpenRun open = new OpenRun(1);
+  private final Int2LongMap timeOfRelation = new Int2LongOpenHashMap(4);
   private long liveSetDue = LEAST_ROWS_BETWEEN_LIVE_SETS;
 
   private volatile long latestLiveSet;
-  private volatile Relations relations = new Relations(List.of(), IntSet.of());
+  private volatile Indexed indexed = new Indexed(0, LastChanges.NONE);
 
-  /** The relations that these runs hold, and perhaps more, as {@link Terms#relationOf} has them. */
-  private record Relations(List<RunId> runs, IntSet held) {}
+  private record Indexed(long lastSeq, LastChanges changes) {}
 
   public StateIndex(Shelf shelf, int stream) {
     this.shelf = shelf;
@@ -52,6 +50,7 @@ public final class StateIndex {
   public synchronized void save(Wire.Out out) {
     out.unsigned(latestLiveSet);
     out.unsigned(liveSetDue);
+    LastChanges.of(timeOfRelation).writeTo(out);
     out.unsigned(runs.size());
     for (RunId run : runs) {
       out.unsigned(run.level());
@@ -63,6 +62,7 @@ public final class StateIndex {
   public synchronized void restore(Wire.In in) {
     latestLiveSet = in.unsigned();
     liveSetDue = in.unsigned();
+    LastChanges.read(in).addTo(timeOfRelation);
     List<RunId> restored = new ArrayList<>();
     long next = 1;
     for (int i = in.count(); i > 0; i--) {
@@ -91,7 +91,7 @@ public final class StateIndex {
     rows.forEach(
         filling.firstSeq() + filling.rows(),
         Math.min(lastSeq, id.lastSeq()),
-        (seq, bytes, from, to) -> filling.addRow(bytes, from, to));
+        (seq, bytes, from, to) -> filling.addRow(bytes, from, to, timeOfRelation));
     if (filling.rows() < RunId.SMALLEST_ROWS) {
       return false;
     }
@@ -110,33 +110,17 @@ public final class StateIndex {
     runs = List.copyOf(changed);
   }
 
-  /**
-   * False if no row up to {@code lastSeq} is of this relation. Half of a trace's reads are of
-   * tables that the switch has never had, and this answers them without the cache.
-   */
-  public boolean mayHold(RowSource rows, String relation, long lastSeq) {
-    int column = Terms.column(relation, Terms.NO_FIELD);
-    Relations known = relations;
-    if (known.held().contains(Terms.relationOf(column))) {
-      return true;
-    }
-    catchUp(rows, lastSeq);
-    List<RunId> written;
-    synchronized (this) {
-      if (open.holds(column)) {
-        return true;
+  /** As of {@code lastSeq} or later. */
+  public LastChanges lastChanges(RowSource rows, long lastSeq) {
+    Indexed known = indexed;
+    if (known.lastSeq() < lastSeq) {
+      catchUp(rows, lastSeq);
+      synchronized (this) {
+        known = new Indexed(open.firstSeq() + open.rows() - 1, LastChanges.of(timeOfRelation));
+        indexed = known;
       }
-      written = runs;
     }
-    if (!written.equals(known.runs())) {
-      IntSet held = new IntOpenHashSet(known.held());
-      for (RunId id : Sets.difference(Set.copyOf(written), Set.copyOf(known.runs()))) {
-        shelf.get(id.header(), header -> new Run(shelf, id, header)).addRelationsTo(held);
-      }
-      known = new Relations(written, held);
-      relations = known;
-    }
-    return known.held().contains(Terms.relationOf(column));
+    return known.changes();
   }
 
   /**

@@ -37,15 +37,15 @@ final class Terms {
   /** A relation's columns are neighbours, so that all its rows can be found without a column. */
   static int column(String relation, String field) {
     int fieldBits = (field.hashCode() * 0x85EBCA6B) >>> (33 - FIELD_BITS) << 1;
-    return (relation.hashCode() * 0x9E3779B1) >>> FIELD_BITS << FIELD_BITS | fieldBits;
+    return relationOf(relation) << FIELD_BITS | fieldBits;
   }
 
-  static int relationOf(int column) {
-    return column >>> FIELD_BITS;
+  static int relationOf(String relation) {
+    return (relation.hashCode() * 0x9E3779B1) >>> FIELD_BITS;
   }
 
   static boolean sameRelation(int column, int other) {
-    return relationOf(column) == relationOf(other);
+    return column >>> FIELD_BITS == other >>> FIELD_BITS;
   }
 
   static int offset(long posting) {

@@ -1,0 +1,20 @@
+package io.fabricwise.recorder.query;
+
+import io.fabricwise.model.Times;
+import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.Read;
+
+/** Decides from a result's coverage whether another replica could know more. */
+final class Doubt {
+  /** An idle agent's newest mark can be this old, so no other replica would have a newer one. */
+  private static final long MARK_AGE_MICROS = 600 * Times.MILLISECOND;
+
+  private Doubt() {}
+
+  static boolean settles(Coverage coverage, Read<?> read, long now) {
+    long since = Math.max(read.since(), coverage.expiredBefore());
+    // A replica that was away for the whole of an earlier incarnation shows no sign of it.
+    return coverage.unknownDuring(since, Math.min(read.until(), now - MARK_AGE_MICROS)).isEmpty()
+        && (read.since() >= coverage.began() || coverage.lives().getFirst().incarnation() == 1);
+  }
+}

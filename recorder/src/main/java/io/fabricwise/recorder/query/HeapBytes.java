@@ -1,0 +1,37 @@
+package io.fabricwise.recorder.query;
+
+import io.fabricwise.model.Source;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Value;
+import java.util.List;
+
+/** Roughly what decoded records take on the heap, to bound the caches that hold them. */
+final class HeapBytes {
+  private HeapBytes() {}
+
+  static int of(List<StateRecord> records) {
+    long bytes = 0;
+    for (StateRecord record : records) {
+      bytes += of(record);
+    }
+    return (int) Math.min(bytes, 1 << 30);
+  }
+
+  static int of(StateRecord record) {
+    int bytes = 160 + record.rule().length() + 48 * record.causes().size();
+    for (int i = 0; i < record.tuple().shape().size(); i++) {
+      bytes += of(record.tuple().get(i));
+    }
+    Source source = record.source();
+    return source == null ? bytes : bytes + 128 + source.toString().length();
+  }
+
+  private static int of(Value value) {
+    return switch (value) {
+      case Value.Text(String text) -> 56 + text.length();
+      case Value.Json(String json) -> 56 + json.length();
+      case Value.Items(List<Value> items) -> 56 + items.stream().mapToInt(HeapBytes::of).sum();
+      default -> 40;
+    };
+  }
+}

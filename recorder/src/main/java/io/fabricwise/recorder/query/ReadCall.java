@@ -1,0 +1,89 @@
+package io.fabricwise.recorder.query;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.fabricwise.wire.PackedReads;
+import io.fabricwise.wire.PeerReadsGrpc;
+import io.grpc.Channel;
+import io.grpc.stub.ClientCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * One lasting call to a peer, which carries all the questions' reads. A call for each batch would
+ * cost more in headers, flushes and wake-ups than most batches take to serve. Safe for many
+ * threads.
+ */
+final class ReadCall implements StreamObserver<PackedReads> {
+  /** Far more than a node has threads, so only a peer that has stopped answering reaches it. */
+  private static final int MAX_PENDING = 512;
+
+  private final Map<Long, CompletableFuture<byte[]>> pending = new ConcurrentHashMap<>();
+  private final ClientCallStreamObserver<PackedReads> out;
+  private long lastId;
+  private volatile boolean ended;
+  private volatile long awaitedSinceNanos;
+
+  ReadCall(Channel channel) {
+    out = (ClientCallStreamObserver<PackedReads>) PeerReadsGrpc.newStub(channel).fetch(this);
+  }
+
+  synchronized CompletableFuture<byte[]> send(byte[] request) {
+    if (pending.size() >= MAX_PENDING) {
+      return CompletableFuture.failedFuture(new IOException("the peer is not answering"));
+    } else if (pending.isEmpty()) {
+      awaitedSinceNanos = System.nanoTime();
+    }
+    CompletableFuture<byte[]> reply = new CompletableFuture<>();
+    pending.put(++lastId, reply);
+    if (ended) {
+      onCompleted();
+    } else {
+      out.onNext(
+          PackedReads.newBuilder()
+              .setVersion(ReadCodec.VERSION)
+              .setId(lastId)
+              .setBody(UnsafeByteOperations.unsafeWrap(request))
+              .build());
+    }
+    return reply;
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+
+  /** Whether nothing has come back for as long as anybody waits. */
+  boolean isSilent() {
+    return !pending.isEmpty() && System.nanoTime() - awaitedSinceNanos > Gather.LIMIT.toNanos();
+  }
+
+  synchronized void cancel() {
+    out.cancel("the peer does not answer", null);
+    onCompleted();
+  }
+
+  @Override
+  public void onNext(PackedReads packed) {
+    awaitedSinceNanos = System.nanoTime();
+    CompletableFuture<byte[]> reply = pending.remove(packed.getId());
+    if (reply != null && packed.getError().isEmpty()) {
+      reply.complete(packed.getBody().toByteArray());
+    } else if (reply != null) {
+      reply.completeExceptionally(new IOException(packed.getError()));
+    }
+  }
+
+  @Override
+  public void onError(Throwable error) {
+    ended = true;
+    pending.values().removeIf(reply -> reply.completeExceptionally(error));
+  }
+
+  @Override
+  public void onCompleted() {
+    onError(new IOException("the call to the peer has ended"));
+  }
+}

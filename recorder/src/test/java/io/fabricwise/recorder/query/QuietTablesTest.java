@@ -1,0 +1,209 @@
+package io.fabricwise.recorder.query;
+
+import static io.fabricwise.model.Times.MILLISECOND;
+import static io.fabricwise.model.Times.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.fabricwise.model.Op;
+import io.fabricwise.model.Placement;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.StreamId;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.Value;
+import io.fabricwise.model.codec.RecordCodec;
+import io.fabricwise.model.history.KeyFilter;
+import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Result;
+import io.fabricwise.recorder.store.LocalHistory;
+import io.fabricwise.recorder.store.Mark;
+import io.fabricwise.recorder.store.Store;
+import io.fabricwise.recorder.store.StoreOptions;
+import io.fabricwise.recorder.store.StreamLog;
+import io.fabricwise.recorder.store.StreamLog.Confirmed;
+import io.fabricwise.recorder.streams.Streams;
+import io.fabricwise.wire.Frame;
+import io.fabricwise.wire.FrameReply;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a node remembers of quiet tables must never differ from what the store holds. */
+class QuietTablesTest {
+  private static final String DEVICE = "spine";
+  private static final List<String> RELATIONS = List.of("route", "member", "link", "never");
+
+  private long now = 100 * SECOND;
+  private int readsOfTheStore;
+  private Store store;
+  private LocalHistory local;
+  private ClusterHistory cluster;
+  private StreamLog log;
+
+  @BeforeEach
+  void open(@TempDir Path folder) throws IOException {
+    store = Store.open(folder, StoreOptions.DEFAULTS, _ -> {});
+    local = store.history(() -> now);
+    Streams streams = new OneNode();
+    Replica replica = new LocalReplica(local, streams, Runnable::run);
+    cluster =
+        new ClusterHistory(
+            streams,
+            _ ->
+                new Replica() {
+                  @Override
+                  public CompletableFuture<Reply> fetch(Request request) {
+                    readsOfTheStore += request.refresh() ? 0 : request.reads().size();
+                    return replica.fetch(request);
+                  }
+
+                  @Override
+                  public CompletableFuture<List<String>> devices() {
+                    return replica.devices();
+                  }
+                });
+    begin(1);
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    store.close();
+  }
+
+  @Test
+  void aQuietTableIsReadOnceAndAChangeShowsAtOnce() {
+    write("link", 1, Op.INSERT);
+    for (int i = 0; i < 10; i++) {
+      write("route", i, Op.INSERT);
+      assertThat(
+              cluster.<StateRecord>read(List.of(latest("route"), latest("link"))).getLast().items())
+          .hasSize(1);
+    }
+    assertThat(readsOfTheStore).as("ten of the routes, and one of the links").isEqualTo(11);
+
+    write("link", 1, Op.DELETE);
+    assertThat(
+            cluster.<StateRecord>read(List.of(latest("route"), latest("link"))).getLast().items())
+        .isEmpty();
+  }
+
+  @Test
+  void aNewIncarnationDoesNotInheritTheOldOnesTables() {
+    write("link", 1, Op.INSERT);
+    assertThat(cluster.read(latest("link")).items()).hasSize(1);
+
+    begin(2);
+    write("route", 1, Op.INSERT);
+
+    assertThat(cluster.read(latest("link")).items()).isEmpty();
+  }
+
+  @Test
+  void everySelectFindsWhatTheStoreDoes() {
+    Random random = new Random(7);
+    int asked = 0;
+    for (int step = 0; step < 3000; step++) {
+      if (step % 1000 == 999) {
+        begin(log.id().incarnation() + 1);
+      }
+      int dice = random.nextInt(100);
+      write(
+          RELATIONS.get(dice < 90 ? 0 : dice < 98 ? 1 : 2),
+          random.nextInt(3),
+          random.nextInt(3) == 0 ? Op.DELETE : Op.INSERT);
+      List<Read.Select> selects = Stream.generate(() -> select(random)).limit(12).toList();
+      List<Result<StateRecord>> found = cluster.read(selects);
+      for (int i = 0; i < selects.size(); i++) {
+        Read.Select select = selects.get(i);
+        Result<StateRecord> truth = local.read(select);
+        assertThat(found.get(i).items()).as("%s", select).isEqualTo(truth.items());
+        assertThat(found.get(i).coverage().unknownDuring(select.since(), select.until()))
+            .isEqualTo(truth.coverage().unknownDuring(select.since(), select.until()));
+      }
+      asked += selects.size();
+    }
+    assertThat(readsOfTheStore).isLessThan(asked * 3 / 4);
+  }
+
+  private Read.Select select(Random random) {
+    long until = now - (random.nextBoolean() ? 0 : random.nextLong(3 * SECOND));
+    long since = random.nextInt(5) == 0 ? 0 : until - random.nextInt(2) * random.nextLong(SECOND);
+    KeyFilter filter = random.nextBoolean() ? KeyFilter.ALL : KeyFilter.ALL.where("n", Value.of(1));
+    return new Read.Select(
+        DEVICE, RELATIONS.get(random.nextInt(4)), filter, since, until, random.nextInt(4) == 0);
+  }
+
+  private Read.Select latest(String relation) {
+    return Read.Select.at(DEVICE, relation, KeyFilter.ALL, now);
+  }
+
+  private void begin(long incarnation) {
+    log = store.create(new StreamId(DEVICE, incarnation, StreamKind.STATE), now + MILLISECOND);
+  }
+
+  private void write(String relation, int key, Op op) {
+    now += 100 * MILLISECOND;
+    RecordId id = new RecordId(DEVICE, log.id().incarnation(), log.length() + 1);
+    Tuple tuple = Tuple.of(relation, Map.of("n", key), Map.of("at", now));
+    StateRecord record = new StateRecord(id, now, op, tuple, "", List.of(), null);
+    log.append(List.of(ByteString.copyFrom(RecordCodec.encode(record))));
+    Mark mark = new Mark(id.seq(), now);
+    log.mark(mark);
+    log.confirm(new Confirmed(id.seq(), mark));
+  }
+
+  private final class OneNode implements Streams {
+    @Override
+    public String self() {
+      return "a";
+    }
+
+    @Override
+    public Placement placement() {
+      return new Placement(1, List.of(List.of("a")));
+    }
+
+    @Override
+    public boolean holds(String device) {
+      return true;
+    }
+
+    @Override
+    public List<NodeStatus> nodes() {
+      return List.of(new NodeStatus("a", true, true));
+    }
+
+    @Override
+    public boolean isStandingBy() {
+      return false;
+    }
+
+    @Override
+    public long now() {
+      return now;
+    }
+
+    @Override
+    public CompletableFuture<FrameReply> append(Frame frame) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Set<String>> refresh(
+        Collection<String> devices, Set<StreamKind> kinds, long timeoutMicros) {
+      return CompletableFuture.completedFuture(Set.of());
+    }
+  }
+}

@@ -24,7 +24,7 @@ public sealed interface Value extends Comparable<Value>
   }
 
   static Bool of(boolean truth) {
-    return new Bool(truth);
+    return truth ? Bool.TRUE : Bool.FALSE;
   }
 
   static Items of(List<? extends Value> items) {
@@ -68,6 +68,9 @@ public sealed interface Value extends Comparable<Value>
   }
 
   record Bool(boolean truth) implements Value {
+    private static final Bool TRUE = new Bool(true);
+    private static final Bool FALSE = new Bool(false);
+
     @Override
     public String toString() {
       return Boolean.toString(truth);

@@ -33,6 +33,9 @@ public record Derivation(Fact fact, DeclaredRule rule, List<Join.Firing> witness
         rule -> {
           Join join = Join.of(reads, rule, query);
           List<Join.Firing> firings = join == null ? List.of() : join.firings(state, observer);
+          if (firings.isEmpty()) {
+            return;
+          }
           for (Aggregates.Derived<Join.Firing> each :
               Aggregates.fold(
                   rule.compiled().rule(),

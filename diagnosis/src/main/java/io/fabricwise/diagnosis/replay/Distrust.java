@@ -102,11 +102,13 @@ public final class Distrust {
 
   /** The deploys that broke a rule without declaring it. */
   public List<Change.Deploy> breakersOf(Rulebook.Named rule) {
-    return bugs.values().stream()
-        .filter(bug -> bug.rule().equals(rule))
-        .map(Bug::since)
-        .distinct()
-        .toList();
+    return bugs.isEmpty()
+        ? List.of()
+        : bugs.values().stream()
+            .filter(bug -> bug.rule().equals(rule))
+            .map(Bug::since)
+            .distinct()
+            .toList();
   }
 
   /**

@@ -13,8 +13,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates one rule backwards: from what is known of its head to the tuples of its body. */
@@ -73,9 +71,9 @@ public final class Join {
     }
     for (int column = 1; column < declaration.keyColumns(); column++) {
       Declaration.Field field = declaration.column(column);
-      Value value = head.filter().equal().get(field.name());
+      Value value = head.filter().equal(field.name());
       if (value == null) {
-        hints[pattern.slot(column)] = head.filter().overlapping().get(field.name());
+        hints[pattern.slot(column)] = head.filter().overlapping(field.name());
       } else if (!bind(frame, pattern.slot(column), typed(value, field.type()))) {
         return null;
       }
@@ -153,22 +151,19 @@ public final class Join {
 
   private Query query(Pattern atom, Value[] frame, @Nullable Literal literal) {
     Declaration declaration = atom.declaration();
-    SortedMap<String, Value> equal = new TreeMap<>();
-    SortedMap<String, Prefix> overlapping = new TreeMap<>();
+    KeyFilter filter = KeyFilter.ALL;
     for (int column = 1; column < declaration.keyColumns(); column++) {
       int slot = atom.slot(column);
       String name = declaration.column(column).name();
       if (slot != Pattern.ANY && frame[slot] != null) {
-        equal.put(name, Declaration.recorded(frame[slot]));
+        filter = filter.where(name, Declaration.recorded(frame[slot]));
       } else if (slot != Pattern.ANY) {
-        overlapping.computeIfAbsent(name, _ -> hint(slot, frame, literal));
+        Prefix hint = hint(slot, frame, literal);
+        filter = hint == null ? filter : filter.overlaps(name, hint);
       }
     }
     Value device = atom.slot(0) == Pattern.ANY ? null : frame[atom.slot(0)];
-    return new Query(
-        device == null ? null : device.toString(),
-        declaration.name(),
-        new KeyFilter(equal, overlapping));
+    return new Query(device == null ? null : device.toString(), declaration.name(), filter);
   }
 
   private @Nullable Prefix hint(int slot, Value[] frame, @Nullable Literal literal) {

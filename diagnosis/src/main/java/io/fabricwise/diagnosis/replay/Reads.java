@@ -130,7 +130,11 @@ public final class Reads {
   public <T> void each(Iterable<? extends T> items, Consumer<T> action) {
     boolean waiting = false;
     for (T item : items) {
-      waiting |= !attempt(() -> action.accept(item));
+      try {
+        action.accept(item);
+      } catch (Deferred _) {
+        waiting = true;
+      }
     }
     if (waiting) {
       throw deferred;
@@ -139,7 +143,11 @@ public final class Reads {
 
   /** Runs both, even if the first has to wait for a read. */
   public void both(Runnable first, Runnable second) {
-    this.<Runnable>each(List.of(first, second), Runnable::run);
+    boolean firstIsDone = attempt(first);
+    second.run();
+    if (!firstIsDone) {
+      throw deferred;
+    }
   }
 
   /** Whether the work finished with what was at hand. */

@@ -30,8 +30,17 @@ public final class Rulebook {
   private final Map<String, Set<String>> readers = new HashMap<>();
   private final Map<String, Set<String>> downstream = new ConcurrentHashMap<>();
 
-  /** One app's rule of one name, through all its texts, oldest first. */
-  public record Named(App app, String name, List<App.Text> texts) {
+  /**
+   * One app's rule of one name, through all its texts, oldest first.
+   *
+   * @param deploys those that changed the rule, oldest first
+   */
+  public record Named(App app, String name, List<App.Text> texts, List<Change.Deploy> deploys) {
+    Named(App app, String name, List<App.Text> texts) {
+      this(
+          app, name, texts, texts.stream().map(App.Text::deploy).filter(Objects::nonNull).toList());
+    }
+
     @Override
     public boolean equals(@Nullable Object other) {
       return other instanceof Named named
@@ -61,11 +70,6 @@ public final class Rulebook {
         rule = text.rule();
       }
       return rule;
-    }
-
-    /** The deploys that changed the rule, oldest first. */
-    public List<Change.Deploy> deploys() {
-      return texts.stream().map(App.Text::deploy).filter(Objects::nonNull).toList();
     }
   }
 

@@ -21,11 +21,11 @@ import io.fabricwise.model.packet.PacketId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -36,7 +36,7 @@ public final class Marks implements History {
   private final Set<String> unreachable = new TreeSet<>();
   private final History history;
   private final long now;
-  private final SortedMap<String, Coverage> state = new TreeMap<>();
+  private final Map<String, Coverage> state = HashMap.newHashMap(256);
 
   public Marks(History history) {
     this.history = history;
@@ -56,7 +56,7 @@ public final class Marks implements History {
   }
 
   /** The coverage of each state stream that has been read, after reading those of these devices. */
-  public SortedMap<String, Coverage> including(Collection<String> devices, long time) {
+  public Map<String, Coverage> including(Collection<String> devices, long time) {
     List<Read.Select> reads =
         devices.stream()
             .filter(device -> !state.containsKey(device))
@@ -66,7 +66,7 @@ public final class Marks implements History {
     if (!reads.isEmpty()) {
       read(reads);
     }
-    return Collections.unmodifiableSortedMap(state);
+    return Collections.unmodifiableMap(state);
   }
 
   /** Through when a device's state is complete; 0 if it has not said. */
@@ -78,13 +78,13 @@ public final class Marks implements History {
   public List<Lagging> behind(Collection<String> devices, long time) {
     List<Lagging> lagging = new ArrayList<>();
     Map<String, Coverage> coverage = including(devices, time);
-    for (String device : new TreeSet<>(devices)) {
+    for (String device : devices) {
       long through = requireNonNull(coverage.get(device)).completeThrough();
       if (through < time) {
         lagging.add(new Lagging(device, through == 0 ? null : Times.instant(through)));
       }
     }
-    return lagging;
+    return lagging.stream().distinct().sorted(Comparator.comparing(Lagging::device)).toList();
   }
 
   /**

@@ -19,7 +19,6 @@ import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.packet.Outcome;
-import io.fabricwise.rules.forwarding.Decision;
 import io.fabricwise.rules.forwarding.Entry;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -148,13 +147,12 @@ public final class Sweep {
                         || timelines.holdsTables(branch.last().device(), time))
             .toList();
     Set<String> switches = trace.switches();
-    Set<String> enders = new LinkedHashSet<>();
-    for (List<Decision> decisions : trace.ways().values()) {
-      decisions.stream()
-          .filter(way -> way.outcome() != null)
-          .forEach(way -> enders.add(way.device()));
+    Set<String> enders = trace.enders();
+    for (Branch branch : failing) {
+      if (branch.outcome() == Outcome.LOOP) {
+        enders.addAll(branch.at());
+      }
     }
-    failing.forEach(branch -> enders.addAll(branch.at()));
     Phase last = phases.isEmpty() ? null : phases.getLast();
     if (last != null && last.switches().equals(switches)) {
       if (failing.isEmpty() && last.failing().isEmpty() && last.enders().equals(enders)) {
@@ -232,7 +230,14 @@ public final class Sweep {
   /** The switches that the packets could reach at some moment of {@code [from, to]}, in order. */
   public Set<String> switches(long from, long to) {
     Set<String> switches = new LinkedHashSet<>();
-    during(from, to).forEach(phase -> switches.addAll(phase.switches()));
+    Set<String> last = Set.of();
+    for (Phase phase : during(from, to)) {
+      // Consecutive phases mostly share one set.
+      if (!phase.switches().equals(last)) {
+        last = phase.switches();
+        switches.addAll(last);
+      }
+    }
     return switches;
   }
 

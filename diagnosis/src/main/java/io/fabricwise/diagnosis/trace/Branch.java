@@ -39,10 +39,11 @@ public record Branch(HeaderSpace headers, List<Decision> hops, Outcome outcome, 
 
   /** Where the packets die: the last switch, or all those of the loop. */
   public List<String> at() {
+    if (outcome != Outcome.LOOP || last().outcome() != null) {
+      return List.of(last().device());
+    }
     List<String> devices = hops.stream().map(Decision::device).toList();
-    return outcome == Outcome.LOOP && last().outcome() == null
-        ? devices.subList(devices.lastIndexOf(last().next()), devices.size())
-        : List.of(last().device());
+    return devices.subList(devices.lastIndexOf(last().next()), devices.size());
   }
 
   /** The ids of the recorded entries along the path. */

@@ -2,20 +2,15 @@ package io.fabricwise.diagnosis.trace;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fabricwise.diagnosis.trace.Trace.Arrival;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.Decision;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -30,32 +25,32 @@ final class Shares {
   private static final int MAX_STEPS = 1_000_000;
   private static final int MAX_HOPS = 64;
 
-  private enum Reach {
+  enum Reach {
     BEING_VISITED,
     NO_LOOP,
     LOOP
   }
 
-  private final SequencedMap<Arrival, List<Decision>> ways;
-  private final Map<Arrival, Reach> reach = new HashMap<>();
-  private final Deque<Arrival> upstreamFirst = new ArrayDeque<>();
-  private final Map<Arrival, Double> arriving = new HashMap<>();
+  private final List<Stop> stops;
+  private final List<Stop> downstreamFirst;
   private final IdentityHashMap<Decision, Double> lost = new IdentityHashMap<>();
-  private final IdentityHashMap<Decision, List<Decision>> loops = new IdentityHashMap<>();
+  private final IdentityHashMap<Decision, List<Decision>> loops = new IdentityHashMap<>(0);
   private @Nullable String tooLarge;
   private int steps;
 
-  Shares(SequencedMap<Arrival, List<Decision>> ways) {
-    this.ways = ways;
-    Arrival source = ways.firstEntry().getKey();
-    visit(source);
-    follow(source, 1, new ArrayList<>(), new HashSet<>());
-    for (Arrival arrival : upstreamFirst) {
-      for (Decision decision : decisions(arrival)) {
-        double share = arriving.getOrDefault(arrival, 0.0) * decision.share();
-        Arrival next = Arrival.after(decision);
+  /** The stops that the packets reach, source first. */
+  Shares(List<Stop> stops) {
+    this.stops = stops;
+    downstreamFirst = new ArrayList<>(stops.size());
+    visit(stops.getFirst());
+    follow(stops.getFirst(), 1, new ArrayList<>(), new HashSet<>());
+    for (Stop stop : downstreamFirst.reversed()) {
+      for (int way = 0; way < stop.ways.size(); way++) {
+        Decision decision = stop.ways.get(way);
+        double share = stop.arriving * decision.share();
+        Stop next = stop.next(way);
         if (next != null) {
-          arriving.merge(next, share, Double::sum);
+          next.arriving += share;
         } else if (isLoss(decision)) {
           lost.put(decision, share);
         }
@@ -67,40 +62,37 @@ final class Shares {
     return last.outcome() != Outcome.DELIVERED && last.outcome() != Outcome.UNMODELLED;
   }
 
-  private List<Decision> decisions(Arrival arrival) {
-    return requireNonNull(ways.get(arrival));
-  }
-
-  private Reach visit(Arrival arrival) {
-    Reach known = reach.putIfAbsent(arrival, Reach.BEING_VISITED);
-    if (known != null) {
-      return known;
+  private Reach visit(Stop stop) {
+    if (stop.reach != null) {
+      return stop.reach;
     }
+    stop.reach = Reach.BEING_VISITED;
     Reach result = Reach.NO_LOOP;
-    for (Decision decision : decisions(arrival)) {
-      Arrival next = Arrival.after(decision);
+    for (int way = 0; way < stop.ways.size(); way++) {
+      Stop next = stop.next(way);
       if (next != null && visit(next) != Reach.NO_LOOP) {
         result = Reach.LOOP;
       }
     }
     if (result == Reach.NO_LOOP) {
-      upstreamFirst.push(arrival);
+      downstreamFirst.add(stop);
     }
-    reach.put(arrival, result);
+    stop.reach = result;
     return result;
   }
 
-  private void follow(Arrival arrival, double share, List<Decision> path, Set<Arrival> passed) {
-    if (reach.get(arrival) == Reach.NO_LOOP) {
-      arriving.merge(arrival, share, Double::sum);
+  private void follow(Stop stop, double share, List<Decision> path, Set<Stop> passed) {
+    if (stop.reach == Reach.NO_LOOP) {
+      stop.arriving += share;
       return;
     } else if (++steps > MAX_STEPS || path.size() > MAX_HOPS) {
-      tooLarge = Objects.requireNonNullElse(tooLarge, arrival.device());
+      tooLarge = Objects.requireNonNullElse(tooLarge, stop.arrival.device());
       return;
     }
-    passed.add(arrival);
-    for (Decision decision : decisions(arrival)) {
-      Arrival next = Arrival.after(decision);
+    passed.add(stop);
+    for (int way = 0; way < stop.ways.size(); way++) {
+      Decision decision = stop.ways.get(way);
+      Stop next = stop.next(way);
       path.add(decision);
       if (next != null && !passed.contains(next)) {
         follow(next, share * decision.share(), path, passed);
@@ -112,7 +104,7 @@ final class Shares {
       }
       path.removeLast();
     }
-    passed.remove(arrival);
+    passed.remove(stop);
   }
 
   Optional<String> tooLarge() {
@@ -123,30 +115,27 @@ final class Shares {
     if (lost.isEmpty()) {
       return List.of();
     }
-    List<Branch> failing = new ArrayList<>();
-    Map<Arrival, List<Decision>> shortest = new HashMap<>();
-    ways.forEach(
-        (arrival, decisions) -> {
-          List<Decision> before = shortest.computeIfAbsent(arrival, _ -> List.of());
-          for (Decision decision : decisions) {
-            Arrival next = Arrival.after(decision);
-            Double share = lost.get(decision);
-            if (next != null) {
-              shortest.computeIfAbsent(next, _ -> extended(before, decision));
-            }
-            if (share != null) {
-              failing.add(
-                  Branch.along(loops.getOrDefault(decision, extended(before, decision)), share));
-            }
-          }
-        });
+    List<Branch> failing = new ArrayList<>(lost.size());
+    for (Stop stop : stops) {
+      for (int way = 0; way < stop.ways.size(); way++) {
+        Decision decision = stop.ways.get(way);
+        Double share = decision.outcome() == null && loops.isEmpty() ? null : lost.get(decision);
+        if (share != null) {
+          List<Decision> loop = loops.get(decision);
+          failing.add(Branch.along(loop != null ? loop : shortestPath(stop, decision), share));
+        }
+      }
+    }
     return List.copyOf(failing);
   }
 
-  private static List<Decision> extended(List<Decision> path, Decision last) {
-    List<Decision> longer = new ArrayList<>(path.size() + 1);
-    longer.addAll(path);
-    longer.add(last);
-    return longer;
+  private static List<Decision> shortestPath(Stop end, Decision last) {
+    List<Decision> backwards = new ArrayList<>(6);
+    backwards.add(last);
+    for (Stop stop = end; stop.before != null; stop = stop.before) {
+      backwards.add(requireNonNull(stop.reachedBy));
+    }
+    Collections.reverse(backwards);
+    return backwards;
   }
 }

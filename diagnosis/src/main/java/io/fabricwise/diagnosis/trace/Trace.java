@@ -20,15 +20,11 @@ import org.jspecify.annotations.Nullable;
  * Where a header space goes at one moment.
  *
  * @param failing one path to each decision that loses packets, nearest the source first
- * @param ways the decisions for each switch and header space that the packets reach, source first
  * @param monitorProbes the looks for dead switches
  * @param tooLarge the switch at which a limit cut the trace short, if one did
  */
 public record Trace(
-    List<Branch> failing,
-    SequencedMap<Arrival, List<Decision>> ways,
-    List<Probe> monitorProbes,
-    Optional<String> tooLarge) {
+    List<Branch> failing, Reached reached, List<Probe> monitorProbes, Optional<String> tooLarge) {
 
   /** Some headers arriving at a switch. */
   public record Arrival(String device, HeaderSpace headers) {
@@ -45,17 +41,19 @@ public record Trace(
     return failing.isEmpty() && tooLarge.isEmpty();
   }
 
+  /** The decisions for each switch and header space that the packets reach, source first. */
+  public SequencedMap<Arrival, List<Decision>> ways() {
+    return reached.ways();
+  }
+
   /** The switches at which some packets end in this way, source first. */
   public Set<String> endingAs(Outcome outcome) {
-    Set<String> switches = new LinkedHashSet<>();
-    for (List<Decision> decisions : ways.values()) {
-      for (Decision decision : decisions) {
-        if (decision.outcome() == outcome) {
-          switches.add(decision.device());
-        }
-      }
-    }
-    return switches;
+    return reached.switchesWhere(decision -> decision.outcome() == outcome);
+  }
+
+  /** The switches at which some packets end in any way but a loop, source first. */
+  public Set<String> enders() {
+    return reached.switchesWhere(decision -> decision.outcome() != null);
   }
 
   public double lostShare() {
@@ -64,15 +62,13 @@ public record Trace(
 
   /** The switches that the packets reach, source first. */
   public Set<String> switches() {
-    Set<String> switches = new LinkedHashSet<>();
-    ways.keySet().forEach(arrival -> switches.add(arrival.device()));
-    return switches;
+    return reached.switches();
   }
 
   /** Every look into a table that the trace depends on. */
   public Set<Probe> probes() {
     Set<Probe> probes = new LinkedHashSet<>(monitorProbes);
-    for (List<Decision> decisions : ways.values()) {
+    for (List<Decision> decisions : ways().values()) {
       for (Decision decision : decisions) {
         for (Search search : decision.searches()) {
           probes.add(new Probe(decision.device(), search.relation(), search.filter()));
@@ -85,7 +81,7 @@ public record Trace(
   /** The delivered path that stays longest with a failing one, which may be of another trace. */
   public Optional<Branch> deliveredLike(Branch other) {
     List<Decision> path = new ArrayList<>();
-    return findDelivered(ways.firstEntry().getKey(), other, path, new HashSet<>())
+    return findDelivered(ways().firstEntry().getKey(), other, path, new HashSet<>())
         ? Optional.of(
             Branch.along(
                 path, path.stream().mapToDouble(Decision::share).reduce(1, (a, b) -> a * b)))
@@ -103,7 +99,7 @@ public record Trace(
             .filter(hop -> hop.device().equals(arrival.device()))
             .map(Decision::next)
             .toList();
-    List<Decision> closestFirst = new ArrayList<>(ways.getOrDefault(arrival, List.of()));
+    List<Decision> closestFirst = new ArrayList<>(ways().getOrDefault(arrival, List.of()));
     closestFirst.sort(
         Comparator.comparing((Decision way) -> !way.part().overlaps(like.headers()))
             .thenComparing(way -> !fromHere.contains(way.next()))
@@ -125,7 +121,7 @@ public record Trace(
   public Trace ignoring(Set<Site> sites) {
     return new Trace(
         failing.stream().filter(branch -> !sites.contains(branch.site())).toList(),
-        ways,
+        reached,
         monitorProbes,
         tooLarge);
   }

@@ -12,15 +12,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,9 +42,12 @@ public final class Tracer {
   private final List<Probe> monitorProbes;
   private final TableSource tables;
   private final Map<String, Map<Probe, List<Entry>>> read = new HashMap<>();
-  private final Map<String, Map<HeaderSpace, List<Decision>>> decided = new HashMap<>();
+  private final Map<String, Map<HeaderSpace, Stop>> stops = new HashMap<>();
   private final Set<Probe> unread = new LinkedHashSet<>();
   private final List<Probe> lastUnread = new ArrayList<>();
+  private @Nullable Precedent precedent;
+  private @Nullable Reached lastReached;
+  private int walks;
   private int misses;
   private int missesBeforeRun;
 
@@ -64,81 +63,109 @@ public final class Tracer {
   /** Call this when a device's tables have changed. */
   public void forget(String device) {
     read.remove(device);
-    decided.remove(device);
+    stops.getOrDefault(device, Map.of()).values().forEach(stop -> stop.decided = null);
   }
 
   public Trace trace() {
     monitorProbes.forEach(this::select);
-    Set<Arrival> seen = new HashSet<>(List.of(source));
-    List<Arrival> waiting = List.of(source);
-    Map<Arrival, List<Arrival>> followers = new HashMap<>();
+    int walk = ++walks;
+    int seen = 1;
+    Stop start = stopAt(source);
+    start.walk = walk;
+    List<Stop> waiting = List.of(start);
+    Map<Stop, List<Stop>> followers = new HashMap<>();
+    List<Stop> found = new ArrayList<>();
     while (!waiting.isEmpty()) {
-      Deque<Arrival> queue = new ArrayDeque<>(waiting);
+      Deque<Stop> queue = new ArrayDeque<>(waiting);
       waiting = new ArrayList<>();
       while (!queue.isEmpty()) {
-        Arrival arrival = queue.remove();
+        Stop stop = queue.remove();
         missesBeforeRun = misses;
         lastUnread.clear();
-        List<Arrival> found = new ArrayList<>();
-        for (Decision decision : decide(arrival)) {
-          // An unread link looks dead, so read ahead behind dead next hops too.
-          boolean mayGoOn = decision.outcome() == null || misses > missesBeforeRun;
-          Arrival next =
-              decision.next() == null || !mayGoOn
-                  ? null
-                  : new Arrival(decision.next(), decision.leaving());
-          if (next != null && seen.size() < MAX_ARRIVALS && seen.add(next)) {
+        found.clear();
+        for (Stop next : stop.decided == null ? decide(stop) : stop.onward) {
+          if (next != null && seen < MAX_ARRIVALS && next.walk != walk) {
+            next.walk = walk;
+            seen++;
             found.add(next);
           }
         }
         if (found.size() >= WIDE_GROUP) {
-          followers.put(found.getFirst(), found.subList(1, found.size()));
+          followers.put(found.getFirst(), List.copyOf(found.subList(1, found.size())));
           queue.add(found.getFirst());
         } else {
           queue.addAll(found);
         }
         if (misses > missesBeforeRun) {
-          waiting.add(arrival);
-          followers.getOrDefault(arrival, List.of()).forEach(this::readAlike);
+          waiting.add(stop);
+          followers.getOrDefault(stop, List.of()).forEach(this::readAlike);
         } else {
-          queue.addAll(followers.getOrDefault(arrival, List.of()));
+          queue.addAll(followers.getOrDefault(stop, List.of()));
         }
       }
       readBatch();
     }
-    return assemble();
+    return assemble(start);
+  }
+
+  private Stop stopAt(Arrival arrival) {
+    return stops
+        .computeIfAbsent(arrival.device(), _ -> new HashMap<>(2))
+        .computeIfAbsent(arrival.headers(), _ -> new Stop(arrival));
   }
 
   /** Asks on another switch for what the last run lacked. */
-  private void readAlike(Arrival follower) {
+  private void readAlike(Stop follower) {
     for (Probe lacked : lastUnread) {
-      Probe probe = new Probe(follower.device(), lacked.relation(), lacked.filter());
+      Probe probe = lacked.on(follower.arrival.device());
       if (atHand(probe) == null) {
         unread.add(probe);
       }
     }
   }
 
-  /** An arrival that a limit leaves undecided makes the trace too large. */
-  private List<Decision> decide(Arrival arrival) {
-    Map<HeaderSpace, List<Decision>> known =
-        decided.computeIfAbsent(arrival.device(), _ -> new HashMap<>());
-    List<Decision> decisions = known.get(arrival.headers());
-    if (decisions != null) {
-      return decisions;
-    }
+  /**
+   * Returns where the packets go, or probably will. A stop that a limit leaves undecided makes the
+   * trace too large.
+   */
+  private @Nullable Stop[] decide(Stop stop) {
+    List<Decision> decisions =
+        precedent == null ? null : precedent.appliedTo(stop.arrival, this::atHand);
     try {
-      decisions =
-          Pipeline.standard()
-              .explore(
-                  arrival.device(),
-                  arrival.headers(),
-                  (relation, filter) -> select(new Probe(arrival.device(), relation, filter)));
+      decisions = decisions != null ? decisions : runRules(stop.arrival);
     } catch (Pipeline.TooManyParts _) {
-      return List.of();
+      return Stop.NOWHERE;
     }
+    boolean guessed = misses > missesBeforeRun;
+    @Nullable Stop[] onward = new Stop[decisions.size()];
+    for (int way = 0; way < onward.length; way++) {
+      Decision decision = decisions.get(way);
+      // An unread link looks dead, so read ahead behind dead next hops too.
+      if (decision.next() != null && (decision.outcome() == null || guessed)) {
+        onward[way] = stopAt(new Arrival(decision.next(), decision.leaving()));
+      }
+    }
+    if (!guessed) {
+      stop.decided = decisions;
+      stop.onward = onward;
+    }
+    return onward;
+  }
+
+  private List<Decision> runRules(Arrival arrival) {
+    List<Precedent.Look> looks = new ArrayList<>();
+    List<Decision> decisions =
+        Pipeline.standard()
+            .explore(
+                arrival.device(),
+                arrival.headers(),
+                (relation, filter) -> {
+                  Probe probe = new Probe(arrival.device(), relation, filter);
+                  looks.add(new Precedent.Look(probe, select(probe)));
+                  return looks.getLast().found();
+                });
     if (misses == missesBeforeRun) {
-      known.put(arrival.headers(), decisions);
+      precedent = new Precedent(arrival.headers(), looks, decisions);
     }
     return decisions;
   }
@@ -175,35 +202,42 @@ public final class Tracer {
   }
 
   /** Keeps only what the packets really reach, in an order that does not depend on the batches. */
-  private Trace assemble() {
+  private Trace assemble(Stop start) {
     Map<String, Entry> down = new HashMap<>();
     for (Probe probe : monitorProbes) {
       select(probe).forEach(event -> down.putIfAbsent(event.tuple().text("device"), event));
     }
-    SequencedMap<Arrival, List<Decision>> ways = new LinkedHashMap<>();
+    int walk = ++walks;
+    List<Stop> reached = new ArrayList<>(lastReached == null ? 256 : lastReached.size());
+    reached.add(start);
+    start.walk = walk;
     Optional<String> tooLarge = Optional.empty();
-    Deque<Arrival> queue = new ArrayDeque<>(List.of(source));
-    while (!queue.isEmpty()) {
-      Arrival arrival = queue.remove();
-      if (ways.containsKey(arrival)) {
-        continue;
-      }
-      Entry dead = down.get(arrival.device());
-      List<Decision> decisions =
-          dead != null
-              ? List.of(deadSource(dead))
-              : decided.getOrDefault(arrival.device(), Map.of()).get(arrival.headers());
+    for (int i = 0; i < reached.size(); i++) {
+      Stop stop = reached.get(i);
+      Entry dead = down.get(stop.arrival.device());
+      List<Decision> decisions = dead != null ? List.of(deadSource(dead)) : stop.decided;
       if (decisions == null) {
-        tooLarge = tooLarge.or(() -> Optional.of(arrival.device()));
+        tooLarge = tooLarge.or(() -> Optional.of(stop.arrival.device()));
         decisions = List.of();
       } else if (!down.isEmpty()) {
         decisions = decisions.stream().map(decision -> endAtDeadSwitch(decision, down)).toList();
       }
-      ways.put(arrival, decisions);
-      decisions.stream().map(Arrival::after).filter(Objects::nonNull).forEach(queue::add);
+      stop.ways = decisions;
+      stop.reach = null;
+      stop.arriving = 0;
+      for (int way = 0; way < decisions.size(); way++) {
+        Stop next = stop.next(way);
+        if (next != null && next.walk != walk) {
+          next.walk = walk;
+          next.before = stop;
+          next.reachedBy = decisions.get(way);
+          reached.add(next);
+        }
+      }
     }
-    Shares shares = new Shares(ways);
-    return new Trace(shares.failing(), ways, monitorProbes, tooLarge.or(shares::tooLarge));
+    Shares shares = new Shares(reached);
+    lastReached = new Reached(reached, lastReached);
+    return new Trace(shares.failing(), lastReached, monitorProbes, tooLarge.or(shares::tooLarge));
   }
 
   private Decision deadSource(Entry event) {

@@ -58,6 +58,11 @@ public final class KeyFilter {
           newNames, newValues, 31 * Arrays.hashCode(newNames) + Arrays.hashCode(newValues));
     }
 
+    @Nullable Value get(String name) {
+      int at = Arrays.binarySearch(names, name);
+      return at < 0 ? null : values[at];
+    }
+
     boolean isSameAs(Fields other) {
       return hash == other.hash
           && Arrays.equals(values, other.values)
@@ -107,6 +112,16 @@ public final class KeyFilter {
     return overlapping.toMap(Prefix.class);
   }
 
+  /** The value that the field must have, if there is one. */
+  public @Nullable Value equal(String field) {
+    return equal.get(field);
+  }
+
+  /** The prefix that the field must overlap, if there is one. */
+  public @Nullable Prefix overlapping(String field) {
+    return (Prefix) overlapping.get(field);
+  }
+
   /** Whether any condition is one of overlap. */
   public boolean hasOverlaps() {
     return overlapping.names.length > 0;
@@ -140,9 +155,10 @@ public final class KeyFilter {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof KeyFilter that
-        && equal.isSameAs(that.equal)
-        && overlapping.isSameAs(that.overlapping);
+    return this == other
+        || (other instanceof KeyFilter that
+            && equal.isSameAs(that.equal)
+            && overlapping.isSameAs(that.overlapping));
   }
 
   @Override

@@ -36,6 +36,7 @@ public final class Declaration {
   private final List<Field> columns;
   private final Shape shape;
   private final int[] tupleIndexes;
+  private final Type[] types;
 
   public Declaration(Kind kind, String name, List<Field> key, List<Field> value) {
     this.kind = kind;
@@ -43,6 +44,7 @@ public final class Declaration {
     this.value = List.copyOf(value);
     columns = Stream.of(List.of(LOCATION), key, value).flatMap(List::stream).toList();
     shape = Shape.of(name, names(key), names(value));
+    types = columns.stream().map(Field::type).toArray(Type[]::new);
     tupleIndexes = columns.stream().mapToInt(field -> shape.indexOf(field.name())).toArray();
   }
 
@@ -108,9 +110,9 @@ public final class Declaration {
     Value[] row = new Value[tupleIndexes.length];
     row[0] = new Value.Text(device);
     for (int column = 1; column < row.length; column++) {
-      Field field = columns.get(column);
-      Value found = declaredShape ? tuple.get(tupleIndexes[column]) : tuple.find(field.name());
-      Value typed = found == null ? null : typed(found, field.type());
+      Value found =
+          declaredShape ? tuple.get(tupleIndexes[column]) : tuple.find(column(column).name());
+      Value typed = found == null ? null : typed(found, types[column]);
       if (typed == null) {
         return null;
       }

@@ -1,0 +1,47 @@
+package io.fabricwise.diagnosis.trace;
+
+import io.fabricwise.diagnosis.trace.Trace.Arrival;
+import io.fabricwise.rules.forwarding.Decision;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An arrival as a vertex of a tracer's graph. A change that reaches the switches one by one is
+ * traced once for each of them, so walking the graph again must not hash or allocate.
+ */
+final class Stop {
+  static final @Nullable Stop[] NOWHERE = {};
+
+  final Arrival arrival;
+
+  /** What the tables say; null until they have all been read. */
+  @Nullable List<Decision> decided;
+
+  /** Where each of those decisions leads; null where it ends. */
+  @Nullable Stop[] onward = NOWHERE;
+
+  /** The number of the last walk that came here. */
+  int walk;
+
+  // The rest holds for the trace being assembled.
+
+  /** The decisions, with packets ending at dead switches. */
+  List<Decision> ways = List.of();
+
+  /** The last step of a shortest path from the source. */
+  @Nullable Stop before;
+
+  @Nullable Decision reachedBy;
+  Shares.@Nullable Reach reach;
+
+  /** The share of the packets that comes by paths on which no loop can be reached any more. */
+  double arriving;
+
+  Stop(Arrival arrival) {
+    this.arrival = arrival;
+  }
+
+  @Nullable Stop next(int way) {
+    return ways.get(way).outcome() == null ? onward[way] : null;
+  }
+}

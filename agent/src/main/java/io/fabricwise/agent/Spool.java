@@ -1,5 +1,6 @@
 package io.fabricwise.agent;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
@@ -232,7 +233,11 @@ final class Spool implements AutoCloseable {
     }
     byte[] body = new byte[length];
     segment.file.readFully(body);
-    return checksum(body) == front.getInt() ? Batch.parseFrom(body) : null;
+    try {
+      return checksum(body) == front.getInt() ? Batch.parseFrom(body) : null;
+    } catch (InvalidProtocolBufferException damageWithARightChecksum) {
+      return null;
+    }
   }
 
   private synchronized void release(Segment segment) {

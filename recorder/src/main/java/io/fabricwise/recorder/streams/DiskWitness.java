@@ -7,8 +7,11 @@ import io.fabricwise.wire.peer.DiskNote;
 import io.fabricwise.wire.peer.Pong;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +25,7 @@ final class DiskWitness {
   private final Host host;
   private final Replica replica;
   private final Map<String, Long> peerGenerations = new TreeMap<>();
+  private final Set<String> blank = new HashSet<>();
   private long generation;
   private long syncedGeneration;
   private long highestRemembered;
@@ -77,6 +81,7 @@ final class DiskWitness {
   /** Notes a peer's generation, and returns the highest that it has ever announced. */
   long remember(String peer, long announced) {
     long highest = peerGenerations.getOrDefault(peer, 0L);
+    noteIfBlank(peer, Math.max(highest, announced));
     if (announced > highest) {
       peerGenerations.put(peer, announced);
       changed = true;
@@ -84,13 +89,23 @@ final class DiskWitness {
     return Math.max(highest, announced);
   }
 
+  /**
+   * An empty disk is only normal in a cluster that has never written anything. One other empty disk
+   * does not show that: its node may have been cut off from the start.
+   */
+  private void noteIfBlank(String peer, long peerGeneration) {
+    if (peerGeneration == 0 && generation == 0 && blank.add(peer)) {
+      vouchedFor |= blank.containsAll(host.peers());
+    }
+  }
+
   /** Returns true if this is the first news that the disk was rolled back. */
   boolean onPong(String peer, Pong pong) {
     boolean known = isRolledBack();
     newestMap = Math.max(newestMap, pong.getMapVersion());
     highestRemembered = Math.max(highestRemembered, pong.getYourGeneration());
-    // An empty disk is only normal in a cluster that has never written anything.
-    vouchedFor |= generation > 0 || pong.getMyGeneration() == 0;
+    noteIfBlank(peer, pong.getMyGeneration());
+    vouchedFor |= generation > 0;
     if (isRolledBack() && !known) {
       LOG.warn("{} remembers a later state of this disk; copying what is missing first", peer);
       wasRolledBack = true;
@@ -100,9 +115,9 @@ final class DiskWitness {
   }
 
   /** Goes to the disk with the first vote, so that a disk that has voted never looks emptied. */
-  void saveFirstGeneration() {
+  void saveFirstGeneration(BooleanSupplier caughtUp) {
     if (generation == 0) {
-      save(false);
+      save(caughtUp.getAsBoolean());
     }
   }
 

@@ -55,7 +55,7 @@ final class Heartbeat {
       return;
     }
     nextAt = host.now() + INTERVAL;
-    witness.save(standing.hasCaughtUp() && standing.maySurvey());
+    witness.save(standing.isWhole());
     syncArrivals();
     Report.Keeper part = keeper;
     Ping ping =

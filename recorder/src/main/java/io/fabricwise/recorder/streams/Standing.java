@@ -224,6 +224,11 @@ final class Standing {
     return open.values().stream().allMatch(ledger -> ledger.role == Role.COPYING);
   }
 
+  /** Whether the disk, whatever it was at the start, now lacks nothing. */
+  boolean isWhole() {
+    return hasCaughtUp() && maySurvey();
+  }
+
   boolean hasCaughtUp(String device, Lane lane) {
     int number = numberOf(device);
     Ledger ledger = open.get(number);

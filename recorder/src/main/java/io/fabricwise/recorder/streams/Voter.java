@@ -98,7 +98,7 @@ final class Voter {
       held[i] = written;
       votes.addHashes(written == null ? NO_VOTE : written.hash());
     }
-    witness.saveFirstGeneration();
+    witness.saveFirstGeneration(standing::isWhole);
     ballots.put(id, new Ballot(held, replica.withdrawals()));
     // Also for a batch that was here already: its first writing may still be unsynced.
     host.afterSync(

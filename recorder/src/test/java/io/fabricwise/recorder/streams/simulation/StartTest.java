@@ -37,6 +37,24 @@ class StartTest extends Story {
     assertThat(attempt(a, entries(2, 2))).isEmpty();
   }
 
+  @Test
+  void twoEmptyDisksDoNotTakeThemselvesForANewCluster() {
+    Runnable heal = cluster.isolate(c);
+    save(a, entries(1, 1));
+    a.kill();
+    b.wipe();
+    c.kill();
+    heal.run();
+    b.start();
+    c.start();
+
+    assertThat(isBusy(insist(b, Batches.batch(DEVICE, 1, Batches.record(T, "other"))))).isTrue();
+
+    a.start();
+    settle();
+    assertThat(shown(c)).containsExactly(entry(1));
+  }
+
   private void delay(Predicate<PeerMessage> which, long micros) {
     cluster.network.filter =
         (from, to, message) -> {

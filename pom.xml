@@ -23,6 +23,7 @@
     <module>adapters</module>
     <module>example</module>
     <module>cli</module>
+    <module>dist</module>
   </modules>
 
   <properties>

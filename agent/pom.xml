@@ -26,6 +26,18 @@
     <dependency>
       <groupId>io.fabricwise</groupId>
       <artifactId>fabricwise-client</artifactId>
+      <exclusions>
+        <!-- Only issuing certificates needs it. It is provided below for the tests and the Javadoc. -->
+        <exclusion>
+          <groupId>org.bouncycastle</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcpkix-jdk18on</artifactId>
+      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>
@@ -36,4 +48,32 @@
       <artifactId>fabricwise-fuzz</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-javadoc-plugin</artifactId>
+        <version>3.11.2</version>
+        <executions>
+          <execution>
+            <goals>
+              <goal>jar</goal>
+            </goals>
+            <configuration>
+              <!-- With the types of the other two modules that a controller meets. -->
+              <sourcepath>src/main/java:../model/src/main/java:../client/src/main/java</sourcepath>
+              <sourceFileIncludes>
+                <include>io/fabricwise/agent/*.java</include>
+                <include>io/fabricwise/model/*.java</include>
+                <include>io/fabricwise/model/packet/*.java</include>
+                <include>io/fabricwise/client/ClusterFolder.java</include>
+              </sourceFileIncludes>
+              <detectOfflineLinks>false</detectOfflineLinks>
+              <quiet>true</quiet>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -8,5 +8,10 @@ exits. On JDK 25.0.3 that crashed once with a segmentation fault in
 a lambda during the dump. The crash report went to standard output, where an answer belongs. Any
 command that exits with its HTTP threads alive seems open to the same race.
 
-The archive is now made at build time, from the class list of a rehearsal that runs a node, records a
-history and asks about it. A user's command, and the nodes that it starts, only read it.
+The archive is now made from the class list of a rehearsal that runs a node, records a history and asks
+about it. A user's command, and the nodes that it starts, only read it.
+
+It cannot be shipped, because it fits one exact JVM. Nor can an installed copy write beside its jars. So
+both launchers make it before the first command, the installed one in the user's cache, under a name
+that changes with the JVM and the build. Making it in the background would hide the wait, but leave a
+JVM running after a command has returned. `serve` never waits for it.

@@ -9,6 +9,7 @@ import io.fabricwise.model.StreamKind;
 import io.fabricwise.recorder.backup.Restore;
 import io.fabricwise.recorder.backup.Summary;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -68,9 +69,11 @@ final class RestoreCommand implements Callable<Integer> {
               .formatted(tier, tier, Config.FILE));
     }
     Output.note(
-        nodes.size() == cluster.names().size()
+        // A host's folder has no admin's credential.
+        Files.exists(cluster.credential())
             ? "Start it with: fabricwise cluster up --cluster " + folder.path()
             : "Restore on every host, and then start the nodes.");
+    Output.note("Ask about its history with --until " + restore.summary().completeThrough());
     return Output.exitCode(cut.isEmpty());
   }
 }

@@ -8,6 +8,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import io.fabricwise.client.access.PrivateFiles;
 import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.answer.Lagging;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.codec.RecordCodec;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 
 /**
@@ -86,6 +88,10 @@ record Manifest(String cluster, Instant takenAt, List<Device> devices) {
   }
 
   Summary summary() {
-    return new Summary(takenAt, devices.size(), devices.stream().mapToLong(Device::bytes).sum());
+    return new Summary(
+        takenAt,
+        takenAt.minus(Lagging.AFTER_MICROS, ChronoUnit.MICROS),
+        devices.size(),
+        devices.stream().mapToLong(Device::bytes).sum());
   }
 }

@@ -45,17 +45,21 @@ public final class Metrics implements AutoCloseable {
   private final List<Runnable> surveys = new CopyOnWriteArrayList<>();
   private final Map<String, Timer> requestWaits = new ConcurrentHashMap<>();
   private final Map<Refusal.Why, Counter> refusals = new EnumMap<>(Refusal.Why.class);
-  private final Timer frameWaits =
-      waits("fabricwise.frame.wait", "From a frame's arrival to its reply").register(registry);
-  private final Counter frameBytes =
-      Counter.builder("fabricwise.received.bytes")
-          .description("Bytes of the frames that agents have sent here")
-          .register(registry);
-  private final Counter completeAnswers = answers(true);
-  private final Counter incompleteAnswers = answers(false);
+  private final Timer frameWaits;
+  private final Counter frameBytes;
+  private final Counter completeAnswers;
+  private final Counter incompleteAnswers;
 
   public Metrics(String clusterId, String node) {
     registry.config().commonTags("cluster", clusterId, "node", node);
+    frameWaits =
+        waits("fabricwise.frame.wait", "From a frame's arrival to its reply").register(registry);
+    frameBytes =
+        Counter.builder("fabricwise.received.bytes")
+            .description("Bytes of the frames that agents have sent here")
+            .register(registry);
+    completeAnswers = answers(true);
+    incompleteAnswers = answers(false);
     for (Refusal.Why why : Refusal.Why.values()) {
       if (why != Refusal.Why.UNRECOGNIZED) {
         refusals.put(

@@ -1,0 +1,782 @@
+openapi: 3.1.0
+info:
+  title: Fabricwise
+  version: '1'
+  description: >
+    Every node serves this API. api.md explains it, and diagnosis.md the answers.
+    A reply may gain fields. Status 200 does not mean that an answer is complete: read `complete`.
+servers:
+  - url: https://{node}
+    variables: {node: {default: '127.0.0.1:7170'}}
+security:
+  - credential: []
+
+paths:
+  /v1/why:
+    get:
+      operationId: why
+      summary: Why did packets from one rack stop reaching another?
+      parameters:
+        - $ref: '#/components/parameters/src'
+        - $ref: '#/components/parameters/dst'
+        - $ref: '#/components/parameters/since'
+        - $ref: '#/components/parameters/until'
+        - $ref: '#/components/parameters/port'
+        - $ref: '#/components/parameters/src_host'
+        - $ref: '#/components/parameters/dst_host'
+        - $ref: '#/components/parameters/working_src'
+        - $ref: '#/components/parameters/working_dst'
+        - $ref: '#/components/parameters/working_at'
+      responses:
+        '200':
+          description: Done
+          content: {application/json: {schema: {$ref: '#/components/schemas/Answer'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/evidence:
+    get:
+      operationId: evidence
+      summary: All that a diagnosis reads, for `why --from`
+      parameters:
+        - $ref: '#/components/parameters/src'
+        - $ref: '#/components/parameters/dst'
+        - $ref: '#/components/parameters/since'
+        - $ref: '#/components/parameters/until'
+        - $ref: '#/components/parameters/port'
+        - $ref: '#/components/parameters/src_host'
+        - $ref: '#/components/parameters/dst_host'
+        - $ref: '#/components/parameters/working_src'
+        - $ref: '#/components/parameters/working_dst'
+        - $ref: '#/components/parameters/working_at'
+      responses:
+        '200':
+          description: Done
+          content: {application/json: {schema: {}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/explain:
+    get:
+      operationId: explain
+      summary: A record or a packet with all its ancestors, by id or by device, relation and key
+      parameters:
+        - {name: id, in: query, schema: {type: string}, description: 'A record or a packet'}
+        - {name: device, in: query, schema: {type: string}, description: 'Instead of an id'}
+        - {name: relation, in: query, schema: {type: string}, description: 'With a device'}
+        - $ref: '#/components/parameters/key'
+        - $ref: '#/components/parameters/at'
+      responses:
+        '200':
+          description: Done
+          content: {application/json: {schema: {$ref: '#/components/schemas/Explanation'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/packets:
+    get:
+      operationId: packets
+      summary: A pair's latest packets, oldest first
+      parameters:
+        - $ref: '#/components/parameters/src'
+        - $ref: '#/components/parameters/dst'
+        - $ref: '#/components/parameters/since'
+        - $ref: '#/components/parameters/until'
+        - $ref: '#/components/parameters/port'
+        - $ref: '#/components/parameters/src_host'
+        - $ref: '#/components/parameters/dst_host'
+        - $ref: '#/components/parameters/working_src'
+        - $ref: '#/components/parameters/working_dst'
+        - $ref: '#/components/parameters/working_at'
+        - $ref: '#/components/parameters/limit'
+      responses:
+        '200':
+          description: Done
+          content: {application/json: {schema: {$ref: '#/components/schemas/Packets'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/traffic:
+    get:
+      operationId: traffic
+      summary: A pair's counts over time
+      parameters:
+        - $ref: '#/components/parameters/src'
+        - $ref: '#/components/parameters/dst'
+        - $ref: '#/components/parameters/since'
+        - $ref: '#/components/parameters/until'
+      responses:
+        '200':
+          description: Done
+          content: {application/json: {schema: {$ref: '#/components/schemas/Traffic'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/tuples:
+    get:
+      operationId: tuples
+      summary: The tuples live at `until`; with `since`, those live then and their later versions
+      parameters:
+        - $ref: '#/components/parameters/device'
+        - {name: relation, in: query, required: true, schema: {type: string}, description: 'The relation'}
+        - $ref: '#/components/parameters/key'
+        - $ref: '#/components/parameters/since'
+        - $ref: '#/components/parameters/until'
+        - $ref: '#/components/parameters/limit'
+      responses:
+        '200':
+          description: Done
+          content: {application/json: {schema: {$ref: '#/components/schemas/Listing'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/lines:
+    get:
+      operationId: lines
+      summary: A config line, and three on each side
+      parameters:
+        - $ref: '#/components/parameters/device'
+        - {name: file, in: query, required: true, schema: {type: string}, description: 'The config file'}
+        - {name: line, in: query, schema: {type: integer, minimum: 1, default: 1}, description: 'Its number'}
+        - $ref: '#/components/parameters/at'
+      responses:
+        '200':
+          description: Done
+          content: {application/json: {schema: {$ref: '#/components/schemas/Listing'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/changes:
+    get:
+      operationId: changes
+      summary: Config lines, deploys and events, oldest first
+      parameters:
+        - $ref: '#/components/parameters/since'
+        - $ref: '#/components/parameters/until'
+        - $ref: '#/components/parameters/limit'
+      responses:
+        '200':
+          description: Done
+          content: {application/json: {schema: {$ref: '#/components/schemas/Listing'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/losses:
+    get:
+      operationId: losses
+      summary: The pairs that lost packets, the worst first
+      parameters:
+        - $ref: '#/components/parameters/since'
+        - $ref: '#/components/parameters/until'
+        - $ref: '#/components/parameters/limit'
+      responses:
+        '200':
+          description: Done
+          content: {application/json: {schema: {$ref: '#/components/schemas/Losses'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/impact:
+    get:
+      operationId: impact
+      summary: Those of them for which `why` names a change
+      parameters:
+        - {name: change, in: query, required: true, schema: {type: string}, description: 'FILE:LINE, or an id'}
+        - $ref: '#/components/parameters/since'
+        - $ref: '#/components/parameters/until'
+        - $ref: '#/components/parameters/limit'
+      responses:
+        '200':
+          description: Done
+          content: {application/json: {schema: {$ref: '#/components/schemas/Losses'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/status:
+    get:
+      operationId: status
+      summary: Nodes, devices and retention
+      responses:
+        '200':
+          description: Done
+          content: {application/json: {schema: {$ref: '#/components/schemas/Status'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/export:
+    get:
+      operationId: export
+      summary: A page of a device's records
+      parameters:
+        - $ref: '#/components/parameters/device'
+        - {name: from, in: query, schema: {type: string}, description: 'The `next` of the page before'}
+      responses:
+        '200':
+          description: Done
+          content: {application/json: {schema: {$ref: '#/components/schemas/ExportPage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/records:
+    post:
+      operationId: record
+      summary: Records up to 16 MiB of JSON Lines, each a Line. Sending them again is harmless
+      requestBody:
+        required: true
+        content: {application/jsonl: {schema: {type: string}}}
+      responses:
+        '200':
+          description: Done
+          content: {application/json: {schema: {$ref: '#/components/schemas/Recorded'}}}
+        '422':
+          description: A line was refused. All before it were saved
+          content: {application/json: {schema: {$ref: '#/components/schemas/Recorded'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/backup/streams:
+    get:
+      operationId: backupStreams
+      summary: Where a device's streams end. Only its own nodes answer
+      parameters:
+        - $ref: '#/components/parameters/device'
+      responses:
+        '200':
+          description: Done
+          content: {application/json: {schema: {type: object, required: [streams]}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/backup/page:
+    get:
+      operationId: backupPage
+      summary: About a megabyte of a stream's entries, as backup.md describes
+      parameters:
+        - $ref: '#/components/parameters/device'
+        - {name: incarnation, in: query, required: true, schema: {type: integer, minimum: 1}, description: 'The incarnation'}
+        - {name: kind, in: query, required: true, schema: {enum: [state, counts, packets]}, description: 'The stream'}
+        - {name: from, in: query, required: true, schema: {type: integer, minimum: 1}, description: 'The first entry'}
+        - {name: to, in: query, required: true, schema: {type: integer, minimum: 1}, description: 'The last that is wanted'}
+      responses:
+        '200':
+          description: Done
+          content: {application/octet-stream: {schema: {}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/seal:
+    post:
+      operationId: seal
+      summary: Packs this node's newest records into blocks
+      responses:
+        '200':
+          description: Done
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/nodes:
+    get:
+      operationId: nodes
+      summary: The members, as this node sees them
+      responses:
+        '200':
+          description: Done
+          content: {application/json: {schema: {$ref: '#/components/schemas/Nodes'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/map:
+    get:
+      operationId: map
+      summary: The cluster map
+      responses:
+        '200':
+          description: Done
+          content: {application/json: {schema: {$ref: '#/components/schemas/Map'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/nodes/add:
+    post:
+      operationId: addNode
+      summary: Adds a member. Only the map's leader does; the others give 503
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Member'}}}
+      responses:
+        '200':
+          description: Done
+          content: {application/json: {schema: {$ref: '#/components/schemas/Map'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/nodes/drain:
+    post:
+      operationId: drainNode
+      summary: Moves a member's shards away
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Name'}}}
+      responses:
+        '200':
+          description: Done
+          content: {application/json: {schema: {$ref: '#/components/schemas/Map'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/nodes/remove:
+    post:
+      operationId: removeNode
+      summary: Removes a member that holds no shards
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Name'}}}
+      responses:
+        '200':
+          description: Done
+          content: {application/json: {schema: {$ref: '#/components/schemas/Map'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/nodes/stop:
+    post:
+      operationId: stopNode
+      summary: Stops this node, or gives 503 while one of its shards lacks a copy or is moving
+      responses:
+        '200':
+          description: Done
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/revocations:
+    post:
+      operationId: revoke
+      summary: Revokes certificates, and lists all that are revoked
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Serials'}}}
+      responses:
+        '200':
+          description: Done
+          content: {application/json: {schema: {$ref: '#/components/schemas/Serials'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/links:
+    post:
+      operationId: link
+      summary: A link that signs a reader in to the page, once
+      responses:
+        '200':
+          description: Done
+          content: {application/json: {schema: {$ref: '#/components/schemas/Link'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/session:
+    post:
+      operationId: session
+      summary: Trades a link's ticket for a token, which stands in for a credential on GET
+      security: [{bearer: []}]
+      responses:
+        '200':
+          description: Done
+          content: {application/json: {schema: {type: object, required: [token], properties: {token: {type: string}}}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Prometheus metrics
+      responses:
+        '200':
+          description: Done
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /ready:
+    get:
+      operationId: ready
+      summary: Whether the node is serving
+      security: []
+      responses:
+        '200':
+          description: Done
+          content: {text/plain: {schema: {type: string}}}
+        '503': {description: It is not}
+
+  /live:
+    get:
+      operationId: live
+      summary: Whether the node's recording thread is running
+      security: []
+      responses:
+        '200':
+          description: Done
+          content: {text/plain: {schema: {type: string}}}
+        '503': {description: It is not}
+
+components:
+  securitySchemes:
+    credential: {type: mutualTLS, description: "A cluster folder's credential.pem"}
+    bearer: {type: http, scheme: bearer}
+
+  responses:
+    Problem:
+      description: 400 a wrong request, 401 or 403 no right to it, 413 too large, 503 ask another node
+      content:
+        application/json:
+          schema: {type: object, required: [error], properties: {error: {type: string}}}
+
+  parameters:
+    src: {name: src, in: query, required: true, schema: {type: string}, description: 'A rack, or an address in it'}
+    dst: {name: dst, in: query, required: true, schema: {type: string}, description: 'A rack, or an address in it'}
+    since: {name: since, in: query, schema: {type: string}, description: 'RFC 3339, or an age such as 10m'}
+    until: {name: until, in: query, schema: {type: string}, description: 'RFC 3339, or an age such as 10m'}
+    at: {name: at, in: query, schema: {type: string}, description: 'RFC 3339, or an age such as 10m'}
+    port: {name: port, in: query, schema: {type: integer}, description: 'Only this destination port'}
+    src_host: {name: src_host, in: query, schema: {type: string}, description: 'Only this address or prefix'}
+    dst_host: {name: dst_host, in: query, schema: {type: string}, description: 'Only this address or prefix'}
+    working_src: {name: working_src, in: query, schema: {type: string}, description: 'The source of the flow to compare with'}
+    working_dst: {name: working_dst, in: query, schema: {type: string}, description: 'Its destination'}
+    working_at: {name: working_at, in: query, schema: {type: string}, description: 'When it worked'}
+    limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100000, default: 100}, description: 'The most to list'}
+    device: {name: device, in: query, required: true, schema: {type: string}, description: 'The device'}
+    key: {name: key, in: query, schema: {type: string}, description: 'A JSON object of key fields'}
+
+  schemas:
+    Answer:
+      type: object
+      required: [verdict, complete, missing, lagging, window, racks, loss, causes, relation, confirmed, restores, chain, paths, context, failing, working, vertices]
+      properties:
+        verdict: {enum: [cause, never_worked, no_fault, unexplained, unknown]}
+        complete: {type: boolean}
+        missing: {type: array, items: {$ref: '#/components/schemas/Missing'}}
+        lagging: {type: array, items: {$ref: '#/components/schemas/Lagging'}}
+        window: {$ref: '#/components/schemas/Window'}
+        racks: {$ref: '#/components/schemas/Racks'}
+        loss: {oneOf: [{$ref: '#/components/schemas/Loss'}, {type: 'null'}]}
+        causes: {type: array, items: {$ref: '#/components/schemas/Cause'}}
+        relation: {enum: [single, joint, each_sufficient, null]}
+        confirmed: {type: boolean}
+        restores: {type: [number, 'null']}
+        chain: {type: array, items: {$ref: '#/components/schemas/Id'}}
+        paths: {oneOf: [{$ref: '#/components/schemas/Paths'}, {type: 'null'}]}
+        context: {$ref: '#/components/schemas/Context'}
+        failing: {type: array, items: {$ref: '#/components/schemas/Id'}}
+        working: {type: array, items: {$ref: '#/components/schemas/Id'}}
+        vertices: {type: array, items: {$ref: '#/components/schemas/Vertex'}}
+    Missing:
+      type: object
+      required: [device, reason]
+      properties:
+        device: {type: string}
+        reason: {$ref: '#/components/schemas/Reason'}
+    Reason: {enum: [in_flight, lagging, lost, gap, expired, unreachable, unrecorded, too_large, unmodelled]}
+    Id: {type: string, description: A record's device/incarnation/seq}
+    Outcome:
+      enum: [delivered, acl_deny, discard, no_route, dead_next_hop, loop, wrong_rack, table_full, silent, unmodelled]
+    Lagging:
+      type: object
+      required: [device, complete_through]
+      properties:
+        device: {type: string}
+        complete_through: {type: [string, 'null'], format: date-time}
+    Window:
+      type: object
+      required: [since, until]
+      properties:
+        since: {type: string, format: date-time}
+        until: {type: string, format: date-time}
+    Racks:
+      type: object
+      required: [src, dst]
+      properties:
+        src: {type: integer}
+        dst: {type: integer}
+    Loss:
+      type: object
+      required: [symptom, at, share, began, ended, evidence, headers]
+      properties:
+        symptom: {$ref: '#/components/schemas/Outcome'}
+        at: {type: array, items: {type: string}}
+        share: {type: number}
+        began: {type: [string, 'null'], format: date-time}
+        ended: {type: [string, 'null'], format: date-time}
+        evidence: {enum: [observed, predicted]}
+        headers: {type: array, items: {type: string}}
+    Cause:
+      description: Its kind decides which of the optional fields it has
+      type: object
+      required: [kind, vertex]
+      properties:
+        kind: {enum: [config, controller, event, entry]}
+        vertex: {$ref: '#/components/schemas/Id'}
+        time: {type: string, format: date-time}
+        file: {type: string}
+        line: {type: integer}
+        change: {enum: [added, removed]}
+        author: {type: string}
+        revision: {type: string}
+        text: {type: string}
+        app: {type: string}
+        version: {type: string}
+        rule: {type: string}
+        text_before: {type: string}
+        text_after: {type: string}
+        event: {type: string}
+        devices: {type: array, items: {type: string}}
+        device: {type: string}
+        relation: {type: string}
+        key: {type: object}
+        first_seen: {type: string, format: date-time}
+    Paths:
+      type: object
+      required: [failing, working, basis, part_at]
+      properties:
+        failing: {$ref: '#/components/schemas/Way'}
+        working: {oneOf: [{$ref: '#/components/schemas/Way'}, {type: 'null'}]}
+        basis: {enum: [named, earlier, sibling, neighbour, null]}
+        part_at: {type: [string, 'null']}
+    Way:
+      type: object
+      required: [headers, at, steps, outcome]
+      properties:
+        headers: {type: string}
+        at: {type: string, format: date-time}
+        steps: {type: array, items: {$ref: '#/components/schemas/Step'}}
+        outcome: {$ref: '#/components/schemas/Outcome'}
+    Step:
+      type: object
+      required: [device, entries]
+      properties:
+        device: {type: string}
+        entries: {type: array, items: {$ref: '#/components/schemas/Id'}}
+        next: {type: string}
+    Context:
+      type: object
+      required: [earlier, transients, unused, way_back, traffic]
+      properties:
+        earlier: {type: array, items: {$ref: '#/components/schemas/Loss'}}
+        transients: {type: array, items: {$ref: '#/components/schemas/Loss'}}
+        unused: {type: array, items: {$ref: '#/components/schemas/Loss'}}
+        way_back: {oneOf: [{$ref: '#/components/schemas/Loss'}, {type: 'null'}]}
+        traffic: {oneOf: [{$ref: '#/components/schemas/Totals'}, {type: 'null'}]}
+    Totals:
+      type: object
+      required: [sent, delivered, dropped, stopped_sending]
+      properties:
+        sent: {type: integer}
+        delivered: {type: integer}
+        dropped: {type: integer}
+        stopped_sending: {type: [string, 'null'], format: date-time}
+    Vertex:
+      type: object
+      required: [id, device, time, op, relation, key, value, causes]
+      properties:
+        id: {$ref: '#/components/schemas/Id'}
+        device: {type: string}
+        time: {type: string, format: date-time}
+        op: {enum: [insert, delete, derive, underive, template, gap, restated]}
+        relation: {type: string}
+        key: {type: object}
+        value: {type: object}
+        rule: {type: string}
+        causes: {type: array, items: {$ref: '#/components/schemas/Id'}}
+        source: {$ref: '#/components/schemas/Source'}
+    Source: {type: [object, string], description: See model.md}
+    Explanation:
+      type: object
+      required: [complete, missing, lagging, roots, vertices]
+      properties:
+        complete: {type: boolean}
+        missing: {type: array, items: {$ref: '#/components/schemas/Missing'}}
+        lagging: {type: array, items: {$ref: '#/components/schemas/Lagging'}}
+        packet: {$ref: '#/components/schemas/Packet'}
+        roots: {type: array, items: {$ref: '#/components/schemas/Id'}}
+        vertices: {type: array, items: {$ref: '#/components/schemas/Vertex'}}
+    Packets:
+      type: object
+      required: [complete, missing, lagging, window, racks, truncated, packets]
+      properties:
+        complete: {type: boolean}
+        missing: {type: array, items: {$ref: '#/components/schemas/Missing'}}
+        lagging: {type: array, items: {$ref: '#/components/schemas/Lagging'}}
+        window: {$ref: '#/components/schemas/Window'}
+        racks: {$ref: '#/components/schemas/Racks'}
+        truncated: {type: boolean}
+        packets: {type: array, items: {$ref: '#/components/schemas/Packet'}}
+    Packet:
+      type: object
+      required: [id, time, src, dst, protocol, src_port, dst_port, length, ip_id, outcome, path]
+      properties:
+        id: {type: string}
+        time: {type: string, format: date-time}
+        src: {type: string}
+        dst: {type: string}
+        protocol: {type: integer}
+        src_port: {type: integer}
+        dst_port: {type: integer}
+        length: {type: integer}
+        ip_id: {type: integer}
+        outcome: {$ref: '#/components/schemas/Outcome'}
+        path: {type: array, items: {type: string}}
+    Traffic:
+      type: object
+      required: [complete, missing, window, spans, gaps]
+      properties:
+        complete: {type: boolean}
+        missing: {type: array, items: {$ref: '#/components/schemas/Missing'}}
+        window: {$ref: '#/components/schemas/Window'}
+        spans: {type: array, items: {$ref: '#/components/schemas/Span'}}
+        gaps: {type: array, items: {$ref: '#/components/schemas/Gap'}}
+    Span:
+      type: object
+      required: [from, to, sent, delivered, dropped]
+      properties:
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time}
+        sent: {type: integer}
+        delivered: {type: integer}
+        dropped: {type: integer}
+    Gap:
+      type: object
+      required: [from, to]
+      properties:
+        device: {type: string}
+        from: {type: string, format: date-time}
+        to: {type: [string, 'null'], format: date-time}
+    Listing:
+      description: The records' causes are left empty
+      type: object
+      required: [complete, missing, window, truncated, records]
+      properties:
+        complete: {type: boolean}
+        missing: {type: array, items: {$ref: '#/components/schemas/Missing'}}
+        window: {$ref: '#/components/schemas/Window'}
+        truncated: {type: boolean}
+        records: {type: array, items: {$ref: '#/components/schemas/Vertex'}}
+    Losses:
+      type: object
+      required: [complete, missing, window, truncated, idle_included, pairs]
+      properties:
+        idle_included: {type: boolean}
+        complete: {type: boolean}
+        missing: {type: array, items: {$ref: '#/components/schemas/Missing'}}
+        window: {$ref: '#/components/schemas/Window'}
+        truncated: {type: boolean}
+        pairs: {type: array, items: {$ref: '#/components/schemas/PairLoss'}}
+    PairLoss:
+      type: object
+      required: [racks, sent, lost, drops]
+      properties:
+        racks: {$ref: '#/components/schemas/Racks'}
+        sent: {type: integer}
+        lost: {type: integer}
+        drops: {type: array, items: {$ref: '#/components/schemas/Drop'}}
+    Drop:
+      type: object
+      required: [symptom, at, packets]
+      properties:
+        symptom: {$ref: '#/components/schemas/Outcome'}
+        at: {type: array, items: {type: string}}
+        packets: {type: integer}
+    Status:
+      type: object
+      required: [complete, time, copies, nodes, devices, retention]
+      properties:
+        complete: {type: boolean}
+        time: {type: string, format: date-time}
+        copies: {type: integer}
+        nodes: {type: array, items: {$ref: '#/components/schemas/NodeState'}}
+        devices: {type: array, items: {$ref: '#/components/schemas/Device'}}
+        retention: {$ref: '#/components/schemas/Retention'}
+    NodeState:
+      type: object
+      required: [name, state]
+      properties:
+        name: {type: string}
+        state: {enum: [up, catching_up, down]}
+    Device:
+      type: object
+      required: [device, complete_through, lagging, retired, incarnation, records, gaps]
+      properties:
+        device: {type: string}
+        complete_through: {type: [string, 'null'], format: date-time}
+        lagging: {type: boolean}
+        retired: {type: boolean}
+        incarnation: {type: integer}
+        records: {type: integer}
+        gaps: {type: array, items: {$ref: '#/components/schemas/Gap'}}
+    Retention:
+      description: The time before which each tier has expired
+      type: object
+      required: [changes, counts, packets]
+      properties:
+        changes: {type: [string, 'null'], format: date-time}
+        counts: {type: [string, 'null'], format: date-time}
+        packets: {type: [string, 'null'], format: date-time}
+    Line:
+      description: A record, or a progress line. See model.md
+      type: object
+      required: [device, incarnation, time, op]
+      properties:
+        device: {type: string}
+        incarnation: {type: integer}
+        seq: {type: integer}
+        time: {type: string, format: date-time}
+        op: {enum: [insert, delete, derive, underive, template, gap, restated, progress]}
+        relation: {type: string}
+        key: {type: object}
+        value: {type: object}
+        rule: {type: string}
+        causes: {type: array, items: {}}
+        source: {$ref: '#/components/schemas/Source'}
+    ExportPage:
+      type: object
+      required: [lines, next, incomplete]
+      properties:
+        lines: {type: array, items: {$ref: '#/components/schemas/Line'}}
+        next: {oneOf: [{$ref: '#/components/schemas/Id'}, {type: 'null'}]}
+        incomplete: {oneOf: [{$ref: '#/components/schemas/Reason'}, {type: 'null'}]}
+    Recorded:
+      type: object
+      required: [acknowledged]
+      properties:
+        acknowledged: {type: integer}
+        refusal: {$ref: '#/components/schemas/Refusal'}
+    Refusal:
+      description: Unless the line is bad, sending it again may succeed
+      type: object
+      required: [line, reason, bad]
+      properties:
+        line: {type: integer}
+        reason: {type: string}
+        bad: {type: boolean}
+    Nodes:
+      type: object
+      required: [map_version, nodes]
+      properties:
+        map_version: {type: integer}
+        nodes: {type: array, items: {$ref: '#/components/schemas/Node'}}
+    Node:
+      type: object
+      required: [name, address, state, draining, shards, moving, keeper]
+      properties:
+        name: {type: string}
+        address: {type: string}
+        state: {enum: [up, catching_up, down, lost]}
+        draining: {type: boolean}
+        shards: {type: integer}
+        moving: {type: integer}
+        keeper: {enum: [leader, follower, 'no']}
+    Map:
+      type: object
+      required: [version, members, shards]
+      properties:
+        version: {type: integer}
+        members: {type: array, items: {$ref: '#/components/schemas/Member'}}
+        shards: {type: array, items: {type: object}}
+    Member:
+      type: object
+      required: [name, host, port]
+      properties:
+        name: {type: string}
+        host: {type: string}
+        port: {type: integer}
+        draining: {type: boolean}
+        lost: {type: boolean}
+    Name:
+      type: object
+      required: [name]
+      properties:
+        name: {type: string}
+    Serials:
+      type: object
+      required: [serials]
+      properties:
+        serials: {type: array, items: {type: string}}
+    Link:
+      type: object
+      required: [url, expires]
+      properties:
+        url: {type: string}
+        expires: {type: string, format: date-time}

@@ -1,0 +1,107 @@
+# The label `promise` names what is at risk: see docs/promises.md. The runbook is in docs/operations.md.
+groups:
+  - name: fabricwise
+    rules:
+      - alert: FabricwiseNodeDown
+        expr: up{job="fabricwise"} == 0
+        for: 15s
+        labels: {severity: warning, promise: durable}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          action: Start it, or read its log. Stop no other node meanwhile.
+
+      - alert: FabricwiseCopiesMissing
+        expr: max by (cluster) (fabricwise_shards_missing_copies) > 0
+        for: 5m
+        labels: {severity: critical, promise: durable}
+        annotations:
+          summary: "{{ $value }} shards have lacked a copy for five minutes, and cannot lose another node"
+          action: "`fabricwise node list` shows which node is down or catching up. Bring it back, or replace it."
+
+      # The best view counts, since a node that is cut off sees every shard so.
+      - alert: FabricwiseShardsUnavailable
+        expr: min by (cluster) (fabricwise_shards_unavailable) > 0
+        for: 30s
+        labels: {severity: critical, promise: right_answers}
+        annotations:
+          summary: "{{ $value }} shards have lost most of their nodes: records wait, and answers are incomplete"
+          action: Bring back any of the nodes that are down, with its disk.
+
+      - alert: FabricwiseDeviceLagging
+        expr: max by (cluster, device) (fabricwise_device_lag_seconds) > 10
+        for: 5s
+        labels: {severity: warning, promise: fresh}
+        annotations:
+          summary: "{{ $labels.device }} is {{ $value | humanizeDuration }} behind"
+          action: Read its agent's log. If it is gone for good, run `fabricwise device retire`.
+
+      - alert: FabricwiseAnswersIncomplete
+        expr: >
+          sum by (cluster) (rate(fabricwise_answers_total{complete="false"}[5m]))
+            / sum by (cluster) (rate(fabricwise_answers_total[5m])) > 0.25
+        for: 10m
+        labels: {severity: warning, promise: closed}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of answers are incomplete"
+          action: Each names the devices that it lacks. `fabricwise status` lists those that lag or have gaps.
+
+      - alert: FabricwiseGaps
+        expr: max by (cluster, stream) (fabricwise_devices_with_gaps) > 0
+        for: 1m
+        labels: {severity: warning, promise: no_silent_loss}
+        annotations:
+          summary: "Some devices did not record all their {{ $labels.stream }} in the last 15 minutes"
+          action: Their agents restarted, or dropped records under load. Give them more memory or a spool.
+
+      - alert: FabricwiseRefusingChanges
+        expr: fabricwise_store_refusing{tier="changes"} == 1
+        for: 30s
+        labels: {severity: critical, promise: no_silent_loss}
+        annotations:
+          summary: "{{ $labels.node }} refuses changes: its disk is full or too slow"
+          action: Free some disk, raise changes.budget, or add nodes.
+
+      - alert: FabricwiseDiskFilling
+        expr: >
+          fabricwise_store_bytes{tier="changes"} / fabricwise_store_budget_bytes > 0.9
+            or fabricwise_disk_free_bytes / fabricwise_disk_size_bytes < 0.05
+        for: 5m
+        labels: {severity: warning, promise: no_silent_loss}
+        annotations:
+          summary: "{{ $labels.node }} will soon have no room for changes"
+          action: Grow the disk, shorten changes.age, or add nodes.
+
+      - alert: FabricwiseReplicasDisagree
+        expr: max by (cluster) (fabricwise_streams_disputed) > 0
+        for: 1m
+        labels: {severity: critical, promise: deterministic}
+        annotations:
+          summary: "{{ $value }} devices stand still, because two writers sent different records under one id"
+          action: The nodes' logs name them. See docs/replication.md.
+
+      - alert: FabricwiseSlowQuestions
+        expr: >
+          histogram_quantile(0.99, sum by (cluster, le)
+            (rate(fabricwise_request_wait_seconds_bucket{route="/v1/why"}[5m]))) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The slowest 1% of questions wait {{ $value | humanizeDuration }}"
+          action: Look for a node that is short of CPU, heap or disk speed.
+
+      - alert: FabricwiseSlowAcknowledgements
+        expr: >
+          histogram_quantile(0.99, sum by (cluster, le)
+            (rate(fabricwise_frame_wait_seconds_bucket[5m]))) > 1
+        for: 5m
+        labels: {severity: warning, promise: fresh}
+        annotations:
+          summary: "The slowest 1% of frames wait {{ $value | humanizeDuration }} to be acknowledged"
+          action: The disks or the links between nodes are slow, or the cluster needs more nodes.
+
+      - alert: FabricwiseCredentialExpiring
+        expr: fabricwise_credential_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning, promise: durable}
+        annotations:
+          summary: "The certificate of {{ $labels.node }} expires in {{ $value | humanizeDuration }}"
+          action: Run `fabricwise credential rotate`. See docs/security.md.

@@ -8,12 +8,15 @@ import io.fabricwise.simulator.fabric.Fabric;
 import io.fabricwise.simulator.scenario.Bug;
 import io.fabricwise.simulator.scenario.Change;
 import io.fabricwise.simulator.scenario.Scenario;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -22,6 +25,16 @@ import java.util.stream.Stream;
  * hears of its own part of the fabric. Telling one more than it needs is harmless.
  */
 final class Audience {
+  /**
+   * Where a worker's engine keeps the ToRs that it only looks up. Under the inventory's own name it
+   * has just its own switches, so that a rule for "every switch" does not go through the whole
+   * fabric.
+   */
+  private static final String LOOKED_UP = "inventory-of-all";
+
+  private static final Pattern ANOTHER_SWITCH =
+      Pattern.compile("\\bswitch\\(@\"inventory\", (?!S,)");
+
   private final Fabric fabric;
   private final boolean tellsAll;
   private final Set<String> read = new HashSet<>();
@@ -68,12 +81,24 @@ final class Audience {
         .toArray(int[][]::new);
   }
 
-  /** Notes what a worker's rule reads. */
-  void runs(Rule rule) {
+  /** Notes what a worker's rule reads, and returns the form of it that the workers run. */
+  Rule runs(Rule rule) {
     rule.reads().forEach(premise -> read.add(premise.atom().relation()));
+    return Schema.rule(
+        rule.name(),
+        ANOTHER_SWITCH.matcher(rule.text()).replaceAll("switch(@\"" + LOOKED_UP + "\", "));
   }
 
-  int[] of(Tuple tuple) {
+  void tell(Fact fact, ObjIntConsumer<Fact> worker) {
+    Tuple tuple = fact.tuple();
+    Arrays.stream(of(tuple)).forEach(number -> worker.accept(fact, number));
+    if (tuple.relation().equals("switch") && (tellsAll || tuple.text("role").equals("tor"))) {
+      var copy = new Fact(LOOKED_UP, tuple, fact.id(), fact.present());
+      Arrays.stream(everyone).forEach(number -> worker.accept(copy, number));
+    }
+  }
+
+  private int[] of(Tuple tuple) {
     if (tuple.relation().equals("band")) {
       // A band's plan is recorded on its worker's device, which no other may write.
       return requireNonNull(byBand.get(tuple.text("band")));
@@ -83,7 +108,7 @@ final class Audience {
       return new int[0];
     }
     return switch (tuple.relation()) {
-      case "switch" -> tuple.text("role").equals("tor") ? everyone : about(tuple, "name", own);
+      case "switch" -> about(tuple, "name", own);
       case "cable" -> about(tuple, "a", own);
       case "slice", "uplink", "downlink", "shut", "shortcut", "override" ->
           about(tuple, "switch", own);

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.rules.lang.Program;
+import io.fabricwise.rules.lang.Rule;
 import io.fabricwise.simulator.fabric.Fabric;
 import io.fabricwise.simulator.scenario.Scenario;
 import java.util.ArrayList;
@@ -49,9 +50,9 @@ final class Engines {
     }
     Program program = Schema.whole(deploy.only(rule -> !Division.isWorkers(rule)).rules());
     central.deploy(deploy.app(), program, deploy.id(), deploy::tupleOf);
-    Step.Deploy theirs = deploy.only(Division::isWorkers);
-    theirs.rules().forEach(audience::runs);
-    step(List.of(theirs));
+    List<Rule> theirs =
+        deploy.only(Division::isWorkers).rules().stream().map(audience::runs).toList();
+    step(List.of(new Step.Deploy(deploy.app(), theirs, deploy.id(), deploy.ruleTuples())));
   }
 
   /** Feeds the facts as one step, and returns once the switches have its changes. */
@@ -71,9 +72,7 @@ final class Engines {
   }
 
   private void tell(Fact fact) {
-    for (int worker : audience.of(fact.tuple())) {
-      untold(worker).add(fact);
-    }
+    audience.tell(fact, (told, worker) -> untold(worker).add(told));
   }
 
   private List<Fact> untold(int worker) {
@@ -89,7 +88,11 @@ final class Engines {
             .mapToObj(worker -> new Step(worker, mode, deploys, untold(worker), now))
             .toList();
     untold.clear();
-    workers.take(steps);
+    if (mode == Step.Mode.FILL) {
+      workers.fill(steps);
+    } else {
+      workers.take(steps);
+    }
   }
 
   /** Ends the load. Until now nothing was sent, so every initial change precedes every route. */

@@ -53,6 +53,7 @@ final class Workers {
   private final Map<Integer, List<Fact>> firstTenants = new ConcurrentHashMap<>();
   private final Map<Integer, List<BackgroundLine>> lines = new ConcurrentSkipListMap<>();
   private volatile @Nullable Background background;
+  private CompletableFuture<?> filling = CompletableFuture.completedFuture(null);
 
   /** An only worker keeps its lines in the {@code shared} files. */
   Workers(
@@ -93,9 +94,19 @@ final class Workers {
 
   /** A small fabric runs on one thread, so that its record numbers repeat from run to run. */
   private <T> Stream<T> each(Collection<T> items) {
-    return fabric.size() >= PARALLEL_FROM_SWITCHES
-        ? List.copyOf(items).parallelStream()
-        : items.stream();
+    return isLarge() ? List.copyOf(items).parallelStream() : items.stream();
+  }
+
+  private boolean isLarge() {
+    return fabric.size() >= PARALLEL_FROM_SWITCHES;
+  }
+
+  /** Starts a step of the load, which goes on while the caller derives the next. */
+  void fill(List<Step> steps) {
+    Hosts.await(filling);
+    filling =
+        CompletableFuture.runAsync(
+            () -> take(steps), isLarge() ? Thread.ofPlatform().daemon()::start : Runnable::run);
   }
 
   /** Has each of these workers take its step. No phase begins until the one before is over. */
@@ -165,6 +176,7 @@ final class Workers {
 
   /** Ends the load, and returns once the switches have it all. */
   void fillTenants() {
+    Hosts.await(filling);
     hosts.all(FILL_TENANTS);
   }
 

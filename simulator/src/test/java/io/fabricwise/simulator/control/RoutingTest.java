@@ -26,14 +26,20 @@ class RoutingTest {
   private static final int FAR = 1000;
 
   static IntStream seeds() {
-    return IntStream.range(0, 60);
+    return IntStream.range(0, 90);
+  }
+
+  /** The last thirty seeds divide the apps' work. */
+  private static int workers(int seed) {
+    return seed < 60 ? 1 : 2 + seed % 3;
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void nextHopsAreThoseOfTheShortestPaths(int seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    Rehearsal run = randomRun(random, List.of("link_down", "switch_down", "drain", "shutdown"));
+    Rehearsal run =
+        randomRun(random, workers(seed), List.of("link_down", "switch_down", "drain", "shutdown"));
     for (double seconds = 0.5; seconds < 14; seconds++) {
       run.at(seconds);
       Set<Link> cut = new HashSet<>();
@@ -64,7 +70,8 @@ class RoutingTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void plannedChangesLoseNothingAtAnyMoment(int seed) {
-    Rehearsal run = randomRun(new SplittableRandom(seed), List.of("drain", "shutdown"));
+    Rehearsal run =
+        randomRun(new SplittableRandom(seed), workers(seed), List.of("drain", "shutdown"));
     SplittableRandom random = new SplittableRandom(seed);
     while (run.control.nextStepSeconds() < Times.NEVER) {
       List<List<Integer>> pairs =
@@ -86,11 +93,11 @@ class RoutingTest {
     }
   }
 
-  private static Rehearsal randomRun(SplittableRandom random, List<String> kinds) {
+  private static Rehearsal randomRun(SplittableRandom random, int workers, List<String> kinds) {
     boolean zoned = random.nextBoolean();
     String shape =
         """
-        tables: {computed_routes: %s}
+        tables: {computed_routes: %s, app_workers: %s}
         fabric:
           pod_groups: [{pods: 2, tors_per_pod: %s, planes: [0, 1, 2]}, {pods: 2, tors_per_pod: %s, planes: %s}]
           spines_per_plane: [%s, 2, 1]
@@ -98,6 +105,7 @@ class RoutingTest {
         %s"""
             .formatted(
                 random.nextBoolean() ? "per_rack" : "per_pod",
+                workers,
                 1 + random.nextInt(3),
                 1 + random.nextInt(3),
                 List.of("[0, 1]", "[1, 2]", "[0, 1, 2]").get(random.nextInt(3)),

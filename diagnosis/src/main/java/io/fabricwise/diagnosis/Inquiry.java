@@ -57,8 +57,6 @@ final class Inquiry {
   /** The way back is broken if it lost packets at one site for all of this time. */
   private static final long WAY_BACK_SPAN = 2 * Times.SECOND;
 
-  private static final long REROUTING = 250 * Times.MILLISECOND;
-
   private final Marks history;
   private final CauseFinder finder;
   private final Question question;
@@ -276,7 +274,7 @@ final class Inquiry {
         && death != null
         && choices.getFirst().tuple().relation().equals(Relations.MEMBER)
         && ancestry.records(List.of(death)).getFirst() instanceof Ancestry.Link.To(StateRecord down)
-        && moment - down.time() < REROUTING;
+        && moment - down.time() < Leak.REROUTING;
   }
 
   private static Verdict verdict(Findings findings, List<Missing> missing) {

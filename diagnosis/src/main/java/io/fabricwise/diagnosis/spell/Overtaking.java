@@ -67,7 +67,13 @@ final class Overtaking {
   }
 
   Judged judge(Needs needs) {
-    boolean lasting = (leak.isDeadMember() && outstays()) || outlivedTheRerouting();
+    List<StateRecord> failures = failures();
+    boolean tooSoon =
+        leak.isDeadMember()
+            && failures.stream()
+                .anyMatch(failure -> leak.to() - failure.time() < FASTEST_REROUTING);
+    boolean lasting =
+        !tooSoon && ((leak.isDeadMember() && outstays()) || outlivedTheRerouting(failures));
     // The window can leave the leak out until what followed it is recorded.
     doubt.stream()
         .filter(missing -> missing.reason() == Reason.LAGGING)
@@ -105,8 +111,7 @@ final class Overtaking {
   }
 
   /** Whether everything that the failure set off had happened well before the later change. */
-  private boolean outlivedTheRerouting() {
-    List<StateRecord> failures = failures();
+  private boolean outlivedTheRerouting(List<StateRecord> failures) {
     // An ending that nobody made, such as a timer's or one that cites nothing, is the rerouting.
     if (failures.isEmpty() || !isDeliberate(later)) {
       return false;
@@ -129,9 +134,6 @@ final class Overtaking {
       } else if (acted.isEmpty() && leak.isDeadMember()) {
         unseen.add(new Missing(failure.device(), Reason.UNRECORDED));
       }
-    }
-    if (!unseen.isEmpty() && later.time() - leak.from() <= FASTEST_REROUTING) {
-      return false;
     }
     boolean known = knowsWhatFollowed(after);
     if (known) {

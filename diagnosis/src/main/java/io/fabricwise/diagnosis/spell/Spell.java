@@ -96,7 +96,7 @@ public record Spell(List<Judged> leaks) {
       long last = judged.leak().isOpen() ? until : beforeRepair(judged);
       if (judged.leak().covers(last)) {
         all.add(last);
-        all.add(Math.min(last, judged.leak().from() + ESTABLISHED));
+        all.add(Math.min(last, established(judged.leak())));
       }
     }
     all.add(moment(until));
@@ -110,6 +110,16 @@ public record Spell(List<Judged> leaks) {
       }
     }
     return moments;
+  }
+
+  /** Soon after a leak began, but not while routing may still be busy with a failure. */
+  private long established(Leak leak) {
+    long soon = leak.from() + ESTABLISHED;
+    return leaks.stream()
+        .map(Judged::leak)
+        .filter(other -> other.isDeadMember() && other.from() <= soon)
+        .mapToLong(other -> other.from() + Leak.REROUTING)
+        .reduce(soon, Math::max);
   }
 
   /** The sites that make up the spell at a moment. */

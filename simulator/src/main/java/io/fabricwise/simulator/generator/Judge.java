@@ -76,7 +76,7 @@ public final class Judge {
     Span spell = finding.get().spell();
     if (mistake.isPresent()
         && finding.get().share() > 0
-        && oracle.reruns().isWithinConvergence(spell)) {
+        && oracle.reruns().isWithinConvergence(spell, finding.get().causes())) {
       Ruling without = rule(asked, new Span(window.from(), spell.from()), answer, json);
       return without.grade() == Grade.WRONG
           ? new Ruling(Grade.WRONG, mistake.get())

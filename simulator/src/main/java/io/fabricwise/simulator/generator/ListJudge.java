@@ -44,6 +44,7 @@ public final class ListJudge {
   private final Map<RackPair, PairTruth> truths = new LinkedHashMap<>();
   private final List<String> mistakes = new ArrayList<>();
   private int open;
+  private int excused;
 
   ListJudge(Generated incident, VirtualRun run) {
     this.incident = incident;
@@ -77,7 +78,11 @@ public final class ListJudge {
     return lists.stream()
         .filter(list -> !list.complete())
         .findFirst()
-        .map(list -> new Ruling(Grade.INCOMPLETE, "missing " + list.missing()))
+        .map(
+            list ->
+                new Ruling(
+                    Grade.INCOMPLETE,
+                    "lacks " + excused + " entries, and is missing " + list.missing()))
         .orElse(new Ruling(Grade.RIGHT, open == 0 ? "" : open + " entries could go either way"));
   }
 
@@ -94,11 +99,15 @@ public final class ListJudge {
             open++;
           } else if (wanted == Demand.UNLISTED && listed.contains(pair)) {
             wrong.add(pair);
-          } else if (wanted == Demand.LISTED && !listed.contains(pair) && list.complete()) {
+          } else if (wanted == Demand.LISTED && !listed.contains(pair)) {
             lacking.add(pair);
           }
         });
-    note(name + " lacks", lacking);
+    if (list.complete()) {
+      note(name + " lacks", lacking);
+    } else {
+      excused += lacking.size();
+    }
     note(name + " wrongly lists", wrong);
   }
 

@@ -45,7 +45,8 @@ final class PairTruth {
       return;
     }
     var spell = new Span(states.getFirst().from(), states.getLast().to());
-    boolean scored = !oracle.reruns().isWithinConvergence(spell);
+    List<String> causes = oracle.find(spell).map(Finding::causes).orElse(List.of());
+    boolean scored = !oracle.reruns().isWithinConvergence(spell, causes);
     double vanished = 0;
     for (Span state : states) {
       List<Way> ways = oracle.losses(state.from());

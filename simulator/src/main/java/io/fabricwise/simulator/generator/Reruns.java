@@ -114,10 +114,14 @@ final class Reruns {
     return failures().noneMatch(failure -> since < failure.at() && failure.at() <= seconds);
   }
 
-  /** Whether a spell began with a failure, and was over before routing had to have avoided that. */
-  boolean isWithinConvergence(Span spell) {
-    return spell.seconds() * 1000 < scenario.fabric().convergeMillis()
-        && failures().anyMatch(failure -> failure.at() == spell.from());
+  /**
+   * Whether a failure began or caused a spell that was over before routing had to have avoided it.
+   */
+  boolean isWithinConvergence(Span spell, List<String> causes) {
+    return failures()
+        .filter(failure -> failure.at() == spell.from() || causes.contains(failure.id()))
+        .anyMatch(
+            failure -> (spell.to() - failure.at()) * 1000 < scenario.fabric().convergeMillis());
   }
 
   private Stream<Change> failures() {

@@ -79,6 +79,12 @@ public final class Questions {
       new AtomicInteger(ThreadLocalRandom.current().nextInt(1 << 20));
 
   private static final class Server {
+    /**
+     * Twice what a node works on. Each request takes a connection, so without a bound a slow node
+     * would be made slower by a handshake for every request that waits.
+     */
+    final Turnstile connections = new Turnstile(32);
+
     final URI url;
     final AtomicInteger overdue = new AtomicInteger();
     volatile long failedAtNanos = System.nanoTime() - AVOID_FOR.toNanos();
@@ -276,12 +282,9 @@ public final class Questions {
         return;
       }
       CompletableFuture<?> call =
-          http.sendAsync(request.apply(server.url), HttpResponse.BodyHandlers.ofByteArray())
-              .thenCompose(
-                  reply -> {
-                    server.repliedAtNanos = System.nanoTime();
-                    return followMap(server, reply).thenRun(() -> onReply(reply));
-                  })
+          server
+              .connections
+              .pass(() -> send(server))
               .whenComplete(
                   (unused, error) -> {
                     if (error != null) {
@@ -296,6 +299,18 @@ public final class Questions {
             call.whenComplete((unused, error) -> server.overdue.decrementAndGet());
             hedge(call, patience);
           });
+    }
+
+    private CompletableFuture<Void> send(Server server) {
+      if (result.isDone()) {
+        return CompletableFuture.completedFuture(null);
+      }
+      return http.sendAsync(request.apply(server.url), HttpResponse.BodyHandlers.ofByteArray())
+          .thenCompose(
+              reply -> {
+                server.repliedAtNanos = System.nanoTime();
+                return followMap(server, reply).thenRun(() -> onReply(reply));
+              });
     }
 
     private void hedge(CompletableFuture<?> call, Duration waited) {

@@ -40,6 +40,7 @@ final class Drill implements AutoCloseable {
   private static final Duration IDLE = Duration.ofSeconds(1);
 
   private final History history;
+  private final Diagnoser diagnoser;
   private final LongSupplier realQuestions;
   private final SplittableRandom random = new SplittableRandom();
   private final ScheduledExecutorService thread =
@@ -51,7 +52,8 @@ final class Drill implements AutoCloseable {
   private int undecided;
 
   /** {@code realQuestions} counts those that the node has been asked. They are practice too. */
-  Drill(History history, LongSupplier realQuestions) {
+  Drill(History history, Diagnoser diagnoser, LongSupplier realQuestions) {
+    this.diagnoser = diagnoser;
     this.history = history;
     this.realQuestions = realQuestions;
     stepAfter(IDLE);
@@ -115,7 +117,7 @@ final class Drill implements AutoCloseable {
         asked % 3 == 0
             ? history
             : new PretendedFault(history, tor, since + (until - since) / 4, asked % 3 == 1);
-    var _ = Json.write(new Diagnoser().why(seen, question));
+    var _ = Json.write(diagnoser.why(seen, question));
     return decidable;
   }
 

@@ -28,7 +28,7 @@ final class QuestionsApi implements AutoCloseable {
     this.onAnswer = onAnswer;
     this.history = history;
     this.diagnoser = diagnoser;
-    drill = new Drill(history, asked::sum);
+    drill = new Drill(history, diagnoser, asked::sum);
   }
 
   void addTo(Routes routes) {

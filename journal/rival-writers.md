@@ -48,6 +48,10 @@ acknowledged at the first try, and `PitfallTest#underOverload*` failed. Each rou
 One story in `MoveTest` began to fail for another reason. It assumed that no node had heard of a switch, which was true only if its seed made the right node
 leader. It now arranges that, and asserts it.
 
+**Two empty disks.** With the allowance for claims gone, 2 of seeds 10,001 to 30,000 showed two beginnings. In both, one node had been cut off from
+the start, another lost its disk, and the third was down. The two empty ones took themselves for a new cluster. An empty disk is now vouched for only
+once every peer has been seen empty. The price is that a new cluster cannot write until all of a shard's nodes have been up. Seeds 1 to 30,000 then passed.
+
 ## After two lost disks
 
 The agent used to retry for ever. Three ways out:

@@ -13,6 +13,7 @@ import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.RootCause;
+import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.MemoryHistory;
 import io.fabricwise.wire.Frame;
 import java.time.Duration;
@@ -45,20 +46,21 @@ public final class LiveHistory implements Transport {
     return Times.of(Instant.now());
   }
 
-  /** Waits until these devices are complete through a time. */
-  public void awaitRecorded(long time, List<String> devices) {
-    await()
+  /**
+   * Waits for a moment, from this time on, at which all these devices are known, and returns it.
+   */
+  public long awaitKnownAfter(long time, List<String> devices) {
+    return await()
         .atMost(Duration.ofSeconds(60))
-        .pollInterval(Duration.ofMillis(20))
-        .until(
-            () ->
-                devices.stream()
-                    .allMatch(
-                        device ->
-                            history
-                                .coverage(device, StreamKind.STATE)
-                                .unknownDuring(time, time)
-                                .isEmpty()));
+        .pollInterval(Duration.ofMillis(10))
+        .until(() -> knownMoment(devices), moment -> moment >= time);
+  }
+
+  private long knownMoment(List<String> devices) {
+    List<Coverage> all =
+        devices.stream().map(each -> history.coverage(each, StreamKind.STATE)).toList();
+    long mark = all.stream().mapToLong(Coverage::completeThrough).min().orElseThrow();
+    return all.stream().allMatch(each -> each.unknownDuring(mark, mark).isEmpty()) ? mark : 0;
   }
 
   public Answer why(Question question) {

@@ -1,8 +1,8 @@
 package io.fabricwise.adapters.openflow;
 
-import io.fabricwise.adapters.Bytes;
 import io.fabricwise.adapters.openflow.Effect.Kind;
 import io.fabricwise.model.Prefix;
+import io.fabricwise.model.codec.Bytes;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;

@@ -3,8 +3,8 @@ package io.fabricwise.adapters.openflow;
 import static io.fabricwise.model.Checks.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.fabricwise.adapters.Bytes;
 import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.codec.Bytes;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -74,8 +74,7 @@ public final class OpenVswitch {
 
   public String ofctl(String... arguments) throws IOException, InterruptedException {
     return bench.run(
-        Stream.concat(
-                Stream.of("ovs-ofctl", "-O", "OpenFlow14", "--no-names"), Arrays.stream(arguments))
+        Stream.concat(Stream.of("ovs-ofctl", "-O", "OpenFlow14"), Arrays.stream(arguments))
             .toArray(String[]::new));
   }
 

@@ -46,7 +46,7 @@ class OvsLabTest {
   @EnumSource
   void pingsFailAndTheCulpritIsNamed(OvsFault fault) throws Exception {
     OvsFault.Planted planted = OvsLab.strike(fabric, fault, _ -> {});
-    LIVE.awaitRecorded(LiveHistory.now(), List.of("leaf-17", "leaf-903", "spine-0", "spine-1"));
+    LIVE.awaitKnownAfter(LiveHistory.now(), List.of("leaf-17", "leaf-903", "spine-0", "spine-1"));
     Answer answer = LIVE.why(Question.of("17", "903"));
     planted.repair().run();
     Bench.await("the repair", () -> fabric.lostPings() == 0);

@@ -1,4 +1,4 @@
-package io.fabricwise.adapters;
+package io.fabricwise.model.codec;
 
 import io.fabricwise.model.Prefix;
 import java.nio.BufferUnderflowException;

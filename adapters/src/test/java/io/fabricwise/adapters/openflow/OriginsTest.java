@@ -1,0 +1,229 @@
+package io.fabricwise.adapters.openflow;
+
+import static io.fabricwise.adapters.LiveHistory.culprits;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.fabricwise.adapters.LiveHistory;
+import io.fabricwise.agent.Agent;
+import io.fabricwise.agent.Device;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Source;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.answer.Verdict;
+import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.packet.Outcome;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Who is blamed for an entry, on two real bridges: rack 1, a, b, rack 2. */
+class OriginsTest {
+  private static final String TO_B =
+      "cookie=1,priority=10,ip,nw_dst=10.0.2.0/24,actions=output:a-b";
+  private static final String TO_RACK = "cookie=2,priority=10,ip,in_port=b-a,actions=1";
+  private static final String DROP = "cookie=3,priority=20,ip,nw_dst=10.0.2.0/24,actions=drop";
+
+  private static final Question PAIR = Question.of("1", "2");
+
+  private Rig rig;
+
+  @BeforeEach
+  void build() throws Exception {
+    rig = new Rig("a", "b");
+    rig.rack(1, "10.0.1.0/24", "a", 1).rack(2, "10.0.2.0/24", "b", 1).link("a", 2, "b", 2).build();
+  }
+
+  @AfterEach
+  void close() throws Exception {
+    if (rig != null) {
+      rig.close();
+    }
+  }
+
+  private void startHealthy() throws Exception {
+    rig.startAdapter();
+    rig.program("b", List.of(TO_RACK));
+    rig.program("a", List.of(TO_B));
+    rig.awaitRecorded();
+  }
+
+  /** Asks until the present loss has lasted long enough to be a fault. */
+  private Answer why() {
+    rig.awaitRecorded();
+    return await()
+        .atMost(Duration.ofSeconds(30))
+        .until(
+            () -> rig.live.why(PAIR),
+            answer -> answer.loss() != null && answer.loss().ended() == null);
+  }
+
+  private static void assertUnrecorded(Answer answer, String device) {
+    assertThat(culprits(answer)).containsExactly("entry on " + device);
+    assertThat(answer.missing()).contains(new Missing(device, Reason.UNRECORDED));
+  }
+
+  @Test
+  void aFlowAddedByHandIsNamedAndNoLineIs() throws Exception {
+    startHealthy();
+    rig.ovs.ofctl("add-flow", "a", DROP.replace("cookie=3", "cookie=1"));
+
+    assertUnrecorded(why(), "a");
+  }
+
+  @Test
+  void aLineIsNotBlamedForWhatSomeoneMadeOfItsFlow() throws Exception {
+    startHealthy();
+    rig.ovs.ofctl("mod-flows", "b", "ip,actions=drop");
+
+    assertUnrecorded(why(), "b");
+  }
+
+  @Test
+  void aLineIsNotBlamedWhenSomeoneDeletesItsFlow() throws Exception {
+    startHealthy();
+    rig.ovs.ofctl("del-flows", "b");
+
+    assertUnrecorded(why(), "b");
+  }
+
+  @Test
+  void whatWasThereAtFirstContactHasNoOriginEvenAfterARestart() throws Exception {
+    rig.program("b", List.of(TO_RACK));
+    rig.program("a", List.of(TO_B, DROP));
+    rig.startAdapter();
+    assertUnrecorded(why(), "a");
+
+    rig.stopAdapter();
+    rig.startAdapter();
+    assertUnrecorded(why(), "a");
+  }
+
+  @Test
+  void aLineKeepsTheBlameAcrossARestartOfTheAdapter() throws Exception {
+    startHealthy();
+    rig.program("a", List.of(TO_B, DROP));
+    rig.awaitRecorded();
+    rig.stopAdapter();
+    rig.startAdapter();
+
+    Answer answer = why();
+    assertThat(culprits(answer)).containsExactly("a.flows:2");
+    assertThat(answer.missing()).isEmpty();
+  }
+
+  @Test
+  void aBridgeThatComesBackEmptyLeavesAGapAndIsRecordedAgain() throws Exception {
+    startHealthy();
+    // Changing its protocols drops the bridge's connections.
+    rig.ovs.vsctl("set bridge b protocols=OpenFlow10");
+    long unheard = LiveHistory.now();
+    rig.bench.run("ovs-ofctl", "del-flows", "b");
+    rig.ovs.vsctl("set bridge b protocols=OpenFlow10,OpenFlow14");
+
+    assertUnrecorded(why(), "b");
+    Answer inTheGap = rig.live.why(PAIR.during(Times.instant(unheard - 1), Times.instant(unheard)));
+    assertThat(inTheGap.missing()).contains(new Missing("b", Reason.GAP));
+  }
+
+  @Test
+  void aCookieLeadsToTheControllersOwnInputs() throws Exception {
+    rig.inventory.add("switch a controller=app");
+    startHealthy();
+    try (Agent agent = rig.live.newAgent()) {
+      Device app = agent.device("app");
+      Tuple policy = Tuple.of("block", Map.of("rack", 2), Map.of());
+      RecordId line = app.insert(policy, new Source.Line("policy.txt", 7, "", "", ""));
+      app.derive(cookie("cookie", "0x3"), "compile", List.of(line));
+      rig.ovs.ofctl("add-flow", "a", DROP);
+
+      Answer added = why();
+      assertThat(culprits(added)).containsExactly("policy.txt:7");
+      assertThat(added.missing()).isEmpty();
+
+      rig.ovs.ofctl("--strict", "del-flows", "a", "priority=20,ip,nw_dst=10.0.2.0/24");
+      rig.awaitRecorded();
+      RecordId gone =
+          app.insert(
+              Tuple.of("retire", Map.of("rack", 2), Map.of()),
+              new Source.Line("policy.txt", 9, "", "", ""));
+      app.derive(cookie("cookie_withdrawn", "0x1"), "compile", List.of(gone));
+      rig.ovs.ofctl("del-flows", "a");
+
+      assertThat(culprits(why())).containsExactly("policy.txt:9");
+    }
+  }
+
+  private static Tuple cookie(String relation, String cookie) {
+    return Tuple.of(relation, Map.of("switch", "a", "cookie", cookie), Map.of());
+  }
+
+  @Test
+  void theEntryOfAControllerThatIsNotConnectedIsNamed() throws Exception {
+    rig.inventory.add("switch a controller=app");
+    startHealthy();
+    rig.ovs.ofctl("add-flow", "a", DROP);
+
+    assertUnrecorded(why(), "a");
+  }
+
+  @Test
+  void aMatchThatCannotBeModelledMakesOnlyItsOwnPacketsUnknown() throws Exception {
+    startHealthy();
+    rig.program("a", List.of(TO_B, "priority=30,ip,nw_dst=10.0.9.0/24,dl_vlan=5,actions=drop"));
+    rig.awaitRecorded();
+    assertThat(rig.live.why(PAIR).verdict()).isEqualTo(Verdict.NO_FAULT);
+
+    rig.program("a", List.of(TO_B, "priority=30,ip,nw_dst=10.0.2.0/24,dl_vlan=5,actions=drop"));
+    rig.awaitRecorded();
+    Answer answer = rig.live.why(PAIR);
+    assertThat(answer.verdict()).isEqualTo(Verdict.UNKNOWN);
+    assertThat(answer.missing()).containsExactly(new Missing("a", Reason.UNMODELLED));
+  }
+
+  @Test
+  void aDropAboveALearningSwitchIsOnlyALikelyCause() throws Exception {
+    startHealthy();
+    rig.program("a", List.of("priority=0,actions=NORMAL"));
+    rig.program("a", List.of("priority=0,actions=NORMAL", DROP));
+
+    Answer answer = why();
+    assertThat(culprits(answer)).contains("a.flows:2");
+    assertThat(answer.missing()).containsExactly(new Missing("a", Reason.UNMODELLED));
+  }
+
+  @Test
+  void aRacksPortThatIsShutIsALinkFailure() throws Exception {
+    startHealthy();
+    rig.ovs.ofctl("mod-port", "b", "1", "down");
+
+    Answer answer = why();
+    assertThat(culprits(answer)).containsExactly("b rack-2");
+    assertThat(answer.loss().symptom()).isEqualTo(Outcome.DEAD_NEXT_HOP);
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.lagging()).isEmpty();
+  }
+
+  @Test
+  void aPortThatReceivesNothingIsNamed() throws Exception {
+    startHealthy();
+    rig.ovs.ofctl("mod-port", "a", "1", "no-receive");
+
+    assertUnrecorded(why(), "a");
+  }
+
+  @Test
+  void watchingLeavesTheSwitchsFragmentHandlingAlone() throws Exception {
+    rig.ovs.ofctl("set-frags", "a", "nx-match");
+    rig.startAdapter();
+
+    assertThat(rig.ovs.ofctl("get-frags", "a")).contains("nx-match");
+  }
+}

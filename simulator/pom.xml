@@ -48,5 +48,9 @@
       <artifactId>fabricwise-recorder</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.fabricwise</groupId>
+      <artifactId>fabricwise-fuzz</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 final class Journey {
   static final int MAX_HOPS = 64;
   private static final int[] PORTS = {53, 443, 5432, 8080};
+
+  /** A captured packet with no port, such as a ping, is switched as one to this port. */
+  private static final int PORTLESS = 65_535;
+
   private static final int HOSTS = 40;
   private static final int FIRST_CLIENT_PORT = 32_768;
   private static final int CLIENT_PORTS = 28_232;
@@ -36,6 +40,7 @@ final class Journey {
   private int dst;
   private int srcPort;
   private int port;
+  private int protocol;
   private long flowHash;
   private int length;
 
@@ -58,6 +63,26 @@ final class Journey {
     dst = host(pair.dst(), turn, (int) (bits >> 16) & 0xFFFF);
     port = PORTS[(turn >> 1) & 3];
     srcPort = FIRST_CLIENT_PORT + (int) (bits >>> 33) % CLIENT_PORTS;
+    protocol = protocolOf(port);
+    depart();
+  }
+
+  /** Starts a captured packet's flow. Both addresses are in racks. */
+  void begin(Header header) {
+    src = header.src().v4Address();
+    dst = header.dst().v4Address();
+    pair = new RackPair(Addresses.rackOf(src), Addresses.rackOf(dst));
+    port = header.dstPort();
+    srcPort = header.srcPort();
+    protocol = header.protocol();
+    depart();
+  }
+
+  private static int protocolOf(int port) {
+    return port == 53 ? UDP : TCP;
+  }
+
+  private void depart() {
     flowHash = hash();
     length = 0;
     earlier = 0;
@@ -91,6 +116,7 @@ final class Journey {
     dst = (int) in.signed();
     srcPort = (int) in.signed();
     port = (int) in.signed();
+    protocol = protocolOf(port);
     rewrittenDst = (int) in.signed();
     next = (int) in.signed();
     length = (int) in.signed();
@@ -128,7 +154,10 @@ final class Journey {
     // Each switch salts the hash, or the same flows would pick the same member at every tier.
     Pass pass =
         here.pass(
-            src, rewrittenDst, port, (int) HashCommon.murmurHash3(flowHash + ((long) next << 40)));
+            src,
+            rewrittenDst,
+            port == 0 ? PORTLESS : port,
+            (int) HashCommon.murmurHash3(flowHash + ((long) next << 40)));
     switches[length] = next;
     hops[length++] = pass.hop();
     outcome = pass.outcome() == null && length == MAX_HOPS ? Outcome.LOOP : pass.outcome();
@@ -148,8 +177,7 @@ final class Journey {
     if (outcome == null || outcome == Outcome.SILENT) {
       return null;
     }
-    var header =
-        new Header(Prefix.v4(src, 32), Prefix.v4(dst, 32), port == 53 ? UDP : TCP, srcPort, port);
+    var header = new Header(Prefix.v4(src, 32), Prefix.v4(dst, 32), protocol, srcPort, port);
     return new Flow(pair, header, List.of(Arrays.copyOf(hops, length)), outcome);
   }
 

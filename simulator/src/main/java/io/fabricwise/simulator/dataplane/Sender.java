@@ -19,6 +19,10 @@ public final class Sender {
   private static final double LEAD_IN_SECONDS = 3;
   private static final long DEPARTURE_MICROS = 1000;
   private static final int BUNDLES_AT_ONCE = 64;
+  private static final int CAPTURED_AT_ONCE = 4096;
+
+  /** Captured packets leave this early, so that each can end at its own microsecond. */
+  private static final double CAPTURE_LEAD_SECONDS = 0.1;
 
   /** A packet that was given to the agent. */
   public record Sample(RackPair pair, long time, int ipId) {}
@@ -57,6 +61,8 @@ public final class Sender {
   /** By interval: what this thread has yet to add to {@link Crossings#count}. */
   private final Long2LongMap underWay = new Long2LongArrayMap();
 
+  private @Nullable Replay replay;
+  private Replay.@Nullable Packet captured;
   private long departedAt;
   private long backgroundSent;
   private double leadInLeft;
@@ -92,6 +98,10 @@ public final class Sender {
     scripted.add(new Steady(pair, perSecond));
   }
 
+  void add(Replay capture) {
+    replay = capture;
+  }
+
   /**
    * Sends some of what is due by this second of the run, which is {@code time} in the cluster.
    *
@@ -112,7 +122,29 @@ public final class Sender {
     }
     double due = backgroundPerSecond * seconds;
     backgroundSent += sendBackground(due - backgroundSent, seconds, time);
-    return backgroundSent < due ? (due - backgroundSent) / backgroundPerSecond : 0;
+    double behind = backgroundSent < due ? (due - backgroundSent) / backgroundPerSecond : 0;
+    return replay == null ? behind : Math.max(behind, sendCaptured(replay, seconds, time));
+  }
+
+  /** Returns by how many seconds the capture is still behind. */
+  private double sendCaptured(Replay capture, double seconds, long time) {
+    double behind = 0;
+    for (int i = 0; i < CAPTURED_AT_ONCE; i++) {
+      captured = capture.due(seconds + CAPTURE_LEAD_SECONDS).orElse(null);
+      if (captured == null) {
+        behind = 0;
+        break;
+      }
+      behind = Math.max(Double.MIN_VALUE, seconds - captured.seconds());
+      journeys[0].begin(captured.header());
+      if (!mishaps.stopped(journeys[0].pair(), seconds)) {
+        long ends = time + Math.round(Math.max(0, captured.seconds() - seconds) * 1e6);
+        record(journeys[0], 1, seconds, time, ends, counters);
+      }
+    }
+    captured = null;
+    publish();
+    return behind;
   }
 
   /** Sends a batch of flows that hold about this many packets at most, and returns their number. */
@@ -195,6 +227,9 @@ public final class Sender {
   /** Hands over the counts of the last interval, once there is nothing more to send. */
   public void finish() {
     counters.readOut();
+    if (replay != null) {
+      replay.close();
+    }
   }
 
   /** The packets that have been given to the agent, by the switches where they ended. */
@@ -241,7 +276,11 @@ public final class Sender {
       left -= (int) TrainShape.lost(left, mishaps.lossAt(journey, hop, seconds), random);
       into.transit(at, bucket, received, left);
       if (flow != null && left > 0 && hop == journey.length() - 1) {
-        shape.fill(train, now, packets, left);
+        if (captured == null) {
+          shape.fill(train, now, packets, left);
+        } else {
+          train.clear().add(now, captured.length(), captured.ipId());
+        }
         network.at(at).reporter().device().ended(sentAt, flow, train);
         ended += left;
         lastPair = pair;

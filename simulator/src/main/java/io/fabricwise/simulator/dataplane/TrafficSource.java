@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.model.packet.RackPair;
 import io.fabricwise.simulator.scenario.Scenario;
+import io.fabricwise.simulator.scenario.ScenarioException;
 import io.fabricwise.simulator.scenario.Traffic;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,6 +52,12 @@ public final class TrafficSource {
       senders.add(
           new Sender(
               network, crossings, mishaps, pairs, share, spec.packetsPerSecond(), random.split()));
+    }
+    if (spec.capture().isPresent()) {
+      if (network.hosts().count() > 1) {
+        throw new ScenarioException("a capture can be replayed only by a simulator of one process");
+      }
+      senders.getLast().add(new Replay(spec.capture().get(), network.fabric().racks()));
     }
     int next = 0;
     for (Map.Entry<RackPair, Double> pair : scripted.entrySet()) {

@@ -131,6 +131,7 @@ public final class Scaling {
         traffic.askedPairPps(),
         traffic.backgroundLoss(),
         times(traffic.historyPairs(), factor),
-        traffic.historyStepSeconds());
+        traffic.historyStepSeconds(),
+        traffic.capture());
   }
 }

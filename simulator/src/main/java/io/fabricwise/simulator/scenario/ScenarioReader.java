@@ -5,12 +5,14 @@ import io.fabricwise.simulator.scenario.Yaml.Fields;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 
 /** Reads a scenario file. Only {@code fabric} is required. */
@@ -84,7 +86,7 @@ public final class ScenarioReader {
         fabric,
         f.section("tables", Tables.UNPADDED, ScenarioReader::tables),
         f.section("change_rate", ChangeRate.NONE, rate -> changeRate(rate, run)),
-        f.section("traffic", Traffic.SCRIPTED_ONLY, ScenarioReader::traffic),
+        f.section("traffic", Traffic.SCRIPTED_ONLY, traffic -> traffic(traffic, file)),
         f.section("clocks", Clocks.EXACT, ScenarioReader::clocks),
         incidents,
         f.section(
@@ -225,7 +227,7 @@ public final class ScenarioReader {
                     h.or("rollout_s", 60.0, Yaml::amount))));
   }
 
-  private static Traffic traffic(Fields f) {
+  private static Traffic traffic(Fields f, String file) {
     Traffic absent = Traffic.SCRIPTED_ONLY;
     record Past(int pairs, double step) {}
     Past past =
@@ -245,7 +247,19 @@ public final class ScenarioReader {
         f.or("asked_pair_pps", absent.askedPairPps(), Yaml::amount),
         f.or("background_loss", 0.0, Yaml::share),
         past.pairs(),
-        past.step());
+        past.step(),
+        f.or(
+            "capture",
+            Optional.<Path>empty(),
+            name -> Optional.of(name.as(text -> beside(file, text)))));
+  }
+
+  private static Path beside(String file, String name) {
+    try {
+      return Path.of(file).resolveSibling(name);
+    } catch (InvalidPathException e) {
+      throw new ScenarioException("not a file's name: " + e.getReason());
+    }
   }
 
   private static Clocks clocks(Fields f) {

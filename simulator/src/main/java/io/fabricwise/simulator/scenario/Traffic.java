@@ -1,11 +1,15 @@
 package io.fabricwise.simulator.scenario;
 
+import java.nio.file.Path;
+import java.util.Optional;
+
 /**
  * The packets on offer.
  *
  * @param packetsPerSecond the background, spread over the active pairs; scripted pairs come on top
  * @param historyPairs background pairs that have counts before the timed run
  * @param historyStepSeconds how often those counts are written
+ * @param capture a pcap or pcapng file whose packets come on top
  */
 public record Traffic(
     double packetsPerSecond,
@@ -15,6 +19,8 @@ public record Traffic(
     double askedPairPps,
     double backgroundLoss,
     int historyPairs,
-    double historyStepSeconds) {
-  public static final Traffic SCRIPTED_ONLY = new Traffic(0, 0, 0.9, 0, 1000, 0, 0, 60);
+    double historyStepSeconds,
+    Optional<Path> capture) {
+  public static final Traffic SCRIPTED_ONLY =
+      new Traffic(0, 0, 0.9, 0, 1000, 0, 0, 60, Optional.empty());
 }

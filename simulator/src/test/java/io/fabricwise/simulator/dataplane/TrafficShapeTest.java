@@ -8,6 +8,7 @@ import io.fabricwise.model.packet.RackPair;
 import io.fabricwise.model.packet.Train;
 import io.fabricwise.simulator.scenario.Traffic;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -17,7 +18,7 @@ class TrafficShapeTest {
 
   @Test
   void theThreadsSharesAddUpToTheWholeAndKeepEachRanksWeight() {
-    var traffic = new Traffic(1, 1000, 0.9, 0.1, 0, 0, 0, 60);
+    var traffic = new Traffic(1, 1000, 0.9, 0.1, 0, 0, 0, 60, Optional.empty());
     List<Share> shares =
         Share.deal(new ActivePairs(traffic, 200, List.of(), 1), 200, _ -> true, 0.9, 4);
     var random = new SplittableRandom(1);
@@ -81,7 +82,9 @@ class TrafficShapeTest {
 
   @Test
   void activePairsAreDistinctAndTurnOver() {
-    var pairs = new ActivePairs(new Traffic(1, 2000, 0.9, 0.1, 0, 0, 0, 60), 100, List.of(), 7);
+    var pairs =
+        new ActivePairs(
+            new Traffic(1, 2000, 0.9, 0.1, 0, 0, 0, 60, Optional.empty()), 100, List.of(), 7);
     List<RackPair> first = IntStream.range(0, 2000).mapToObj(rank -> pairs.at(rank, 0)).toList();
 
     assertThat(first).doesNotHaveDuplicates().noneMatch(pair -> pair.src() == pair.dst());

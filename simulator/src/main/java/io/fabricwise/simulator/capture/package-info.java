@@ -1,0 +1,2 @@
+/** Reads packet captures, a packet at a time. */
+package io.fabricwise.simulator.capture;

@@ -119,6 +119,7 @@ export interface Answer extends Limited {
     unused: Loss[];
     way_back: Loss | null;
     traffic: { sent: number; stopped_sending: string | null } | null;
+    sampled: { device: string; samples: number; dropped: number; estimate: number }[];
   };
   failing: string[];
   working: string[];

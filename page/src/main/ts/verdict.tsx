@@ -165,6 +165,12 @@ function Facts({ answer }: { answer: Answer }) {
         )}
       {context.traffic?.stopped_sending &&
         fact("Source", `stopped sending at ${time(context.traffic.stopped_sending)}`)}
+      {context.sampled.map((at) =>
+        fact(
+          "Sampled",
+          `${at.device}: ${at.samples} samples of roughly ${at.estimate} packets; ${at.dropped} of the samples dropped`,
+        ),
+      )}
       {context.earlier.map((each) => fact("Earlier", `${lost(each)}, ${lasted(each)}`))}
       {context.transients.map((each) => fact("Transient", `${lost(each)}, ${lasted(each)}`))}
       {context.unused.map((each) =>

@@ -11,7 +11,11 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "adapter",
     description = "Records real switches, routers or configuration until it is stopped.",
-    subcommands = {OpenFlowAdapterCommand.class, ConfigAdapterCommand.class})
+    subcommands = {
+      SflowAdapterCommand.class,
+      OpenFlowAdapterCommand.class,
+      ConfigAdapterCommand.class
+    })
 final class AdapterCommand {
   abstract static class Run implements Callable<Integer> {
     @Mixin FolderOption folder = new FolderOption();

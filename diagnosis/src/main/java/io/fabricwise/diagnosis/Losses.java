@@ -11,6 +11,7 @@ import io.fabricwise.diagnosis.spell.Sweep;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.diagnosis.traffic.PairCounts;
+import io.fabricwise.diagnosis.traffic.Samples;
 import io.fabricwise.diagnosis.traffic.UnexplainedLoss;
 import io.fabricwise.diagnosis.traffic.UnusedPorts;
 import io.fabricwise.model.Times;
@@ -44,6 +45,7 @@ final class Losses {
   private static final int LISTED = 10;
   private static final int MAX_HEADER_PARTS = 8;
 
+  private final History history;
   private final Scope scope;
   private final Sweep sweep;
   private final PairCounts counts;
@@ -54,6 +56,7 @@ final class Losses {
   private final List<Spell> transients;
 
   Losses(History history, Ancestry ancestry, Scope scope, Sweep sweep, Needs needs) {
+    this.history = history;
     this.scope = scope;
     this.sweep = sweep;
     List<Judged> leaks =
@@ -236,8 +239,13 @@ final class Losses {
             .sorted(
                 Comparator.comparing(Loss::began, Comparator.nullsFirst(Comparator.naturalOrder())))
             .toList();
+    Answer.Traffic totals = counts.totals();
+    List<Answer.Sampled> sampled =
+        totals != null && totals.sent() > 0
+            ? List.of()
+            : Samples.of(history, scope.ends().pair(), sweep.since(), sweep.until());
     return new Answer.Context(
-        latest(earlier), listed(transients), listed(Spell.of(unused)), wayBack, counts.totals());
+        latest(earlier), listed(transients), listed(Spell.of(unused)), wayBack, totals, sampled);
   }
 
   private List<Loss> listed(List<Spell> spells) {

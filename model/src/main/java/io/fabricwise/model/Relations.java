@@ -5,6 +5,11 @@ public final class Relations {
   /** The device that describes the fabric. */
   public static final String INVENTORY_DEVICE = "inventory";
 
+  /** The device that holds sampled traffic, as {@link #SAMPLED}. */
+  public static final String SAMPLES_DEVICE = "samples";
+
+  public static final String SAMPLED = "sampled";
+
   public static final String RACK = "rack";
   public static final String CONTROLLER = "controller";
   public static final String MONITOR = "monitor";

@@ -204,7 +204,9 @@ public final class AnswerText {
               + answer.racks().src());
     }
     Answer.Traffic traffic = context.traffic();
-    if (traffic != null) {
+    if (traffic != null && traffic.sent() + traffic.delivered() + traffic.dropped() == 0) {
+      row("Traffic", "none counted");
+    } else if (traffic != null) {
       row(
           "Traffic",
           String.format(
@@ -216,6 +218,18 @@ public final class AnswerText {
               + (traffic.stoppedSending() == null
                   ? ""
                   : "; the source stopped sending at " + Words.time(traffic.stoppedSending())));
+    }
+    for (Answer.Sampled at : context.sampled()) {
+      row(
+          "Sampled",
+          String.format(
+              Locale.ROOT,
+              "%s: %,d samples of roughly %,d packets; %,d of the samples dropped; the last at %s",
+              at.device(),
+              at.samples(),
+              at.estimate(),
+              at.dropped(),
+              Words.time(at.last())));
     }
     context.earlier().forEach(loss -> row("Earlier", what(loss) + ", " + when(loss)));
     context.transients().forEach(loss -> row("Transient", what(loss) + ", " + when(loss)));

@@ -71,19 +71,23 @@ public record Answer(
    * @param unused headers that the tables would drop, but that the pair's traffic does not use
    * @param wayBack set when the way there is whole and the way back is not
    * @param traffic null if the counts are not known
+   * @param sampled where no packet was counted, what the switches sampled
    */
   public record Context(
       List<Loss> earlier,
       List<Loss> transients,
       List<Loss> unused,
       @Nullable Loss wayBack,
-      @Nullable Traffic traffic) {
-    public static final Context NONE = new Context(List.of(), List.of(), List.of(), null, null);
+      @Nullable Traffic traffic,
+      List<Sampled> sampled) {
+    public static final Context NONE =
+        new Context(List.of(), List.of(), List.of(), null, null, List.of());
 
     public Context {
       earlier = List.copyOf(earlier);
       transients = List.copyOf(transients);
       unused = List.copyOf(unused);
+      sampled = List.copyOf(sampled);
     }
   }
 
@@ -94,6 +98,15 @@ public record Answer(
    */
   public record Traffic(
       long sent, long delivered, long dropped, @Nullable Instant stoppedSending) {}
+
+  /**
+   * One switch's samples of the pair's packets. They are no counts, and no verdict rests on them.
+   *
+   * @param dropped how many of the samples the switch dropped
+   * @param estimate about how many packets the samples stand for
+   * @param last when the latest was recorded
+   */
+  public record Sampled(String device, long samples, long dropped, long estimate, Instant last) {}
 
   public Answer {
     missing = missing.stream().distinct().sorted().toList();

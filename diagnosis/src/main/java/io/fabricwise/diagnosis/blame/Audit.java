@@ -17,6 +17,7 @@ import io.fabricwise.diagnosis.replay.Rulebook;
 import io.fabricwise.diagnosis.replay.State;
 import io.fabricwise.diagnosis.replay.World;
 import io.fabricwise.model.Prefix;
+import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.Value;
@@ -24,15 +25,19 @@ import io.fabricwise.model.history.KeyFilter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -45,7 +50,11 @@ import java.util.stream.Stream;
 final class Audit {
   private static final int MAX_DEPLOYS = 3;
   private static final int MAX_SAMPLES = 12;
+
+  /** Listing a rule's outputs stops at this cost, in rows. */
   private static final int MAX_ROWS = 4_000;
+
+  private static final int ROWS_PER_READ = 4;
   private static final int MAX_CHECKED_RECORDS = 4;
 
   /** A prefix's neighbours are the 32 that are nearest. */
@@ -64,6 +73,7 @@ final class Audit {
   private final Bugs bugs;
   private final long recent;
   private final Set<Sample> taken = new HashSet<>();
+  private final Map<DeclaredRule, Set<Place>> outputs = new HashMap<>();
 
   /**
    * @param recent a time at which the pair still worked
@@ -77,6 +87,7 @@ final class Audit {
   /** Tells {@link Distrust} what it finds. */
   void check(List<Trial> proofs) {
     Set<Sample> samples = new LinkedHashSet<>();
+    Set<Change.Deploy> deploys = new LinkedHashSet<>();
     for (Trial proof : proofs) {
       World world = proof.world();
       Map<Rulebook.Named, Collection<Place>> trusted = new LinkedHashMap<>(world.countedOn());
@@ -85,8 +96,9 @@ final class Audit {
           (rule, places) ->
               untried(rule, world)
                   .forEach(deploy -> samples(rule, deploy, places).forEach(samples::add)));
+      trusted.keySet().forEach(rule -> deploys.addAll(untried(rule, world)));
       if (proof.trace().switches().stream().anyMatch(world::revives)) {
-        samples.addAll(onLivingSwitches(world));
+        samples.addAll(onLivingSwitches(proof));
       }
     }
     for (Distrust.Bug bug : past.distrust().bugs()) {
@@ -100,7 +112,20 @@ final class Audit {
             .forEach(samples::add);
       }
     }
+    past.reads().<Change.Deploy>completeEach(deploys, deploy -> judge(nextInLog(deploy), deploy));
     take(samples);
+    take(samples.stream().filter(this::showsNothing).flatMap(this::elsewhere).toList());
+  }
+
+  /** The fault may have left the rule nothing to do on these switches when the deploy came. */
+  private boolean showsNothing(Sample sample) {
+    Distrust.Bug suspected = new Distrust.Bug(sample.rule(), sample.deploy());
+    return past.distrust().conductOf(suspected).someKept().isEmpty();
+  }
+
+  private Stream<Sample> elsewhere(Sample sample) {
+    DeclaredRule text = sample.rule().current();
+    return text == null ? Stream.of() : samples(sample.rule(), sample.deploy(), outputs(text));
   }
 
   /** Learns more of a known bug, around these keys. */
@@ -122,7 +147,8 @@ final class Audit {
   }
 
   /** A dead switch shows nothing of a deploy, so the rules that write to it are seen elsewhere. */
-  private List<Sample> onLivingSwitches(World world) {
+  private List<Sample> onLivingSwitches(Trial proof) {
+    World world = proof.world();
     List<Sample> samples = new ArrayList<>();
     for (String relation : new TreeSet<>(Forwarding.RELATIONS)) {
       for (Rulebook.Named rule : past.rulebook().deriving(relation)) {
@@ -134,6 +160,11 @@ final class Audit {
         List<Tuple.Key> wanted =
             world.countedOn().getOrDefault(rule, new TreeSet<>()).stream().map(Place::key).toList();
         List<Place> places = new ArrayList<>(outputs(text));
+        if (places.isEmpty()) {
+          for (Tuple.Key key : wanted) {
+            proof.trace().switches().forEach(device -> places.add(new Place(device, key)));
+          }
+        }
         if (places.stream().anyMatch(place -> world.revives(place.device()))) {
           places.sort(Comparator.comparing(place -> !wanted.contains(place.key())));
           deploys.forEach(deploy -> samples(rule, deploy, places).forEach(samples::add));
@@ -145,6 +176,10 @@ final class Audit {
 
   /** The keys that a rule's text derives on all devices; none if they are too many to list. */
   Set<Place> outputs(DeclaredRule rule) {
+    return outputs.computeIfAbsent(rule, this::list);
+  }
+
+  private Set<Place> list(DeclaredRule rule) {
     Query anywhere = new Query(null, rule.head().name(), KeyFilter.ALL);
     try {
       return past.reads()
@@ -153,7 +188,8 @@ final class Audit {
                 int[] rows = {0};
                 State limited =
                     query -> {
-                      if (++rows[0] > MAX_ROWS) {
+                      rows[0] += ROWS_PER_READ;
+                      if (rows[0] > MAX_ROWS) {
                         throw new TooMany();
                       }
                       List<Fact> found = past.moment().select(query);
@@ -204,38 +240,65 @@ final class Audit {
     Moment after = new Moment(past.reads(), Math.min(past.time(), deploy.time() + ROLLOUT), null);
     SortedMap<Place, Fact> kept = new TreeMap<>();
     List<Fact> dropped = new ArrayList<>();
-    List<StateRecord> setOff = new ArrayList<>();
+    List<StateRecord> changes = new ArrayList<>();
+    Map<Place, Tuple> held = new HashMap<>();
     for (StateRecord version : after.versions(sample.keys(), deploy.time() - 1, false)) {
-      boolean byRule = sample.rule().equals(past.rulebook().ruleOf(version));
+      Tuple now = version.op().adds() ? version.tuple() : null;
+      Tuple before = held.put(Place.of(version), now);
       if (version.time() < deploy.time()) {
-        if (byRule) {
+        if (sample.rule().equals(past.rulebook().ruleOf(version))) {
           kept.put(Place.of(version), Fact.of(version));
         }
-      } else if (version.causes().indexOf(deploy.record().id()) == 0) {
-        Fact before = kept.get(Place.of(version));
-        if (byRule && version.op().adds() && version.tuple().equals(Fact.tupleOf(before))) {
-          continue;
-        }
-        kept.remove(Place.of(version));
-        if (byRule) {
-          setOff.add(version);
-        }
-        if (before != null && version.op().removes()) {
-          dropped.add(before);
+      } else if (isSetOffBy(version, deploy) && !Objects.equals(before, now)) {
+        changes.add(version);
+        Fact lost = kept.remove(Place.of(version));
+        if (lost != null && now == null) {
+          dropped.add(lost);
         }
       }
     }
+    Distrust.Bug suspected = new Distrust.Bug(sample.rule(), deploy);
+    if (judge(changes, deploy).contains(suspected) && !bugs.isRolledBack(sample.rule(), deploy)) {
+      dropped.forEach(fact -> past.distrust().omitted(suspected, fact));
+    }
+    // A switch that was dead or cut off has not shown what the deploy did to it.
+    if (after.unknown(requireNonNull(sample.keys().device()), deploy.time()).isEmpty()) {
+      past.distrust().kept(suspected, kept.values());
+    }
+  }
+
+  /** What a deploy does to the app's own tuples comes right after it in the app's log. */
+  private List<StateRecord> nextInLog(Change.Deploy deploy) {
+    RecordId id = deploy.record().id();
+    List<StateRecord> records = new ArrayList<>();
+    past.reads()
+        .<Integer>each(
+            IntStream.rangeClosed(1, MAX_CHECKED_RECORDS).boxed().toList(),
+            step ->
+                Optional.ofNullable(past.reads().record(id.withSeq(id.seq() + step)))
+                    .filter(record -> record.time() <= past.time())
+                    .ifPresent(records::add));
+    return records;
+  }
+
+  /** The bugs that the first few of each rule's firings show, if the deploy set them off. */
+  private Set<Distrust.Bug> judge(List<StateRecord> records, Change.Deploy deploy) {
+    Map<Rulebook.Named, Integer> checked = new HashMap<>();
     Set<Distrust.Bug> found = new HashSet<>();
     past.reads()
         .<StateRecord>each(
-            setOff.stream().limit(MAX_CHECKED_RECORDS).toList(),
-            record -> bugs.behind(record, sample.rule()).ifPresent(found::add));
-    if (!bugs.isRolledBack(sample.rule(), deploy)) {
-      found.forEach(bug -> dropped.forEach(fact -> past.distrust().omitted(bug, fact)));
-    }
-    // A switch that was dead or cut off has not shown what the deploy did to it.
-    if (after.unknown(List.of(requireNonNull(sample.keys().device())), deploy.time()).isEmpty()) {
-      past.distrust().kept(new Distrust.Bug(sample.rule(), deploy), kept.values());
-    }
+            records,
+            record -> {
+              Rulebook.Named rule =
+                  isSetOffBy(record, deploy) ? past.rulebook().ruleOf(record) : null;
+              if (rule != null && checked.merge(rule, 1, Integer::sum) <= MAX_CHECKED_RECORDS) {
+                bugs.behind(record, rule).ifPresent(found::add);
+              }
+            });
+    return found;
+  }
+
+  private static boolean isSetOffBy(StateRecord record, Change.Deploy deploy) {
+    return record.causes().indexOf(deploy.record().id()) == 0;
   }
 }

@@ -46,6 +46,7 @@ final class Bugs {
   private final Past past;
   private final Reads reads;
   private final Map<Place, Optional<Bug>> judged = new HashMap<>();
+  private final Set<Bug> witnessed = new HashSet<>();
   private final Set<String> undecided = new TreeSet<>();
 
   Bugs(Past past) {
@@ -91,11 +92,25 @@ final class Bugs {
       return Optional.empty();
     }
     Bug bug = new Bug(rule, deploy);
+    witnessed.add(bug);
     past.distrust().found(place, bug);
     if (!isRolledBack(rule, deploy)) {
       note(bug, expected, actual);
     }
     return Optional.of(bug);
+  }
+
+  /**
+   * Whether a bug first showed, on new input, under a version that did declare its changes, when an
+   * earlier version had declared none. It may have lain dormant since that one.
+   */
+  boolean mayBeOlder(Bug bug) {
+    App app = bug.rule().app();
+    return !witnessed.contains(bug)
+        && !past.rulebook().changedBy(bug.since()).isEmpty()
+        && app.deploys().stream()
+            .filter(deploy -> !app.isFirst(deploy) && deploy.time() < bug.since().time())
+            .anyMatch(deploy -> past.rulebook().changedBy(deploy).isEmpty());
   }
 
   boolean isRolledBack(Rulebook.Named rule, Change.Deploy deploy) {
@@ -137,7 +152,7 @@ final class Bugs {
     if (actual == null) {
       past.distrust().omitted(bug, requireNonNull(expected).fact());
     } else {
-      past.distrust().conductOf(bug).added();
+      past.distrust().added(bug);
     }
   }
 
@@ -251,11 +266,17 @@ final class Bugs {
       reads.both(() -> before.at(place), () -> expected(apps, place, before, new HashSet<>()));
       Set<String> then =
           difference(expected(apps, place, before, new HashSet<>()), before.at(place));
-      if (Collections.disjoint(then, difference)) {
+      if (Collections.disjoint(then, difference) || isOfOtherApp(before.at(place), app)) {
         break;
       }
     }
     return deploys.get(index);
+  }
+
+  private boolean isOfOtherApp(@Nullable Fact fact, App app) {
+    StateRecord record = past.recordOf(fact);
+    Rulebook.Named maker = record == null ? null : past.rulebook().ruleOf(record);
+    return maker != null && !maker.app().equals(app);
   }
 
   private static Set<String> difference(@Nullable Derivation expected, @Nullable Fact actual) {

@@ -58,7 +58,7 @@ final class Case {
     Audit audit = new Audit(past, bugs, recent);
     trials = new Trials(past, incident, explorer);
     search = new CauseSearch(past, trials, audit, recent);
-    doubts = new Doubts(past, trials, explorer, audit);
+    doubts = new Doubts(past, trials, bugs, explorer, audit);
   }
 
   /** Where a broken rule's conduct had to be guessed, the opposite guess must name the same. */
@@ -103,7 +103,10 @@ final class Case {
       return Findings.none(lacking);
     }
     if (solution.causes().isEmpty()) {
-      return Findings.none(List.copyOf(reads.complete(() -> missing(solution))));
+      Findings none = Findings.none(List.copyOf(reads.complete(() -> missing(solution))));
+      // With nothing missing, a rule that is known to be untrue may be why no replay ended the
+      // loss.
+      return none.missing().isEmpty() ? doubting(none, doubts.brokenApps()) : none;
     }
     long firstState = reads.complete(this::firstStateUntil);
     boolean neverWorked =

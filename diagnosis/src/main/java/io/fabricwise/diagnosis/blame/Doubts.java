@@ -29,12 +29,14 @@ import java.util.TreeSet;
 final class Doubts {
   private final Past past;
   private final Trials trials;
+  private final Bugs bugs;
   private final Audit audit;
   private final UncitedAbsences absences;
 
-  Doubts(Past past, Trials trials, Explorer explorer, Audit audit) {
+  Doubts(Past past, Trials trials, Bugs bugs, Explorer explorer, Audit audit) {
     this.past = past;
     this.trials = trials;
+    this.bugs = bugs;
     this.audit = audit;
     absences = new UncitedAbsences(past, explorer, audit);
   }
@@ -47,7 +49,9 @@ final class Doubts {
   SortedSet<String> about(Solution solution, List<Trial.Undo> named) {
     SortedSet<String> apps = new TreeSet<>();
     for (Bug bug : past.distrust().bugs()) {
-      if (absences.mayHideACause(bug, solution)
+      boolean blamed = named.stream().anyMatch(undo -> undo.change().equals(bug.since()));
+      if ((blamed ? bugs.mayBeOlder(bug) : getsNewInputs(bug, solution))
+          || absences.mayHideACause(bug, solution)
           || solution.proofs().stream().anyMatch(proof -> addsUnseen(bug, proof.world()))) {
         apps.add(bug.rule().app().device());
       }
@@ -70,6 +74,12 @@ final class Doubts {
                 }
               });
     }
+    return apps;
+  }
+
+  SortedSet<String> brokenApps() {
+    SortedSet<String> apps = new TreeSet<>();
+    past.distrust().bugs().forEach(bug -> apps.add(bug.rule().app().device()));
     return apps;
   }
 
@@ -113,6 +123,16 @@ final class Doubts {
     return apps;
   }
 
+  /** Whether a rule that adds tuples of its own is given more to work on by an undo. */
+  private boolean getsNewInputs(Bug bug, Solution solution) {
+    DeclaredRule rule = bug.rule().current();
+    return rule != null
+        && past.distrust().conductOf(bug).adds()
+        && solution.proofs().stream()
+            .flatMap(proof -> proof.world().countedOn().values().stream())
+            .anyMatch(places -> rule.reads(places.first().key().relation()));
+  }
+
   /**
    * Whether a rule that adds entries of its own writes to a switch that only the replay has alive.
    */
@@ -126,12 +146,13 @@ final class Doubts {
   }
 
   /**
-   * Whether an app's new version has never shown what it does with a rule, for a key that another
+   * Whether an app's new version declared nothing and has written nothing beside a key that another
    * app's bug held all the while. A second bug on that key would have left no record.
    */
   private boolean isShadowed(Rulebook.Named rival, Place place, World world) {
     return audit.untried(rival, world).stream()
-        .filter(deploy -> deploy.earlier() == 0)
+        .filter(deploy -> deploy.earlier() == 0 && past.rulebook().changedBy(deploy).isEmpty())
+        .filter(deploy -> !bugs.isRolledBack(rival, deploy))
         .anyMatch(
             deploy -> {
               Query all = new Query(place.device(), place.key().relation(), KeyFilter.ALL);
@@ -139,7 +160,8 @@ final class Doubts {
                   .reads()
                   .complete(() -> past.moment().versions(all, deploy.time(), false))
                   .stream()
-                  .noneMatch(record -> rival.equals(past.rulebook().ruleOf(record)));
+                  .map(past.rulebook()::ruleOf)
+                  .noneMatch(rule -> rule != null && rule.app().equals(rival.app()));
             });
   }
 }

@@ -92,7 +92,7 @@ final class Arbiter {
         () -> both[0] = past.derive(Rulebook.inForce(rules), place, recorded, record),
         () -> both[1] = past.derive(Rulebook.without(undone, rules), place, replayed, record));
     Derivation was = both[0];
-    Derivation derived = reliable(both[1], was, rules);
+    Derivation derived = reliable(both[1], actual == null ? null : was, rules);
     Fact now = derived == null ? null : derived.fact();
     if (was != null && now == null && record != null && isHeldByABug(record, was)) {
       return actual;

@@ -48,8 +48,11 @@ public final class Conduct {
     return adds;
   }
 
-  public void added() {
+  /** Returns whether this is news. */
+  boolean added() {
+    boolean news = !adds;
     adds = true;
+    return news;
   }
 
   /** Returns whether this is news. */
@@ -71,7 +74,13 @@ public final class Conduct {
     return ofAnyKept.size() > known && !ofAnyOmitted.isEmpty();
   }
 
+  /** A rule that adds tuples of its own may also spoil one that it does not leave out. */
   Forecast of(Fact fact) {
+    Forecast forecast = byLikeness(fact);
+    return adds && forecast == Forecast.DERIVED ? Forecast.UNKNOWN : forecast;
+  }
+
+  private Forecast byLikeness(Fact fact) {
     if (ofAnyOmitted.isEmpty()) {
       return Forecast.DERIVED;
     }

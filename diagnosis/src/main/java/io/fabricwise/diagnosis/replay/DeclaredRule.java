@@ -86,6 +86,11 @@ public final class DeclaredRule {
     return compiled.rule().aggregates();
   }
 
+  public boolean reads(String relation) {
+    return compiled.rule().reads().stream()
+        .anyMatch(read -> read.atom().relation().equals(relation));
+  }
+
   boolean negates(int atom) {
     return compiled.rule().reads().get(atom) instanceof Literal.Absent;
   }

@@ -2,6 +2,7 @@ package io.fabricwise.diagnosis.replay;
 
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -9,9 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.SortedSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -19,7 +18,13 @@ import java.util.TreeSet;
  * made before it last grew is out of date.
  */
 public final class Distrust {
-  private final SortedMap<Place, Bug> bugs = new TreeMap<>();
+  private static final Comparator<Bug> ORDER =
+      Comparator.comparing(Bug::since, Change.ORDER)
+          .thenComparing(bug -> bug.rule().app().device())
+          .thenComparing(bug -> bug.rule().name());
+
+  private final SortedSet<Bug> bugs = new TreeSet<>(ORDER);
+  private final Map<Place, Set<Change>> blamed = new HashMap<>();
   private final SortedSet<Place> places = new TreeSet<>();
   private final Set<String> relations = new HashSet<>();
   private final Map<Bug, Conduct> conduct = new HashMap<>();
@@ -34,16 +39,23 @@ public final class Distrust {
 
   /** A key shows a bug. */
   public void found(Place place, Bug bug) {
-    if (!bugs.containsValue(bug)) {
+    if (bugs.add(bug)) {
       revision++;
     }
-    bugs.put(place, bug);
+    blamed.computeIfAbsent(place, _ -> new HashSet<>()).add(bug.since());
     unexplained(place);
   }
 
   /** The app lacks a tuple that the rule's text derives. */
   public void omitted(Bug bug, Fact fact) {
     if (conductOf(bug).omitted(fact)) {
+      revision++;
+    }
+  }
+
+  /** The app holds a tuple that the rule's text does not derive. */
+  public void added(Bug bug) {
+    if (conductOf(bug).added()) {
       revision++;
     }
   }
@@ -56,7 +68,7 @@ public final class Distrust {
   }
 
   public List<Bug> bugs() {
-    return bugs.values().stream().distinct().toList();
+    return List.copyOf(bugs);
   }
 
   public Conduct conductOf(Bug bug) {
@@ -93,7 +105,7 @@ public final class Distrust {
 
   /** The rules that a deploy broke without declaring it. */
   public List<Rulebook.Named> brokenBy(Change change) {
-    return bugs.values().stream()
+    return bugs.stream()
         .filter(bug -> change.equals(bug.since()))
         .map(Bug::rule)
         .distinct()
@@ -104,7 +116,7 @@ public final class Distrust {
   public List<Change.Deploy> breakersOf(Rulebook.Named rule) {
     return bugs.isEmpty()
         ? List.of()
-        : bugs.values().stream()
+        : bugs.stream()
             .filter(bug -> bug.rule().equals(rule))
             .map(Bug::since)
             .distinct()
@@ -149,13 +161,13 @@ public final class Distrust {
   }
 
   boolean isBroken(Rulebook.Named rule) {
-    return bugs.values().stream().anyMatch(bug -> bug.rule().equals(rule));
+    return bugs.stream().anyMatch(bug -> bug.rule().equals(rule));
   }
 
   /** Whether a key is known to be wrong because of some other deploy than these. */
   boolean blamesOther(Place place, Set<Change> undone) {
-    Bug bug = bugs.get(place);
-    return bug != null && !undone.contains(bug.since());
+    Set<Change> deploys = blamed.get(place);
+    return deploys != null && Collections.disjoint(deploys, undone);
   }
 
   Set<String> relations() {

@@ -102,7 +102,7 @@ final class Lineage {
     }
     Fact before = past.rulebook().ruleOf(last) == null ? reissue.at(last) : lastKept(versions);
     if (before == null && last.op().adds()) {
-      before = bySoundRule(last);
+      before = byTheRules(last);
     }
     if (!Objects.equals(Fact.tupleOf(before), last.op().adds() ? last.tuple() : null)) {
       delta.put(Place.of(last), Optional.ofNullable(before));
@@ -114,14 +114,24 @@ final class Lineage {
     }
   }
 
-  /** What the other rules put on a key that a broken one gives up. */
-  private @Nullable Fact bySoundRule(StateRecord record) {
+  /**
+   * What the rules put on a key that a broken one seems to give up. Its own text counts only where
+   * the app got a value wrong, and the undo makes that value the right one.
+   */
+  private @Nullable Fact byTheRules(StateRecord record) {
     String relation = record.tuple().relation();
     Rulebook.Named maker = past.rulebook().ruleOf(record);
     if (maker == null
         || !past.distrust().isBroken(maker)
-        || Forwarding.isWritten(relation)
         || past.rulebook().isRecursive(relation)) {
+      return null;
+    }
+    List<DeclaredRule> own = Rulebook.without(undone, List.of(maker));
+    Fact made = Fact.of(record);
+    if (Derivation.at(past.reads(), own, made.place(), past.moment()) != null
+        && Derivation.agrees(Derivation.at(past.reads(), own, made.place(), world), made)) {
+      return made;
+    } else if (Forwarding.isWritten(relation)) {
       return null;
     }
     List<DeclaredRule> sound =

@@ -91,7 +91,9 @@ public final class World implements State, TableSource {
 
   /** Whether what has been worked out so far rests only on rules that the apps keep to. */
   public boolean isCertain() {
-    return !lineage.guessed() && !rederivation.arbiter().mended();
+    return !lineage.guessed()
+        && !rederivation.arbiter().mended()
+        && countedOn().keySet().stream().noneMatch(past.distrust()::isBroken);
   }
 
   /**

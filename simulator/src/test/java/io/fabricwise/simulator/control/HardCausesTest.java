@@ -21,6 +21,10 @@ class HardCausesTest {
     "11025201, without the failure a sound rule derives what the broken one omits",
     "11009200, an undeclared bug wins the key that a declared one derives",
     "11014093, a lifted shutdown had only kept another route in a full table",
+    "13018191, the bug shows only on switches that the pair does not cross",
+    "13038981, a sound rule derives the very key that the broken one omits",
+    "15002560, two undeclared bugs take one key in turn",
+    "15003773, another app with bugs of its own is deployed meanwhile",
     "9001791, the bug hurts for less time than an app has to act",
     "7001503, a second failure would have moved the route in a full table too",
     "11009473, two overlapping failures move the route only once",
@@ -33,6 +37,9 @@ class HardCausesTest {
   @ParameterizedTest(name = "{2}")
   @CsvSource({
     "9001000, app-topology, a second bug on the same key leaves no record",
+    "13040271, app-routing, a broken rule would derive the tuple and others besides",
+    "14041251, app-ecmp, an undo gives new inputs to a rule that adds entries",
+    "10010290, app-routing, a dormant bug may be either of two versions",
     "9001821, app-routing, the real rule may ask for a wider absence",
     "11020311, app-mitigation, a broken rule adds entries and the switch was dead"
   })

@@ -1,0 +1,75 @@
+# Replaying a rule that is not what the app declares
+
+## The problem
+
+Replay runs the declared rules. If an app breaks one, replay is right only where it has noticed. Of 1,000
+generated undeclared mutations, 13 got a wrong answer, and 11 of those said confirmed.
+
+I expected the trouble to be what a hidden rule does with other inputs. That was 2 of the 13. In the rest, the
+bug had not been noticed at all: a failure had already taken away the tuple that the bug omits, so the deploy
+left nothing on the failing branch. Undoing the failure then "restored" the tuple by a rule that no longer ran.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Say incomplete whenever a rule is known to be broken | Not built. It misses those 11, and fails every plain undeclared bug |
+| Say incomplete whenever an app was deployed during the outage | Not built. Deploys near a fault are the commonest decoy |
+| Infer the real rule: try each one-step edit of the text, and keep those that reproduce the record | Not built. It would be the generator's mutations run backwards, so its score would say nothing about real bugs |
+| Read what the deploy did to neighbouring keys, forecast by likeness, and doubt only what could change the answer | Chosen |
+
+A record that a deploy set off, by a rule whose text it left alone, proves a bug wherever it is. There is no
+index from a cause to its effects, so `Audit` samples: the keys around those that the replay made, the next
+records in the app's own log, and the rule's other outputs if those show nothing. `Conduct` keeps what the
+rule left out and what it kept. Where that does not settle a new tuple, the search runs with both guesses,
+and the answer is incomplete only if they differ.
+
+## Results
+
+Undeclared mutations, each row on seeds that its build had not seen:
+
+| Build | Incidents | Wrong | Incomplete |
+|---|---|---|---|
+| Before | 1,000 | 13 | 0 |
+| Samples only where the replay made a tuple | 2,000 | 15 | 20 |
+| Also elsewhere and in the app's log; a rule that adds tuples is not forecast | 2,000 | 3 | 17 |
+
+The first fix left 1 wrong of the 1,000 seeds that it was made on, and then 15 of 2,000 fresh ones. Only
+fresh seeds told me anything. Of the last three, one was a loss of 10 ms taken for a transient, one is now
+incomplete, and one changed no record.
+
+## Cost
+
+Reads for one question on 512 switches, with three apps deployed 1.5 s before the fault or 0.5 s after it:
+
+| Fault | Deploys before, old and new build | Deploys after, old | Deploys after, new |
+|---|---|---|---|
+| A deny | 640 selects, 598 rows | 640; 600 | 640; 600 |
+| A deleted announcement | 607; 577 | 607; 574 | 622; 1,163 |
+| A dead ToR | 688; 623 | 689; 626 | 1,845; 14,569 |
+
+## What stays wrong
+
+A bug that changed no record: about 1 in 1,000 undeclared mutations (seeds 11026371, 13015671, 13040151
+and 14041461). The simulator's harmless deploys re-issue some entries and its buggy ones do not, so a
+silent deploy could be doubted. I did not, because a controller that sends only differences is always
+silent, and so is the simulator on switches that no question starts from.
+
+One such case is doubted all the same: a second app's bug on the key that a first one holds (seed 9001000).
+At first any rule that had not fired since its deploy was enough, which made 3 of 4,000 mixed incidents
+needlessly incomplete. Now the whole app must have declared nothing and written nothing to that relation.
+
+A dormant bug is blamed on the version under which it first shows. An earlier version may have had it, but
+doubting that would make every such bug incomplete in an app with two deploys. It is doubted only when the
+later version declared its changes and the earlier one did not.
+
+## Full tables
+
+These were a larger source of wrong answers: 7 of 500 incidents of that kind, and then no wrong cause in 600.
+
+- A failure that was on when the table filled was no candidate, since only its repair moved the route.
+- The route was replayed only at moments when it moved in the record. With two overlapping failures it moves
+  at others, and an undone failure shows which inputs matter only while it lasts.
+- One change is several records. Judged between two of them, a route met half-updated next hops: 4 of
+  2,000 in `RandomCausesTest`, whose records are a microsecond apart. The generator, whose are simultaneous,
+  never showed it. Records within 0.5 ms now count as one change.

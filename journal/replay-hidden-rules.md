@@ -58,6 +58,8 @@ silent, and so is the simulator on switches that no question starts from.
 One such case is doubted all the same: a second app's bug on the key that a first one holds (seed 9001000).
 At first any rule that had not fired since its deploy was enough, which made 3 of 4,000 mixed incidents
 needlessly incomplete. Now the whole app must have declared nothing and written nothing to that relation.
+It is not doubted within one app, or for a deploy from before the loss (seeds 16008280 and 16003870, 2 of
+500 incidents with several faults): a harmless later version of a buggy app looks just the same.
 
 A dormant bug is blamed on the version under which it first shows. An earlier version may have had it, but
 doubting that would make every such bug incomplete in an app with two deploys. It is doubted only when the

@@ -91,7 +91,11 @@ final class Audit {
     for (Trial proof : proofs) {
       World world = proof.world();
       Map<Rulebook.Named, Collection<Place>> trusted = new LinkedHashMap<>(world.countedOn());
-      world.rivals().forEach((rival, place) -> trusted.putIfAbsent(rival, List.of(place)));
+      world
+          .rivals()
+          .forEach(
+              (rival, freed) ->
+                  trusted.putIfAbsent(rival, freed.stream().map(Fact::place).toList()));
       trusted.forEach(
           (rule, places) ->
               untried(rule, world)
@@ -260,6 +264,12 @@ final class Audit {
     Distrust.Bug suspected = new Distrust.Bug(sample.rule(), deploy);
     if (judge(changes, deploy).contains(suspected) && !bugs.isRolledBack(sample.rule(), deploy)) {
       dropped.forEach(fact -> past.distrust().omitted(suspected, fact));
+    }
+    if (past.distrust().conductOf(suspected).adds()) {
+      changes.stream()
+          .filter(record -> record.op().adds())
+          .filter(record -> sample.rule().equals(past.rulebook().ruleOf(record)))
+          .forEach(record -> past.distrust().added(suspected, Fact.of(record)));
     }
     // A switch that was dead or cut off has not shown what the deploy did to it.
     if (after.unknown(requireNonNull(sample.keys().device()), deploy.time()).isEmpty()) {

@@ -152,7 +152,7 @@ final class Bugs {
     if (actual == null) {
       past.distrust().omitted(bug, requireNonNull(expected).fact());
     } else {
-      past.distrust().added(bug);
+      past.distrust().added(bug, actual);
     }
   }
 

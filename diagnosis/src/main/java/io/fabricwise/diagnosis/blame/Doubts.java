@@ -6,6 +6,7 @@ import io.fabricwise.diagnosis.replay.App;
 import io.fabricwise.diagnosis.replay.Change;
 import io.fabricwise.diagnosis.replay.DeclaredRule;
 import io.fabricwise.diagnosis.replay.Distrust.Bug;
+import io.fabricwise.diagnosis.replay.Fact;
 import io.fabricwise.diagnosis.replay.Forwarding;
 import io.fabricwise.diagnosis.replay.Past;
 import io.fabricwise.diagnosis.replay.Place;
@@ -16,6 +17,7 @@ import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.rules.forwarding.Entry;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -68,8 +70,8 @@ final class Doubts {
           .world()
           .rivals()
           .forEach(
-              (rival, place) -> {
-                if (isShadowed(rival, place, proof.world())) {
+              (rival, freed) -> {
+                if (freed.stream().anyMatch(fact -> mayTakeOver(rival, fact, proof.world()))) {
                   apps.add(rival.app().device());
                 }
               });
@@ -143,6 +145,19 @@ final class Doubts {
         && !world.undone().contains(bug.since())
         && past.distrust().conductOf(bug).adds()
         && audit.outputs(rule).stream().anyMatch(place -> world.revives(place.device()));
+  }
+
+  /** Whether a second bug may lie under a tuple that an undone one had made. */
+  private boolean mayTakeOver(Rulebook.Named rival, Fact freed, World world) {
+    if (audit.untried(rival, world).isEmpty()
+        || past.reads().complete(() -> world.at(freed.place()) != null)) {
+      return false;
+    }
+    return past.distrust().breakersOf(rival).stream()
+            .filter(deploy -> past.distrust().conductOf(new Bug(rival, deploy)).mayAdd(freed))
+            .anyMatch(deploy -> audit.untried(rival, world).contains(deploy))
+        || (Collections.disjoint(rival.app().deploys(), world.undone())
+            && isShadowed(rival, freed.place(), world));
   }
 
   /**

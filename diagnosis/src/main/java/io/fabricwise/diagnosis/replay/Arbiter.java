@@ -9,6 +9,7 @@ import io.fabricwise.model.Value;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,7 +28,7 @@ final class Arbiter {
   private final Set<Rulebook.Named> toMend;
 
   private final Map<Rulebook.Named, SortedSet<Place>> countedOn = new LinkedHashMap<>();
-  private final Map<Rulebook.Named, Place> rivals = new LinkedHashMap<>();
+  private final Map<Rulebook.Named, Set<Fact>> rivals = new LinkedHashMap<>();
   private boolean mended;
 
   /**
@@ -52,7 +53,7 @@ final class Arbiter {
     return countedOn;
   }
 
-  Map<Rulebook.Named, Place> rivals() {
+  Map<Rulebook.Named, Set<Fact>> rivals() {
     return rivals;
   }
 
@@ -71,7 +72,7 @@ final class Arbiter {
   @Nullable Fact decide(Place place, Set<App> apps, @Nullable Fact actual) {
     Fact now = byTheRules(place, apps, actual);
     return now == null && actual != null && !Forwarding.RELATIONS.contains(place.key().relation())
-        ? uncovered(actual, apps)
+        ? uncovered(actual)
         : now;
   }
 
@@ -173,23 +174,22 @@ final class Arbiter {
     return tuple.equals(actual.tuple()) ? actual : new Fact(actual.device(), tuple, null);
   }
 
-  /** What another app's broken rule had put on a key before an undone deploy took the key over. */
-  private @Nullable Fact uncovered(Fact gone, Set<App> makers) {
+  /** What a broken rule had put on a key before an undone deploy took the key over. */
+  private @Nullable Fact uncovered(Fact gone) {
     Place place = gone.place();
-    if (past.rulebook().deriving(place.key().relation()).stream()
-        .noneMatch(
-            named -> !Collections.disjoint(named.deploys(), undone) || toMend.contains(named))) {
+    List<Rulebook.Named> all = past.rulebook().deriving(place.key().relation());
+    if (all.stream().noneMatch(this::isUndone)) {
       return null;
     }
     List<Rulebook.Named> others =
-        past.rulebook().deriving(place.key().relation()).stream()
-            .filter(named -> !makers.contains(named.app()))
+        all.stream()
+            .filter(named -> !isUndone(named))
             .filter(
                 named ->
                     Rulebook.inForce(List.of(named)).stream()
                         .anyMatch(rule -> Join.of(reads, rule, place.query()) != null))
             .toList();
-    others.forEach(named -> rivals.putIfAbsent(named, place));
+    others.forEach(named -> rivals.computeIfAbsent(named, _ -> new LinkedHashSet<>()).add(gone));
     StateRecord record =
         others.stream().anyMatch(past.distrust()::isBroken) ? past.recordOf(gone) : null;
     StateRecord displaced = record == null ? null : past.previous(record);
@@ -203,5 +203,9 @@ final class Arbiter {
             && past.distrust().isBroken(rule)
             && Collections.disjoint(past.distrust().breakersOf(rule), undone);
     return stands ? Fact.of(displaced) : null;
+  }
+
+  private boolean isUndone(Rulebook.Named rule) {
+    return toMend.contains(rule) || !Collections.disjoint(rule.deploys(), undone);
   }
 }

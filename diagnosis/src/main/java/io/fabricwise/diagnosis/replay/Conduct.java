@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.replay;
 
+import io.fabricwise.model.Prefix;
 import io.fabricwise.model.Value;
 import java.util.Collection;
 import java.util.Collections;
@@ -31,7 +32,7 @@ public final class Conduct {
 
   private final Set<Fact> omitted = new LinkedHashSet<>();
   private final Set<Fact> kept = new LinkedHashSet<>();
-  private boolean adds;
+  private final Set<Fact> added = new LinkedHashSet<>();
 
   Conduct() {}
 
@@ -45,14 +46,29 @@ public final class Conduct {
 
   /** Whether the app has also derived a tuple that the text does not. */
   public boolean adds() {
-    return adds;
+    return !added.isEmpty();
   }
 
-  /** Returns whether this is news. */
-  boolean added() {
-    boolean news = !adds;
-    adds = true;
-    return news;
+  /**
+   * Whether the tuples that the app added surround this one: the same for the same addresses on
+   * another switch, say, or for several other addresses here.
+   */
+  public boolean mayAdd(Fact fact) {
+    int otherAddresses = 0;
+    for (Fact other : added) {
+      Set<Trait> apart = traits(fact);
+      apart.removeAll(traits(other));
+      if (apart.size() == 1
+          && (!(apart.iterator().next().value() instanceof Prefix) || ++otherAddresses > 1)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether this is the first. */
+  boolean added(Fact fact) {
+    return added.add(fact) && added.size() == 1;
   }
 
   /** Returns whether this is news. */
@@ -77,7 +93,7 @@ public final class Conduct {
   /** A rule that adds tuples of its own may also spoil one that it does not leave out. */
   Forecast of(Fact fact) {
     Forecast forecast = byLikeness(fact);
-    return adds && forecast == Forecast.DERIVED ? Forecast.UNKNOWN : forecast;
+    return adds() && forecast == Forecast.DERIVED ? Forecast.UNKNOWN : forecast;
   }
 
   private Forecast byLikeness(Fact fact) {

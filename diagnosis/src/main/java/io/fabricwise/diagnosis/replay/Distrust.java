@@ -54,8 +54,8 @@ public final class Distrust {
   }
 
   /** The app holds a tuple that the rule's text does not derive. */
-  public void added(Bug bug) {
-    if (conductOf(bug).added()) {
+  public void added(Bug bug, Fact fact) {
+    if (conductOf(bug).added(fact)) {
       revision++;
     }
   }
@@ -116,11 +116,7 @@ public final class Distrust {
   public List<Change.Deploy> breakersOf(Rulebook.Named rule) {
     return bugs.isEmpty()
         ? List.of()
-        : bugs.stream()
-            .filter(bug -> bug.rule().equals(rule))
-            .map(Bug::since)
-            .distinct()
-            .toList();
+        : bugs.stream().filter(bug -> bug.rule().equals(rule)).map(Bug::since).distinct().toList();
   }
 
   /**

@@ -119,8 +119,8 @@ public final class World implements State, TableSource {
     return Collections.unmodifiableMap(rederivation.arbiter().countedOn());
   }
 
-  /** Other apps' rules that could derive a key which an undone deploy has given up. */
-  public Map<Rulebook.Named, Place> rivals() {
+  /** The tuples that undone deploys have given up, by the other rules that could derive them. */
+  public Map<Rulebook.Named, Set<Fact>> rivals() {
     return Collections.unmodifiableMap(rederivation.arbiter().rivals());
   }
 

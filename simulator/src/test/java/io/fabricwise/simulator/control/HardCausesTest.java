@@ -25,6 +25,7 @@ class HardCausesTest {
     "13038981, a sound rule derives the very key that the broken one omits",
     "15002560, two undeclared bugs take one key in turn",
     "15003773, another app with bugs of its own is deployed meanwhile",
+    "16005070, a declared bug takes a key from an undeclared one of the same app",
     "9001791, the bug hurts for less time than an app has to act",
     "7001503, a second failure would have moved the route in a full table too",
     "11009473, two overlapping failures move the route only once",
@@ -40,6 +41,7 @@ class HardCausesTest {
     "13040271, app-routing, a broken rule would derive the tuple and others besides",
     "14041251, app-ecmp, an undo gives new inputs to a rule that adds entries",
     "10010290, app-routing, a dormant bug may be either of two versions",
+    "16007200, app-routing, a later bug made the same tuple for the other racks of the pod",
     "9001821, app-routing, the real rule may ask for a wider absence",
     "11020311, app-mitigation, a broken rule adds entries and the switch was dead"
   })

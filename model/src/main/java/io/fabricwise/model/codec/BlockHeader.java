@@ -55,10 +55,22 @@ public record BlockHeader(StreamKind kind, long from, long to, int count, long[]
     return read(block, body(block));
   }
 
-  /** A block's {@link #to}, without the cost of decoding its directory. Checks its checksum. */
-  public static long endOf(byte[] block) {
-    Bits.In in = body(block);
-    return in.number() + in.number();
+  /** The numbers that come before a block's directory. They lie in its first {@link #BYTES}. */
+  public record Summary(long from, long to, int count, int pairs) {
+    public static final int BYTES = FIXED_BYTES + 4 * 9;
+
+    /** Of a block that {@link BlockHeader#read} has accepted, at an offset in the array. */
+    public static Summary at(byte[] bytes, int offset) {
+      return read(new Bits.In(bytes, offset + FIXED_BYTES));
+    }
+
+    private static Summary read(Bits.In in) {
+      long from = in.number();
+      long to = from + in.number();
+      require(from >= 0 && to > from, "malformed block: its time span is empty");
+      int count = in.count(MAX_COUNT);
+      return new Summary(from, to, count, in.count(Math.min(count, MAX_PAIRS)));
+    }
   }
 
   static Bits.In body(byte[] block) {
@@ -71,11 +83,8 @@ public record BlockHeader(StreamKind kind, long from, long to, int count, long[]
 
   static BlockHeader read(byte[] block, Bits.In in) {
     StreamKind kind = StreamKind.values()[1 + Bits.within(block[1] - 1L, 1)];
-    long from = in.number();
-    long to = from + in.number();
-    require(from >= 0 && to > from, "malformed block: its time span is empty");
-    int count = in.count(MAX_COUNT);
-    long[] srcSteps = Column.read(in, in.count(Math.min(count, MAX_PAIRS)));
+    Summary summary = Summary.read(in);
+    long[] srcSteps = Column.read(in, summary.pairs());
     int sameSrc = 0;
     for (long step : srcSteps) {
       sameSrc += step == 0 ? 1 : 0;
@@ -93,7 +102,7 @@ public record BlockHeader(StreamKind kind, long from, long to, int count, long[]
               : firstDsts[i - stepped];
       pairs[i] = src << 32 | Bits.within(dst, MAX_RACK);
     }
-    return new BlockHeader(kind, from, to, count, pairs);
+    return new BlockHeader(kind, summary.from(), summary.to(), summary.count(), pairs);
   }
 
   /** Refuses a block of the other kind. */

@@ -57,7 +57,10 @@ class BlockCodecTest {
       assertThat(PacketBlock.read(STREAM, seq, block, pair))
           .isEqualTo(packets.stream().filter(p -> p.flow().pair().equals(pair)).toList());
       BlockHeader header = BlockHeader.read(block);
-      assertThat(BlockHeader.endOf(block)).isEqualTo(header.to());
+      assertThat(BlockHeader.Summary.at(Arrays.copyOf(block, BlockHeader.Summary.BYTES), 0))
+          .isEqualTo(
+              new BlockHeader.Summary(
+                  header.from(), header.to(), header.count(), header.pairs().length));
       assertThat(header.count()).isEqualTo(packets.size());
       assertThat(packets).allMatch(p -> p.time() >= header.from() && p.time() < header.to());
       assertThat(Arrays.stream(header.pairs()).mapToObj(BlockHeader::pairOf))

@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * The protocol's one thread. Its queue has no limit of its own, because each producer has one: the
@@ -19,12 +20,13 @@ final class Loop implements Executor, AutoCloseable {
   private final ConcurrentLinkedQueue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Thread thread = new Thread(this::run, "streams");
   private Runnable tick = () -> {};
-  private Runnable flush = () -> {};
+  private LongSupplier flush = () -> Long.MAX_VALUE;
   private volatile long nextTick = System.nanoTime();
   private volatile boolean parked;
   private volatile boolean closed;
 
-  void start(Runnable tick, Runnable flush, Consumer<Throwable> onFailure) {
+  /** {@code flush} follows each run of tasks, and says in how many nanoseconds it is due again. */
+  void start(Runnable tick, LongSupplier flush, Consumer<Throwable> onFailure) {
     thread.setUncaughtExceptionHandler((_, failure) -> onFailure.accept(failure));
     this.tick = tick;
     this.flush = flush;
@@ -61,10 +63,10 @@ final class Loop implements Executor, AutoCloseable {
       for (int i = 0; i < TASKS_PER_FLUSH && (task = tasks.poll()) != null; i++) {
         task.run();
       }
-      flush.run();
+      long untilFlush = flush.getAsLong();
       parked = true;
       if (tasks.isEmpty()) {
-        LockSupport.parkNanos(nextTick - System.nanoTime());
+        LockSupport.parkNanos(Math.min(untilFlush, nextTick - System.nanoTime()));
       }
       parked = false;
     }

@@ -48,6 +48,7 @@ public final class Node implements AutoCloseable {
   }
 
   private static final int CONNECTION_WINDOW_BYTES = 4 << 20;
+  private static final int HTTP2_FRAME_BYTES = 1 << 20;
 
   private final Loop loop = new Loop();
   private final ExecutorService reader =
@@ -107,7 +108,7 @@ public final class Node implements AutoCloseable {
         },
         () -> {
           streams.flush();
-          links.flush();
+          return links.flush();
         },
         onFailure);
   }
@@ -145,6 +146,7 @@ public final class Node implements AutoCloseable {
             .workerGroup(workers, false)
             .http2InitialConnectionWindowSize(CONNECTION_WINDOW_BYTES)
             .http2InitialStreamWindowSize(CONNECTION_WINDOW_BYTES)
+            .http2MaxFrameSize(HTTP2_FRAME_BYTES)
             .service("/ready", (_, _) -> readiness())
             .service("/live", (_, _) -> liveness());
     gate.guard(http);

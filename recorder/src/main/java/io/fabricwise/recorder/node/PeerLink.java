@@ -9,6 +9,7 @@ import io.fabricwise.wire.peer.PeerMessage;
 import io.grpc.ManagedChannel;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One connection to one peer, with a bounded queue in front. Confined to the loop, which it never
  * blocks: what the peer does not take is dropped, and made up for by catching up.
+ *
+ * <p>An envelope costs two wake-ups and a system call at each end, however little it holds. So the
+ * messages of rounds wait until the last envelope is {@code spacing} old, and go together.
  */
 final class PeerLink implements AutoCloseable {
   static final int VERSION = 1;
@@ -27,12 +31,16 @@ final class PeerLink implements AutoCloseable {
   private final String self;
   private final ManagedChannel channel;
   private final Executor loop;
+  private final long spacingNanos;
   private final ArrayDeque<PeerMessage> queue = new ArrayDeque<>();
   private long queuedBytes;
+  private boolean urgent;
+  private long nextEnvelopeAt = System.nanoTime();
   private @Nullable Call call;
   private long retryAt = Long.MIN_VALUE;
 
-  PeerLink(String self, ManagedChannel channel, Executor loop) {
+  PeerLink(String self, ManagedChannel channel, Executor loop, Duration spacing) {
+    spacingNanos = spacing.toNanos();
     this.self = self;
     this.channel = channel;
     this.loop = loop;
@@ -44,6 +52,7 @@ final class PeerLink implements AutoCloseable {
     }
     queue.add(message);
     queuedBytes += message.getSerializedSize();
+    urgent |= !(message.hasPropose() || message.hasVotes() || message.hasConfirm());
     return true;
   }
 
@@ -57,8 +66,15 @@ final class PeerLink implements AutoCloseable {
     }
   }
 
-  /** Writes what is queued, as far as the peer's window allows. */
-  void flush() {
+  /**
+   * Writes what is due, as far as the peer's window allows. Returns the nanoseconds until more is.
+   */
+  long flush(long nanos) {
+    if (queue.isEmpty()) {
+      return Long.MAX_VALUE;
+    } else if (!urgent && queuedBytes < ENVELOPE_BYTES && nextEnvelopeAt - nanos > 0) {
+      return nextEnvelopeAt - nanos;
+    }
     ClientCallStreamObserver<Envelope> out = call == null ? null : call.out;
     while (out != null && !queue.isEmpty() && out.isReady()) {
       Envelope.Builder envelope = Envelope.newBuilder().setVersion(VERSION).setFrom(self);
@@ -67,7 +83,10 @@ final class PeerLink implements AutoCloseable {
         envelope.addMessages(queue.removeFirst());
       }
       out.onNext(envelope.build());
+      nextEnvelopeAt = nanos + spacingNanos;
     }
+    urgent &= !queue.isEmpty();
+    return Long.MAX_VALUE;
   }
 
   /** Starts a new connection. A machine that lost power never closes the old one. */
@@ -96,7 +115,8 @@ final class PeerLink implements AutoCloseable {
     @Override
     public void beforeStart(ClientCallStreamObserver<Envelope> stream) {
       out = stream;
-      stream.setOnReadyHandler(() -> loop.execute(PeerLink.this::flush));
+      // The loop flushes after every task.
+      stream.setOnReadyHandler(() -> loop.execute(() -> {}));
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.fabricwise.recorder.streams.Network;
 import io.fabricwise.recorder.streams.Network.Link;
 import io.fabricwise.recorder.streams.Streams;
 import io.fabricwise.wire.peer.PeerMessage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -58,7 +59,7 @@ final class PeerLinks implements Network, AutoCloseable {
           peer.name(),
           name ->
               Stream.of(Link.values())
-                  .map(_ -> new PeerLink(self, Channels.open(now, name), loop))
+                  .map(link -> new PeerLink(self, Channels.open(now, name), loop, spacing(link)))
                   .toList());
     }
     all.clear();
@@ -87,8 +88,18 @@ final class PeerLinks implements Network, AutoCloseable {
     all.forEach(link -> link.tick(now));
   }
 
-  void flush() {
-    all.forEach(PeerLink::flush);
+  /** Returns the nanoseconds until a link has more to write. */
+  long flush() {
+    long now = System.nanoTime();
+    long wait = Long.MAX_VALUE;
+    for (PeerLink link : all) {
+      wait = Math.min(wait, link.flush(now));
+    }
+    return wait;
+  }
+
+  private static Duration spacing(Link link) {
+    return Duration.ofMillis(link == Link.PACKETS ? 10 : 2);
   }
 
   @Override

@@ -141,7 +141,7 @@ final class Sealer {
         blocks.add(view.tail().entry(seq));
       }
       if (blocks.isEmpty()
-          || blocks.stream().mapToLong(block -> BlockHeader.read(block).count()).sum()
+          || blocks.stream().mapToLong(block -> BlockHeader.Summary.at(block, 0).count()).sum()
               > PairSeries.MAX_ROWS) {
         return 0;
       }
@@ -175,10 +175,10 @@ final class Sealer {
     long to = 0;
     long pairs = 0;
     for (long seq = first; seq <= last; seq++) {
-      BlockHeader header = BlockHeader.read(tail.entry(seq));
+      BlockHeader.Summary header = BlockHeader.Summary.at(tail.bytes(), tail.start(seq));
       from = Math.min(from, header.from());
       to = Math.max(to, header.to());
-      pairs += header.pairs().length;
+      pairs += header.pairs();
     }
     return new Summary(from, to, pairs);
   }

@@ -6,7 +6,6 @@ import static io.fabricwise.model.Times.SECOND;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.Times;
-import io.fabricwise.model.codec.Wire;
 import io.fabricwise.wire.Batch;
 import io.fabricwise.wire.Kind;
 import io.fabricwise.wire.Refusal;
@@ -17,7 +16,6 @@ final class BatchCheck {
   private static final long MAX_AHEAD = SECOND;
   private static final long MAX_NUMBER = 999_999_999_999_999_999L;
 
-  private final Wire.Out scratch = new Wire.Out();
   private final long clusterTime;
 
   BatchCheck(long clusterTime) {
@@ -31,7 +29,7 @@ final class BatchCheck {
       checkHeader(batch);
       boolean state = batch.getKind() == Kind.KIND_STATE;
       for (long previous = batch.getBegan(); index < batch.getEntriesCount(); index++) {
-        long time = Entries.check(batch, index, scratch);
+        long time = Entries.check(batch, index);
         checkNotAhead(time);
         if (state && time < previous) {
           throw new BadInputException(

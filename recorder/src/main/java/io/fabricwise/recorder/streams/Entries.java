@@ -9,12 +9,10 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.codec.BlockHeader;
 import io.fabricwise.model.codec.RecordCodec;
-import io.fabricwise.model.codec.Wire;
 import io.fabricwise.model.packet.Counts;
 import io.fabricwise.recorder.store.Mark;
 import io.fabricwise.rules.forwarding.Pipeline;
 import io.fabricwise.wire.Batch;
-import java.util.Arrays;
 
 /** What the protocol needs to know about the bytes that it copies. */
 final class Entries {
@@ -26,7 +24,7 @@ final class Entries {
    * @return a record's time; 0 for a block, whose span may reach past the present
    * @throws BadInputException if it is malformed
    */
-  static long check(Batch batch, int index, Wire.Out scratch) {
+  static long check(Batch batch, int index) {
     byte[] entry = batch.getEntries(index).toByteArray();
     return switch (Wires.kind(batch.getKind())) {
       case STATE -> {
@@ -34,7 +32,8 @@ final class Entries {
             new RecordId(batch.getDevice(), batch.getIncarnation(), batch.getFirstSeq() + index);
         StateRecord record = RecordCodec.decode(id, entry);
         Pipeline.standard().checkKey(record.tuple().shape());
-        yield checkRecord(record, entry, scratch);
+        require(record.op() != Op.EXPIRED, "malformed entry: unknown op");
+        yield record.time();
       }
       case COUNTS, PACKETS -> {
         require(
@@ -48,9 +47,9 @@ final class Entries {
   /** The earliest mark that would claim that all of this entry is already written. */
   static long coveredFrom(StreamKind kind, ByteString entry) {
     return switch (kind) {
-      case STATE -> RecordCodec.time(entry.toByteArray());
-      case COUNTS -> BlockHeader.endOf(entry.toByteArray()) + Counts.GRACE_MICROS;
-      case PACKETS -> BlockHeader.endOf(entry.toByteArray()) - 1;
+      case STATE -> RecordCodec.time(front(entry));
+      case COUNTS -> BlockHeader.Summary.at(front(entry), 0).to() + Counts.GRACE_MICROS;
+      case PACKETS -> BlockHeader.Summary.at(front(entry), 0).to() - 1;
     };
   }
 
@@ -59,20 +58,8 @@ final class Entries {
     return new Mark(seq - 1, kind == StreamKind.STATE ? coveredFrom(kind, entry) - 1 : 0);
   }
 
-  // The store keeps records in columns and encodes them again for a peer, which compares hashes.
-  private static long checkRecord(StateRecord record, byte[] entry, Wire.Out scratch) {
-    require(record.op() != Op.EXPIRED, "malformed entry: unknown op");
-    scratch.clear();
-    RecordCodec.encode(
-        scratch,
-        record.time(),
-        record.op(),
-        record.tuple(),
-        record.rule(),
-        record.causes(),
-        record.source());
-    require(
-        Arrays.equals(scratch.toBytes(), entry), "malformed entry: it is not in its shortest form");
-    return record.time();
+  /** Enough of an entry to hold its times. */
+  private static byte[] front(ByteString entry) {
+    return entry.substring(0, Math.min(entry.size(), BlockHeader.Summary.BYTES)).toByteArray();
   }
 }

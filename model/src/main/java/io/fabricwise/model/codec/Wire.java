@@ -55,8 +55,16 @@ public final class Wire {
 
   /** A growing buffer, for one thread. */
   public static final class Out {
-    private byte[] bytes = new byte[192];
+    private byte[] bytes;
     private int size;
+
+    public Out() {
+      this(192);
+    }
+
+    public Out(int expectedBytes) {
+      bytes = new byte[expectedBytes];
+    }
 
     public int size() {
       return size;

@@ -32,6 +32,10 @@ public final class NodeMain {
   public static void serve(ClusterFolder folder, String name, @Nullable String listen)
       throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> crash(failure));
+    // Both copies of Netty would otherwise take a stack trace for one buffer in 128.
+    System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
+    System.getProperties()
+        .putIfAbsent("io.grpc.netty.shaded.io.netty.leakDetection.level", "disabled");
     ClusterFolder.Node address = folder.node(name);
     Restore.checkNotInterrupted(folder, name);
     String configured = folder.config().listen().orElse(address.host());

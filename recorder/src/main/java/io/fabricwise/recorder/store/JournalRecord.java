@@ -23,7 +23,7 @@ enum JournalRecord {
   NOTE;
 
   private Wire.Out begin(int stream) {
-    Wire.Out out = new Wire.Out();
+    Wire.Out out = new Wire.Out(48);
     out.unsigned(ordinal());
     out.unsigned(stream);
     return out;

@@ -22,6 +22,10 @@ public final class RelationSet {
     hashes.add(Rows.relationHash(in, bytes));
   }
 
+  int prefetch() {
+    return hashes.contains(1) ? 1 : 0;
+  }
+
   /** Whether these entries bring a new relation that would make more than the limit. */
   public boolean isOverfilledBy(List<ByteString> entries) {
     if (hashes.size() + entries.size() <= LIMIT) {

@@ -139,6 +139,16 @@ final class StoredStream implements StreamLog {
     return relations;
   }
 
+  // Without the lock, which would wait for each load. It is harmless to meet a stale tail.
+  @Override
+  public long prefetch() {
+    return mark.time()
+        + confirmed.mark().time()
+        + id.incarnation()
+        + relations.prefetch()
+        + tail.prefetch();
+  }
+
   @Override
   public synchronized void append(List<ByteString> entries) {
     long before = length;

@@ -69,6 +69,11 @@ public interface StreamLog {
    */
   void append(List<ByteString> entries);
 
+  /** Loads what a write will need into the processor's cache. The result means nothing. */
+  default long prefetch() {
+    return 0;
+  }
+
   /** Replaces the mark. Its time goes back only when an unconfirmed mark is withdrawn. */
   void mark(Mark mark);
 

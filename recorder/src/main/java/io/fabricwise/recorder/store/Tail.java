@@ -107,6 +107,16 @@ final class Tail {
     return slot(seq, POSITION);
   }
 
+  /** Touches where the next entry will go. Safe without the stream's lock. */
+  long prefetch() {
+    byte[] room = bytes;
+    long[] table = slots;
+    int at = size;
+    int slot = count * SLOTS + POSITION;
+    return (at + 128 < room.length ? room[at] + room[at + 64] + room[at + 128] : 0)
+        + (slot < table.length ? table[slot] : 0);
+  }
+
   void add(ByteString entry) {
     int at = end(lastSeq());
     int start = at + CodedOutputStream.computeUInt32SizeNoTag(entry.size());

@@ -8,6 +8,7 @@ import io.fabricwise.model.StreamId;
 import io.fabricwise.recorder.store.Mark;
 import io.fabricwise.recorder.store.StreamLog;
 import io.fabricwise.recorder.store.StreamLog.Confirmed;
+import io.fabricwise.wire.Batch;
 import io.fabricwise.wire.peer.Rank;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,6 +26,9 @@ final class Replica {
   private long size;
   private long writes;
   private long withdrawals;
+
+  @SuppressWarnings("unused") // It keeps the compiler from dropping the loads.
+  private long prefetched;
 
   Replica(Host host) {
     this.host = host;
@@ -55,6 +59,27 @@ final class Replica {
   @Nullable StreamLog find(StreamId id) {
     Device device = devices.get(id.device());
     return device == null ? null : device.find(id.incarnation(), id.kind());
+  }
+
+  /**
+   * Most batches hold a record or two for a stream that has left the processor's cache, and each
+   * would wait for a dozen loads in turn. In these short loops, the loads of many batches overlap.
+   */
+  void prefetch(List<Batch> batches) {
+    @Nullable Device[] found = new Device[batches.size()];
+    for (int i = 0; i < found.length; i++) {
+      found[i] = devices.get(batches.get(i).getDevice());
+    }
+    @Nullable StreamLog[] logs = new StreamLog[found.length];
+    for (int i = 0; i < found.length; i++) {
+      Batch batch = batches.get(i);
+      Device device = found[i];
+      logs[i] =
+          device == null ? null : device.find(batch.getIncarnation(), Wires.kind(batch.getKind()));
+    }
+    for (StreamLog log : logs) {
+      prefetched += log == null ? 0 : log.prefetch();
+    }
   }
 
   /** How many streams it holds. */

@@ -17,13 +17,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Compares this replica's streams with each peer's, a few shards at a time and for ever. The first
  * pass runs at full speed and finds what the node owes; later ones find what it has missed.
  */
 final class Surveyor {
-  private static final int SHARDS_PER_PAGE = 16;
+  private static final int PAGES_PER_PASS = 16;
 
   /** The node cannot vote until the first pass is over, and round trips are slow on cold code. */
   private static final int SHARDS_PER_FIRST_PAGE = 64;
@@ -151,10 +152,12 @@ final class Surveyor {
   /** The next of the shards that this node keeps and the peer holds. */
   private List<Integer> nextPage(String peer, Pass pass) {
     List<ClusterMap.Shard> shards = host.map().shards();
+    Predicate<ClusterMap.Shard> shared =
+        shard -> shard.involves(host.name()) && shard.holders().contains(peer);
+    long size = Math.ceilDiv(shards.stream().filter(shared).count(), PAGES_PER_PASS);
     List<Integer> page = new ArrayList<>();
-    for (int seen = 0; seen < shards.size() && page.size() < SHARDS_PER_PAGE; seen++) {
-      ClusterMap.Shard shard = shards.get(pass.nextShard);
-      if (shard.involves(host.name()) && shard.holders().contains(peer)) {
+    while (page.size() < size) {
+      if (shared.test(shards.get(pass.nextShard))) {
         page.add(pass.nextShard);
       }
       pass.nextShard = (pass.nextShard + 1) % shards.size();

@@ -79,6 +79,7 @@ final class Voter {
       send(from, votes);
       return;
     }
+    replica.prefetch(proposal.getBatchesList());
     Verdict.@Nullable Held[] held = new Verdict.Held[proposal.getBatchesCount()];
     for (int i = 0; i < held.length; i++) {
       Batch batch = proposal.getBatches(i);

@@ -39,6 +39,9 @@ final class Repair {
   /** What the smallest read counts as, since it costs a seek. */
   private static final int LEAST_KIB = 8;
 
+  /** A sleep costs as much CPU as a small read. */
+  private static final int KIB_BETWEEN_WAITS = 512;
+
   private static final long LEAST_REST_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final long LONGEST_REST_NANOS = TimeUnit.DAYS.toNanos(1);
   private static final long STEP_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -55,6 +58,7 @@ final class Repair {
   private final Deque<String> unscrubbed = new ArrayDeque<>();
   private final Set<Damage> unmended = new LinkedHashSet<>();
 
+  private int unpacedKib;
   private long passNanos;
   private long nextPassAt = System.nanoTime();
   private @Nullable DamagedStoreException beyondMending;
@@ -133,7 +137,11 @@ final class Repair {
     if (Thread.currentThread().isInterrupted()) {
       throw new CancellationException("the node is stopping");
     }
-    pace.acquire(Math.max(LEAST_KIB, bytes >> 10));
+    unpacedKib += Math.max(LEAST_KIB, bytes >> 10);
+    if (unpacedKib >= KIB_BETWEEN_WAITS) {
+      pace.acquire(unpacedKib);
+      unpacedKib = 0;
+    }
   }
 
   private void mendAll() throws IOException, InterruptedException {

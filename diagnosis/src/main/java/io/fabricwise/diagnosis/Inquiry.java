@@ -57,6 +57,8 @@ final class Inquiry {
   /** The way back is broken if it lost packets at one site for all of this time. */
   private static final long WAY_BACK_SPAN = 2 * Times.SECOND;
 
+  private static final long REROUTING = 250 * Times.MILLISECOND;
+
   private final Marks history;
   private final CauseFinder finder;
   private final Question question;
@@ -274,7 +276,7 @@ final class Inquiry {
         && death != null
         && choices.getFirst().tuple().relation().equals(Relations.MEMBER)
         && ancestry.records(List.of(death)).getFirst() instanceof Ancestry.Link.To(StateRecord down)
-        && moment - down.time() < Leak.REROUTING;
+        && moment - down.time() < REROUTING;
   }
 
   private static Verdict verdict(Findings findings, List<Missing> missing) {

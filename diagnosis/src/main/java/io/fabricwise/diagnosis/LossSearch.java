@@ -2,6 +2,9 @@ package io.fabricwise.diagnosis;
 
 import static io.fabricwise.model.Checks.require;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.fabricwise.diagnosis.proof.Ancestry;
 import io.fabricwise.diagnosis.spell.Convergence;
 import io.fabricwise.diagnosis.spell.Marks;
@@ -48,7 +51,11 @@ public final class LossSearch {
   /** The most racks whose every pair is traced. */
   static final int MAX_RACKS = 50;
 
-  private static final int MAX_DIAGNOSES = 3_000;
+  private static final int MAX_DIAGNOSES = 6_000;
+
+  /** By this time routing has usually acted on a failure. */
+  private static final long REROUTED = 100 * Times.MILLISECOND;
+
   private static final Missing TOO_LARGE =
       new Missing(Relations.INVENTORY_DEVICE, Reason.TOO_LARGE);
   private static final Comparator<LossList.Pair> WORST_FIRST =
@@ -61,7 +68,7 @@ public final class LossSearch {
   private record Traced(LossList.Pair pair, List<Long> moments) {}
 
   /** The pairs to trace. Unless they are {@code all}, the worst come first. */
-  private record Plan(Window window, List<RackPair> pairs, boolean all) {}
+  private record Plan(Window window, List<RackPair> pairs, boolean all, List<String> monitors) {}
 
   private final SharedReads history;
   private final List<String> devices;
@@ -105,7 +112,7 @@ public final class LossSearch {
     while (hit.stream().anyMatch(found -> goesOn(plan, pairs, found, limit))) {
       Traced traced = trace(pairs.next(), plan.window()).orElse(null);
       if (traced != null) {
-        List<RootCause> causes = causes(traced, plan.window(), matchers);
+        List<RootCause> causes = causes(traced, plan, matchers);
         for (int i = 0; i < hit.size(); i++) {
           if (causes.stream().anyMatch(matchers.get(i))) {
             hit.get(i).add(traced.pair());
@@ -139,26 +146,17 @@ public final class LossSearch {
             ? roll.racks().keySet().stream()
                 .flatMap(dst -> roll.racks().keySet().stream().map(src -> new RackPair(src, dst)))
             : suspects(roll, from, to);
-    return new Plan(Window.of(from, to), pairs.filter(roll::canAsk).toList(), all);
+    return new Plan(Window.of(from, to), pairs.filter(roll::canAsk).toList(), all, roll.monitors());
   }
 
   /** A switch that was down has no counts to give, and its neighbours count what was sent to it. */
   private Stream<RackPair> suspects(Inventory.Roll roll, long from, long to) {
     Set<String> down =
-        history
-            .<StateRecord>read(
-                roll.monitors().stream()
-                    .map(
-                        monitor ->
-                            new Read.Select(
-                                monitor,
-                                Relations.SWITCH_DOWN,
-                                KeyFilter.ALL,
-                                from - Sweep.DEAD_SWITCH_MARGIN,
-                                to + Sweep.DEAD_SWITCH_MARGIN))
-                    .toList())
-            .stream()
-            .flatMap(result -> result.items().stream())
+        events(
+                roll.monitors(),
+                Relations.SWITCH_DOWN,
+                from - Sweep.DEAD_SWITCH_MARGIN,
+                to + Sweep.DEAD_SWITCH_MARGIN)
             .map(event -> event.tuple().text("device"))
             .collect(Collectors.toSet());
     AllPairs counts = AllPairs.read(history, devices, from, to);
@@ -209,9 +207,10 @@ public final class LossSearch {
   }
 
   /** An answer is about one moment, so each takes a question, until all that is wanted is found. */
-  private List<RootCause> causes(Traced traced, Window window, List<Predicate<RootCause>> wanted) {
+  private List<RootCause> causes(Traced traced, Plan plan, List<Predicate<RootCause>> wanted) {
     List<RootCause> causes = new ArrayList<>();
-    for (long moment : traced.moments()) {
+    Window window = plan.window();
+    for (long moment : converged(traced.moments(), plan)) {
       if (wanted.stream().allMatch(change -> causes.stream().anyMatch(change))) {
         break;
       }
@@ -224,6 +223,37 @@ public final class LossSearch {
       causes.addAll(answer.causes());
     }
     return causes;
+  }
+
+  /**
+   * Moves the moments that closely follow a failure. A replay there would blame it for its
+   * transient.
+   */
+  private List<Long> converged(List<Long> moments, Plan plan) {
+    long since = Times.of(plan.window().since());
+    long until = Times.of(plan.window().until());
+    RangeSet<Long> converging = TreeRangeSet.create();
+    Stream.of(Relations.LINK_DOWN, Relations.SWITCH_DOWN)
+        .flatMap(relation -> events(plan.monitors(), relation, since, until))
+        .filter(event -> event.op().adds())
+        .forEach(event -> converging.add(Range.closedOpen(event.time(), event.time() + REROUTED)));
+    return moments.stream()
+        .map(
+            moment -> {
+              Range<Long> busy = converging.rangeContaining(moment);
+              return busy == null ? moment : Math.min(until, busy.upperEndpoint());
+            })
+        .distinct()
+        .toList();
+  }
+
+  private Stream<StateRecord> events(
+      List<String> monitors, String relation, long since, long until) {
+    List<Read.Select> selects =
+        monitors.stream()
+            .map(monitor -> new Read.Select(monitor, relation, KeyFilter.ALL, since, until))
+            .toList();
+    return history.<StateRecord>read(selects).stream().flatMap(result -> result.items().stream());
   }
 
   private static Question question(RackPair pair) {

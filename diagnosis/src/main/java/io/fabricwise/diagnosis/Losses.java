@@ -123,9 +123,7 @@ final class Losses {
 
   /** The moments at which the faults' causes may differ, latest first. */
   List<Long> moments() {
-    return faults.reversed().stream()
-        .flatMap(spell -> spell.moments(sweep.until()).stream())
-        .toList();
+    return faults.reversed().stream().flatMap(spell -> spell.moments(sweep).stream()).toList();
   }
 
   /** All the window's faults and unexplained loss, by symptom, and none of its transients. */

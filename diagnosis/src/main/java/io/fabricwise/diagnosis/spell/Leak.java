@@ -32,9 +32,6 @@ public record Leak(
     List<StateRecord> endedBy) {
   public static final long OPEN = Long.MAX_VALUE;
 
-  /** Routing usually takes no longer to avoid a failure. */
-  public static final long REROUTING = 250 * Times.MILLISECOND;
-
   /** A sweep's leaks, in order of beginning. */
   public static List<Leak> of(Sweep sweep) {
     List<Leak> leaks = new ArrayList<>();

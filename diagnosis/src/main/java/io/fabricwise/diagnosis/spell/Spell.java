@@ -87,19 +87,28 @@ public record Spell(List<Judged> leaks) {
   }
 
   /**
-   * The moments at which a fault's causes may differ, latest first: before each leak's repair, and
-   * soon after each leak began, since one cause can hand a leak over to another.
+   * The moments at which a fault's causes may differ, latest first: before each leak's repair, soon
+   * after each leak began, and at the end of each quiet stretch in the tables that the trace read.
    */
-  public List<Long> moments(long until) {
+  public List<Long> moments(Sweep sweep) {
     TreeSet<Long> all = new TreeSet<>();
     for (Judged judged : defining().toList()) {
-      long last = judged.leak().isOpen() ? until : beforeRepair(judged);
+      long last = judged.leak().isOpen() ? sweep.until() : beforeRepair(judged);
       if (judged.leak().covers(last)) {
         all.add(last);
-        all.add(Math.min(last, established(judged.leak())));
+        all.add(Math.min(last, judged.leak().from() + ESTABLISHED));
       }
     }
-    all.add(moment(until));
+    long end = moment(sweep.until());
+    all.add(end);
+    long quietSince = began();
+    for (Timeline.Change change : sweep.timelines().changes(began(), end).toList()) {
+      long before = change.time() - ESTABLISHED / 2;
+      if (quietSince + ESTABLISHED < change.time() && !sitesAt(before).isEmpty()) {
+        all.add(before);
+      }
+      quietSince = change.time();
+    }
     // The leaks of one fault begin and end one switch after another.
     List<Long> moments = new ArrayList<>();
     for (long time : all.reversed()) {
@@ -110,16 +119,6 @@ public record Spell(List<Judged> leaks) {
       }
     }
     return moments;
-  }
-
-  /** Soon after a leak began, but not while routing may still be busy with a failure. */
-  private long established(Leak leak) {
-    long soon = leak.from() + ESTABLISHED;
-    return leaks.stream()
-        .map(Judged::leak)
-        .filter(other -> other.isDeadMember() && other.from() <= soon)
-        .mapToLong(other -> other.from() + Leak.REROUTING)
-        .reduce(soon, Math::max);
   }
 
   /** The sites that make up the spell at a moment. */

@@ -40,6 +40,7 @@ public final class Reads {
   private final Set<RecordId> wantedRecords = new LinkedHashSet<>();
   private final Deferred deferred = new Deferred();
   private int made;
+  private int round;
   private long steps;
 
   /** The work has outgrown what one question may cost. */
@@ -180,6 +181,7 @@ public final class Reads {
 
   /** Fetches whatever abandoned work was waiting for. */
   public void fetch() {
+    round++;
     made += wantedSelects.size() + wantedRecords.size();
     if (made > MAX_READS) {
       throw new TooLarge();
@@ -197,6 +199,11 @@ public final class Reads {
       history.records(List.copyOf(wantedRecords)).forEach(records::putIfAbsent);
       wantedRecords.clear();
     }
+  }
+
+  /** Work that had to wait will have to again, until this has changed. */
+  int round() {
+    return round;
   }
 
   /** Spares a later read by id. */

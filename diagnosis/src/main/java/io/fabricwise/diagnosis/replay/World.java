@@ -40,6 +40,7 @@ public final class World implements State, TableSource {
   private final Set<String> tainted = new HashSet<>();
 
   private final Map<Query, SortedMap<Place, Optional<Fact>>> deltas = new HashMap<>();
+  private final Map<Query, Integer> deferredIn = new HashMap<>();
   private final Map<String, List<Query>> wider = new HashMap<>();
   private final SortedSet<String> consulted = new TreeSet<>();
   private int depth;
@@ -218,9 +219,17 @@ public final class World implements State, TableSource {
       if (depth == MAX_DEPTH) {
         throw new Reads.TooLarge();
       }
+      // Layered rules reach one query in exponentially many ways, so it is tried once a round.
+      int round = past.reads().round();
+      if (deferredIn.getOrDefault(query, -1) == round) {
+        throw past.reads().again();
+      }
       depth++;
       try {
         delta = workOut(query);
+      } catch (Reads.Deferred e) {
+        deferredIn.put(query, round);
+        throw e;
       } finally {
         depth--;
       }

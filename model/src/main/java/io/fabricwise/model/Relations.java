@@ -31,6 +31,10 @@ public final class Relations {
   public static final String SWITCH_DOWN = "switch_down";
 
   public static final String RETIRED = "retired";
+
+  /** A value field of a base tuple. If true, the tuple only connects other things. */
+  public static final String PLUMBING = "plumbing";
+
   public static final String DEPLOY = "deploy";
   public static final String FAILOVER = "failover";
   public static final String RULE = "rule";

@@ -34,7 +34,8 @@ final class CauseSearch {
   private final Past past;
   private final Trials trials;
   private final Audit audit;
-  private final long recent;
+  private final Onset onset;
+  private final Plumbing plumbing = new Plumbing();
 
   /** A set of undos on the way to ending the loss. */
   private record Node(Trial trial, int idle, int cures, int order, List<Trial> steps) {
@@ -51,7 +52,7 @@ final class CauseSearch {
     this.past = past;
     this.trials = trials;
     this.audit = audit;
-    this.recent = recent;
+    onset = new Onset(past, trials.root().trace().failing().getFirst(), recent);
   }
 
   Solution solve() {
@@ -61,6 +62,7 @@ final class CauseSearch {
       BooleanSupplier stale = () -> past.distrust().revision() != revision;
       List<Trial> alone = trials.extend(trials.root());
       List<Trial> enough = causesAmong(alone);
+      plumbing.clear(alone, enough);
       Solution solution = enough.isEmpty() ? inSets(stale) : joint(enough, alone);
       trials.scrutinise(solution.proofs());
       audit.check(solution.proofs());
@@ -101,18 +103,20 @@ final class CauseSearch {
             .filter(
                 trial -> enough.stream().noneMatch(other -> includes(trial.last(), other.last())))
             .toList();
-    return least.stream()
-        .filter(trial -> !steers(trial) || (isRecent(trial) && trial.equals(least.getLast())))
-        .toList();
+    return plumbing.withoutOlder(
+        least.stream()
+            .filter(trial -> !steers(trial) || (isRecent(trial) && trial.equals(least.getLast())))
+            .toList());
   }
 
   private boolean steers(Trial trial) {
-    return Changes.tookAway(trial.last().change(), past.rulebook())
-        && Steering.avoids(trial.trace(), trial.last().branch());
+    return Plumbing.closesTheWay(trial)
+        || (Changes.tookAway(trial.last().change(), past.rulebook())
+            && Steering.avoids(trial.trace(), trial.last().branch()));
   }
 
   private boolean isRecent(Trial trial) {
-    return trial.last().change().time() >= recent;
+    return onset.cameWith(trial.last().change());
   }
 
   private boolean includes(Trial.Undo earlier, Trial.Undo later) {

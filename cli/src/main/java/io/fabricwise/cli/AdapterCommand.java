@@ -14,7 +14,8 @@ import picocli.CommandLine.Mixin;
     subcommands = {
       SflowAdapterCommand.class,
       OpenFlowAdapterCommand.class,
-      ConfigAdapterCommand.class
+      ConfigAdapterCommand.class,
+      FrrAdapterCommand.class
     })
 final class AdapterCommand {
   abstract static class Run implements Callable<Integer> {

@@ -12,7 +12,7 @@ import picocli.CommandLine.Command;
 @Command(
     name = "lab",
     description = "Does what demo does, on real switches or routers in network namespaces.",
-    subcommands = {OvsLabCommand.class})
+    subcommands = {OvsLabCommand.class, FrrLabCommand.class})
 final class LabCommand {
   abstract static class Run extends ShowCommand {
     abstract Lab lab();

@@ -23,12 +23,13 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Records what changes in a source's statements, on one device. Any thread may call it. */
 public final class ConfigWatcher {
-  public static final Duration POLL = Duration.ofMillis(200);
+  public static final Duration POLL = Duration.ofMillis(100);
 
   /** Keeps a record within its size limit, even with the headings that a line stands under. */
   private static final int MAX_LINE = 4_096;
@@ -64,15 +65,23 @@ public final class ConfigWatcher {
     this.dialect = dialect;
   }
 
+  /** Opens the device only once the source has been read, and restates it. */
+  public static ConfigWatcher begin(Supplier<Device> device, ConfigSource source, Dialect dialect)
+      throws IOException {
+    List<Edit> all = source.edits();
+    ConfigWatcher watcher = new ConfigWatcher(device.get(), source, dialect);
+    watcher.record(all);
+    return watcher;
+  }
+
   /** Records plain lines until the source fails. */
   public static AdapterLoop.Session session(Opener opener) {
     return device -> {
       try (ConfigSource source = opener.open()) {
-        List<Edit> all = source.edits();
-        ConfigWatcher watcher = new ConfigWatcher(device.get(), source, Dialect.LINES);
-        for (List<Edit> edits = all; ; edits = source.edits()) {
-          watcher.record(edits);
+        ConfigWatcher watcher = begin(device, source, Dialect.LINES);
+        while (true) {
           Thread.sleep(POLL);
+          watcher.poll();
         }
       }
     };

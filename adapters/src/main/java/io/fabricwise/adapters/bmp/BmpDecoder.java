@@ -1,0 +1,109 @@
+package io.fabricwise.adapters.bmp;
+
+import static io.fabricwise.adapters.Buffers.take;
+import static io.fabricwise.model.Checks.require;
+
+import io.fabricwise.adapters.Buffers;
+import io.fabricwise.model.Prefix;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** RFC 7854, around the UPDATE of RFC 4271 and RFC 4760. */
+final class BmpDecoder {
+  private static final int ROUTE_MONITORING = 0;
+  private static final int PEER_DOWN = 2;
+  private static final int PEER_UP = 3;
+  private static final int GLOBAL_INSTANCE = 0;
+  private static final int IPV6 = 0x80;
+  private static final int POST_POLICY = 0x40;
+  private static final int SHORT_AS_NUMBERS = 0x20;
+  private static final int ADJ_RIB_OUT = 0x10;
+  private static final int EXTENDED_LENGTH = 0x10;
+  private static final int AS_PATH = 2;
+  private static final int MP_REACH = 14;
+  private static final int MP_UNREACH = 15;
+
+  private BmpDecoder() {}
+
+  /** From the message's type onward. */
+  static BmpMessage decode(ByteBuffer message) {
+    int type = message.get();
+    if ((type != ROUTE_MONITORING && type != PEER_DOWN && type != PEER_UP)
+        || message.get() != GLOBAL_INSTANCE) {
+      return new BmpMessage.Other();
+    }
+    int flags = message.get();
+    take(message, 8);
+    Prefix peer = address(message, flags);
+    take(message, 16);
+    return switch (type) {
+      case PEER_UP -> new BmpMessage.PeerUp(peer, address(message, flags));
+      case PEER_DOWN -> new BmpMessage.PeerDown(peer);
+      default -> (flags & ADJ_RIB_OUT) != 0 ? new BmpMessage.Other() : update(peer, flags, message);
+    };
+  }
+
+  private static Prefix address(ByteBuffer message, int flags) {
+    return Buffers.address(take(message, 16).position((flags & IPV6) != 0 ? 0 : 12));
+  }
+
+  private static BmpMessage update(Prefix peer, int flags, ByteBuffer message) {
+    take(message, 16);
+    ByteBuffer update = take(message, Short.toUnsignedInt(message.getShort()) - 18);
+    require(update.get() == 2, "BMP route monitoring must hold a BGP UPDATE");
+    List<Prefix> withdrawn = prefixes(take(update, Short.toUnsignedInt(update.getShort())));
+    ByteBuffer attributes = take(update, Short.toUnsignedInt(update.getShort()));
+    List<Prefix> announced = prefixes(update);
+    List<Long> asPath = List.of();
+    while (attributes.hasRemaining()) {
+      boolean extended = (attributes.get() & EXTENDED_LENGTH) != 0;
+      int type = attributes.get();
+      ByteBuffer value =
+          take(
+              attributes,
+              extended
+                  ? Short.toUnsignedInt(attributes.getShort())
+                  : Byte.toUnsignedInt(attributes.get()));
+      if (type == AS_PATH) {
+        asPath = asPath(value, (flags & SHORT_AS_NUMBERS) != 0);
+      } else if (type == MP_REACH && isIpv4Unicast(value)) {
+        // The next hop, and a reserved byte.
+        take(value, Byte.toUnsignedInt(value.get()) + 1);
+        announced.addAll(prefixes(value));
+      } else if (type == MP_UNREACH && isIpv4Unicast(value)) {
+        withdrawn.addAll(prefixes(value));
+      }
+    }
+    return new BmpMessage.Update(peer, (flags & POST_POLICY) != 0, withdrawn, announced, asPath);
+  }
+
+  private static boolean isIpv4Unicast(ByteBuffer value) {
+    return value.getShort() == 1 && value.get() == 1;
+  }
+
+  private static List<Long> asPath(ByteBuffer segments, boolean shortNumbers) {
+    List<Long> path = new ArrayList<>();
+    while (segments.hasRemaining()) {
+      // The first byte is the segment's type.
+      for (int left = segments.getShort() & 0xff; left > 0; left--) {
+        path.add(
+            shortNumbers
+                ? Short.toUnsignedLong(segments.getShort())
+                : Integer.toUnsignedLong(segments.getInt()));
+      }
+    }
+    return path;
+  }
+
+  private static List<Prefix> prefixes(ByteBuffer from) {
+    List<Prefix> prefixes = new ArrayList<>();
+    while (from.hasRemaining()) {
+      int length = Byte.toUnsignedInt(from.get());
+      require(length <= 32, "an IPv4 prefix cannot be %d bits long", length);
+      prefixes.add(
+          Prefix.v4(ByteBuffer.allocate(4).put(take(from, (length + 7) / 8)).getInt(0), length));
+    }
+    return prefixes;
+  }
+}

@@ -1,0 +1,249 @@
+package io.fabricwise.adapters.fpm;
+
+import static io.fabricwise.adapters.Buffers.take;
+import static io.fabricwise.model.Checks.require;
+
+import io.fabricwise.adapters.Buffers;
+import io.fabricwise.adapters.fpm.FibRoute.Kind;
+import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.Prefix;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One router's main table, as its FPM frames build it. The numbers are Linux's rtnetlink's. */
+public final class Fib {
+  /** Routes and next hops together: a full Internet table fits. */
+  private static final int MAX_ENTRIES = 2_000_000;
+
+  private static final int RTM_NEWROUTE = 24;
+  private static final int RTM_DELROUTE = 25;
+  private static final int RTM_NEWNEXTHOP = 104;
+  private static final int RTM_DELNEXTHOP = 105;
+  private static final int RTA_DST = 1;
+  private static final int RTA_GATEWAY = 5;
+  private static final int RTA_MULTIPATH = 9;
+  private static final int RTA_TABLE = 15;
+  private static final int RTA_VIA = 18;
+  private static final int RTA_ENCAP = 22;
+  private static final int RTA_NH_ID = 30;
+  private static final int NHA_ID = 1;
+  private static final int NHA_GROUP = 2;
+  private static final int NHA_BLACKHOLE = 4;
+  private static final int NHA_GATEWAY = 6;
+  private static final int NHA_ENCAP = 8;
+  private static final int AF_INET = 2;
+  private static final int AF_INET6 = 10;
+  private static final int MAIN_TABLE = 254;
+  private static final int RTN_UNICAST = 1;
+  private static final int RTN_LOCAL = 2;
+  private static final Set<Integer> BLACKHOLE_UNREACHABLE_PROHIBIT = Set.of(6, 7, 8);
+  private static final Map<Integer, String> PROTOCOLS =
+      Map.of(2, "kernel", 186, "bgp", 196, "static");
+
+  private sealed interface Hop {}
+
+  private record Direct(Kind kind, @Nullable Prefix gateway) implements Hop {}
+
+  /** Next hops that other messages define. */
+  private record Ids(List<Integer> ids) implements Hop {}
+
+  private record Told(String protocol, List<Hop> hops) {}
+
+  private final Map<Integer, Hop> nextHops = new HashMap<>();
+  private final Map<Prefix, Told> told = new HashMap<>();
+  private final Map<Prefix, FibRoute> routes = new HashMap<>();
+  private final Set<Prefix> unknown = new HashSet<>();
+
+  /** Reads the netlink messages of one frame. */
+  public static byte[] readFrame(DataInputStream in) throws IOException {
+    int version = in.readUnsignedByte();
+    int type = in.readUnsignedByte();
+    int length = in.readUnsignedShort();
+    require(
+        version == 1 && type == 1 && length >= 4,
+        "this is not FPM with netlink: start zebra with -M dplane_fpm_nl");
+    byte[] frame = new byte[length - 4];
+    in.readFully(frame);
+    return frame;
+  }
+
+  public @Nullable FibRoute route(Prefix prefix) {
+    return routes.get(prefix);
+  }
+
+  public Set<Prefix> prefixes() {
+    return Collections.unmodifiableSet(routes.keySet());
+  }
+
+  /**
+   * Applies a frame whole, since FRR 8 sends a changed route as a delete and an add. Returns the
+   * prefixes that may have changed.
+   */
+  public Set<Prefix> apply(byte[] frame) {
+    Set<Prefix> touched = new LinkedHashSet<>();
+    try {
+      ByteBuffer messages = ByteBuffer.wrap(frame).order(ByteOrder.LITTLE_ENDIAN);
+      while (messages.hasRemaining()) {
+        ByteBuffer message = take(messages, messages.getInt() - 4);
+        int type = message.getShort();
+        take(message, 10);
+        switch (type) {
+          case RTM_NEWROUTE, RTM_DELROUTE -> readRoute(message, type == RTM_NEWROUTE, touched);
+          case RTM_NEWNEXTHOP, RTM_DELNEXTHOP ->
+              readNextHop(message, type == RTM_NEWNEXTHOP, touched);
+          default -> {}
+        }
+      }
+    } catch (BufferUnderflowException e) {
+      throw new BadInputException("an FPM message is cut short", e);
+    }
+    require(
+        told.size() + nextHops.size() <= MAX_ENTRIES, "the table has over %d entries", MAX_ENTRIES);
+    touched.forEach(this::resolve);
+    return touched;
+  }
+
+  private void readRoute(ByteBuffer message, boolean adds, Set<Prefix> touched) {
+    ByteBuffer header = take(message, 12);
+    int family = header.get(0);
+    Map<Integer, ByteBuffer> attributes = attributes(message);
+    ByteBuffer wideTable = attributes.get(RTA_TABLE);
+    int table = wideTable == null ? Byte.toUnsignedInt(header.get(4)) : wideTable.getInt();
+    if ((family != AF_INET && family != AF_INET6) || table != MAIN_TABLE || header.get(2) != 0) {
+      return;
+    }
+    ByteBuffer destination = attributes.get(RTA_DST);
+    Prefix any = family == AF_INET ? Prefix.ANY_V4 : Prefix.ANY_V6;
+    Prefix prefix =
+        (destination == null ? any : Buffers.address(destination))
+            .withLength(Byte.toUnsignedInt(header.get(1)));
+    touched.add(prefix);
+    if (adds) {
+      String protocol = PROTOCOLS.getOrDefault(Byte.toUnsignedInt(header.get(5)), "other");
+      told.put(prefix, new Told(protocol, hops(header.get(7), attributes)));
+    } else {
+      told.remove(prefix);
+    }
+  }
+
+  private static List<Hop> hops(int type, Map<Integer, ByteBuffer> attributes) {
+    ByteBuffer id = attributes.get(RTA_NH_ID);
+    ByteBuffer paths = attributes.get(RTA_MULTIPATH);
+    if (BLACKHOLE_UNREACHABLE_PROHIBIT.contains(type)) {
+      return List.of(new Direct(Kind.DISCARD, null));
+    } else if (type != RTN_UNICAST && type != RTN_LOCAL) {
+      return List.of(new Direct(Kind.UNKNOWN, null));
+    } else if (id != null) {
+      return List.of(new Ids(List.of(id.getInt())));
+    } else if (paths == null) {
+      return List.of(inline(attributes));
+    }
+    List<Hop> hops = new ArrayList<>();
+    while (paths.hasRemaining()) {
+      ByteBuffer path = take(paths, Short.toUnsignedInt(paths.getShort()) - 2);
+      take(path, 6);
+      hops.add(inline(attributes(path)));
+    }
+    return hops;
+  }
+
+  private static Hop inline(Map<Integer, ByteBuffer> attributes) {
+    ByteBuffer via = attributes.get(RTA_VIA);
+    if (via != null) {
+      take(via, 2);
+    }
+    return direct(
+        via != null ? via : attributes.get(RTA_GATEWAY), attributes.containsKey(RTA_ENCAP));
+  }
+
+  private static Hop direct(@Nullable ByteBuffer gateway, boolean wraps) {
+    if (wraps || gateway == null) {
+      return new Direct(wraps ? Kind.UNKNOWN : Kind.CONNECTED, null);
+    }
+    return new Direct(Kind.FORWARD, Buffers.address(gateway));
+  }
+
+  private void readNextHop(ByteBuffer message, boolean adds, Set<Prefix> touched) {
+    take(message, 8);
+    Map<Integer, ByteBuffer> attributes = attributes(message);
+    int id = attributes.getOrDefault(NHA_ID, ByteBuffer.allocate(0)).getInt();
+    ByteBuffer group = attributes.get(NHA_GROUP);
+    if (!adds) {
+      // The routes that used it get messages of their own.
+      nextHops.remove(id);
+      return;
+    }
+    Hop hop;
+    if (group != null) {
+      List<Integer> members = new ArrayList<>();
+      while (group.hasRemaining()) {
+        members.add(take(group, 8).getInt());
+      }
+      hop = new Ids(members);
+    } else if (attributes.containsKey(NHA_BLACKHOLE)) {
+      hop = new Direct(Kind.DISCARD, null);
+    } else {
+      hop = direct(attributes.get(NHA_GATEWAY), attributes.containsKey(NHA_ENCAP));
+    }
+    Hop before = nextHops.put(id, hop);
+    if (!hop.equals(before)) {
+      touched.addAll(before == null ? unknown : told.keySet());
+    }
+  }
+
+  private void resolve(Prefix prefix) {
+    Told route = told.get(prefix);
+    unknown.remove(prefix);
+    if (route == null) {
+      routes.remove(prefix);
+      return;
+    }
+    Set<Direct> hops = new LinkedHashSet<>();
+    route.hops().forEach(hop -> flatten(hop, 2, hops));
+    List<Kind> kinds = hops.stream().map(Direct::kind).distinct().toList();
+    Kind kind = kinds.size() == 1 ? kinds.getFirst() : Kind.UNKNOWN;
+    String protocol = route.protocol();
+    if (kind == Kind.CONNECTED) {
+      kind = protocol.equals("kernel") ? kind : Kind.UNKNOWN;
+      protocol = kind == Kind.CONNECTED ? "connected" : protocol;
+    }
+    if (kind == Kind.UNKNOWN) {
+      unknown.add(prefix);
+    }
+    List<Prefix> gateways =
+        kind == Kind.FORWARD ? hops.stream().map(Direct::gateway).toList() : List.of();
+    routes.put(prefix, new FibRoute(protocol, kind, gateways));
+  }
+
+  /** A route may name a group, but a group may not hold another. */
+  private void flatten(@Nullable Hop hop, int levels, Set<Direct> hops) {
+    if (hop instanceof Ids(List<Integer> ids) && levels > 0) {
+      ids.forEach(id -> flatten(nextHops.get(id), levels - 1, hops));
+    } else {
+      hops.add(hop instanceof Direct direct ? direct : new Direct(Kind.UNKNOWN, null));
+    }
+  }
+
+  private static Map<Integer, ByteBuffer> attributes(ByteBuffer from) {
+    Map<Integer, ByteBuffer> attributes = new HashMap<>();
+    while (from.hasRemaining()) {
+      int length = Short.toUnsignedInt(from.getShort());
+      // The top two bits of a type are flags.
+      attributes.put(from.getShort() & 0x3fff, take(from, length - 4));
+      take(from, Math.min(-length & 3, from.remaining()));
+    }
+    return attributes;
+  }
+}

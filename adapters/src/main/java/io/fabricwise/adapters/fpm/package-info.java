@@ -1,0 +1,2 @@
+/** Follows a routing table from FRR's Forwarding Plane Manager feed, in its netlink form. */
+package io.fabricwise.adapters.fpm;

@@ -1,0 +1,294 @@
+package io.fabricwise.adapters.frr;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.fabricwise.adapters.config.Outline;
+import io.fabricwise.adapters.config.Statement;
+import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.Prefix;
+import io.fabricwise.model.Relations;
+import io.fabricwise.model.Tuple;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns one router's file into the relations of bgp.rules. As in FRR, a line's section follows from
+ * the lines before it, and not from its indent. Any other line is recorded as plain text.
+ */
+final class ConfigReader {
+  private enum Section {
+    TOP,
+    INTERFACE,
+    ROUTE_MAP,
+    BGP,
+    BGP_IPV4,
+    BGP_OTHER_FAMILY,
+    VRF,
+    OTHER
+  }
+
+  private static final String AS = "(\\d{1,10}|\\d{1,5}\\.\\d{1,5})";
+  private static final Pattern INTERFACE = Pattern.compile("interface (\\S+)(?: vrf default)?");
+  private static final Pattern ROUTER_BGP =
+      Pattern.compile("router bgp " + AS + "(?: vrf default)?(?: as-notation \\S+)?");
+  private static final Pattern ROUTE_MAP =
+      Pattern.compile("route-map (\\S+) (permit|deny) (\\d{1,9})");
+  private static final Pattern OTHER_SECTION =
+      Pattern.compile("(interface|router|route-map|nexthop-group|pbr-map|line|key) .*|bfd|rpki");
+  private static final Pattern DEFAULTS = Pattern.compile("frr defaults (\\S+)");
+  private static final Pattern PREFIX_LIST =
+      Pattern.compile(
+          "ip prefix-list (\\S+)(?: seq (\\d{1,10}))? ((permit|deny) (\\S+)"
+              + "(?: ge (\\d{1,2})| le (\\d{1,2})){0,2})");
+  private static final Pattern STATIC =
+      Pattern.compile(
+          "(?:ip|ipv6) route (\\S+)(?: (255\\S+|0\\.0\\.0\\.0))?? (\\S+)(?: (?!tag |table |label |color )[a-z]\\S*)??"
+              + "(?: tag \\d+| (\\d{1,3})){0,2}");
+  private static final Pattern ADDRESS =
+      Pattern.compile("(?:ip|ipv6) address ((\\S+)/\\d+)(?: label \\S+)?");
+  private static final Pattern MATCH =
+      Pattern.compile("match (ip address prefix-list|\\S+(?: \\S+(?= ))?) ?(.*)");
+  private static final Pattern OPTION =
+      Pattern.compile(
+          "(no )?bgp (ebgp-requires-policy|network import-check|default ipv4-unicast|shutdown)"
+              + "(?: message .*)?");
+  private static final Pattern PEERING =
+      Pattern.compile(
+          "neighbor (\\S+)(?: interface(?: v6only)?)? (remote-as|peer-group|local-as) (\\S+).*");
+  private static final Pattern SHUTDOWN =
+      Pattern.compile("neighbor (\\S+) shutdown(?: message .*)?");
+  private static final Pattern FLAG =
+      Pattern.compile("neighbor (\\S+) (activate|allowas-in|as-override)(?: \\S+)?");
+  private static final Pattern DEACTIVATE = Pattern.compile("no neighbor (\\S+) activate");
+  private static final Pattern POLICY =
+      Pattern.compile(
+          "neighbor (\\S+) (prefix-list|route-map|filter-list|distribute-list) (\\S+) (in|out)");
+  private static final Pattern NETWORK =
+      Pattern.compile("network (\\S+)(?: mask (\\S+))?(?: route-map \\S+)?");
+  private static final Pattern REDISTRIBUTE =
+      Pattern.compile("redistribute (connected|static)(?: metric \\d+| route-map (\\S+)){0,2}");
+
+  private final String router;
+  private final Map<String, Long> lastSeq = new HashMap<>();
+  private Section section = Section.TOP;
+  private String sectionName = "";
+  private long sectionSeq;
+  private String text = "";
+  private Matcher matcher = DEFAULTS.matcher("");
+
+  ConfigReader(String router) {
+    this.router = router;
+  }
+
+  List<Statement> read(String file, List<String> lines) {
+    List<Statement> statements = new ArrayList<>();
+    for (Outline.Line line : Outline.of(lines)) {
+      text = line.text();
+      if (closesSection()) {
+        continue;
+      }
+      Tuple tuple;
+      try {
+        tuple = tuple();
+      } catch (BadInputException _) {
+        // FRR refuses a line with a bad address too, and goes on with the next.
+        tuple = null;
+      }
+      statements.add(tuple == null ? line.statement(file) : new Statement(tuple, line.number()));
+    }
+    return statements;
+  }
+
+  private boolean is(Pattern pattern) {
+    matcher = pattern.matcher(text);
+    return matcher.matches();
+  }
+
+  private String group(int index) {
+    return requireNonNullElse(matcher.group(index), "");
+  }
+
+  private boolean closesSection() {
+    boolean inFamily = section == Section.BGP_IPV4 || section == Section.BGP_OTHER_FAMILY;
+    switch (text) {
+      case "exit-address-family" -> section = inFamily ? Section.BGP : section;
+      case "exit-vrf", "end" -> section = Section.TOP;
+      // `bmp targets` also ends so, and only a line of another section can end `router bgp`.
+      case "exit" -> section = inFamily || section == Section.BGP ? Section.BGP : Section.TOP;
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private @Nullable Tuple tuple() {
+    if (is(INTERFACE)) {
+      section = Section.INTERFACE;
+      sectionName = group(1);
+    } else if (is(ROUTER_BGP)) {
+      section = Section.BGP;
+      return plumbing("router_bgp", Map.of(), Map.of("asn", asNumber(group(1))));
+    } else if (is(ROUTE_MAP)) {
+      section = Section.ROUTE_MAP;
+      sectionName = group(1);
+      sectionSeq = Long.parseLong(group(3));
+      return entry("route_map", Map.of("name", sectionName, "seq", sectionSeq), Map.of(), group(2));
+    } else if (is(OTHER_SECTION)) {
+      section = Section.OTHER;
+    } else if (text.startsWith("vrf ")) {
+      section = Section.VRF;
+    } else if (is(DEFAULTS)) {
+      return option("defaults", group(1));
+    } else if (is(PREFIX_LIST)) {
+      return prefixList();
+    } else if (section != Section.VRF && is(STATIC)) {
+      return staticRoute();
+    } else {
+      return switch (section) {
+        case INTERFACE -> inInterface();
+        case ROUTE_MAP -> is(MATCH) ? match() : null;
+        case BGP, BGP_IPV4, BGP_OTHER_FAMILY -> inBgp();
+        case TOP, VRF, OTHER -> null;
+      };
+    }
+    return null;
+  }
+
+  /** Without a number, an entry comes after those above it, and is known by its text. */
+  private Tuple prefixList() {
+    boolean any = group(5).equals("any");
+    Prefix prefix = any ? Prefix.ANY_V4 : Prefix.parse(group(5));
+    int shortest = group(6).isEmpty() ? prefix.length() : Integer.parseInt(group(6));
+    int unbounded = any || !group(6).isEmpty() ? 32 : prefix.length();
+    int longest = group(7).isEmpty() ? unbounded : Integer.parseInt(group(7));
+    long seq =
+        group(2).isEmpty()
+            ? lastSeq.getOrDefault(group(1), 0L) / 5 * 5 + 5
+            : Long.parseLong(group(2));
+    lastSeq.merge(group(1), seq, Math::max);
+    return entry(
+        "prefix_list",
+        Map.of("name", group(1), "entry", group(2).isEmpty() ? group(3) : "seq " + seq),
+        Map.of("seq", seq, "prefix", prefix, "shortest", shortest, "longest", longest),
+        group(4));
+  }
+
+  private Tuple staticRoute() {
+    boolean discards = group(3).matches("blackhole|reject|[Nn]ull0");
+    return tuple(
+        "static_route",
+        Map.of(
+            "prefix",
+            masked(group(1), group(2)),
+            "via",
+            discards ? "blackhole" : Prefix.parse(group(3)).addressText()),
+        Map.of("distance", group(4).isEmpty() ? 1 : Integer.parseInt(group(4))));
+  }
+
+  private @Nullable Tuple inInterface() {
+    if (is(ADDRESS)) {
+      return plumbing(
+          "address",
+          Map.of(
+              "interface", sectionName,
+              "subnet", Prefix.parse(group(1)),
+              "address", Prefix.parse(group(2)).addressText()),
+          Map.of());
+    }
+    return text.equals("shutdown")
+        ? tuple("interface_shutdown", Map.of("interface", sectionName), Map.of())
+        : null;
+  }
+
+  private Tuple match() {
+    return plumbing(
+        "route_map_match",
+        Map.of("name", sectionName, "seq", sectionSeq, "kind", group(1)),
+        Map.of("value", group(2)));
+  }
+
+  private @Nullable Tuple inBgp() {
+    if (text.startsWith("address-family ")) {
+      boolean ipv4 = text.matches("address-family ipv4( unicast)?");
+      section = ipv4 ? Section.BGP_IPV4 : Section.BGP_OTHER_FAMILY;
+    } else if (is(OPTION)) {
+      return option(group(2), group(1).isEmpty() ? "yes" : "no");
+    } else if (is(PEERING)) {
+      boolean isNumber = !group(2).equals("peer-group") && group(3).matches(AS);
+      return neighbor(group(2), "", isNumber ? Long.toString(asNumber(group(3))) : group(3));
+    } else if (is(SHUTDOWN)) {
+      return tuple("neighbor", neighborKey("shutdown", ""), Map.of("value", "yes"));
+    } else if (section != Section.BGP_OTHER_FAMILY) {
+      return inIpv4();
+    }
+    return null;
+  }
+
+  private @Nullable Tuple inIpv4() {
+    if (is(FLAG)) {
+      return neighbor(group(2), "", "yes");
+    } else if (is(DEACTIVATE)) {
+      return tuple("neighbor", neighborKey("activate", ""), Map.of("value", "no"));
+    } else if (is(POLICY)) {
+      return neighbor(group(2), group(4), group(3));
+    } else if (is(NETWORK)) {
+      return tuple("network", Map.of("prefix", masked(group(1), group(2))), Map.of());
+    } else if (is(REDISTRIBUTE)) {
+      return tuple("redistribute", Map.of("protocol", group(1)), Map.of("route_map", group(2)));
+    }
+    return null;
+  }
+
+  private Tuple neighbor(String setting, String direction, String value) {
+    return plumbing("neighbor", neighborKey(setting, direction), Map.of("value", value));
+  }
+
+  private Map<String, Object> neighborKey(String setting, String direction) {
+    String name = Prefix.tryParse(group(1)).map(Prefix::addressText).orElse(group(1));
+    return Map.of("name", name, "setting", setting, "direction", direction);
+  }
+
+  private Tuple option(String name, String value) {
+    return plumbing("option", Map.of("name", name), Map.of("value", value));
+  }
+
+  private Tuple entry(String relation, Map<String, ?> key, Map<String, ?> value, String action) {
+    Map<String, Object> fields = with(value, "action", action);
+    return action.equals("permit") ? plumbing(relation, key, fields) : tuple(relation, key, fields);
+  }
+
+  /** Diagnosis names such a line only if it is among the latest causes. */
+  private Tuple plumbing(String relation, Map<String, ?> key, Map<String, ?> value) {
+    return tuple(relation, key, with(value, Relations.PLUMBING, true));
+  }
+
+  private Tuple tuple(String relation, Map<String, ?> key, Map<String, ?> value) {
+    return Tuple.of(relation, with(key, "router", router), value);
+  }
+
+  private static Map<String, Object> with(Map<String, ?> fields, String name, Object value) {
+    Map<String, Object> more = new HashMap<>(fields);
+    more.put(name, value);
+    return more;
+  }
+
+  private static Prefix masked(String address, String mask) {
+    Prefix prefix = Prefix.parse(address);
+    return mask.isEmpty()
+        ? prefix
+        : prefix.withLength(Integer.bitCount(Prefix.parse(mask).v4Address()));
+  }
+
+  private static long asNumber(String text) {
+    int dot = text.indexOf('.');
+    return dot < 0
+        ? Long.parseLong(text)
+        : (Long.parseLong(text.substring(0, dot)) << 16) + Long.parseLong(text.substring(dot + 1));
+  }
+}

@@ -1,0 +1,188 @@
+package io.fabricwise.adapters.frr;
+
+import io.fabricwise.adapters.config.ConfigWatcher.Change;
+import io.fabricwise.adapters.fpm.FibRoute;
+import io.fabricwise.adapters.frr.Expected.Held;
+import io.fabricwise.agent.Device;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Tuple;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the routers depart from the rules. Each difference is a base tuple with no source, which
+ * the rules read. So the model follows the routers, and replay finds the difference guilty instead
+ * of a line.
+ */
+final class Differences {
+  private static final String PATH_MISSING = "bgp_route_missing";
+  private static final String ROUTE_MISSING = "route_missing";
+  private static final String UNCONFIGURED = "unconfigured_subnet";
+
+  /**
+   * @param awaited the expectation, if it has never been met. When the route comes it cites that,
+   *     and so the change that it was late for.
+   */
+  private record Difference(Tuple tuple, @Nullable RecordId awaited) {}
+
+  private record Unmet(long hops, Difference difference) {}
+
+  private final Device device;
+  private final BgpModel model;
+  private final Function<String, Router> routers;
+  private final Map<Spot, List<Difference>> open = new HashMap<>();
+  private final List<Tuple> retracted = new ArrayList<>();
+
+  Differences(Device device, BgpModel model, Function<String, Router> routers) {
+    this.device = device;
+    this.model = model;
+    this.routers = routers;
+  }
+
+  /** The rules took a tuple back. If that accounts for a difference, {@link #close} ends it. */
+  void retracted(Tuple tuple) {
+    if (List.of("still_due", "origin", "selected").contains(tuple.relation())) {
+      retracted.add(tuple);
+    }
+  }
+
+  /** Ends the differences that are over at these spots, or are now explained. True if any was. */
+  boolean close(Collection<Spot> spots) {
+    boolean closed = false;
+    for (Tuple gone : retracted) {
+      Spot spot = Spot.of(gone);
+      switch (gone.relation()) {
+        case "still_due" -> closed |= close(spot, each -> isPathFrom(each, gone.text("peer")));
+        case "selected" -> closed |= close(spot, each -> each.relation().equals(ROUTE_MISSING));
+        default -> {
+          for (Router peer : routers.apply(spot.router()).neighbours) {
+            closed |=
+                close(new Spot(peer.name, spot.prefix()), each -> isPathFrom(each, spot.router()));
+          }
+        }
+      }
+    }
+    retracted.clear();
+    for (Spot spot : spots) {
+      closed |= close(spot, each -> isOver(routers.apply(spot.router()), spot, each));
+    }
+    return closed;
+  }
+
+  private static boolean isPathFrom(Tuple difference, String peer) {
+    return difference.relation().equals(PATH_MISSING) && difference.text("peer").equals(peer);
+  }
+
+  private boolean isOver(Router router, Spot spot, Tuple difference) {
+    return switch (difference.relation()) {
+      case PATH_MISSING -> router.hasPath(spot.prefix(), difference.text("peer"));
+      case ROUTE_MISSING -> follows(router, spot, model.at(spot).selected);
+      default -> router.fib != null && !router.isConnectedTo(spot.prefix());
+    };
+  }
+
+  /** Whether the router has a route, and of the kind that is expected, if any is. */
+  private static boolean follows(Router router, Spot spot, @Nullable Held selected) {
+    FibRoute route = router.route(spot.prefix());
+    return route != null
+        && (selected == null
+            || (route.protocol().equals(selected.tuple().text("protocol"))
+                && (route.kind() == FibRoute.Kind.DISCARD)
+                    == selected.tuple().text("action").equals("discard")));
+  }
+
+  private boolean close(Spot spot, Predicate<Tuple> which) {
+    List<Difference> here = open.getOrDefault(spot, List.of());
+    List<Difference> over = here.stream().filter(each -> which.test(each.tuple())).toList();
+    for (Difference each : over) {
+      RecordId id = device.delete(each.tuple(), null);
+      RecordId cited = each.awaited() == null ? id : each.awaited();
+      model.apply(BgpModel.DEVICE, new Change(each.tuple(), cited, true));
+      here.remove(each);
+    }
+    if (here.isEmpty()) {
+      open.remove(spot);
+    }
+    return !over.isEmpty();
+  }
+
+  /**
+   * Records the unmet expectations that are nearest to a prefix's origin. Those further on may be
+   * mere consequences, which the rules withdraw at the next commit. True if there was any.
+   *
+   * @param sinceNanos when the prefix last began to change
+   */
+  boolean openNearest(Collection<Spot> spots, long sinceNanos) {
+    List<Unmet> unmet = new ArrayList<>();
+    spots.forEach(spot -> collect(spot, sinceNanos, unmet));
+    unmet.removeIf(each -> isOpen(each.difference().tuple()));
+    long nearest = unmet.stream().mapToLong(Unmet::hops).min().orElse(0);
+    unmet.stream()
+        .filter(each -> each.hops() == nearest)
+        .map(Unmet::difference)
+        .forEach(this::open);
+    return !unmet.isEmpty();
+  }
+
+  private void collect(Spot spot, long sinceNanos, List<Unmet> unmet) {
+    Router router = routers.apply(spot.router());
+    Expected expected = model.at(spot);
+    Function<Held, @Nullable RecordId> awaited =
+        held -> held.sinceNanos() - sinceNanos >= 0 ? held.id() : null;
+    expected.learned.forEach(
+        (peer, held) -> {
+          if (router.rib != null && !router.hasPath(spot.prefix(), peer)) {
+            Tuple missing =
+                Tuple.of(
+                    PATH_MISSING,
+                    held.tuple().keyFields(),
+                    Map.of("bmp_shows", router.progressOf(spot.prefix(), peer)));
+            unmet.add(
+                new Unmet(
+                    2 * held.tuple().number("hops"), new Difference(missing, awaited.apply(held))));
+          }
+        });
+    Held selected = expected.selected;
+    if (selected != null && router.fib != null && !follows(router, spot, selected)) {
+      long hops =
+          selected.tuple().text("protocol").equals("bgp")
+              ? expected.learned.firstEntry().getValue().tuple().number("hops")
+              : 0;
+      unmet.add(
+          new Unmet(
+              2 * hops + 1, new Difference(tuple(ROUTE_MISSING, spot), awaited.apply(selected))));
+    } else if (selected == null
+        && expected.entries.isEmpty()
+        && router.isConnectedTo(spot.prefix())) {
+      unmet.add(new Unmet(0, new Difference(tuple(UNCONFIGURED, spot), null)));
+    }
+  }
+
+  /** A route went long after the rules took it away, so they may not be the reason. */
+  void doubt(Spot spot) {
+    if (!isOpen(tuple(ROUTE_MISSING, spot))) {
+      open(new Difference(tuple(ROUTE_MISSING, spot), null));
+    }
+  }
+
+  private boolean isOpen(Tuple tuple) {
+    return open.getOrDefault(Spot.of(tuple), List.of()).stream()
+        .anyMatch(each -> each.tuple().key().equals(tuple.key()));
+  }
+
+  private void open(Difference difference) {
+    Tuple tuple = difference.tuple();
+    open.computeIfAbsent(Spot.of(tuple), _ -> new ArrayList<>()).add(difference);
+    model.apply(BgpModel.DEVICE, new Change(tuple, device.insert(tuple, null), false));
+  }
+
+  private static Tuple tuple(String relation, Spot spot) {
+    return Tuple.of(relation, Map.of("router", spot.router(), "prefix", spot.prefix()), Map.of());
+  }
+}

@@ -1,0 +1,285 @@
+package io.fabricwise.adapters.frr;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fabricwise.adapters.bmp.AdjRibIn;
+import io.fabricwise.adapters.bmp.BmpMessage;
+import io.fabricwise.adapters.config.ConfigWatcher.Change;
+import io.fabricwise.adapters.fpm.Fib;
+import io.fabricwise.adapters.frr.RecordedTable.Write;
+import io.fabricwise.adapters.inventory.Inventory;
+import io.fabricwise.adapters.inventory.LinkMonitor;
+import io.fabricwise.agent.Agent;
+import io.fabricwise.agent.Device;
+import io.fabricwise.model.Prefix;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Relations;
+import io.fabricwise.model.Source;
+import io.fabricwise.model.Tuple;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+
+/**
+ * Brings the routers' reports and the model together, a prefix at a time. They arrive in any order,
+ * so a change that the model cannot explain yet waits a moment. Any thread may call it.
+ */
+final class Fabric {
+  /** How long a prefix must be quiet before what is unexplained is recorded as such. */
+  static final Duration QUIET = Duration.ofMillis(500);
+
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
+
+  /** How long after its line changed a route may go, and still be put down to the line. */
+  static final Duration LONGEST_DEPLOY = Duration.ofMinutes(10);
+
+  /** A prefix that is changing, and where, in order of arrival. */
+  private static final class Pending {
+    final Set<Spot> spots = new LinkedHashSet<>();
+    final long sinceNanos;
+    long lastNanos;
+
+    Pending(long sinceNanos) {
+      this.sinceNanos = sinceNanos;
+    }
+  }
+
+  private final Inventory inventory;
+  private final LongSupplier nanos;
+  private final Map<String, Router> routers = new HashMap<>();
+  private final BgpModel model;
+  private final Differences differences;
+  private final Links links;
+  private final Map<Tuple.Key, Tuple> statements = new HashMap<>();
+  private final Map<Prefix, Pending> pending = new LinkedHashMap<>();
+  private final Set<Spot> fresh = new LinkedHashSet<>();
+  private long nowNanos;
+
+  Fabric(Agent agent, Inventory inventory, LongSupplier nanos) {
+    this.inventory = inventory;
+    this.nanos = nanos;
+    inventory.switches().keySet().forEach(name -> routers.put(name, new Router(name)));
+    for (Router router : routers.values()) {
+      inventory.linksOf(router.name).stream()
+          .map(link -> router(link.far().device()))
+          .distinct()
+          .forEach(router.neighbours::add);
+    }
+    describe(agent.device(Relations.INVENTORY_DEVICE));
+    Device bgp = agent.device(BgpModel.DEVICE);
+    Device monitor = agent.device(BgpModel.MONITOR_DEVICE);
+    model = new BgpModel(bgp, inventory, new Observer(), () -> nowNanos);
+    differences = new Differences(bgp, model, this::router);
+    links = new Links(new LinkMonitor(monitor), event -> model.apply(monitor.name(), event));
+    monitor.restated();
+  }
+
+  private void describe(Device device) {
+    inventory.recordRacks(device);
+    Inventory.recordRole(device, Relations.MONITOR, BgpModel.MONITOR_DEVICE);
+    Inventory.recordRole(device, Relations.REPOSITORY, BgpModel.CONFIG_DEVICE);
+    device.insert(
+        Tuple.of(Relations.CONTROLLER, Map.of("device", BgpModel.DEVICE), Map.of("app", "frr")),
+        Source.INVENTORY);
+    device.restated();
+  }
+
+  private Router router(String name) {
+    return requireNonNull(routers.get(name));
+  }
+
+  private final class Observer implements BgpModel.Observer {
+    @Override
+    public void changed(Tuple tuple, boolean holds, RecordId id) {
+      links.changed(tuple, holds);
+      if (!holds) {
+        differences.retracted(tuple);
+      }
+    }
+
+    @Override
+    public void expects(Spot spot) {
+      touch(spot);
+    }
+  }
+
+  private void touch(Spot spot) {
+    Pending changing = pending.computeIfAbsent(spot.prefix(), _ -> new Pending(nowNanos));
+    changing.spots.add(spot);
+    changing.lastNanos = nowNanos;
+    fresh.add(spot);
+  }
+
+  private void touch(Router router, Collection<Prefix> prefixes) {
+    nowNanos = nanos.getAsLong();
+    prefixes.forEach(prefix -> touch(new Spot(router.name, prefix)));
+  }
+
+  private void touchAll(Router router) {
+    touch(router, model.spotsOf(router.name).stream().map(Spot::prefix).toList());
+    touch(router, router.fib == null ? Set.of() : router.fib.prefixes());
+  }
+
+  /** Takes a new watcher's first statements. Any that it lacks went while nobody watched. */
+  synchronized void restateConfig(Device config, List<Change> all) {
+    Set<Tuple.Key> stated = new HashSet<>();
+    all.forEach(change -> stated.add(change.tuple().key()));
+    configure(
+        statements.values().stream()
+            .filter(tuple -> !stated.contains(tuple.key()))
+            .map(tuple -> new Change(tuple, config.delete(tuple, null), true))
+            .toList());
+    configure(all);
+  }
+
+  synchronized void configure(List<Change> changes) {
+    Set<Router> readdressed = new HashSet<>();
+    for (Change change : changes) {
+      Tuple tuple = change.tuple();
+      statements.compute(tuple.key(), (_, _) -> change.removed() ? null : tuple);
+      model.apply(BgpModel.CONFIG_DEVICE, change);
+      // A removed address is not forgotten, since routes point to it until the change is deployed.
+      if (tuple.relation().equals("address") && !change.removed()) {
+        Router router = router(tuple.text("router"));
+        readdressed.addAll(own(router, Prefix.parse(tuple.text("address"))));
+      }
+    }
+    readdressed.forEach(this::touchAll);
+  }
+
+  /** Returns the routers whose next hops may have other names now. */
+  private static List<Router> own(Router router, Prefix address) {
+    return router.addresses.add(address) ? router.neighbours : List.of();
+  }
+
+  /** Restates a router from its first whole table. */
+  synchronized void attach(String name, Fib fib, Device device) {
+    Router router = router(name);
+    router.fib = fib;
+    touchAll(router);
+    reconcile();
+    router.recorded = new RecordedTable(device);
+    inventory.recordCables(device);
+    links.restate(router);
+    fib.prefixes().stream().sorted().forEach(prefix -> record(new Spot(name, prefix)));
+    device.restated();
+  }
+
+  synchronized void apply(String name, byte[] frame) {
+    Router router = router(name);
+    touch(router, requireNonNull(router.fib).apply(frame));
+  }
+
+  /** What was still waiting for an explanation is recorded without one. */
+  synchronized void detachFib(String name) {
+    Router router = router(name);
+    try {
+      pending.keySet().forEach(prefix -> record(new Spot(name, prefix)));
+    } finally {
+      router.fib = null;
+      router.recorded = null;
+    }
+  }
+
+  synchronized void attach(String name, AdjRibIn rib) {
+    router(name).rib = rib;
+    touchAll(router(name));
+  }
+
+  synchronized void apply(String name, AdjRibIn rib, BmpMessage message) {
+    touch(router(name), rib.apply(message));
+    if (message instanceof BmpMessage.PeerUp up) {
+      own(router(name), up.local()).forEach(this::touchAll);
+    }
+  }
+
+  synchronized void detachRib(String name) {
+    router(name).rib = null;
+  }
+
+  /** Records whatever is explained, or has waited long enough. */
+  synchronized void tick() {
+    reconcile();
+    Set<Prefix> changed = new HashSet<>();
+    fresh.forEach(spot -> changed.add(spot.prefix()));
+    for (Prefix prefix : List.copyOf(pending.keySet())) {
+      Pending changing = requireNonNull(pending.get(prefix));
+      if (nowNanos - changing.lastNanos >= QUIET.toNanos()
+          || nowNanos - changing.sinceNanos >= LONGEST_WAIT.toNanos()) {
+        settle(changing);
+        pending.remove(prefix);
+      } else if (changed.contains(prefix)) {
+        recordIfExplained(changing);
+      }
+    }
+    fresh.clear();
+  }
+
+  private void reconcile() {
+    nowNanos = nanos.getAsLong();
+    model.commit();
+    fresh.stream().map(Spot::router).distinct().toList().forEach(name -> links.check(router(name)));
+    do {
+      model.commit();
+    } while (differences.close(fresh));
+  }
+
+  private void recordIfExplained(Pending changing) {
+    List<Write> news =
+        changing.spots.stream()
+            .flatMap(spot -> due(spot).stream())
+            .filter(Write::changesTable)
+            .toList();
+    if (news.stream().allMatch(write -> write.firing() != null)) {
+      for (Spot spot : List.copyOf(changing.spots)) {
+        // An entry that the rules have given up is left as it is, while the router catches up.
+        due(spot).stream()
+            .filter(write -> write.firing() != null)
+            .forEach(write -> record(spot, write));
+      }
+    }
+  }
+
+  private void settle(Pending changing) {
+    while (differences.openNearest(List.copyOf(changing.spots), changing.sinceNanos)) {
+      model.commit();
+    }
+    for (Spot spot : changing.spots) {
+      record(spot);
+      RecordedTable recorded = router(spot.router()).recorded;
+      if (recorded != null) {
+        recorded.tidy(spot.prefix(), model.at(spot));
+      }
+      model.forgetIfEmpty(spot);
+    }
+  }
+
+  private List<Write> due(Spot spot) {
+    Router router = router(spot.router());
+    return router.recorded == null
+        ? List.of()
+        : router.recorded.due(spot.prefix(), router.entries(spot.prefix()), model.at(spot));
+  }
+
+  private void record(Spot spot) {
+    due(spot).forEach(write -> record(spot, write));
+  }
+
+  private void record(Spot spot, Write write) {
+    if (write.changesTable()
+        && !write.adds()
+        && write.tuple().relation().equals(Relations.ROUTE)
+        && write.firing() != null
+        && nowNanos - write.firing().atNanos() > LONGEST_DEPLOY.toNanos()) {
+      differences.doubt(spot);
+    }
+    requireNonNull(router(spot.router()).recorded).record(spot.prefix(), write);
+  }
+}

@@ -1,0 +1,115 @@
+package io.fabricwise.adapters.frr;
+
+import io.fabricwise.adapters.config.ConfigWatcher.Change;
+import io.fabricwise.adapters.inventory.LinkMonitor;
+import io.fabricwise.model.Prefix;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Relations;
+import io.fabricwise.model.Tuple;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Infers failed links, which neither feed reports. A link has failed when its subnet has left the
+ * table at both ends, and no line shut either end.
+ */
+final class Links {
+  private static final String RULE = "carrier";
+
+  private record Ends(String a, String b) {}
+
+  private static final class Link {
+    final Set<Prefix> subnets = new HashSet<>();
+    boolean down;
+
+    /** After a line shut it or took its address, it is not up until the routers say so. */
+    boolean awaited;
+  }
+
+  private final LinkMonitor monitor;
+  private final Consumer<Change> events;
+  private final Map<Ends, Link> links = new HashMap<>();
+  private final Set<Spot> enabled = new HashSet<>();
+
+  Links(LinkMonitor monitor, Consumer<Change> events) {
+    this.monitor = monitor;
+    this.events = events;
+  }
+
+  /** Follows the model's view of the interfaces. */
+  void changed(Tuple tuple, boolean holds) {
+    if (tuple.relation().equals("enabled")) {
+      set(enabled, Spot.of(tuple), holds);
+    } else if (tuple.relation().equals("adjacent")) {
+      Link link = link(tuple.text("router"), tuple.text("peer"));
+      set(link.subnets, tuple.prefix("prefix"), holds);
+      link.awaited |= !holds;
+    }
+  }
+
+  private static <T> void set(Set<T> set, T item, boolean present) {
+    if (present) {
+      set.add(item);
+    } else {
+      set.remove(item);
+    }
+  }
+
+  private Link link(String one, String other) {
+    return links.computeIfAbsent(ends(one, other), _ -> new Link());
+  }
+
+  private static Ends ends(String one, String other) {
+    return one.compareTo(other) < 0 ? new Ends(one, other) : new Ends(other, one);
+  }
+
+  void check(Router router) {
+    router.neighbours.forEach(peer -> check(router, peer));
+  }
+
+  private void check(Router near, Router far) {
+    Link link = link(near.name, far.name);
+    boolean configured =
+        link.subnets.stream()
+            .anyMatch(
+                subnet ->
+                    enabled.contains(new Spot(near.name, subnet))
+                        && enabled.contains(new Spot(far.name, subnet)));
+    boolean seen =
+        link.subnets.stream()
+            .anyMatch(subnet -> near.isConnectedTo(subnet) || far.isConnectedTo(subnet));
+    boolean heard = near.fib != null || far.fib != null;
+    link.awaited = configured ? link.awaited && !seen : link.awaited || !link.subnets.isEmpty();
+    boolean down = configured && (heard ? !seen && !link.awaited : link.down);
+    if (down != link.down) {
+      link.down = down;
+      RecordId event =
+          down ? monitor.down(near.name, far.name) : monitor.up(near.name, far.name).orElseThrow();
+      Ends ends = ends(near.name, far.name);
+      Tuple failure = Tuple.of(Relations.LINK_DOWN, Map.of("a", ends.a(), "b", ends.b()), Map.of());
+      events.accept(new Change(failure, event, !down));
+      recordPort(near, far, down, event);
+      recordPort(far, near, down, event);
+    }
+  }
+
+  /** Records the ports that are down, for a router that is being restated. */
+  void restate(Router router) {
+    for (Router peer : router.neighbours) {
+      if (link(router.name, peer.name).down) {
+        recordPort(router, peer, true, monitor.down(router.name, peer.name));
+      }
+    }
+  }
+
+  private static void recordPort(Router router, Router peer, boolean down, RecordId event) {
+    if (router.recorded != null) {
+      Tuple port = Tuple.of(Relations.PORT_DOWN, Map.of("peer", peer.name), Map.of());
+      new Expected.Firing(port, down, RULE, List.of(event), 0).recordOn(router.recorded.device);
+    }
+  }
+}

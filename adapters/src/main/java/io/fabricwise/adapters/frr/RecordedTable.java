@@ -1,0 +1,98 @@
+package io.fabricwise.adapters.frr;
+
+import io.fabricwise.adapters.frr.Expected.Firing;
+import io.fabricwise.agent.Device;
+import io.fabricwise.model.Prefix;
+import io.fabricwise.model.Relations;
+import io.fabricwise.model.Tuple;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One incarnation's records of a router's table. An entry, or its removal, cites the rules' firing
+ * if that says the same, and nothing otherwise. It is recorded again when that changes.
+ */
+final class RecordedTable {
+  /** A record that is due. */
+  record Write(Tuple tuple, boolean adds, @Nullable Firing firing, boolean changesTable) {}
+
+  /** A removal that nothing explains is remembered, in case an explanation follows. */
+  private record Written(Tuple tuple, boolean adds, boolean explained) {}
+
+  final Device device;
+  private final Map<Prefix, Map<Tuple.Key, Written>> written = new HashMap<>();
+
+  RecordedTable(Device device) {
+    this.device = device;
+  }
+
+  Set<Prefix> prefixes() {
+    return Set.copyOf(written.keySet());
+  }
+
+  /** Additions come first, so that no moment without a route is recorded that never was. */
+  List<Write> due(Prefix prefix, List<Tuple> entries, Expected expected) {
+    Map<Tuple.Key, Written> rest = new LinkedHashMap<>(written.getOrDefault(prefix, Map.of()));
+    List<Write> due = new ArrayList<>();
+    boolean usurped = false;
+    for (Tuple entry : entries) {
+      Written last = rest.remove(entry.key());
+      Firing firing = expected.entries.get(entry.key());
+      boolean explained = firing != null && firing.adds() && firing.tuple().equals(entry);
+      usurped = entries.size() == 1 && !explained;
+      boolean changes = last == null || !last.adds() || !last.tuple().equals(entry);
+      if (last == null || changes || last.explained() != explained) {
+        due.add(new Write(entry, true, explained ? firing : null, changes));
+      }
+    }
+    // A route sorts after its members, and must go before them.
+    for (Tuple.Key key : rest.keySet().stream().sorted().toList().reversed()) {
+      Written last = rest.get(key);
+      Firing firing = expected.entries.get(key);
+      boolean explained = firing != null && !firing.adds();
+      // A group that no route uses stays, so that undoing the route's change alone restores it.
+      boolean idle = key.relation().equals(Relations.MEMBER) && entries.size() < 2;
+      if (last != null && (explained ? !usurped : last.adds() && !idle)) {
+        due.add(new Write(last.tuple(), false, explained ? firing : null, last.adds()));
+      }
+    }
+    return due;
+  }
+
+  void record(Prefix prefix, Write write) {
+    if (write.firing() != null) {
+      write.firing().recordOn(device);
+    } else if (write.adds()) {
+      device.insert(write.tuple(), null);
+    } else {
+      device.delete(write.tuple(), null);
+    }
+    Map<Tuple.Key, Written> entries = written.computeIfAbsent(prefix, _ -> new HashMap<>());
+    entries.put(
+        write.tuple().key(), new Written(write.tuple(), write.adds(), write.firing() != null));
+  }
+
+  /** Forgets the removals that the rules have nothing more to say about. */
+  void tidy(Prefix prefix, Expected expected) {
+    Map<Tuple.Key, Written> entries = written.getOrDefault(prefix, new HashMap<>());
+    expected
+        .entries
+        .entrySet()
+        .removeIf(each -> !each.getValue().adds() && !isHeld(entries.get(each.getKey())));
+    entries
+        .entrySet()
+        .removeIf(each -> !each.getValue().adds() && !expected.entries.containsKey(each.getKey()));
+    if (entries.isEmpty()) {
+      written.remove(prefix);
+    }
+  }
+
+  private static boolean isHeld(@Nullable Written last) {
+    return last != null && last.adds();
+  }
+}

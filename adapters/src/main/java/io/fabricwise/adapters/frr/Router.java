@@ -1,0 +1,134 @@
+package io.fabricwise.adapters.frr;
+
+import io.fabricwise.adapters.bmp.AdjRibIn;
+import io.fabricwise.adapters.fpm.Fib;
+import io.fabricwise.adapters.fpm.FibRoute;
+import io.fabricwise.model.Prefix;
+import io.fabricwise.model.Relations;
+import io.fabricwise.model.Tuple;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** What one router has reported. A feed is null until its first table has arrived. */
+final class Router {
+  private static final List<Prefix> LINK_LOCAL =
+      List.of(Prefix.parse("fe80::/10"), Prefix.parse("169.254.0.0/16"));
+
+  final String name;
+
+  /** The routers that it has cables to. */
+  final List<Router> neighbours = new ArrayList<>();
+
+  /** Its own addresses, from its configuration and its end of each BGP session. */
+  final Set<Prefix> addresses = new HashSet<>();
+
+  @Nullable Fib fib;
+  @Nullable AdjRibIn rib;
+  @Nullable RecordedTable recorded;
+
+  Router(String name) {
+    this.name = name;
+  }
+
+  @Nullable FibRoute route(Prefix prefix) {
+    return fib == null ? null : fib.route(prefix);
+  }
+
+  boolean isConnectedTo(Prefix subnet) {
+    FibRoute route = route(subnet);
+    return route != null && route.kind() == FibRoute.Kind.CONNECTED;
+  }
+
+  /** Whether either feed shows that it has accepted this route. */
+  boolean hasPath(Prefix prefix, String peer) {
+    FibRoute route = route(prefix);
+    return bmpShows(prefix, peer, true)
+        || (route != null
+            && route.protocol().equals("bgp")
+            && route.gateways().stream().anyMatch(gateway -> peer.equals(ownerOf(gateway))));
+  }
+
+  /** How far BMP saw a route come that was not accepted. */
+  String progressOf(Prefix prefix, String peer) {
+    if (rib == null || rib.peers().stream().noneMatch(each -> peer.equals(ownerOf(each)))) {
+      return "session down";
+    }
+    return bmpShows(prefix, peer, false) ? "received, not accepted" : "session up";
+  }
+
+  private boolean bmpShows(Prefix prefix, String peer, boolean accepted) {
+    AdjRibIn heard = rib;
+    return heard != null
+        && neighbours.stream()
+            .filter(neighbour -> neighbour.name.equals(peer))
+            .flatMap(neighbour -> neighbour.addresses.stream())
+            .anyMatch(address -> heard.holds(address, prefix, accepted));
+  }
+
+  /** The table's entries for a prefix in the standard relations: the members, then the route. */
+  List<Tuple> entries(Prefix prefix) {
+    FibRoute route = route(prefix);
+    if (route == null) {
+      return List.of();
+    }
+    SortedSet<String> next = nextHops(route);
+    String action =
+        switch (route.kind()) {
+          case FORWARD -> next.isEmpty() ? "unmodelled" : "group";
+          case CONNECTED -> "local";
+          case DISCARD -> "discard";
+          case UNKNOWN -> "unmodelled";
+        };
+    List<Tuple> entries = new ArrayList<>();
+    for (String peer : next) {
+      entries.add(Tuple.of(Relations.MEMBER, Map.of("group", prefix, "next", peer), Map.of()));
+    }
+    entries.add(
+        Tuple.of(
+            Relations.ROUTE,
+            Map.of("table", "main", "dst", prefix, "name", "fib"),
+            Map.of(
+                "action",
+                action,
+                "via",
+                next.isEmpty() ? "" : prefix,
+                "protocol",
+                route.protocol())));
+    return entries;
+  }
+
+  /** Empty if some gateway may be a neighbour's, but is not known to be. */
+  private SortedSet<String> nextHops(FibRoute route) {
+    SortedSet<String> next = new TreeSet<>();
+    for (Prefix gateway : route.gateways()) {
+      String owner = ownerOf(gateway);
+      if (owner == null && !isOutside(gateway)) {
+        return new TreeSet<>();
+      }
+      next.add(owner == null ? gateway.addressText() : owner);
+    }
+    return next;
+  }
+
+  private @Nullable String ownerOf(Prefix address) {
+    List<Router> owners =
+        neighbours.stream().filter(neighbour -> neighbour.addresses.contains(address)).toList();
+    return owners.size() == 1 ? owners.getFirst().name : null;
+  }
+
+  /** Whether every neighbour is known, and by other addresses. */
+  private boolean isOutside(Prefix gateway) {
+    return LINK_LOCAL.stream().noneMatch(range -> range.contains(gateway))
+        && neighbours.stream()
+            .allMatch(
+                neighbour ->
+                    !neighbour.addresses.contains(gateway)
+                        && neighbour.addresses.stream().anyMatch(own -> own.v6() == gateway.v6()));
+  }
+}

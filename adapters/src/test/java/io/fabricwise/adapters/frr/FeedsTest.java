@@ -1,0 +1,80 @@
+package io.fabricwise.adapters.frr;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.Resources;
+import io.fabricwise.adapters.bmp.AdjRibIn;
+import io.fabricwise.adapters.bmp.BmpMessage;
+import io.fabricwise.adapters.fpm.Fib;
+import io.fabricwise.adapters.fpm.FibRoute;
+import io.fabricwise.adapters.fpm.FibRoute.Kind;
+import io.fabricwise.agent.Agent;
+import io.fabricwise.model.Prefix;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.history.MemoryHistory;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Both feeds as FRR 8.4.4 sent them. The router learns 10.0.3.0/24 over two links. The second
+ * flaps, and then a static blackhole is added and the first is filtered.
+ */
+class FeedsTest {
+  private static final Prefix RACK = Prefix.parse("10.0.3.0/24");
+  private static final Prefix FIRST = Prefix.parse("10.255.0.0");
+  private static final Prefix SECOND = Prefix.parse("10.255.1.0");
+
+  static byte[] capture(String feed) throws IOException {
+    return Resources.toByteArray(Resources.getResource("frr/frr-8.4." + feed));
+  }
+
+  static DataInputStream stream(byte[] bytes) {
+    return new DataInputStream(new ByteArrayInputStream(bytes));
+  }
+
+  @Test
+  void aRouteWhoseNextHopsChangeIsNeverAbsent() throws IOException {
+    Fib fib = new Fib();
+    List<List<Prefix>> seen = new ArrayList<>();
+    for (DataInputStream in = stream(capture("fpm")); in.available() > 0; ) {
+      if (fib.apply(Fib.readFrame(in)).contains(RACK)) {
+        FibRoute route = fib.route(RACK);
+        seen.add(route == null ? List.of() : route.gateways());
+      }
+    }
+
+    assertThat(seen)
+        .startsWith(List.of(FIRST, SECOND))
+        .containsSubsequence(List.of(FIRST), List.of(FIRST, SECOND))
+        .endsWith(List.of(SECOND))
+        .doesNotContain(List.of());
+    assertThat(fib.route(Prefix.parse("10.0.4.0/24")))
+        .isEqualTo(new FibRoute("static", Kind.DISCARD, List.of()));
+    assertThat(fib.route(Prefix.parse("fd00::/127")))
+        .isEqualTo(new FibRoute("connected", Kind.CONNECTED, List.of()));
+  }
+
+  @Test
+  void anInboundFilterShowsAsReceivedButNotAccepted() throws IOException {
+    Agent agent = Agent.into(new MemoryHistory(), Times.parse("2027-01-04T10:00:00Z"));
+    AdjRibIn rib = new AdjRibIn(agent.device("router.bmp"));
+    List<BmpMessage> messages = new ArrayList<>();
+    for (DataInputStream in = stream(capture("bmp")); in.available() > 0; ) {
+      messages.add(BmpMessage.read(in));
+    }
+    messages.forEach(rib::apply);
+
+    assertThat(messages)
+        .contains(
+            new BmpMessage.PeerUp(FIRST, Prefix.parse("10.255.0.1")),
+            new BmpMessage.PeerDown(SECOND),
+            new BmpMessage.Update(FIRST, true, List.of(), List.of(RACK), List.of(65002L, 65001L)));
+    assertThat(rib.holds(FIRST, RACK, false)).isTrue();
+    assertThat(rib.holds(FIRST, RACK, true)).isFalse();
+    assertThat(rib.holds(SECOND, RACK, true)).isTrue();
+  }
+}

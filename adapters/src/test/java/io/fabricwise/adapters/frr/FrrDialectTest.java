@@ -1,0 +1,58 @@
+package io.fabricwise.adapters.frr;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.adapters.config.Statement;
+import io.fabricwise.model.Tuple;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FrrDialectTest {
+  private static Tuple last(String file, String lines) {
+    List<Statement> all = new FrrDialect(Set.of("r1")).read(file, List.of(lines.split("; ", -1)));
+    return all.getLast().tuple();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ip route 10.1.0.0 255.255.0.0 Null0 200 | prefix=10.1.0.0/16, router=r1, via=blackhole, distance=200
+          ip route 10.1.0.0/16 10.9.0.1 eth0 tag 7 | via=10.9.0.1, distance=1
+          vrf red; exit-vrf; ipv6 route fd00::/64 fd01:0::1 | via=fd01::1
+          ip prefix-list A seq 7 deny any; ip prefix-list A permit 10.0.0.0/8 ge 24 | longest=32, plumbing=true, prefix=10.0.0.0/8, seq=10, shortest=24
+          ip prefix-list A seq 5 deny 10.0.0.0/8 le 24 | longest=24, prefix=10.0.0.0/8, seq=5, shortest=8
+          route-map M deny 5; match ip address prefix-list A | kind=ip address prefix-list, name=M
+          route-map M deny 5; match ip address prefix-len 24 | kind=ip address, name=M
+          router bgp 1.10 | asn=65546
+          router bgp 1; neighbor swp1 interface v6only remote-as external | name=swp1, router=r1, setting=remote-as
+          router bgp 1; bmp targets t; exit; network 10.1.0.0 mask 255.255.0.0 | network(prefix=10.1.0.0/16
+          router bgp 1; address-family ipv6; neighbor A shutdown message work | setting=shutdown
+          router bgp 1; redistribute static metric 5 route-map M | route_map=M
+          """)
+  void readsALineAsFrrDoes(String lines, String expected) {
+    assertThat(last("site/r1/frr.conf", lines).toString()).contains(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          r2.conf | ip route 10.1.0.0/16 blackhole
+          r1.conf | ip route 10.1.0.0/16 blackhole vrf red
+          r1.conf | ip route 10.1.0.0/16 10.9.0.1 table 10
+          r1.conf | ip route 10.1.0.300/16 blackhole
+          r1.conf | vrf red; ip route 10.1.0.0/16 blackhole
+          r1.conf | router bgp 1 vrf red; network 10.1.0.0/16
+          r1.conf | router bgp 1; router rip; network 10.1.0.0/16
+          r1.conf | router bgp 1; address-family l2vpn evpn; neighbor A route-map M in
+          r1.conf | router bgp 1; neighbor A shutdown rtt 100
+          """)
+  void keepsAsPlainTextWhatIsNotAboutTheMainTable(String file, String lines) {
+    assertThat(last(file, lines).relation()).isEqualTo("line");
+  }
+}

@@ -1,0 +1,205 @@
+package io.fabricwise.adapters.frr;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.adapters.config.ConfigSource;
+import io.fabricwise.adapters.config.ConfigWatcher;
+import io.fabricwise.adapters.fpm.Fib;
+import io.fabricwise.adapters.inventory.Inventory;
+import io.fabricwise.agent.Agent;
+import io.fabricwise.diagnosis.Diagnoser;
+import io.fabricwise.model.Prefix;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.history.MemoryHistory;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * A leaf-spine in virtual time, for what takes minutes on real routers. A test edits the files and
+ * the routers' tables separately, and no router sends BMP.
+ */
+final class PaperFabric {
+  final MemoryHistory history = new MemoryHistory();
+  final List<String> leaves;
+  final List<String> spines;
+
+  private final Map<String, String> files = new TreeMap<>();
+  private final Map<String, Map<Prefix, byte[]>> tables = new TreeMap<>();
+  private final List<ConfigSource.Edit> edits = new ArrayList<>();
+  private final Inventory inventory;
+  private final Agent agent;
+  private long now = Times.parse("2027-01-04T10:00:00Z");
+  private Fabric fabric;
+  private ConfigWatcher watcher;
+  private boolean started;
+
+  @SuppressWarnings("NullAway.Init")
+  PaperFabric(int leafCount, int spineCount) {
+    agent = Agent.into(history, now);
+    leaves = IntStream.range(0, leafCount).mapToObj(i -> "leaf-" + i).toList();
+    spines = IntStream.range(0, spineCount).mapToObj(i -> "spine-" + i).toList();
+    StringBuilder text = new StringBuilder();
+    for (String leaf : leaves) {
+      text.append("rack %d %s %s\n".formatted(leaves.indexOf(leaf), rack(leaf), leaf));
+      spines.forEach(spine -> text.append("link " + leaf + " " + spine + "\n"));
+    }
+    inventory = Inventory.parse("fabric.txt", text.toString().getBytes(UTF_8));
+    leaves.forEach(leaf -> configure(leaf, spines));
+    spines.forEach(spine -> configure(spine, leaves));
+    leaves.forEach(leaf -> announce(rack(leaf), leaf));
+  }
+
+  Prefix rack(String leaf) {
+    return Prefix.v4(10 << 24 | leaves.indexOf(leaf) << 8, 24);
+  }
+
+  Prefix address(String owner, String far) {
+    boolean isLeaf = owner.startsWith("leaf");
+    int link =
+        spines.indexOf(isLeaf ? far : owner) * leaves.size() + leaves.indexOf(isLeaf ? owner : far);
+    return Prefix.parse("172.16.0.0").host(2 * link + (isLeaf ? 1 : 0));
+  }
+
+  private void configure(String router, List<String> peers) {
+    StringBuilder text = new StringBuilder();
+    StringBuilder bgp = new StringBuilder();
+    tables.put(router, new HashMap<>());
+    for (String peer : peers) {
+      Prefix own = address(router, peer);
+      text.append("interface %s\n ip address %s/31\n".formatted(peer, own.addressText()));
+      bgp.append(" neighbor %s peer-group PEERS\n".formatted(address(peer, router).addressText()));
+      set(router, own.withLength(31), Frames.route(own.withLength(31), Frames.KERNEL, List.of()));
+    }
+    if (leaves.contains(router)) {
+      text.append(
+          "interface rack\n ip address %s/24\n".formatted(rack(router).host(1).addressText()));
+      bgp.append(" network " + rack(router) + "\n");
+      set(router, rack(router), Frames.route(rack(router), Frames.KERNEL, List.of()));
+    }
+    text.append(
+        """
+        ip prefix-list RACKS seq 100 permit 10.0.0.0/8 le 32
+        router bgp %d
+         neighbor PEERS remote-as external
+         neighbor PEERS prefix-list RACKS in
+        %s"""
+            .formatted(65001 + leaves.indexOf(router), bgp));
+    files.put(router, text.toString());
+  }
+
+  /** Gives every other router the route that BGP would. */
+  void announce(Prefix prefix, String origin) {
+    spines.forEach(spine -> learn(spine, prefix, List.of(origin)));
+    leaves.stream()
+        .filter(leaf -> !leaf.equals(origin))
+        .forEach(leaf -> learn(leaf, prefix, spines));
+  }
+
+  void withdraw(Prefix prefix, String origin) {
+    tables.keySet().stream()
+        .filter(each -> !each.equals(origin))
+        .forEach(each -> drop(each, prefix));
+  }
+
+  void learn(String router, Prefix prefix, List<String> peers) {
+    List<Prefix> gateways = peers.stream().map(peer -> address(peer, router)).toList();
+    set(router, prefix, Frames.route(prefix, Frames.BGP, gateways));
+  }
+
+  void drop(String router, Prefix prefix) {
+    set(router, prefix, Frames.delete(prefix));
+  }
+
+  void set(String router, Prefix prefix, byte[] frame) {
+    requireNonNull(tables.get(router)).put(prefix, frame);
+    if (started) {
+      fabric.apply(router, frame);
+    }
+  }
+
+  void add(String router, String lines) {
+    edit(router, text -> text + lines + "\n");
+  }
+
+  void remove(String router, String line) {
+    edit(router, text -> text.replace(line + "\n", ""));
+  }
+
+  void edit(String router, UnaryOperator<String> edit) {
+    files.put(router, edit.apply(requireNonNull(files.get(router))));
+    save(router);
+  }
+
+  private void save(String router) {
+    ConfigSource.Revision revision = new ConfigSource.Revision("r" + now, "ops");
+    byte[] content = requireNonNull(files.get(router)).getBytes(UTF_8);
+    edits.add(new ConfigSource.Edit(router + ".conf", content, revision, _ -> revision));
+  }
+
+  /** Starts an adapter, which knows nothing of any before it. */
+  PaperFabric start() throws IOException {
+    edits.clear();
+    files.keySet().forEach(this::save);
+    fabric = new Fabric(agent, inventory, () -> now * 1000);
+    ConfigSource source =
+        () -> {
+          List<ConfigSource.Edit> news = List.copyOf(edits);
+          edits.clear();
+          return news;
+        };
+    watcher =
+        ConfigWatcher.begin(
+            () -> agent.device(BgpModel.CONFIG_DEVICE), source, new FrrDialect(files.keySet()));
+    fabric.restateConfig(agent.device(BgpModel.CONFIG_DEVICE), watcher.statements());
+    advance(Times.MILLISECOND);
+    tables.keySet().forEach(this::connect);
+    started = true;
+    return pass(Duration.ofSeconds(10));
+  }
+
+  void connect(String router) {
+    Fib fib = new Fib();
+    requireNonNull(tables.get(router)).values().forEach(fib::apply);
+    fabric.attach(router, fib, agent.device(router));
+  }
+
+  /** Ends the adapter as a crash would. */
+  void crash() {
+    started = false;
+    history.devices().forEach(name -> agent.device(name).abandon());
+    advance(10 * Times.SECOND);
+  }
+
+  PaperFabric pass(Duration time) throws IOException {
+    fabric.configure(watcher.poll());
+    for (int i = 0; i < 3; i++) {
+      advance(i == 0 ? Times.MILLISECOND : Fabric.QUIET.toNanos() / 1000);
+      fabric.tick();
+    }
+    advance(time.toNanos() / 1000);
+    assertThat(agent.flush(Duration.ofSeconds(30))).isTrue();
+    return this;
+  }
+
+  private void advance(long micros) {
+    now += micros;
+    agent.advanceTo(now);
+  }
+
+  /** From rack 0 to rack 1. */
+  Answer why() throws IOException {
+    pass(Duration.ofSeconds(10));
+    return new Diagnoser().why(history, Question.of("0", "1"));
+  }
+}

@@ -1,0 +1,258 @@
+package io.fabricwise.cli.frr;
+
+import static io.fabricwise.adapters.frr.lab.Fault.SOURCE;
+import static io.fabricwise.adapters.frr.lab.Fault.TARGET;
+import static io.fabricwise.adapters.frr.lab.Step.Edit.add;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.fabricwise.adapters.frr.lab.Fault;
+import io.fabricwise.adapters.frr.lab.FrrLab;
+import io.fabricwise.adapters.frr.lab.Plan;
+import io.fabricwise.adapters.frr.lab.Routers;
+import io.fabricwise.adapters.frr.lab.Step;
+import io.fabricwise.adapters.lab.Bench;
+import io.fabricwise.agent.Agent;
+import io.fabricwise.agent.AgentOptions;
+import io.fabricwise.client.LocalCluster;
+import io.fabricwise.client.Questions;
+import io.fabricwise.model.Op;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.answer.RootCause;
+import io.fabricwise.model.answer.Verdict;
+import io.fabricwise.model.codec.Json;
+import io.fabricwise.model.history.Reason;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * One fabric of real routers, broken and repaired again and again, so that each question also has
+ * all the earlier faults to be misled by. {@code -Dfrr.rounds=N} repeats the faults with new seeds.
+ */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@SuppressWarnings("NullAway.Init")
+class RealFrrTest {
+  private static final boolean UNNUMBERED = Boolean.getBoolean("frr.unnumbered");
+
+  private final Map<String, List<Process>> daemons = new HashMap<>();
+  private Bench bench;
+  private Routers routers;
+  private Questions questions;
+
+  @BeforeAll
+  void start() throws Exception {
+    bench = new Bench();
+    Bench.obstacle(Routers.NEEDS).ifPresent(why -> assumeTrue(false, why));
+    LocalCluster cluster =
+        new LocalCluster(
+            LocalCluster.create(bench.folder().resolve("cluster"), 1), List.of("-Xmx512m"));
+    bench.keep(cluster::down);
+    cluster.up();
+    questions = Questions.to(cluster.folder());
+    routers = new Routers(bench, UNNUMBERED);
+    routers.record(bench.keep(Agent.connect(cluster.folder(), new AgentOptions())), _ -> {});
+    for (String router : Plan.ROUTERS) {
+      daemons.put(router, routers.start(router));
+    }
+    Bench.await("pings", () -> routers.unanswered(SOURCE, TARGET) == 0);
+    askUntil(answer -> answer.verdict() == Verdict.NO_FAULT);
+    assertKernelsAgree();
+  }
+
+  @AfterAll
+  void stop() throws IOException {
+    bench.close();
+  }
+
+  static Stream<Arguments> faults() {
+    return Stream.iterate(1, seed -> seed + 1)
+        .limit((long) Integer.getInteger("frr.rounds", 1) * Fault.values().length)
+        .map(seed -> Arguments.of(Fault.values()[(seed - 1) % Fault.values().length], seed));
+  }
+
+  @ParameterizedTest
+  @MethodSource("faults")
+  void namesTheSeededFaultBeforeAndAfterItsRepair(Fault fault, int seed) throws Exception {
+    Random random = new Random(seed);
+    List<Step> guilty = fault.steps(random);
+    List<Step> decoys = Fault.decoys(random);
+    Instant start = now();
+    List<String> expected = expected(guilty, true);
+    routers.rollOut("rollout", FrrLab.among(guilty, decoys, random));
+    expected = expected.isEmpty() ? expected(guilty, false) : expected;
+    try {
+      Answer broken = firstAnswerAfter(start);
+      assertThat(routers.unanswered(SOURCE, TARGET)).isPositive();
+      assertNames(broken, expected);
+      assertKernelsAgree();
+    } finally {
+      routers.rollOut("on-call", FrrLab.undone(guilty));
+      routers.rollOut("on-call", FrrLab.undone(decoys));
+    }
+    assertNames(afterRepair(), expected);
+  }
+
+  @Test
+  void aLineThatIsNotInTheFilesIsNotGuessedAtUntilItIsCommitted() throws Exception {
+    List<Step> typed = Fault.PREFIX_LIST.steps(new Random(1));
+    Instant start = now();
+    routers.deploy(typed);
+    try {
+      assertUnrecorded(firstAnswerAfter(start), "bgp_route_missing");
+      routers.write("late", typed);
+      assertNames(askUntil(Answer::complete), expected(typed, false));
+    } finally {
+      routers.rollOut("on-call", FrrLab.undone(typed));
+    }
+    afterRepair();
+  }
+
+  @Test
+  void aPolicyThatTheRulesDoNotKnowBlamesNoLine() throws Exception {
+    List<Step> steps =
+        List.of(
+            add(SOURCE, "bgp as-path access-list FAR seq 5 permit _65004$"),
+            add(SOURCE, "route-map IMPORT deny 10"),
+            add(SOURCE, "match as-path FAR", "route-map IMPORT deny 10"));
+    Instant start = now();
+    routers.rollOut("rollout", steps);
+    try {
+      assertUnrecorded(firstAnswerAfter(start), "bgp_route_missing");
+    } finally {
+      routers.rollOut("on-call", FrrLab.undone(steps));
+    }
+    afterRepair();
+  }
+
+  @Test
+  void aRouteAddedToTheKernelIsNamedAsAnEntry() throws Exception {
+    Instant start = now();
+    routers.ip("spine-1", "route add blackhole " + Plan.prefix(TARGET));
+    try {
+      assertUnrecorded(firstAnswerAfter(start), "route", "route_missing");
+      assertKernelsAgree();
+    } finally {
+      routers.ip("spine-1", "route del blackhole " + Plan.prefix(TARGET));
+    }
+    afterRepair();
+  }
+
+  @Test
+  void aRouterThatRestartsIsRestatedAfterAGap() throws Exception {
+    for (Process daemon : daemons.getOrDefault("leaf-2", List.of())) {
+      daemon.destroyForcibly().waitFor();
+    }
+    routers.start("leaf-2");
+
+    Bench.await(
+        "a gap, and the table again",
+        () ->
+            Kernels.export("leaf-2", questions).stream()
+                .filter(record -> record.id().incarnation() == 2)
+                .map(StateRecord::op)
+                .toList()
+                .containsAll(List.of(Op.GAP, Op.RESTATED)));
+    Bench.await("pings", () -> routers.unanswered("leaf-2", TARGET) == 0);
+    assertKernelsAgree();
+  }
+
+  /** The causes as {@link #describe} words them. A removed line has the number that it had. */
+  private List<String> expected(List<Step> steps, boolean removals) {
+    return steps.stream()
+        .flatMap(
+            step ->
+                switch (step) {
+                  case Step.Cable cable when !removals ->
+                      Stream.of("link_down " + List.of(cable.router(), cable.peer()));
+                  // Without its match, a deny entry denies all the more.
+                  case Step.Edit edit
+                      when edit.after().isEmpty() == removals
+                          && !edit.after().startsWith("match") -> {
+                    String text = removals ? edit.before() : edit.after();
+                    yield Stream.of(
+                        "%s %s.conf:%d %s"
+                            .formatted(
+                                removals ? "removed" : "added",
+                                edit.router(),
+                                routers.lineOf(edit.router(), text),
+                                text));
+                  }
+                  default -> Stream.<String>empty();
+                })
+        .toList();
+  }
+
+  private static String describe(RootCause cause) {
+    return switch (cause) {
+      case RootCause.Config line ->
+          "%s %s:%d %s".formatted(line.change().word(), line.file(), line.line(), line.text());
+      case RootCause.Event event -> event.event() + " " + event.devices();
+      case RootCause.Entry entry -> entry.relation();
+      case RootCause.Controller app -> app.toString();
+    };
+  }
+
+  private static void assertNames(Answer answer, List<String> expected) {
+    assertThat(answer.causes().stream().map(RealFrrTest::describe))
+        .as("%s %s %s %s", answer.verdict(), answer.loss(), answer.missing(), answer.causes())
+        .containsExactlyInAnyOrderElementsOf(expected);
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.confirmed()).isTrue();
+  }
+
+  private static void assertUnrecorded(Answer answer, String... relations) {
+    assertThat(answer.causes().stream().map(RealFrrTest::describe)).containsOnly(relations);
+    assertThat(answer.missing().stream().map(Missing::reason)).containsOnly(Reason.UNRECORDED);
+  }
+
+  private void assertKernelsAgree() {
+    await()
+        .pollDelay(Duration.ZERO)
+        .atMost(Duration.ofSeconds(60))
+        .untilAsserted(() -> assertThat(Kernels.disagreements(routers, questions)).isEmpty());
+  }
+
+  private Instant now() {
+    return questions.status().join().time();
+  }
+
+  /** The very first that shows the new loss, so that no wrong answer is waited out. */
+  private Answer firstAnswerAfter(Instant start) {
+    return askUntil(
+        answer ->
+            answer.loss() != null
+                && answer.loss().began() != null
+                && answer.loss().began().isAfter(start));
+  }
+
+  private Answer afterRepair() throws Exception {
+    Answer answer = askUntil(each -> each.loss() != null && each.loss().ended() != null);
+    assertKernelsAgree();
+    Bench.await("pings", () -> routers.unanswered(SOURCE, TARGET) == 0);
+    return answer;
+  }
+
+  private Answer askUntil(Predicate<Answer> wanted) {
+    return await()
+        .atMost(Duration.ofSeconds(60))
+        .until(
+            () -> Json.read(Questions.await(questions.why(FrrLab.QUESTION)), Answer.class), wanted);
+  }
+}

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * grow with the load. Thread-safe.
  */
 public final class Courier<T> {
-  /** However many shares it serves, it makes about 5,000 calls a second at most. */
-  private static final long MICROS_PER_CALL = 200;
+  /** However many shares it serves, it makes about 1,000 calls a second at most. */
+  private static final long MICROS_PER_CALL = 1000;
 
   private static final int MOST_PARCELS_WAITING = 4;
 

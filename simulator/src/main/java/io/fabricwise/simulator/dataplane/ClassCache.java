@@ -113,9 +113,22 @@ final class ClassCache {
     return rack >= 0 && rack < racks;
   }
 
-  /** Remembers a class within one rack, which takes this pass, or another member of the group. */
+  /**
+   * Remembers a class that takes this pass, or another member of the group, under each of its
+   * racks.
+   */
   void learn(HeaderSpace part, Pass pass, @Nullable Group group) {
-    int rack = Addresses.rackOf(part.dst().v4Address());
+    int first = Addresses.rackOf(part.dst().v4Address());
+    for (int rack = first; rack < Math.min(racks, first + racksIn(part.dst())); rack++) {
+      learn(rack, part, pass, group);
+    }
+  }
+
+  private static int racksIn(Prefix prefix) {
+    return 1 << Math.max(0, PrefixTable.RACK_LENGTH - prefix.length());
+  }
+
+  private void learn(int rack, HeaderSpace part, Pass pass, @Nullable Group group) {
     int src = part.src().v4Address();
     int dst = part.dst().v4Address();
     Ports ports = part.ports().equals(Ports.all()) ? null : part.ports();
@@ -123,12 +136,15 @@ final class ClassCache {
         && ports == null
         && pass.rewrittenTo() == null
         && part.src().length() == 0
-        && part.dst().length() == PrefixTable.RACK_LENGTH) {
+        && part.dst().length() <= PrefixTable.RACK_LENGTH) {
       learnPlain(rack, pass.hop().template(), group);
       return;
     }
     for (Known known = others.get(rack); known != null; known = known.next) {
-      if (known.src == src && known.dst == dst && Objects.equals(known.ports, ports)) {
+      if (known.src == src
+          && known.dst == dst
+          && known.dstMask == mask(part.dst())
+          && Objects.equals(known.ports, ports)) {
         return;
       }
     }
@@ -152,11 +168,15 @@ final class ClassCache {
 
   private void learnPlain(int rack, RecordId template, Group group) {
     Plain classes = plain;
-    int place = Arrays.asList(classes.groups).indexOf(group);
+    int place =
+        group.place < classes.groups.length && classes.groups[group.place] == group
+            ? group.place
+            : -1;
     if (place < 0) {
       place = classes.groups.length;
       Group[] more = Arrays.copyOf(classes.groups, place + 1);
       more[place] = group;
+      group.place = place;
       classes = new Plain(template, place == 0 ? new AtomicLongArray(racks) : classes.byRack, more);
       plain = classes;
     }
@@ -181,7 +201,7 @@ final class ClassCache {
       retire(0, racks);
     } else if (dst != null) {
       int first = Addresses.rackOf(dst.v4Address());
-      retire(first, first + (1 << Math.max(0, PrefixTable.RACK_LENGTH - dst.length())));
+      retire(first, first + racksIn(dst));
     }
   }
 

@@ -15,6 +15,9 @@ final class Group {
   /** For each member in name order: its record's seq, and its neighbour's port in the low bits. */
   private volatile long[] slots = {};
 
+  /** Where the switch's {@link ClassCache} last filed it. */
+  int place;
+
   static long pack(long seq, int low) {
     return seq << 20 | low;
   }

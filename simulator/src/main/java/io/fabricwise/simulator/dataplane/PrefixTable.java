@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class PrefixTable {
   static final int RACK_LENGTH = 24;
+
+  /** A lookup for a shorter prefix goes through the whole table. */
+  static final int WIDEST_LOOKUP = 16;
+
   private static final Prefix RACKS = Addresses.rack(0).withLength(8);
 
   private @Nullable Tuple[] tuples = new Tuple[16];
@@ -76,7 +80,7 @@ final class PrefixTable {
 
   /** Visits at least the relation's entries whose {@code dst} overlaps the prefix. */
   void overlapping(String relation, @Nullable Prefix dst, ObjLongConsumer<Tuple> visitor) {
-    if (dst == null || dst.length() < RACK_LENGTH || !RACKS.contains(dst)) {
+    if (dst == null || dst.length() < WIDEST_LOOKUP || !RACKS.contains(dst)) {
       forEach(
           (tuple, seq) -> {
             if (tuple.relation().equals(relation)) {
@@ -86,14 +90,18 @@ final class PrefixTable {
       return;
     }
     for (int left = lengthsInUse; left != 0; left &= left - 1) {
-      int hash = hash(relation, dst, Integer.numberOfTrailingZeros(left));
-      for (int slot = home(hash); marks[slot] != 0; slot = next(slot)) {
-        Tuple tuple = tuples[slot];
-        if ((int) (marks[slot] >> 32) == hash
-            && tuple != null
-            && tuple.relation().equals(relation)) {
-          visitor.accept(tuple, marks[slot] & Integer.MAX_VALUE);
-        }
+      int length = Integer.numberOfTrailingZeros(left);
+      for (int part = 0; part < 1 << Math.max(0, length - dst.length()); part++) {
+        visit(relation, hash(relation, dst.v4Address() + (part << (32 - length)), length), visitor);
+      }
+    }
+  }
+
+  private void visit(String relation, int hash, ObjLongConsumer<Tuple> visitor) {
+    for (int slot = home(hash); marks[slot] != 0; slot = next(slot)) {
+      Tuple tuple = tuples[slot];
+      if ((int) (marks[slot] >> 32) == hash && tuple != null && tuple.relation().equals(relation)) {
+        visitor.accept(tuple, marks[slot] & Integer.MAX_VALUE);
       }
     }
   }
@@ -140,11 +148,11 @@ final class PrefixTable {
   private static int hash(Tuple tuple, @Nullable Prefix dst) {
     return dst == null
         ? HashCommon.murmurHash3(tuple.key().hashCode())
-        : hash(tuple.relation(), dst, Math.min(dst.length(), RACK_LENGTH));
+        : hash(tuple.relation(), dst.v4Address(), Math.min(dst.length(), RACK_LENGTH));
   }
 
-  private static int hash(String relation, Prefix dst, int length) {
-    int network = (int) (dst.v4Address() & -1L << (32 - length));
+  private static int hash(String relation, int address, int length) {
+    int network = (int) (address & -1L << (32 - length));
     return HashCommon.murmurHash3((network | length) ^ relation.hashCode());
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Relations;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.Value;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A switch: tables that record their changes, and the forwarding rules behind a cache. */
 final class Switch implements SwitchTables {
+
   private final Fabric fabric;
   private final Reporter reporter;
   private final EntryTables tables = new EntryTables();
@@ -124,7 +126,8 @@ final class Switch implements SwitchTables {
 
   private synchronized Pass runRules(int src, int dst, int port, int hash) {
     var packet = new HeaderSpace(Prefix.v4(src, 32), Prefix.v4(dst, 32), new Ports.One(port));
-    Decision decision = decideClass(packet, tables.forFlow(hash));
+    Tables view = tables.forFlow(hash);
+    Decision decision = widened(decideClass(packet, PrefixTable.RACK_LENGTH, view), packet, view);
     RecordId template =
         reporter.device().template(Templates.describe(decision), ids(decision.matched()));
     List<Long> choices = ids(decision.choices()).stream().map(RecordId::seq).toList();
@@ -143,13 +146,31 @@ final class Switch implements SwitchTables {
     return pass;
   }
 
-  /** Runs the rules on all the packets to the rack at once, and so finds this one's whole class. */
-  private Decision decideClass(HeaderSpace packet, Tables view) {
-    var toRack =
-        new HeaderSpace(
-            Prefix.ANY_V4, packet.dst().withLength(PrefixTable.RACK_LENGTH), Ports.all());
+  /**
+   * The class of a packet that takes a summary route, over all the summary's racks. Learnt rack by
+   * rack, each change of a summary would cost dozens of runs of the rules.
+   */
+  private Decision widened(Decision inRack, HeaderSpace packet, Tables view) {
+    for (Entry entry : inRack.matched()) {
+      int length =
+          entry.tuple().relation().equals(Relations.ROUTE)
+              ? entry.tuple().prefix("dst").length()
+              : 0;
+      if (length >= PrefixTable.WIDEST_LOOKUP
+          && length < PrefixTable.RACK_LENGTH
+          && inRack.leaving().equals(inRack.part())) {
+        Decision wide = decideClass(packet, length, view);
+        return wide.part().dst().contains(inRack.part().dst()) ? wide : inRack;
+      }
+    }
+    return inRack;
+  }
+
+  /** Runs the rules on all the packets to a prefix at once, and so finds this one's whole class. */
+  private Decision decideClass(HeaderSpace packet, int length, Tables view) {
+    var toRacks = new HeaderSpace(Prefix.ANY_V4, packet.dst().withLength(length), Ports.all());
     try {
-      for (Decision decision : Pipeline.standard().explore(reporter.name(), toRack, view)) {
+      for (Decision decision : Pipeline.standard().explore(reporter.name(), toRacks, view)) {
         if (decision.part().overlaps(packet)) {
           return decision;
         }

@@ -43,6 +43,10 @@ public final class TestBed {
   private static final Duration GATHER_LIMIT = Duration.ofMinutes(10);
   private static final Duration RETRY = Duration.ofMillis(250);
   private static final long PING_SECONDS = 5;
+
+  /** The first may fail only because share 0 was not yet listening a moment ago. */
+  private static final int MOST_PINGS_MISSED = 3;
+
   private static final int WAITING_NOTED_EVERY = 40;
 
   /** How the run ended, as a share that does not lead hears of it. */
@@ -193,15 +197,18 @@ public final class TestBed {
       hosts.serve(HELLO, _ -> fingerprint);
       progress.accept("share " + share + " waits for share 0 on " + addresses.get(share));
       long deadline = System.nanoTime() + GATHER_LIMIT.toNanos();
-      while (true) {
+      for (int missed = 0; ; ) {
         Ending ending = endings.poll(PING_SECONDS, TimeUnit.SECONDS);
         if (ending != null) {
           return ending;
         }
         try {
           hosts.call(Hosts.LEAD, HELLO, Nothing.NOTHING);
+          missed = 0;
         } catch (UncheckedIOException gone) {
-          if (endings.isEmpty() && (playback.get() != null || System.nanoTime() > deadline)) {
+          missed += playback.get() == null ? 0 : 1;
+          if (missed == MOST_PINGS_MISSED
+              || (playback.get() == null && System.nanoTime() > deadline)) {
             throw new IOException("the run has no lead: " + gone.getMessage(), gone);
           }
         }

@@ -36,7 +36,7 @@ Undeclared mutations, each row on seeds that its build had not seen:
 
 The first fix left 1 wrong of the 1,000 seeds that it was made on, and then 15 of 2,000 fresh ones. Only
 fresh seeds told me anything. Of the last three, one was a loss of 10 ms taken for a transient, one is now
-incomplete, and one changed no record.
+incomplete, and one changed no record. A last 1,200 gave one wrong, which is now incomplete too.
 
 ## Cost
 
@@ -50,8 +50,12 @@ Reads for one question on 512 switches, with three apps deployed 1.5 s before th
 
 ## What stays wrong
 
-A bug that changed no record: about 1 in 1,000 undeclared mutations (seeds 11026371, 13015671, 13040151
-and 14041461). The simulator's harmless deploys re-issue some entries and its buggy ones do not, so a
+A bug that changed no record: 5 of 6,200 undeclared mutations, such as seeds 11026371 and 13040151. Two are
+now doubted, because their rule for next hops had no tuple anywhere under the new version. Doubting rules
+for routes in that way caught a third (14041461), but left 4 of 1,200 plain incidents incomplete, mostly a
+dead switch that held the only written route.
+
+The simulator's harmless deploys re-issue some entries and its buggy ones do not, so a
 silent deploy could be doubted. I did not, because a controller that sends only differences is always
 silent, and so is the simulator on switches that no question starts from.
 

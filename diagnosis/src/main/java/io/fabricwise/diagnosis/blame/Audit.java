@@ -73,6 +73,7 @@ final class Audit {
   private final Bugs bugs;
   private final long recent;
   private final Set<Sample> taken = new HashSet<>();
+  private final Set<DeclaredRule> unlisted = new HashSet<>();
   private final Map<DeclaredRule, Set<Place>> outputs = new HashMap<>();
 
   /**
@@ -123,8 +124,7 @@ final class Audit {
 
   /** The fault may have left the rule nothing to do on these switches when the deploy came. */
   private boolean showsNothing(Sample sample) {
-    Distrust.Bug suspected = new Distrust.Bug(sample.rule(), sample.deploy());
-    return past.distrust().conductOf(suspected).someKept().isEmpty();
+    return keptNothing(sample.rule(), sample.deploy());
   }
 
   private Stream<Sample> elsewhere(Sample sample) {
@@ -183,6 +183,23 @@ final class Audit {
     return outputs.computeIfAbsent(rule, this::list);
   }
 
+  /**
+   * Whether the rule has had no tuple on any living switch since a deploy that declared nothing.
+   */
+  boolean hasNeverRun(Rulebook.Named rule, World world) {
+    DeclaredRule text = rule.current();
+    return text != null
+        && untried(rule, world).stream()
+            .filter(deploy -> past.rulebook().changedBy(deploy).isEmpty())
+            .anyMatch(deploy -> keptNothing(rule, deploy))
+        && outputs(text).stream().allMatch(place -> world.revives(place.device()))
+        && !unlisted.contains(text);
+  }
+
+  private boolean keptNothing(Rulebook.Named rule, Change.Deploy deploy) {
+    return past.distrust().conductOf(new Distrust.Bug(rule, deploy)).someKept().isEmpty();
+  }
+
   private Set<Place> list(DeclaredRule rule) {
     Query anywhere = new Query(null, rule.head().name(), KeyFilter.ALL);
     try {
@@ -205,6 +222,7 @@ final class Audit {
                     .keySet();
               });
     } catch (TooMany _) {
+      unlisted.add(rule);
       return Set.of();
     }
   }

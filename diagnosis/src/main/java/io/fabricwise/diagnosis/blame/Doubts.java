@@ -13,6 +13,7 @@ import io.fabricwise.diagnosis.replay.Place;
 import io.fabricwise.diagnosis.replay.Query;
 import io.fabricwise.diagnosis.replay.Rulebook;
 import io.fabricwise.diagnosis.replay.World;
+import io.fabricwise.model.Relations;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.history.KeyFilter;
@@ -59,6 +60,7 @@ final class Doubts {
       }
     }
     for (Trial proof : solution.proofs()) {
+      apps.addAll(neverSeenRouting(proof));
       for (Trial.Undo undo : named) {
         if (proof.undone().size() > 1
             && proof.world().undone().contains(undo.change())
@@ -77,6 +79,24 @@ final class Doubts {
               });
     }
     return apps;
+  }
+
+  /**
+   * The apps whose rules give a replay its next hops, though failures have left those rules nothing
+   * to do anywhere since the app was deployed. A bug in them would have changed no record.
+   */
+  private List<String> neverSeenRouting(Trial proof) {
+    World world = proof.world();
+    if (world.undone().stream()
+        .anyMatch(change -> change instanceof Change.Deploy || change.record().op().removes())) {
+      return List.of();
+    }
+    return world.countedOn().entrySet().stream()
+        .filter(each -> each.getValue().first().key().relation().equals(Relations.MEMBER))
+        .map(each -> each.getKey())
+        .filter(rule -> audit.hasNeverRun(rule, world))
+        .map(rule -> rule.app().device())
+        .toList();
   }
 
   SortedSet<String> brokenApps() {

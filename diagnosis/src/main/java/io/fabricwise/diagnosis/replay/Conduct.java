@@ -54,6 +54,9 @@ public final class Conduct {
    * another switch, say, or for several other addresses here.
    */
   public boolean mayAdd(Fact fact) {
+    if (fact.tuple().keyFields().size() < 2) {
+      return false;
+    }
     int otherAddresses = 0;
     for (Fact other : added) {
       Set<Trait> apart = traits(fact);

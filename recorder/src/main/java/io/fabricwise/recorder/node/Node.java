@@ -27,7 +27,12 @@ import io.fabricwise.recorder.store.StreamStore;
 import io.fabricwise.recorder.streams.Clocks;
 import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.StreamNode;
+import io.fabricwise.wire.Frame;
+import io.fabricwise.wire.IngestGrpc;
+import io.fabricwise.wire.peer.Envelope;
+import io.fabricwise.wire.peer.PeerGrpc;
 import io.grpc.Status;
+import io.grpc.stub.ServerCalls;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -137,8 +142,8 @@ public final class Node implements AutoCloseable {
   private Server server(InetSocketAddress address, Metrics metrics, Services services) {
     GrpcServiceBuilder grpc =
         GrpcService.builder()
-            .addService(new IngestService(streams, metrics))
-            .addService(new PeerService(streams, loop))
+            .addService(SlicingParser.service(IngestGrpc.getAppendMethod(), Frame.parser(), ServerCalls.asyncBidiStreamingCall(new IngestService(streams, metrics)::append)))
+            .addService(SlicingParser.service(PeerGrpc.getSendMethod(), Envelope.parser(), ServerCalls.asyncClientStreamingCall(new PeerService(streams, loop)::send)))
             .maxRequestMessageLength(Channels.MAX_MESSAGE_BYTES);
     ServerBuilder http =
         Server.builder()

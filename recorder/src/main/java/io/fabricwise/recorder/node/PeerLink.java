@@ -1,6 +1,7 @@
 package io.fabricwise.recorder.node;
 
 import static io.fabricwise.model.Times.MILLISECOND;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fabricwise.wire.peer.Closed;
 import io.fabricwise.wire.peer.Envelope;
@@ -9,7 +10,7 @@ import io.fabricwise.wire.peer.PeerMessage;
 import io.grpc.ManagedChannel;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
-import java.time.Duration;
+import io.fabricwise.recorder.streams.Network.Link;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * One connection to one peer, with a bounded queue in front. Confined to the loop, which it never
  * blocks: what the peer does not take is dropped, and made up for by catching up.
  *
- * <p>An envelope costs two wake-ups and a system call at each end, however little it holds. So the
- * messages of rounds wait until the last envelope is {@code spacing} old, and go together.
+ * <p>An envelope costs wake-ups and system calls at both ends, however little it holds. So on a busy
+ * link, proposals and confirmations wait for the votes of the next sync, and go with them.
  */
 final class PeerLink implements AutoCloseable {
   static final int VERSION = 1;
@@ -31,16 +32,18 @@ final class PeerLink implements AutoCloseable {
   private final String self;
   private final ManagedChannel channel;
   private final Executor loop;
-  private final long spacingNanos;
+  private final Link link;
   private final ArrayDeque<PeerMessage> queue = new ArrayDeque<>();
   private long queuedBytes;
-  private boolean urgent;
-  private long nextEnvelopeAt = System.nanoTime();
+  private long lastEnvelopeNanos = System.nanoTime();
+
+  /** How long after the last envelope the most pressing of the queued messages is due. */
+  private long patienceNanos;
   private @Nullable Call call;
   private long retryAt = Long.MIN_VALUE;
 
-  PeerLink(String self, ManagedChannel channel, Executor loop, Duration spacing) {
-    spacingNanos = spacing.toNanos();
+  PeerLink(String self, ManagedChannel channel, Executor loop, Link link) {
+    this.link = link;
     this.self = self;
     this.channel = channel;
     this.loop = loop;
@@ -50,10 +53,19 @@ final class PeerLink implements AutoCloseable {
     if (queuedBytes >= QUEUE_BYTES) {
       return false;
     }
+    long patience = MILLISECONDS.toNanos(patienceMillis(message));
+    patienceNanos = queue.isEmpty() ? patience : Math.min(patienceNanos, patience);
     queue.add(message);
     queuedBytes += message.getSerializedSize();
-    urgent |= !(message.hasPropose() || message.hasVotes() || message.hasConfirm());
     return true;
+  }
+
+  private int patienceMillis(PeerMessage message) {
+    if (message.hasPropose() || message.hasConfirm()) {
+      return link == Link.PACKETS ? 20 : 5;
+    }
+    // The votes of one sync are queued one by one.
+    return message.hasVotes() ? 1 : 0;
   }
 
   /** Keeps the connection open, so that the first message finds it ready. */
@@ -72,8 +84,10 @@ final class PeerLink implements AutoCloseable {
   long flush(long nanos) {
     if (queue.isEmpty()) {
       return Long.MAX_VALUE;
-    } else if (!urgent && queuedBytes < ENVELOPE_BYTES && nextEnvelopeAt - nanos > 0) {
-      return nextEnvelopeAt - nanos;
+    }
+    long early = lastEnvelopeNanos + patienceNanos - nanos;
+    if (early > 0 && queuedBytes < ENVELOPE_BYTES) {
+      return early;
     }
     ClientCallStreamObserver<Envelope> out = call == null ? null : call.out;
     while (out != null && !queue.isEmpty() && out.isReady()) {
@@ -83,9 +97,8 @@ final class PeerLink implements AutoCloseable {
         envelope.addMessages(queue.removeFirst());
       }
       out.onNext(envelope.build());
-      nextEnvelopeAt = nanos + spacingNanos;
+      lastEnvelopeNanos = nanos;
     }
-    urgent &= !queue.isEmpty();
     return Long.MAX_VALUE;
   }
 

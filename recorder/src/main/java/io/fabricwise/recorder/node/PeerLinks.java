@@ -59,7 +59,7 @@ final class PeerLinks implements Network, AutoCloseable {
           peer.name(),
           name ->
               Stream.of(Link.values())
-                  .map(link -> new PeerLink(self, Channels.open(now, name), loop, spacing(link)))
+                  .map(link -> new PeerLink(self, Channels.open(now, name), loop, link))
                   .toList());
     }
     all.clear();
@@ -96,10 +96,6 @@ final class PeerLinks implements Network, AutoCloseable {
       wait = Math.min(wait, link.flush(now));
     }
     return wait;
-  }
-
-  private static Duration spacing(Link link) {
-    return Duration.ofMillis(link == Link.PACKETS ? 10 : 2);
   }
 
   @Override

@@ -142,8 +142,17 @@ public final class Node implements AutoCloseable {
   private Server server(InetSocketAddress address, Metrics metrics, Services services) {
     GrpcServiceBuilder grpc =
         GrpcService.builder()
-            .addService(SlicingParser.service(IngestGrpc.getAppendMethod(), Frame.parser(), ServerCalls.asyncBidiStreamingCall(new IngestService(streams, metrics)::append)))
-            .addService(SlicingParser.service(PeerGrpc.getSendMethod(), Envelope.parser(), ServerCalls.asyncClientStreamingCall(new PeerService(streams, loop)::send)))
+            .addService(
+                SlicingParser.service(
+                    IngestGrpc.getAppendMethod(),
+                    Frame.parser(),
+                    ServerCalls.asyncBidiStreamingCall(
+                        new IngestService(streams, metrics)::append)))
+            .addService(
+                SlicingParser.service(
+                    PeerGrpc.getSendMethod(),
+                    Envelope.parser(),
+                    ServerCalls.asyncClientStreamingCall(new PeerService(streams, loop)::send)))
             .maxRequestMessageLength(Channels.MAX_MESSAGE_BYTES);
     ServerBuilder http =
         Server.builder()

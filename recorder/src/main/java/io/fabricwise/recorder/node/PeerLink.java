@@ -3,6 +3,7 @@ package io.fabricwise.recorder.node;
 import static io.fabricwise.model.Times.MILLISECOND;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.fabricwise.recorder.streams.Network.Link;
 import io.fabricwise.wire.peer.Closed;
 import io.fabricwise.wire.peer.Envelope;
 import io.fabricwise.wire.peer.PeerGrpc;
@@ -10,7 +11,6 @@ import io.fabricwise.wire.peer.PeerMessage;
 import io.grpc.ManagedChannel;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
-import io.fabricwise.recorder.streams.Network.Link;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * One connection to one peer, with a bounded queue in front. Confined to the loop, which it never
  * blocks: what the peer does not take is dropped, and made up for by catching up.
  *
- * <p>An envelope costs wake-ups and system calls at both ends, however little it holds. So on a busy
- * link, proposals and confirmations wait for the votes of the next sync, and go with them.
+ * <p>An envelope costs wake-ups and system calls at both ends, however little it holds. So on a
+ * busy link, proposals and confirmations wait for the votes of the next sync, and go with them.
  */
 final class PeerLink implements AutoCloseable {
   static final int VERSION = 1;
@@ -39,6 +39,7 @@ final class PeerLink implements AutoCloseable {
 
   /** How long after the last envelope the most pressing of the queued messages is due. */
   private long patienceNanos;
+
   private @Nullable Call call;
   private long retryAt = Long.MIN_VALUE;
 

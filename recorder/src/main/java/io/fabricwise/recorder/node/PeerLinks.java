@@ -12,7 +12,6 @@ import io.fabricwise.recorder.streams.Network;
 import io.fabricwise.recorder.streams.Network.Link;
 import io.fabricwise.recorder.streams.Streams;
 import io.fabricwise.wire.peer.PeerMessage;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -32,12 +32,16 @@ record SlicingParser<T extends MessageLite>(Parser<T> parser)
     try {
       // All of a message is available, unless it is compressed.
       byte[] bytes = new byte[stream.available()];
-      ByteString front = UnsafeByteOperations.unsafeWrap(bytes, 0, stream.readNBytes(bytes, 0, bytes.length));
+      ByteString front =
+          UnsafeByteOperations.unsafeWrap(bytes, 0, stream.readNBytes(bytes, 0, bytes.length));
       CodedInputStream in = front.concat(ByteString.readFrom(stream)).newCodedInput();
       in.enableAliasing(true);
       return parser.parseFrom(in);
     } catch (IOException malformed) {
-      throw Status.INTERNAL.withDescription("Invalid protobuf byte sequence").withCause(malformed).asRuntimeException();
+      throw Status.INTERNAL
+          .withDescription("Invalid protobuf byte sequence")
+          .withCause(malformed)
+          .asRuntimeException();
     }
   }
 

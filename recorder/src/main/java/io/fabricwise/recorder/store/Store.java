@@ -166,14 +166,16 @@ public final class Store implements StreamStore, AutoCloseable {
   }
 
   @Override
-  public boolean hasRoom(Lane lane) {
+  public Room room(Lane lane) {
     LaneState shared = registry.lane(lane);
     long tails = registry.lane(Lane.STATE).tailBytes.get();
     tails += lane == Lane.PACKETS ? shared.tailBytes.get() : 0;
-    return !ended.get()
-        && !shared.diskFull
-        && shared.journal().hasRoom()
-        && tails < options.tailBytes();
+    if (ended.get() || shared.diskFull || !shared.journal().hasRoom()) {
+      return Room.NONE;
+    } else if (tails < options.tailBytes()) {
+      return Room.ALL;
+    }
+    return tails < options.tailBytes() + options.tailBytes() / 4 ? Room.COPIES : Room.MARKS;
   }
 
   @Override

@@ -22,14 +22,36 @@ public interface StreamStore {
     }
   }
 
+  /**
+   * What a lane can take; each includes those before it. Only confirmed entries leave the memory,
+   * so a store that is full must still take what it needs to get its entries confirmed.
+   */
+  enum Room {
+    /** The disk is full, or too far behind. */
+    NONE,
+    /** Marks and confirmations of entries that it holds. */
+    MARKS,
+    /** Entries that a peer holds. */
+    COPIES,
+    ALL;
+
+    public boolean takes(Room needed) {
+      return compareTo(needed) >= 0;
+    }
+  }
+
   /** The streams found on the disk. Called once, at start. */
   List<StreamLog> recovered();
 
   /** Begins a stream that this store does not hold. */
   StreamLog create(StreamId id, long began);
 
-  /** False while writes to this lane must be refused: the disk is full, or too far behind. */
-  boolean hasRoom(Lane lane);
+  Room room(Lane lane);
+
+  /** False while new entries for this lane must be refused. */
+  default boolean hasRoom(Lane lane) {
+    return room(lane) == Room.ALL;
+  }
 
   /**
    * Runs {@code synced}, on any thread, once every earlier write to the lane is synced, and at once

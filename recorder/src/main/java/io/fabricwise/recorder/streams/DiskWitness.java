@@ -3,6 +3,7 @@ package io.fabricwise.recorder.streams;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.recorder.store.StreamStore.Lane;
+import io.fabricwise.recorder.store.StreamStore.Room;
 import io.fabricwise.wire.peer.DiskNote;
 import io.fabricwise.wire.peer.Pong;
 import java.io.IOException;
@@ -123,7 +124,7 @@ final class DiskWitness {
 
   /** The generation stands still while the disk is in doubt, so the doubt survives a restart. */
   void save(boolean caughtUp) {
-    if ((saving && generation > 0) || !host.store().hasRoom(Lane.STATE)) {
+    if ((saving && generation > 0) || !host.store().room(Lane.STATE).takes(Room.MARKS)) {
       return;
     }
     // Under an old map, a node may not know of all the shards that it has to catch up on.

@@ -8,6 +8,7 @@ import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.recorder.store.StreamLog;
 import io.fabricwise.recorder.store.StreamStore.Lane;
+import io.fabricwise.recorder.store.StreamStore.Room;
 import io.fabricwise.recorder.streams.Network.Link;
 import io.fabricwise.wire.peer.Copies;
 import io.fabricwise.wire.peer.Copy;
@@ -160,7 +161,7 @@ final class Fetcher {
       if (!queue.wanted.isEmpty()
           && host.now() >= queue.notBefore
           && peers.isUp(queue.peer)
-          && host.store().hasRoom(queue.lane)) {
+          && host.store().room(queue.lane).takes(Room.COPIES)) {
         fetch(queue);
       }
     }
@@ -223,7 +224,7 @@ final class Fetcher {
     for (Copy copy : copies.getCopiesList()) {
       StreamId id = Wires.id(copy.getHead());
       packets |= id.kind() == StreamKind.PACKETS;
-      if (!host.store().hasRoom(Lane.of(id.kind()))) {
+      if (!host.store().room(Lane.of(id.kind())).takes(Room.COPIES)) {
         continue;
       }
       take(queue, id, copy, copies.getRun());

@@ -7,6 +7,7 @@ import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.recorder.store.StreamStore.Lane;
+import io.fabricwise.recorder.store.StreamStore.Room;
 import io.fabricwise.recorder.streams.Network.Link;
 import io.fabricwise.wire.peer.Head;
 import io.fabricwise.wire.peer.Heads;
@@ -112,7 +113,7 @@ final class Refresher {
     Map<String, Map<StreamId, Extent>> ends = new HashMap<>();
     for (Head head : heads.getHeadsList()) {
       StreamId id = Wires.id(head);
-      if (host.store().hasRoom(Lane.of(id.kind())) && host.keeps(id.device())) {
+      if (host.store().room(Lane.of(id.kind())).takes(Room.MARKS) && host.keeps(id.device())) {
         adopter.adopt(head);
       }
       ends.computeIfAbsent(id.device(), _ -> new TreeMap<>()).put(id, Extent.written(head));

@@ -5,6 +5,7 @@ import static io.fabricwise.model.Times.MILLISECOND;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.recorder.store.StreamStore.Lane;
+import io.fabricwise.recorder.store.StreamStore.Room;
 import io.fabricwise.recorder.streams.Network.Link;
 import io.fabricwise.wire.peer.Head;
 import io.fabricwise.wire.peer.Heads;
@@ -109,7 +110,7 @@ final class Surveyor {
     }
     for (Head head : heads.getHeadsList()) {
       StreamId id = Wires.id(head);
-      if (host.store().hasRoom(Lane.of(id.kind()))) {
+      if (host.store().room(Lane.of(id.kind())).takes(Room.MARKS)) {
         adopter.adopt(head);
       }
       Goal goal = standing.goal(head);

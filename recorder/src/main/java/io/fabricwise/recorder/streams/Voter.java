@@ -5,6 +5,7 @@ import static io.fabricwise.model.Times.MILLISECOND;
 import io.fabricwise.recorder.store.RelationSet;
 import io.fabricwise.recorder.store.StreamLog;
 import io.fabricwise.recorder.store.StreamStore.Lane;
+import io.fabricwise.recorder.store.StreamStore.Room;
 import io.fabricwise.recorder.streams.Network.Link;
 import io.fabricwise.wire.Batch;
 import io.fabricwise.wire.Kind;
@@ -75,7 +76,8 @@ final class Voter {
     long id = proposal.getId();
     Lane lane = Wires.lane(proposal.getBatches(0));
     Votes.Builder votes = Votes.newBuilder().setId(id).setRun(standing.run());
-    if (!host.store().hasRoom(lane)) {
+    Room room = host.store().room(lane);
+    if (room == Room.NONE) {
       send(from, votes);
       return;
     }
@@ -88,7 +90,8 @@ final class Voter {
       boolean voting =
           host.map().shards().get(number).epoch() == proposal.getEpochs(i)
               && standing.mayVote(number, batch.getDevice(), lane)
-              && !stragglers.isStandingAside(batch.getDevice());
+              && !stragglers.isStandingAside(batch.getDevice())
+              && (room == Room.ALL || holdsEntriesOf(batch));
       Verdict.Held written =
           voting && !(late && isLongConfirmed(batch)) ? consider(from, batch, i, votes) : null;
       if (written != null && proposal.getAgreedCount() > 0) {
@@ -139,6 +142,11 @@ final class Voter {
     return log != null
         && batch.getEntriesCount() > 0
         && Wires.lastSeq(batch) < log.confirmed().length();
+  }
+
+  private boolean holdsEntriesOf(Batch batch) {
+    StreamLog log = replica.find(Wires.id(batch));
+    return log != null && Wires.lastSeq(batch) <= log.length();
   }
 
   void onConfirm(Confirm confirm) {

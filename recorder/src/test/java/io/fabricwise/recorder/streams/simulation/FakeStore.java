@@ -68,8 +68,19 @@ final class FakeStore implements StreamStore {
   }
 
   @Override
-  public boolean hasRoom(Lane lane) {
-    return !machine.diskFull && journals.get(lane).unsynced.size() < 2_000;
+  public Room room(Lane lane) {
+    if (machine.diskFull || journals.get(lane).unsynced.size() >= 2_000) {
+      return Room.NONE;
+    }
+    long tails =
+        machine.tailEntries == Integer.MAX_VALUE
+            ? 0
+            : memory.logs.values().stream()
+                .mapToLong(log -> log.entries.size() - log.confirmed.length())
+                .sum();
+    return tails < machine.tailEntries
+        ? Room.ALL
+        : tails < 1.25 * machine.tailEntries ? Room.COPIES : Room.MARKS;
   }
 
   @Override

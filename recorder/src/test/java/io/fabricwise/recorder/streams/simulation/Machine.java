@@ -20,6 +20,10 @@ final class Machine {
   DiskImage disk = new DiskImage();
   long syncTime = 2 * MILLISECOND;
   boolean diskFull;
+
+  /** How many unconfirmed entries fill its memory. */
+  int tailEntries = Integer.MAX_VALUE;
+
   boolean destroyed;
   boolean liesAboutSync;
   long wallError;

@@ -52,7 +52,7 @@ Reads for one question on 512 switches, with three apps deployed 1.5 s before th
 
 A bug that changed no record: 5 of 6,200 undeclared mutations, such as seeds 11026371 and 13040151. Two are
 now doubted, because their rule for next hops had no tuple anywhere under the new version. Doubting rules
-for routes in that way caught a third (14041461), but left 4 of 1,200 plain incidents incomplete, mostly a
+for routes in that way caught a third (14041461), but left 3 of 1,200 plain incidents incomplete, mostly a
 dead switch that held the only written route.
 
 The simulator's harmless deploys re-issue some entries and its buggy ones do not, so a

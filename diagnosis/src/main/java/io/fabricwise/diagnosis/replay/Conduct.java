@@ -61,8 +61,11 @@ public final class Conduct {
     for (Fact other : added) {
       Set<Trait> apart = traits(fact);
       apart.removeAll(traits(other));
-      if (apart.size() == 1
-          && (!(apart.iterator().next().value() instanceof Prefix) || ++otherAddresses > 1)) {
+      boolean elsewhere = apart.size() == 1 && !isAddress(apart.iterator().next());
+      // Of two values for one key the least wins, so a hidden one may be any other.
+      apart.removeIf(trait -> fact.tuple().valueFields().containsKey(trait.field()));
+      boolean here = apart.size() == 1 && isAddress(apart.iterator().next());
+      if (elsewhere || (here && ++otherAddresses > 1)) {
         return true;
       }
     }
@@ -116,6 +119,10 @@ public final class Conduct {
       return Forecast.OMITTED;
     }
     return Collections.disjoint(traits, telling) ? Forecast.DERIVED : Forecast.UNKNOWN;
+  }
+
+  private static boolean isAddress(Trait trait) {
+    return trait.value() instanceof Prefix;
   }
 
   private static Set<Trait> traits(Fact fact) {

@@ -43,6 +43,7 @@ class HardCausesTest {
     "10010290, app-routing, a dormant bug may be either of two versions",
     "16007200, app-routing, a later bug made the same tuple for the other racks of the pod",
     "17014941, app-ecmp, the rule has had nothing to do since the deploy",
+    "17024590, app-ecmp, a later bug gave the other racks of the pod another value",
     "9001821, app-routing, the real rule may ask for a wider absence",
     "11020311, app-mitigation, a broken rule adds entries and the switch was dead"
   })

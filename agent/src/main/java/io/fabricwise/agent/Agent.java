@@ -58,7 +58,7 @@ public final class Agent implements AutoCloseable {
 
   private Agent(Transport transport, Placement placement, AgentOptions options) throws IOException {
     int nodes = (int) placement.shards().stream().flatMap(List::stream).distinct().count();
-    clock = new ClusterClock(options.ticker, nodes, options.startAt);
+    clock = new ClusterClock(options.ticker, Math.min(nodes, Lane.CLOCK_NODES), options.startAt);
     shared =
         new Shared(
             clock,

@@ -14,6 +14,7 @@ import io.fabricwise.wire.Frame;
 import io.fabricwise.wire.Refusal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -32,13 +33,22 @@ import java.util.random.RandomGenerator;
  * three nodes, then <em>flies</em> in a frame. An acknowledgement releases it. A refusal makes it
  * <em>back off</em> and try the next node. A frame that is late, measured against the other nodes,
  * is abandoned and its streams are offered again: in overload all nodes are slow, so none is late.
+ *
+ * <p>In a large cluster it connects only to the nodes that hold its streams, and the state lane to
+ * a few more for the time and the map. If none of those answers, it tries them all.
  */
 final class Lane {
   static final long MARK_PERIOD = 200 * Times.MILLISECOND;
 
+  /**
+   * The nodes that an agent asks the time of. In a cluster no larger, all lanes keep to them all.
+   */
+  static final int CLOCK_NODES = 5;
+
   private static final int FRAME_BYTES = 512 << 10;
   private static final int WINDOW_BYTES = 4 << 20;
   private static final long PROBE_PERIOD = 200 * Times.MILLISECOND;
+  private static final long LARGE_CLUSTER_PROBE_PERIOD = Times.SECOND;
   private static final long MOST_PATIENCE = 2 * Times.SECOND;
   private static final long GIVE_UP_AFTER = 10 * Times.SECOND;
 
@@ -60,6 +70,8 @@ final class Lane {
   private final PriorityQueue<Retry> retries =
       new PriorityQueue<>(Comparator.comparingLong(Retry::due));
   private final Rota<Outbox> idleMarks;
+  private final BitSet shardsInUse = new BitSet();
+  private long heardAt;
   private long lastFrameId;
 
   /** What may still be sent twice for being late. A tenth of what is acknowledged refills it. */
@@ -84,6 +96,7 @@ final class Lane {
     this.leastPatience = (kind == StreamKind.STATE ? 10 : 100) * Times.MILLISECOND;
     this.idleMarks = new Rota<>(MARK_PERIOD, clock.ticks());
     this.newest = newest;
+    this.heardAt = clock.ticks();
     follow(requireNonNull(newest.get()));
   }
 
@@ -104,10 +117,27 @@ final class Lane {
             .toArray(Link[][]::new);
     links = List.copyOf(byNode.values());
     mapVersion = placement.version();
+    if (links.size() <= CLOCK_NODES) {
+      links.forEach(each -> each.wanted = true);
+    }
+    // Random ones, or every agent would ask the same five.
+    while (kind == StreamKind.STATE
+        && links.stream().filter(each -> each.wanted).count()
+            < Math.min(CLOCK_NODES, links.size())) {
+      links.get(random.nextInt(links.size())).wanted = true;
+    }
+    shardsInUse.stream().forEach(this::use);
     for (Link gone : before.values()) {
       gone.flights.values().forEach(this::abandon);
       unrouted.addAll(gone.waiting);
       gone.close(0);
+    }
+  }
+
+  private void use(int shard) {
+    shardsInUse.set(shard);
+    for (Link link : linksOfShard[shard]) {
+      link.wanted = true;
     }
   }
 
@@ -216,8 +246,13 @@ final class Lane {
       // The jitter keeps a thousand agents from all returning to a restarted node at once.
       link.close(ticks + (100 + random.nextInt(300)) * Times.MILLISECOND);
     }
-    boolean connected = link.connectIfDue(transport, kind, ticks);
-    if (connected || (link.isOpen() && ticks - link.sentAt() >= PROBE_PERIOD)) {
+    boolean needed = link.wanted || ticks - heardAt >= MOST_PATIENCE;
+    if (!needed && link.isOpen() && link.flights.isEmpty() && link.waiting.isEmpty()) {
+      link.close(ticks);
+    }
+    boolean connected = needed && link.connectIfDue(transport, kind, ticks);
+    long period = links.size() <= CLOCK_NODES ? PROBE_PERIOD : LARGE_CLUSTER_PROBE_PERIOD;
+    if (connected || (link.isOpen() && ticks - link.sentAt() >= period)) {
       send(link, List.of(), new Link.Flight(List.of(), 0, ticks));
     }
     if (!link.flights.isEmpty()) {
@@ -275,11 +310,18 @@ final class Lane {
     }
     for (Outbox outbox = lastOffered.getAndSet(null); outbox != null; ) {
       unrouted.add(outbox);
+      if (!shardsInUse.get(outbox.shard)) {
+        use(outbox.shard);
+      }
       Outbox before = outbox.offeredBefore;
       outbox.offeredBefore = null;
       outbox = before;
     }
     List<Link> heard = links.stream().filter(Link::isHeard).toList();
+    if (heard.stream().anyMatch(link -> link.wanted)
+        || (kind != StreamKind.STATE && shardsInUse.isEmpty())) {
+      heardAt = ticks;
+    }
     while (!heard.isEmpty() && !unrouted.isEmpty()) {
       Outbox outbox = unrouted.remove();
       choose(outbox, heard, ticks).waiting.add(outbox);

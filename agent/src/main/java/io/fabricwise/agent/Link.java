@@ -27,6 +27,10 @@ final class Link {
   private static final long FIRST_SILENCE = 2 * Times.SECOND;
 
   final String node;
+
+  /** Whether the lane has a use for it. It is opened only then. */
+  boolean wanted;
+
   final ArrayDeque<Outbox> waiting = new ArrayDeque<>();
 
   /** By frame id, oldest first. */

@@ -70,9 +70,13 @@ final class FakeCluster implements Transport {
 
   /** An agent whose own clock has nothing to do with the cluster's. */
   Agent agent(AgentOptions options) {
+    return agent(PLACEMENT, options);
+  }
+
+  Agent agent(Placement placement, AgentOptions options) {
     long origin = random.nextInt() * Times.SECOND;
     Agent agent =
-        Agent.polled(this, PLACEMENT, options.seed(random.nextLong()).ticker(() -> origin + ticks));
+        Agent.polled(this, placement, options.seed(random.nextLong()).ticker(() -> origin + ticks));
     agents.add(agent);
     return agent;
   }
@@ -114,6 +118,11 @@ final class FakeCluster implements Transport {
             listener.onClosed();
           }
         });
+  }
+
+  /** The node of each open connection. */
+  List<String> connected() {
+    return List.copyOf(connections.values());
   }
 
   void heal() {

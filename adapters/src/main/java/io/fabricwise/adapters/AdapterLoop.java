@@ -35,6 +35,7 @@ public final class AdapterLoop implements AutoCloseable {
   private final Consumer<String> log;
   private final Thread thread;
   private @Nullable Device device;
+  private volatile boolean recordsLost;
 
   private AdapterLoop(Agent agent, String name, Session session, Consumer<String> log) {
     this.agent = agent;
@@ -56,12 +57,18 @@ public final class AdapterLoop implements AutoCloseable {
       while (!Thread.interrupted()) {
         String problem;
         boolean connected;
+        boolean superseded;
         try {
           problem = attempt(session);
+          superseded = device != null && device.isStopped() && !recordsLost;
         } finally {
           connected = endIncarnation();
         }
         if (Thread.currentThread().isInterrupted()) {
+          return;
+        } else if (superseded) {
+          // Two adapters that both tried again would take the device from each other for ever.
+          log.accept(name + " is no longer recorded here: " + problem);
           return;
         } else if (connected || !problem.equals(reported)) {
           log.accept(name + ": " + problem + "; trying again");
@@ -89,7 +96,12 @@ public final class AdapterLoop implements AutoCloseable {
     if (device == null) {
       Device opened = agent.device(name);
       // If the cluster loses records, the session fails at its next call and so restates.
-      opened.onRestart(_ -> opened.abandon());
+      recordsLost = false;
+      opened.onRestart(
+          _ -> {
+            recordsLost = true;
+            opened.abandon();
+          });
       device = opened;
     }
     return device;

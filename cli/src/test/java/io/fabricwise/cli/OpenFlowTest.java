@@ -112,20 +112,24 @@ class OpenFlowTest {
 
   /** The rules of one wave, which have its number as their cookie, replace those of the last. */
   private void push(int wave) throws Exception {
-    Path file =
-        Files.write(
-            folder.resolve("wave.flows"),
-            IntStream.range(0, RULES)
-                .mapToObj(
-                    i ->
-                        "cookie=%d,priority=9,ip,nw_dst=172.%d.%d.%d,actions=drop"
-                            .formatted(wave, 16 + wave, i >> 8, i & 0xff))
-                .toList());
+    Files.write(
+        folder.resolve("wave.flows"),
+        IntStream.range(0, RULES)
+            .mapToObj(
+                i ->
+                    "cookie=%d,priority=9,ip,nw_dst=172.%d.%d.%d,actions=drop"
+                        .formatted(wave, 16 + wave, i >> 8, i & 0xff))
+            .toList());
     if (wave > 1) {
       ovs.ofctl("del-flows", "sw", "cookie=" + (wave - 1) + "/-1");
     }
     long began = System.nanoTime();
-    ovs.ofctl("add-flows", "sw", file.toString());
+    // Each ovs-ofctl waits for every flow's reply, so it takes several to keep the switch busy.
+    bench.run(
+        "sh",
+        "-c",
+        "cd \"$0\" && split -n r/4 wave.flows part- && ls part-* | xargs -P4 -n1 ovs-ofctl add-flows sw",
+        folder.toString());
     System.out.println(
         RULES
             + " rules were pushed in "

@@ -44,6 +44,7 @@ class StanfordTest {
   private final Map<String, Long> seqs = new TreeMap<>();
   private final List<String> unsent = new ArrayList<>();
   private long time = Times.of(Instant.now()) - 24 * 3600 * Times.SECOND;
+  private int pairsDrawn;
   private Backbone backbone;
   private Questions questions;
 
@@ -71,8 +72,8 @@ class StanfordTest {
         tally.merge(trial(seed), 1, Integer::sum);
       }
       System.out.printf(
-          "Stanford: %d tuples on %d devices, %d racks; %s%n",
-          backbone.tuples.size(), seqs.size(), backbone.racks.size(), tally);
+          "Stanford: %d tuples on %d devices, %d racks, %d pairs drawn; %s%n",
+          backbone.tuples.size(), seqs.size(), backbone.racks.size(), pairsDrawn, tally);
     } finally {
       shell.run("cluster", "down").exits(0);
     }
@@ -83,6 +84,7 @@ class StanfordTest {
     int src;
     int dst;
     do {
+      pairsDrawn++;
       src = random.nextInt(backbone.racks.size());
       dst = random.nextInt(backbone.racks.size());
     } while (backbone.routersBetween(src, dst).size() < 2

@@ -22,6 +22,16 @@ public final class LinkMonitor {
     this.monitor = monitor;
   }
 
+  /** Records the failures again, in the incarnation that {@link Device#onRestart} named. */
+  public synchronized void restate(long incarnation) {
+    latest.replaceAll(
+        (ends, report) ->
+            report.down()
+                ? new Report(true, monitor.insert(tuple(ends), event(Source.Event.LINK_DOWN, ends)))
+                : report);
+    monitor.restated(incarnation);
+  }
+
   /** Returns the failure, for the device's {@code port_down} to cite. */
   public synchronized RecordId down(String device, String peer) {
     List<String> ends = ends(device, peer);

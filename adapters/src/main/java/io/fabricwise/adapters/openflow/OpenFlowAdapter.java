@@ -56,10 +56,14 @@ public final class OpenFlowAdapter implements AutoCloseable {
       ConfigSource.open(flowFiles).close();
     }
 
-    describe(agent.device(Relations.INVENTORY_DEVICE), inventory, flowFiles != null);
+    Device description = agent.device(Relations.INVENTORY_DEVICE);
+    describe(description, inventory, flowFiles != null);
+    description.onRestart(
+        _ -> Thread.startVirtualThread(() -> describe(description, inventory, flowFiles != null)));
     Device monitor = agent.device(MONITOR_DEVICE);
     monitor.restated();
     LinkMonitor links = new LinkMonitor(monitor);
+    monitor.onRestart(incarnation -> Thread.startVirtualThread(() -> links.restate(incarnation)));
     OpenFlowAdapter adapter = new OpenFlowAdapter();
     FlowFiles files = new FlowFiles();
     if (flowFiles != null) {
@@ -76,6 +80,7 @@ public final class OpenFlowAdapter implements AutoCloseable {
   }
 
   private static void describe(Device device, Inventory inventory, boolean hasFiles) {
+    long incarnation = device.incarnation();
     inventory.recordRacks(device);
     Inventory.recordRole(device, Relations.MONITOR, MONITOR_DEVICE);
     if (hasFiles) {
@@ -89,7 +94,7 @@ public final class OpenFlowAdapter implements AutoCloseable {
                 device.insert(
                     Tuple.of(Relations.CONTROLLER, Map.of("device", app), Map.of("app", app)),
                     Source.INVENTORY));
-    device.restated();
+    device.restated(incarnation);
   }
 
   /** Returns once the files have been tried, so that no switch's entry is heard of before them. */

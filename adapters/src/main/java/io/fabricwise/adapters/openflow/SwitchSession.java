@@ -18,6 +18,10 @@ import java.util.function.Supplier;
  */
 final class SwitchSession implements AdapterLoop.Session {
   private static final Duration IDLE_ROUND = Duration.ofMillis(100);
+
+  /** Without it, a burst would have the switch answer one barrier for each flow. */
+  private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(5);
+
   private static final Duration SILENCE_LIMIT = Duration.ofSeconds(10);
 
   /** An update carries no time. One that may be older than this is not passed off as new. */
@@ -61,7 +65,8 @@ final class SwitchSession implements AdapterLoop.Session {
           take(connection, message, news);
         }
         if (device.isStopped()) {
-          throw new IOException("its recording was ended");
+          throw new IOException(
+              "the cluster ended this recording, or another adapter took it over");
         }
         long asked = agent.now();
         finishRound(connection, news);
@@ -77,6 +82,7 @@ final class SwitchSession implements AdapterLoop.Session {
           device.vouchThrough(asked);
         }
         heard = asked;
+        Thread.sleep(BETWEEN_ROUNDS);
       }
     }
   }

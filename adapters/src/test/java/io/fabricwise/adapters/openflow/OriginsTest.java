@@ -9,6 +9,7 @@ import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.Device;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Source;
+import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
@@ -217,6 +218,42 @@ class OriginsTest {
     rig.ovs.ofctl("mod-port", "a", "1", "no-receive");
 
     assertUnrecorded(why(), "a");
+  }
+
+  @Test
+  void aBucketThatAnotherProtocolVersionInsertsIsSeen() throws Exception {
+    startHealthy();
+    rig.ovs.ofctl("add-group", "a", "group_id=1,type=select,bucket=output:2");
+    rig.program("a", List.of("ip,actions=group:1"));
+    rig.awaitRecorded();
+    rig.bench.run(
+        "ovs-ofctl",
+        "-O",
+        "OpenFlow15",
+        "insert-buckets",
+        "a",
+        "group_id=1,command_bucket_id=last,bucket=bucket_id:7,weight:1,output:9");
+
+    Answer answer = why();
+    // Going back from the group to the plain output would end the loss too.
+    assertThat(culprits(answer)).containsExactly("a.flows:1", "entry on a");
+    assertThat(answer.loss().share()).isEqualTo(0.5);
+  }
+
+  @Test
+  void aSecondAdapterTakesOverForGood() throws Exception {
+    startHealthy();
+    List<String> said = rig.startAnotherAdapter();
+
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(
+            () ->
+                said.stream()
+                        .filter(line -> line.matches("[ab] is no longer recorded here.*"))
+                        .count()
+                    == 2);
+    assertThat(rig.live.history.coverage("a", StreamKind.STATE).lives()).hasSize(2);
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Real bridges joined by patch ports, and an adapter that records them into memory. */
 final class Rig implements AutoCloseable {
@@ -25,6 +26,7 @@ final class Rig implements AutoCloseable {
 
   private final StringBuilder commands = new StringBuilder();
   private Agent agent;
+  private List<String> log;
   private OpenFlowAdapter adapter;
 
   Rig(String... names) throws Exception {
@@ -64,9 +66,19 @@ final class Rig implements AutoCloseable {
 
   void startAdapter() throws Exception {
     agent = live.newAgent();
+    log = new CopyOnWriteArrayList<>();
     Inventory parsed = Inventory.parse("inventory", String.join("\n", inventory).getBytes(UTF_8));
-    adapter = OpenFlowAdapter.start(agent, parsed, files, _ -> {});
+    adapter = OpenFlowAdapter.start(agent, parsed, files, log::add);
     awaitRecorded();
+  }
+
+  /** Leaves the running adapter running, and returns its log. */
+  List<String> startAnotherAdapter() throws Exception {
+    bench.keep(agent);
+    bench.keep(adapter);
+    List<String> first = log;
+    startAdapter();
+    return first;
   }
 
   void stopAdapter() {

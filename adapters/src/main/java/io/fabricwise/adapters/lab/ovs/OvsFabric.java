@@ -1,5 +1,7 @@
 package io.fabricwise.adapters.lab.ovs;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fabricwise.adapters.inventory.Inventory;
 import io.fabricwise.adapters.lab.Bench;
 import io.fabricwise.adapters.openflow.OpenFlowAdapter;
@@ -244,13 +246,10 @@ public final class OvsFabric {
 
   /** Pings rack 903 once from each of rack 17's addresses, and counts those with no reply. */
   public int lostPings() throws IOException, InterruptedException {
-    StringBuilder script = new StringBuilder();
-    for (int i = 0; i < SENDERS; i++) {
-      script.append(
-          "(ping -n -c 1 -W 1 -I %s %s >/dev/null && echo answered) & "
-              .formatted(prefix(17).host(FIRST_HOST + i).addressText(), receiver().addressText()));
-    }
-    String output = bench.runIn(hosts.getOrDefault(17, ""), "sh", "-c", script + "wait");
+    String script =
+        "for i in $(seq %d %d); do (ping -nc1 -W1 -I 10.0.17.$i %s >/dev/null && echo answered) & done; wait"
+            .formatted(FIRST_HOST, FIRST_HOST + SENDERS - 1, receiver().addressText());
+    String output = bench.runIn(requireNonNull(hosts.get(17)), "sh", "-c", script);
     return SENDERS - (int) output.lines().filter("answered"::equals).count();
   }
 

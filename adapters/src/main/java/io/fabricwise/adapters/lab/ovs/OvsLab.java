@@ -26,7 +26,9 @@ public final class OvsLab implements Lab {
   public Question run(Bench bench, ClusterFolder cluster, long seed, Consumer<String> progress)
       throws IOException, InterruptedException {
     progress.accept("starting Open vSwitch with four leaves and two spines, in " + bench.folder());
-    Agent agent = bench.keep(Agent.connect(cluster, new AgentOptions()));
+    Agent agent = Agent.connect(cluster, new AgentOptions());
+    // Closing it would wait for recorders that Ctrl-C has already stopped.
+    bench.keep(agent::abort);
     OvsFabric fabric = new OvsFabric(bench, agent, new SplittableRandom(seed));
     progress.accept("rack 17 pings rack 903: all " + OvsFabric.SENDERS + " answered");
     fabric.setLink(18, 1, false);

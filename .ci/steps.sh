@@ -7,11 +7,15 @@ steps=()
 rm -rf "$logs"
 mkdir -p "$logs"
 
-# Installs those of the packages that are missing.
+# Installs those of the packages that are missing, and lets none of them start a daemon.
 debian_packages() {
   if ! dpkg -s "$@" >/dev/null 2>&1; then
     apt-get update -qq
-    DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "$@" >/dev/null
+    local policy=/usr/sbin/policy-rc.d ours= status=0
+    [ -e $policy ] || { printf '#!/bin/sh\nexit 101\n' >$policy && chmod +x $policy && ours=$policy; }
+    DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "$@" >/dev/null || status=$?
+    [ -z "$ours" ] || rm "$ours"
+    return $status
   fi
 }
 

@@ -533,13 +533,23 @@ components:
         next: {type: string}
     Context:
       type: object
-      required: [earlier, transients, unused, way_back, traffic]
+      required: [earlier, transients, unused, way_back, traffic, sampled]
       properties:
         earlier: {type: array, items: {$ref: '#/components/schemas/Loss'}}
         transients: {type: array, items: {$ref: '#/components/schemas/Loss'}}
         unused: {type: array, items: {$ref: '#/components/schemas/Loss'}}
         way_back: {oneOf: [{$ref: '#/components/schemas/Loss'}, {type: 'null'}]}
         traffic: {oneOf: [{$ref: '#/components/schemas/Totals'}, {type: 'null'}]}
+        sampled: {type: array, items: {$ref: '#/components/schemas/Sampled'}}
+    Sampled:
+      type: object
+      required: [device, samples, dropped, estimate, last]
+      properties:
+        device: {type: string}
+        samples: {type: integer}
+        dropped: {type: integer}
+        estimate: {type: integer}
+        last: {type: string, format: date-time}
     Totals:
       type: object
       required: [sent, delivered, dropped, stopped_sending]

@@ -69,6 +69,11 @@ A dormant bug is blamed on the version under which it first shows. An earlier ve
 doubting that would make every such bug incomplete in an app with two deploys. It is doubted only when the
 later version declared its changes and the earlier one did not.
 
+Three wrong answers have other reasons, and are not fixed. In seed 13023501 the hidden rule writes to a
+dead switch where its text does not. In 13003001 an undo revives a switch whose link failed 19 ms earlier,
+and replay takes the loss there for a transient. In 13004593 a lifted shutdown is missed as a joint cause
+at a full table.
+
 ## Full tables
 
 These were a larger source of wrong answers: 7 of 500 incidents of that kind, and then no wrong cause in 600.

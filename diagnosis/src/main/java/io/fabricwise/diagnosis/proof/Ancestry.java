@@ -18,8 +18,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -82,14 +80,10 @@ public final class Ancestry {
 
   /** For each record, its causes, the trigger first. The whole level is read at once. */
   public List<List<Link>> causes(List<StateRecord> level) {
-    return causes(level, Integer.MAX_VALUE);
-  }
-
-  private List<List<Link>> causes(List<StateRecord> level, int limit) {
     List<RecordId> ids = new ArrayList<>();
     List<Citation> citations = new ArrayList<>();
     for (StateRecord record : level) {
-      for (Cause cause : record.causes().subList(0, Math.min(limit, record.causes().size()))) {
+      for (Cause cause : record.causes()) {
         switch (cause) {
           case RecordId id -> ids.add(id);
           case Cause.ByKey key -> citations.add(new Citation(key, record));
@@ -99,9 +93,7 @@ public final class Ancestry {
     records(ids);
     resolve(citations);
     return level.stream()
-        .map(
-            record ->
-                record.causes().stream().limit(limit).map(cause -> known(cause, record)).toList())
+        .map(record -> record.causes().stream().map(cause -> known(cause, record)).toList())
         .toList();
   }
 
@@ -179,31 +171,6 @@ public final class Ancestry {
     }
     remember(version.get());
     return new Link.To(version.get());
-  }
-
-  /** For each record, the change that set it off: the end of its chain of triggers. */
-  public Map<RecordId, Link> origins(Collection<StateRecord> records) {
-    Map<RecordId, Link> reached = new LinkedHashMap<>();
-    records.forEach(record -> reached.put(record.id(), new Link.To(record)));
-    Map<RecordId, Set<RecordId>> passed = new HashMap<>();
-    while (true) {
-      Map<RecordId, StateRecord> climbing = new LinkedHashMap<>();
-      for (Map.Entry<RecordId, Link> chain : reached.entrySet()) {
-        if (chain.getValue() instanceof Link.To(StateRecord record) && !record.causes().isEmpty()) {
-          Set<RecordId> seen = passed.computeIfAbsent(chain.getKey(), _ -> new HashSet<>());
-          if (seen.size() == MAX_VERTICES) {
-            chain.setValue(new Link.Broken(new Missing(record.device(), Reason.TOO_LARGE)));
-          } else if (seen.add(record.id())) {
-            climbing.put(chain.getKey(), record);
-          }
-        }
-      }
-      if (climbing.isEmpty()) {
-        return reached;
-      }
-      Iterator<List<Link>> triggers = causes(List.copyOf(climbing.values()), 1).iterator();
-      climbing.keySet().forEach(start -> reached.put(start, triggers.next().getFirst()));
-    }
   }
 
   /** Closes some records over their ancestors. Every answer's vertices come from here. */

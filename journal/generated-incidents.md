@@ -57,8 +57,20 @@ The last run in development had 1,800 right of 1,800, which was luck. The first 
 (from 7000000) gave 4 wrong and 1 unconfirmed. I changed three things for those: two wrong revisions of one
 line were named as one, a replay uncovered a transient and blamed it, and a full table left an answer
 about another table unconfirmed. Those seeds were then used, so I drew 2,000 more (from 9000000), and got
-7 wrong, of other sorts. That is the published table. I did not draw again: the rate is about 0.3%, and a
+7 wrong, of other sorts. I did not draw again: the rate was about 0.3%, and a
 clean run would only have been a lucky one.
+
+The next round fixed those seven or made them incomplete ([transients](transients.md), [silent loss](silent-loss.md),
+[hidden rules](replay-hidden-rules.md)). Development sweeps of 3,000 seeds gave 1, 0, 5, 3, 2 and 2 wrong as the work went on.
+Ordinary sweeps found little, and biased ones found more for the same CPU: decoys that are all failures, bugs that all end,
+and asking about every pair instead of one.
+
+The 2,000 from 20000000 then gave none wrong, at the first attempt, and are the published table. At the rate seen in development
+that needed some luck, so I ran the next 4,000 as well, and publish their one wrong answer beside it.
+
+Two misses were the oracle's. With instant convergence it saw spells of 10 and 62 ms that lay wholly inside the real convergence
+of a failure, which the scenario format does not score. The judge now accepts either answer there, and prints when it has. The
+oracle also ran out of memory on a mutant with exponentially many looping paths, and now drops such a draft.
 
 One earlier attempt at the first 2,000 was stopped by my own time limit after 31 minutes of CPU, on a
 machine with a load above 100. The same build and seeds then finished in 15. I did not find out why.

@@ -59,6 +59,11 @@ going had an impact too. So each leak is diagnosed at its end and soon after its
 incidents lacked a pair, mostly because a decoy had changed the causes by then. At 20 ms two were left. One was the truth's fault, which
 scored a stretch within convergence. The other showed a [wrong trigger](transients.md).
 
+Those two moments still missed 1 in 100, where a pinned route, say, was a cause only while a drain lasted. So it also asks before each change
+in the entries that the trace read. That made 2 of 240 list a pair too many, because a replay just after a failure blames it for its own
+transient, and so moments within 100 ms after one are moved. A change that matters for a few milliseconds, or only while
+a hidden fault is absent, is still missed. Asking before every change in the fabric would find it, but there are thousands a second.
+
 ## What the screenshots showed
 
 The drop's label was clipped. "ECMP, 1 of 1" was noise. Marking every vertex that the other tree lacks

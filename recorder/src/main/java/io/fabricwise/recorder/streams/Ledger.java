@@ -118,6 +118,16 @@ final class Ledger {
     return predecessorWasLost || !isAtLeast(move.from(), Trust.TRUST_INTACT);
   }
 
+  /** Whether the peer is lost, and the node whose place this one takes still has all its votes. */
+  boolean arrivesWithout(String peer, ClusterMap map) {
+    Move move = shard.move();
+    return role == Role.ARRIVING
+        && move != null
+        && isLost(peer, map)
+        && !isLost(move.from(), map)
+        && isAtLeast(move.from(), Trust.TRUST_INTACT);
+  }
+
   static boolean isLost(String node, ClusterMap map) {
     return map.member(node).orElseThrow().lost();
   }

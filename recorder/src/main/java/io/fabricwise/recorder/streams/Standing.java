@@ -296,17 +296,22 @@ final class Standing {
         return peer.equals(move.from());
       }
     } else if (!ledger.others.stream()
-        .allMatch(each -> ledger.hasSurveyed(each) || isExcused(ledger, each))) {
+        .allMatch(each -> ledger.hasSurveyed(each) || !isAwaited(ledger, each))) {
       return false;
     }
     Rank rank = rankOwed(peer, id);
     return ledger.debtsOf(id.device()).stream()
         .filter(debt -> debt.id().equals(id) || goesFirst(debt, id, rank))
-        .filter(debt -> !isExcused(ledger, debt.peer()))
+        .filter(debt -> isAwaited(ledger, debt.peer()))
         .filter(debt -> ledger.others.contains(debt.peer()) || peers.isUp(debt.peer()))
         .max(Comparator.comparing(Debt::rank).thenComparing(Debt::head, PROGRESS))
         .map(debt -> debt.isFor(peer, id))
         .orElse(true);
+  }
+
+  private boolean isAwaited(Ledger ledger, String peer) {
+    return !isExcused(ledger, peer)
+        && !(witness.isVouchedFor() && ledger.arrivesWithout(peer, host.map()));
   }
 
   // One incarnation's mark can contradict another's beginning. But state never waits for packets.

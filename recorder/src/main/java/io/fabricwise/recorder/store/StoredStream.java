@@ -141,12 +141,11 @@ final class StoredStream implements StreamLog {
 
   // Without the lock, which would wait for each load. It is harmless to meet a stale tail.
   @Override
-  public long prefetch() {
+  public long prefetch(boolean entries) {
     return mark.time()
         + confirmed.mark().time()
         + id.incarnation()
-        + relations.prefetch()
-        + tail.prefetch();
+        + (entries ? relations.prefetch() + tail.prefetch() : tail.firstSeq());
   }
 
   @Override

@@ -69,8 +69,11 @@ public interface StreamLog {
    */
   void append(List<ByteString> entries);
 
-  /** Loads what a write will need into the processor's cache. The result means nothing. */
-  default long prefetch() {
+  /**
+   * Loads what a mark or a confirmation will need into the processor's cache, and with {@code
+   * entries} what an append will. The result means nothing.
+   */
+  default long prefetch(boolean entries) {
     return 0;
   }
 

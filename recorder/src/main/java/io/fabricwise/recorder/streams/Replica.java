@@ -77,9 +77,13 @@ final class Replica {
       logs[i] =
           device == null ? null : device.find(batch.getIncarnation(), Wires.kind(batch.getKind()));
     }
-    for (StreamLog log : logs) {
-      prefetched += log == null ? 0 : log.prefetch();
+    for (int i = 0; i < logs.length; i++) {
+      prefetch(logs[i], batches.get(i).getEntriesCount() > 0);
     }
+  }
+
+  void prefetch(@Nullable StreamLog log, boolean entries) {
+    prefetched += log == null ? 0 : log.prefetch(entries);
   }
 
   /** How many streams it holds. */

@@ -154,6 +154,9 @@ final class Voter {
     if (ballot == null) {
       return;
     }
+    for (Verdict.Held held : ballot.held()) {
+      replica.prefetch(held == null ? null : held.log(), false);
+    }
     // After a withdrawal, a stream may no longer hold what was voted for.
     boolean intact =
         ballot.withdrawals() == replica.withdrawals()
@@ -206,7 +209,7 @@ final class Voter {
       }
       case Verdict.Hole(long next) -> {
         fetcher.fillHole(Wires.id(batch), batch.getFirstSeq() - 1, from);
-        String message = "seq %d is missing before it".formatted(next);
+        String message = "seq " + next + " is missing before it";
         object(votes, index, Wires.refusal(Refusal.Why.WHY_HOLE, next, message), false);
       }
       case Verdict.Differs(long seq, boolean certain) -> {

@@ -39,6 +39,7 @@ final class Meter {
   private final Tally tally;
   private final List<Reading> readings = new ArrayList<>();
   private final Histogram ackMicros = new Histogram(3);
+  private final Histogram latestAckMicros = new Histogram(3);
   private boolean backedUp;
 
   Meter(Playback playback, Usage usage, Tally tally) {
@@ -53,6 +54,7 @@ final class Meter {
   void begin() throws IOException {
     read(0);
     ackMicros.reset();
+    latestAckMicros.reset();
   }
 
   /** Runs for the scenario's duration. */
@@ -67,12 +69,14 @@ final class Meter {
         progress.accept(
             String.format(
                 Locale.ROOT,
-                "%d s: %,.0f changes/s, %,.0f packets/s; cores: recorders %.1f, simulator %.1f",
+                "%d s: %,.0f changes/s, %,.0f packets/s; cores: recorders %.1f, simulator %.1f; ack p99 %,.0f ms",
                 second,
                 rate(Reading::changes, lately),
                 rate(Reading::packets, lately),
                 rate(Reading::recorderCpuSeconds, lately),
-                rate(Reading::simulatorCpuSeconds, lately)));
+                rate(Reading::simulatorCpuSeconds, lately),
+                latestAckMicros.getValueAtPercentile(99) / 1e3));
+        latestAckMicros.reset();
       }
     }
   }
@@ -82,6 +86,7 @@ final class Meter {
     Gauges.Sum totals = playback.gauges.read();
     backedUp |= at > 0 && totals.backedUp();
     Histogram acks = playback.gauges.takeAckMicros();
+    latestAckMicros.add(acks);
     if (!scenario.mustHold().excuses(at)) {
       ackMicros.add(acks);
     }

@@ -10,7 +10,6 @@ import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.model.packet.RackPair;
 import io.fabricwise.simulator.fabric.Addresses;
 import io.fabricwise.simulator.fabric.Fabric;
-import io.fabricwise.simulator.hosts.Codec;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.List;
@@ -30,7 +29,6 @@ final class Journey {
   private static final int CLIENT_PORTS = 28_232;
   private static final int TCP = 6;
   private static final int UDP = 17;
-  private static final Codec<List<Long>> CHOICES = Codec.NUMBER.list();
 
   private final DataPlane network;
   private final int[] switches = new int[MAX_HOPS];
@@ -105,7 +103,11 @@ final class Journey {
       out.unsigned(switches[hop]);
       out.unsigned(hops[hop].template().incarnation());
       out.unsigned(hops[hop].template().seq());
-      CHOICES.write(out, hops[hop].choices());
+      List<Long> choices = hops[hop].choices();
+      out.unsigned(choices.size());
+      for (int i = 0; i < choices.size(); i++) {
+        out.unsigned(choices.get(i));
+      }
     }
   }
 
@@ -124,11 +126,22 @@ final class Journey {
       switches[hop] = (int) in.unsigned();
       var template =
           new RecordId(network.fabric().name(switches[hop]), in.unsigned(), in.unsigned());
-      hops[hop] = new Hop(template, CHOICES.read(in));
+      hops[hop] = new Hop(template, choices(in));
     }
     earlier = length;
     flowHash = hash();
     outcome = null;
+  }
+
+  private static List<Long> choices(Wire.In in) {
+    int count = in.count();
+    // Nearly every hop has a member and a link, and this form is not copied again.
+    if (count == 2) {
+      return List.of(in.unsigned(), in.unsigned());
+    }
+    Long[] choices = new Long[count];
+    Arrays.setAll(choices, _ -> in.unsigned());
+    return List.of(choices);
   }
 
   private static int host(int rack, int half, int draw) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class Sender {
   private static final int FLOWS_AT_ONCE = 32;
   private static final double LEAD_IN_SECONDS = 3;
-  private static final long DEPARTURE_MICROS = 1000;
+  private static final long DEPARTURE_MICROS = 4000;
   private static final int BUNDLES_AT_ONCE = 64;
   private static final int CAPTURED_AT_ONCE = 4096;
 
@@ -49,6 +49,7 @@ public final class Sender {
   private final SplittableRandom random;
   private final Journey[] journeys = new Journey[FLOWS_AT_ONCE];
   private final int[] sizes = new int[FLOWS_AT_ONCE];
+  private final long[] sentAt = new long[FLOWS_AT_ONCE];
   private final TrainShape shape;
   private final Counters counters;
   private final Train train = new Train();
@@ -159,13 +160,7 @@ public final class Sender {
         journeys[flows++].begin(pair, random.nextInt(), random);
       }
     }
-    // The flows move a hop at a time together, so that their cache misses overlap.
-    for (boolean moved = true; moved; ) {
-      moved = false;
-      for (int i = 0; i < flows; i++) {
-        moved |= journeys[i].step();
-      }
-    }
+    travel(flows);
     for (int i = 0; i < flows; i++) {
       begun(journeys[i], sizes[i], seconds, time);
     }
@@ -185,18 +180,15 @@ public final class Sender {
     for (Crossings.Arrivals trains;
         bundles < BUNDLES_AT_ONCE && (trains = crossings.poll()) != null;
         bundles++) {
-      while (trains.next(journeys[0])) {
-        Counters into = counters.covers(trains.sentAt) ? counters : stragglers;
-        into.moveTo(trains.sentAt);
-        straggled |= into == stragglers;
-        if (!record(
-            journeys[0],
-            (int) trains.packets,
-            seconds,
-            trains.sentAt,
-            Math.max(time, trains.sentAt),
-            into)) {
-          underWay.mergeLong(Counters.intervalOf(trains.sentAt), -1, Long::sum);
+      for (int flows = take(trains); flows > 0; flows = take(trains)) {
+        travel(flows);
+        for (int i = 0; i < flows; i++) {
+          Counters into = counters.covers(sentAt[i]) ? counters : stragglers;
+          into.moveTo(sentAt[i]);
+          straggled |= into == stragglers;
+          if (!record(journeys[i], sizes[i], seconds, sentAt[i], Math.max(time, sentAt[i]), into)) {
+            underWay.mergeLong(Counters.intervalOf(sentAt[i]), -1, Long::sum);
+          }
         }
       }
     }
@@ -209,6 +201,26 @@ public final class Sender {
       departures.send();
     }
     return bundles == BUNDLES_AT_ONCE;
+  }
+
+  /** Fills the journeys with the next trains, and returns how many. */
+  private int take(Crossings.Arrivals trains) {
+    int flows = 0;
+    for (; flows < FLOWS_AT_ONCE && trains.next(journeys[flows]); flows++) {
+      sizes[flows] = (int) trains.packets;
+      sentAt[flows] = trains.sentAt;
+    }
+    return flows;
+  }
+
+  /** The flows move a hop at a time together, so that their cache misses overlap. */
+  private void travel(int flows) {
+    for (boolean moved = true; moved; ) {
+      moved = false;
+      for (int i = 0; i < flows; i++) {
+        moved |= journeys[i].step();
+      }
+    }
   }
 
   private void publish() {

@@ -32,6 +32,9 @@ public final class OutsideFaults {
   private static final double PROBE_SECONDS = 0.2;
   private static final Duration PROBE_LIMIT = Duration.ofSeconds(1);
 
+  /** How long the final checks wait for a node that is still out when the run ends. */
+  private static final Duration RETURN_LIMIT = Duration.ofMinutes(2);
+
   /** How much earlier than planned a fault may come. */
   private static final double EARLY_SECONDS = 10;
 
@@ -78,7 +81,8 @@ public final class OutsideFaults {
   }
 
   /**
-   * Returns when the fault has come and gone, or the run ends. {@code down} hears its span so far.
+   * Returns when the fault has come and gone, or the run has ended without it. {@code down} hears
+   * its span so far.
    */
   public void watch(
       RecorderFault fault, NodeFaults.Waiter waiter, DoubleSupplier seconds, Consumer<Span> down)
@@ -113,7 +117,12 @@ public final class OutsideFaults {
       long hitNanos = System.nanoTime() - Math.round((seconds.getAsDouble() - from) * 1e9);
       down.accept(new Span(from, Double.POSITIVE_INFINITY));
       boolean back = false;
-      while (!back && waiter.until(seconds.getAsDouble() + PROBE_SECONDS)) {
+      for (long endedAt = System.nanoTime();
+          !back && System.nanoTime() - endedAt < RETURN_LIMIT.toNanos(); ) {
+        if (waiter.until(seconds.getAsDouble())) {
+          endedAt = System.nanoTime();
+        }
+        Thread.sleep(Math.round(PROBE_SECONDS * 1000));
         back = silent(http, hit).isEmpty();
       }
       Span span = new Span(from, seconds.getAsDouble());

@@ -120,8 +120,9 @@ final class Auditor {
   }
 
   /** Several at a time: a long run leaves thousands of round trips to make. */
-  private static <T> void checkEach(List<T> items, Check<T> check) throws InterruptedException {
-    try (ExecutorService workers = Executors.newFixedThreadPool(CHECKS_AT_ONCE)) {
+  private <T> void checkEach(List<T> items, Check<T> check) throws InterruptedException {
+    try (ExecutorService workers =
+        Executors.newFixedThreadPool(Math.max(CHECKS_AT_ONCE, 2 * promises.liveNodes()))) {
       List<Callable<T>> tasks = new ArrayList<>();
       for (T item : items) {
         tasks.add(

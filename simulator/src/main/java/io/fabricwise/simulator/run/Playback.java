@@ -39,6 +39,7 @@ final class Playback implements AutoCloseable {
   private static final int SWITCHES_PER_AGENT = 3000;
   private static final long AGENT_BYTES = Runtime.getRuntime().maxMemory() / 6;
   private static final double IDLE_SECONDS = 0.002;
+  private static final int BATCHES_IN_A_TURN = 64;
 
   /** Time for every share to hear of the start before it comes. */
   private static final long START_NOTICE = 500 * Times.MILLISECOND;
@@ -250,6 +251,10 @@ final class Playback implements AutoCloseable {
     }
     double due = Math.min(seconds, scenario.durationSeconds());
     double behind = sender.send(due, now);
+    // A turn of other shares' trains is long, and would starve the thread with the busiest pair.
+    for (int i = 1; i < BATCHES_IN_A_TURN && behind > 0 && hosts.count() > 1; i++) {
+      behind = sender.send(due, now);
+    }
     trafficLag.accumulate(behind == 0 ? 0 : behind + seconds - due);
 
     return behind;

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -49,13 +50,24 @@ public final class Promises {
     List<ClusterFolder.Node> live = new ArrayList<>();
     for (ClusterFolder.Node node : nodes) {
       try {
-        Questions.await(anyNode.only(node).status());
+        Questions.await(anyNode.only(node).get("nodes", Map.of()));
         live.add(node);
       } catch (IOException e) {
         note(Promise.DURABLE, node.name() + " cannot be checked after the run: " + e.getMessage());
       }
     }
     nodes = live;
+  }
+
+  public int liveNodes() {
+    return nodes.size();
+  }
+
+  /** In random order, so that checks that run together do not all ask the same node. */
+  private List<ClusterFolder.Node> everyNode() {
+    List<ClusterFolder.Node> all = new ArrayList<>(nodes);
+    Collections.shuffle(all);
+    return all;
   }
 
   /** An acknowledged record must come back as it was written, from whichever node answers. */
@@ -65,7 +77,7 @@ public final class Promises {
 
   /** The same on every node. */
   public void checkEverywhere(Written written) throws InterruptedException {
-    for (ClusterFolder.Node node : nodes) {
+    for (ClusterFolder.Node node : everyNode()) {
       String why = whyNotVisible(anyNode.only(node), written);
       note(Promise.DURABLE, why.isEmpty() ? why : why + " on " + node.name());
     }
@@ -188,7 +200,7 @@ public final class Promises {
             .during(
                 Instant.parse(first.at("/window/since").asText()),
                 Instant.parse(first.at("/window/until").asText()));
-    for (ClusterFolder.Node node : nodes) {
+    for (ClusterFolder.Node node : everyNode()) {
       String which = "question " + planned.id() + ", asked again on " + node.name() + ", ";
       try {
         JsonNode second = Json.read(Questions.await(anyNode.only(node).why(again)), JsonNode.class);

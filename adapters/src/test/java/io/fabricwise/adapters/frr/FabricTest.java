@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FabricTest {
   private static final Duration MINUTE = Duration.ofMinutes(1);
@@ -92,9 +94,10 @@ class FabricTest {
     assertThat(causes(fabric.start().why())).containsExactly("route_missing");
   }
 
-  @Test
-  void anOldDrainAndALaterLinkFailureAreJointCauses() throws IOException {
-    fabric.start().add("spine-0", DENY);
+  @ParameterizedTest
+  @ValueSource(strings = {DENY, "neighbor PEERS route-map UNDEFINED in"})
+  void anOldDrainAndALaterLinkFailureAreJointCauses(String drain) throws IOException {
+    fabric.start().add("spine-0", drain);
     fabric.drop("spine-0", RACK);
     List.of("leaf-0", "leaf-2").forEach(leaf -> fabric.learn(leaf, RACK, List.of("spine-1")));
     assertThat(fabric.pass(MINUTE).why().verdict()).isEqualTo(Verdict.NO_FAULT);
@@ -103,7 +106,7 @@ class FabricTest {
     List.of("leaf-1", "spine-1").forEach(end -> fabric.drop(end, subnet));
     fabric.withdraw(RACK, "leaf-1");
 
-    assertCertain(fabric.why(), "added " + DENY, "link_down [leaf-1, spine-1]");
+    assertCertain(fabric.why(), "added " + drain, "link_down [leaf-1, spine-1]");
   }
 
   @Test

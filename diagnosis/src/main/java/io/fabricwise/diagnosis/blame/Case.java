@@ -57,7 +57,7 @@ final class Case {
     Explorer explorer = new Explorer(past, bugs, recent);
     Audit audit = new Audit(past, bugs, recent);
     trials = new Trials(past, incident, explorer);
-    search = new CauseSearch(past, trials, audit, recent);
+    search = new CauseSearch(past, trials, audit, new Plumbing(incident.recordingBegan()), recent);
     doubts = new Doubts(past, trials, bugs, explorer, audit);
   }
 

@@ -35,7 +35,7 @@ final class CauseSearch {
   private final Trials trials;
   private final Audit audit;
   private final Onset onset;
-  private final Plumbing plumbing = new Plumbing();
+  private final Plumbing plumbing;
 
   /** A set of undos on the way to ending the loss. */
   private record Node(Trial trial, int idle, int cures, int order, List<Trial> steps) {
@@ -48,7 +48,8 @@ final class CauseSearch {
   /**
    * @param recent the time from which a removal can have begun the loss
    */
-  CauseSearch(Past past, Trials trials, Audit audit, long recent) {
+  CauseSearch(Past past, Trials trials, Audit audit, Plumbing plumbing, long recent) {
+    this.plumbing = plumbing;
     this.past = past;
     this.trials = trials;
     this.audit = audit;
@@ -60,7 +61,7 @@ final class CauseSearch {
     while (true) {
       int revision = past.distrust().revision();
       BooleanSupplier stale = () -> past.distrust().revision() != revision;
-      List<Trial> alone = trials.extend(trials.root());
+      List<Trial> alone = extend(trials.root());
       List<Trial> enough = causesAmong(alone);
       plumbing.clear(alone, enough);
       Solution solution = enough.isEmpty() ? inSets(stale) : joint(enough, alone);
@@ -71,6 +72,16 @@ final class CauseSearch {
       }
       trials.forget();
     }
+  }
+
+  private List<Trial> extend(Trial parent) {
+    List<Trial> later = trials.extend(parent, change -> !plumbing.isOriginal(change));
+    boolean enough =
+        trials.candidates(parent).changes().stream()
+                .noneMatch(candidate -> plumbing.isOriginal(candidate.change()))
+            || causesAmong(later).stream()
+                .anyMatch(trial -> plumbing.isLater(trial.last().change()));
+    return enough ? later : trials.extend(parent, _ -> true);
   }
 
   private Solution joint(List<Trial> enough, List<Trial> alone) {
@@ -103,7 +114,7 @@ final class CauseSearch {
             .filter(
                 trial -> enough.stream().noneMatch(other -> includes(trial.last(), other.last())))
             .toList();
-    return plumbing.withoutOlder(
+    return plumbing.withoutConduits(
         least.stream()
             .filter(trial -> !steers(trial) || (isRecent(trial) && trial.equals(least.getLast())))
             .toList());
@@ -136,7 +147,7 @@ final class CauseSearch {
       }
       Node node = open.remove();
       List<Trial> steps = Stream.concat(node.steps().stream(), Stream.of(node.trial())).toList();
-      List<Trial> children = trials.extend(node.trial());
+      List<Trial> children = extend(node.trial());
       List<Trial> enough = causesAmong(children);
       if (!enough.isEmpty()) {
         return smallest(minimal(enough.getLast()), steps);
@@ -215,7 +226,7 @@ final class CauseSearch {
       if (parent.undone().size() + 1 >= found.undone().size()) {
         break;
       }
-      List<Trial> children = trials.extend(parent);
+      List<Trial> children = extend(parent);
       List<Trial> enough = causesAmong(children);
       if (!enough.isEmpty()) {
         return withStandIns(minimal(enough.getLast()), List.of(trials.root()));
@@ -239,7 +250,7 @@ final class CauseSearch {
     List<Trial> allSteps = new ArrayList<>(steps);
     for (Trial.Undo undo : least.undone()) {
       Trial rest = trials.run(without(least, undo));
-      List<Trial> alternatives = causesAmong(trials.extend(rest));
+      List<Trial> alternatives = causesAmong(extend(rest));
       if (alternatives.stream().noneMatch(other -> includes(undo, other.last()))) {
         causes.putIfAbsent(undo.change(), undo);
       }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /** Runs one incident's replays, and notes what their candidates rested on. */
 final class Trials {
@@ -56,8 +57,8 @@ final class Trials {
         _ -> explorer.explore(trial.world(), trial.trace().failing().getFirst()));
   }
 
-  /** A trial for each candidate, undone on top of what this one undoes, oldest first. */
-  List<Trial> extend(Trial parent) {
+  /** A trial for each wanted candidate, undone on top of what this one undoes, oldest first. */
+  List<Trial> extend(Trial parent, Predicate<Change> wanted) {
     if (parent.trace().failing().isEmpty()) {
       throw new Reads.TooLarge();
     }
@@ -65,7 +66,8 @@ final class Trials {
     Candidates candidates = candidates(parent);
     List<Trial> untraced = new ArrayList<>();
     for (Candidates.Candidate candidate : candidates.changes()) {
-      if (!parent.world().undone().contains(candidate.change())) {
+      if (wanted.test(candidate.change())
+          && !parent.world().undone().contains(candidate.change())) {
         List<Trial.Undo> undone = new ArrayList<>(parent.undone());
         undone.add(new Trial.Undo(candidate, branch, candidates.removals()));
         untraced.add(new Trial(undone, world(undone), parent.trace()));

@@ -1,12 +1,11 @@
 package io.fabricwise.adapters.fpm;
 
-import static io.fabricwise.adapters.Buffers.take;
 import static io.fabricwise.model.Checks.require;
 
-import io.fabricwise.adapters.Buffers;
 import io.fabricwise.adapters.fpm.FibRoute.Kind;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Prefix;
+import io.fabricwise.model.codec.Bytes;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
@@ -127,7 +126,7 @@ public final class Fib {
     ByteBuffer destination = attributes.get(RTA_DST);
     Prefix any = family == AF_INET ? Prefix.ANY_V4 : Prefix.ANY_V6;
     Prefix prefix =
-        (destination == null ? any : Buffers.address(destination))
+        (destination == null ? any : address(destination))
             .withLength(Byte.toUnsignedInt(header.get(1)));
     touched.add(prefix);
     if (adds) {
@@ -152,7 +151,7 @@ public final class Fib {
     }
     List<Hop> hops = new ArrayList<>();
     while (paths.hasRemaining()) {
-      ByteBuffer path = take(paths, Short.toUnsignedInt(paths.getShort()) - 2);
+      ByteBuffer path = take(paths, Bytes.u16(paths) - 2);
       take(path, 6);
       hops.add(inline(attributes(path)));
     }
@@ -172,7 +171,7 @@ public final class Fib {
     if (wraps || gateway == null) {
       return new Direct(wraps ? Kind.UNKNOWN : Kind.CONNECTED, null);
     }
-    return new Direct(Kind.FORWARD, Buffers.address(gateway));
+    return new Direct(Kind.FORWARD, address(gateway));
   }
 
   private void readNextHop(ByteBuffer message, boolean adds, Set<Prefix> touched) {
@@ -239,11 +238,22 @@ public final class Fib {
   private static Map<Integer, ByteBuffer> attributes(ByteBuffer from) {
     Map<Integer, ByteBuffer> attributes = new HashMap<>();
     while (from.hasRemaining()) {
-      int length = Short.toUnsignedInt(from.getShort());
+      int length = Bytes.u16(from);
       // The top two bits of a type are flags.
       attributes.put(from.getShort() & 0x3fff, take(from, length - 4));
       take(from, Math.min(-length & 3, from.remaining()));
     }
     return attributes;
+  }
+
+  /** Netlink's numbers are in the router's byte order, and its addresses in the network's. */
+  private static ByteBuffer take(ByteBuffer from, int length) {
+    return Bytes.take(from, length).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  private static Prefix address(ByteBuffer rest) {
+    int length = rest.remaining();
+    require(length == 4 || length == 16, "an address cannot have %d bytes", length);
+    return Bytes.address(rest.slice(), length == 16);
   }
 }

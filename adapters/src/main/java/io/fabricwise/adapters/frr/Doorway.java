@@ -1,7 +1,7 @@
 package io.fabricwise.adapters.frr;
 
-import io.fabricwise.adapters.Buffers;
 import io.fabricwise.model.Prefix;
+import io.fabricwise.model.codec.Bytes;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -49,7 +49,8 @@ final class Doorway implements Closeable {
 
   private synchronized void admit(SocketChannel channel) throws IOException {
     InetSocketAddress remote = (InetSocketAddress) channel.getRemoteAddress();
-    Prefix address = Buffers.address(ByteBuffer.wrap(remote.getAddress().getAddress()));
+    byte[] bits = remote.getAddress().getAddress();
+    Prefix address = Bytes.address(ByteBuffer.wrap(bits), bits.length == 16);
     String router = routers.get(address);
     if (router == null || !server.isOpen()) {
       channel.close();

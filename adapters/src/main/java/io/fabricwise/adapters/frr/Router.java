@@ -45,13 +45,18 @@ final class Router {
     return route != null && route.kind() == FibRoute.Kind.CONNECTED;
   }
 
-  /** Whether either feed shows that it has accepted this route. */
+  /**
+   * Whether either feed shows that it has accepted this route. FRR 8.4 can leave an accepted route
+   * out of BMP, so one that was received counts where another protocol hides it from the table.
+   */
   boolean hasPath(Prefix prefix, String peer) {
     FibRoute route = route(prefix);
-    return bmpShows(prefix, peer, true)
-        || (route != null
-            && route.protocol().equals("bgp")
-            && route.gateways().stream().anyMatch(gateway -> peer.equals(ownerOf(gateway))));
+    if (route == null || bmpShows(prefix, peer, true)) {
+      return bmpShows(prefix, peer, true);
+    }
+    return route.protocol().equals("bgp")
+        ? route.gateways().stream().anyMatch(gateway -> peer.equals(ownerOf(gateway)))
+        : bmpShows(prefix, peer, false);
   }
 
   /** How far BMP saw a route come that was not accepted. */

@@ -1,8 +1,8 @@
 package io.fabricwise.adapters.frr;
 
+import static io.fabricwise.model.Checks.check;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.adapters.config.ConfigSource;
 import io.fabricwise.adapters.config.ConfigWatcher;
@@ -188,7 +188,7 @@ final class PaperFabric {
       fabric.tick();
     }
     advance(time.toNanos() / 1000);
-    assertThat(agent.flush(Duration.ofSeconds(30))).isTrue();
+    check(agent.flush(Duration.ofSeconds(30)), "the history refused a record");
     return this;
   }
 

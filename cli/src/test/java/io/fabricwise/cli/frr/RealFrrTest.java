@@ -5,6 +5,7 @@ import static io.fabricwise.adapters.frr.lab.Fault.TARGET;
 import static io.fabricwise.adapters.frr.lab.Step.Edit.add;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.fabricwise.adapters.frr.lab.Fault;
@@ -49,6 +50,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @SuppressWarnings("NullAway.Init")
 class RealFrrTest {
+  /** Unnumbered links have no address to route to, and their failures cannot be named. */
   private static final boolean UNNUMBERED = Boolean.getBoolean("frr.unnumbered");
 
   private final Map<String, List<Process>> daemons = new HashMap<>();
@@ -92,7 +94,11 @@ class RealFrrTest {
   void namesTheSeededFaultBeforeAndAfterItsRepair(Fault fault, int seed) throws Exception {
     Random random = new Random(seed);
     List<Step> guilty = fault.steps(random);
-    List<Step> decoys = Fault.decoys(random);
+    List<Step> decoys =
+        Fault.decoys(random).stream()
+            .filter(step -> !UNNUMBERED || step instanceof Step.Edit)
+            .toList();
+    assumeFalse(UNNUMBERED && (fault == Fault.LINKS_FAIL || fault == Fault.STATIC_LOOP));
     Instant start = now();
     List<String> expected = expected(guilty, true);
     routers.rollOut("rollout", FrrLab.among(guilty, decoys, random));

@@ -17,14 +17,11 @@ public final class Plan {
 
   private static final List<Integer> RACKS = List.of(17, 18, 902, 903);
 
-  /** After a link flaps, FRR 8.4 reuses a next-hop group from which the kernel took a member. */
   private static final String SHARED_TOP =
       """
       frr defaults datacenter
       hostname %s
       fpm address %s port %d
-      no zebra nexthop kernel enable
-      no fpm use-next-hop-groups
       bgp route-map delay-timer 1
       !
       """;
@@ -116,6 +113,9 @@ public final class Plan {
     StringBuilder text =
         new StringBuilder(
             SHARED_TOP.formatted(router, adapterAddress(router), FrrAdapter.FPM_PORT));
+    // After a link flaps, FRR 8.4 reuses a next-hop group from which the kernel took a member.
+    // But without groups, FPM does not say which neighbour an unnumbered next hop is.
+    text.append(unnumbered ? "" : "no zebra nexthop kernel enable\nno fpm use-next-hop-groups\n");
     StringBuilder neighbours = new StringBuilder();
     String anInterface = "interface %s\n ip address %s/%d\nexit\n!\n";
     if (isLeaf) {

@@ -17,7 +17,7 @@ def run_locally(quick: bool) -> bool:
     folder = Path(tempfile.mkdtemp(prefix="fabricwise-promises-"))
     print(f"The record and the cluster are in {folder}, which stays if the check fails.")
     cluster = LocalCluster(folder / "cluster", 3 if quick else 5)
-    load = None if quick else Load(120, 5_000, 200_000)
+    load = None if quick else Load(240, 5_000, 200_000)
     try:
         cluster.up()
         with running(folder / "cluster", folder, load, pace=0.25 if quick else 1):

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 
 from . import fabric
 from .history import History, cited, content, records_shown, seq_of
-from .readers import EXPLAIN, EXPORT, STATUS, WHY
+from .readers import EXPLAIN, EXPORT, STATUS, TUPLES, WHY
 from .record import SECOND, Attempt, Json, device_of, id_of, parse
 from .writers import CONTESTED
 
@@ -33,7 +33,7 @@ def durable(history: History) -> Iterator[str]:
 
 def closed(history: History) -> Iterator[str]:
     """An answer has every ancestor, or is incomplete and names the device of each that it lacks."""
-    for read in history.reads_of(WHY) + history.reads_of(EXPLAIN):
+    for read in history.reads_of(WHY) + history.reads_of(EXPLAIN) + history.reads_of(TUPLES):
         missing = {entry["device"] for entry in read.reply["missing"]}
         if read.reply["complete"] == bool(missing):
             yield f"complete is {read.reply['complete']} but missing is {missing} in {read}"
@@ -54,18 +54,21 @@ def fresh(history: History) -> Iterator[str]:
             if marks[0][0] > read.sent - VISIBLE_AFTER:
                 continue
             if device not in listed:
-                if read.reply.get("complete", True):
+                if read.reply["complete"]:
                     yield f"{device} is silently left out of {read}"
             elif not listed[device]["lagging"]:
                 through = listed[device]["complete_through"]
                 if not through or parse(through) < read.sent - VISIBLE_AFTER:
                     yield f"{device}, complete through {through}, is not lagging in {read}"
-    for read in history.reads_of(WHY):
+    audits = [read for read in history.reads_of(STATUS) if read.purpose == "audit"]
+    for node in sorted(set(history.nodes) - {a.node for a in audits if a.reply["complete"]}):
+        yield f"after the faults, {node} never gave a complete status"
+    for read in history.reads_of(WHY) + history.reads_of(TUPLES):
         if read.reply["complete"]:
             window = read.reply["window"]
             if parse(window["until"]) < parse(read.params["until"]) - VISIBLE_AFTER:
                 yield f"the window was cut short, to {window['until']}, in {read}"
-            if read.params["dst"] == fabric.MUTE_RACK:
+            if read.params.get("dst") == fabric.MUTE_RACK:
                 yield f"{fabric.MUTE} is silent, but the answer is complete in {read}"
 
 
@@ -76,12 +79,15 @@ def _stale_versions(history: History) -> Iterator[str]:
         versions[device_of(saved), key].append((when, seq_of(saved)))
     for read in history.reads_of(EXPLAIN):
         device = read.params.get("device")
-        named = [entry["device"] for entry in read.reply["missing"] + read.reply["lagging"]]
-        if device and device not in named:
+        if device and "at" not in read.params and not _is_named(device, read):
             known = versions[device, read.params["key"]]
             due = bisect.bisect(known, (read.sent - VISIBLE_AFTER, 0))
             if due and max(map(seq_of, read.reply["roots"]), default=0) < known[due - 1][1]:
                 yield f"{read.reply['roots']} is older than seq {known[due - 1][1]} in {read}"
+
+
+def _is_named(device: str, read: Attempt) -> bool:
+    return any(entry["device"] == device for entry in read.reply["missing"] + read.reply["lagging"])
 
 
 def no_silent_loss(history: History) -> Iterator[str]:
@@ -121,7 +127,8 @@ def deterministic(history: History) -> Iterator[str]:
 
 
 def right_answers(history: History) -> Iterator[str]:
-    """Every complete answer about the known fabric is the truth for its window."""
+    """Every complete answer about the known fabric or a ledger is the truth for its window."""
+    yield from _wrong_versions(history)
     for read in history.reads_of(WHY):
         answer = read.reply
         if answer["complete"] and read.params["dst"] == fabric.DESTINATION:
@@ -129,6 +136,24 @@ def right_answers(history: History) -> Iterator[str]:
             truth = _truth(fabric.latest_spell(history.fabric_start, since, until), until)
             if (said := _gist(answer)) != truth:
                 yield f"the truth is {truth}, not {said} as in {read}"
+
+
+def _wrong_versions(history: History) -> Iterator[str]:
+    for read in history.reads_of(TUPLES):
+        if read.reply["complete"]:
+            window = read.reply["window"]
+            since = window["since" if "since" in read.params else "until"]
+            lines = history.versions(read.params["device"], parse(since), parse(window["until"]))
+            truth = {id_of(line): line["value"] for line in lines}
+            if (said := {id_of(line): line["value"] for line in read.reply["records"]}) != truth:
+                yield f"the versions are {truth}, not {said} as in {read}"
+    for read in history.reads_of(EXPLAIN):
+        if "at" in read.params and not _is_named(read.params["device"], read):
+            at, key = parse(read.params["at"]), json.loads(read.params["key"])
+            lines = history.versions(read.params["device"], at, at)
+            roots = [id_of(line) for line in lines if line["key"] == key]
+            if at < read.sent - VISIBLE_AFTER and read.reply["roots"] != roots:
+                yield f"the version is {roots}, not {read.reply['roots']} as in {read}"
 
 
 def _truth(spell: fabric.Spell | None, until: int) -> list[object]:

@@ -1,5 +1,6 @@
 """What the record proves: what was sent, and what was acknowledged or shown, and when."""
 
+import bisect
 import json
 from collections import defaultdict
 from collections.abc import Iterator
@@ -28,6 +29,10 @@ def seq_of(record_id: str) -> int:
     return int(record_id.split("/")[2])
 
 
+def _time(line: Json) -> int:
+    return parse(line["time"])
+
+
 class History:
     def __init__(self, attempts: list[Attempt], nodes: list[str], fabric_start: int) -> None:
         self.attempts = attempts
@@ -50,12 +55,23 @@ class History:
                     self.marks[line["device"]].append((write.done, parse(line["time"])))
                 else:
                     self.acknowledged.setdefault(id_of(line), write.done)
+        # By device and key, in order of time.
+        self._versions: dict[str, dict[str, list[Json]]] = defaultdict(lambda: defaultdict(list))
+        for name in sorted(self.sent, key=seq_of):
+            line = next(iter(self.sent[name].values()))
+            self._versions[line["device"]][json.dumps(line["key"])].append(line)
         for read in sorted(self.reads, key=lambda read: read.done):
-            for line in records_shown(read):
+            for line in records_shown(read) + read.reply.get("records", []):
                 self.shown.setdefault(id_of(line), read.done)
 
     def reads_of(self, path: str) -> list[Attempt]:
         return [read for read in self.reads if read.path == path]
+
+    def versions(self, ledger: str, since: int, until: int) -> Iterator[Json]:
+        """Each key's record at `since`, and its later ones. A ledger deletes nothing."""
+        for lines in self._versions[ledger].values():
+            first, end = (bisect.bisect(lines, at, key=_time) for at in (since, until))
+            yield from lines[max(0, first - 1) : end]
 
     def denials(self) -> Iterator[tuple[Attempt, str]]:
         """Each read that says that a record is not there, as opposed to "I cannot tell".

@@ -2,7 +2,7 @@
 
 import json
 import random
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Sequence
 
 from . import fabric
@@ -11,6 +11,7 @@ from .record import SECOND, Attempt, id_of, now, stamp
 from .writers import CONTESTED, FABRIC_DELAY, LEDGER_KEYS, Ledger, Replayer
 
 WHY, EXPLAIN, EXPORT, STATUS = "/v1/why", "/v1/explain", "/v1/export", "/v1/status"
+TUPLES = "/v1/tuples"
 # Past the 0.25 s in which a deny or a discard settles.
 SETTLED = 300_000
 
@@ -25,6 +26,9 @@ class Readers:
         self._ledgers = ledgers
         self._answered: deque[dict[str, str]] = deque(maxlen=200)
         self._shown: deque[str] = deque(maxlen=50)
+        self._early: dict[str, deque[tuple[str, dict[str, str]]]] = defaultdict(
+            lambda: deque(maxlen=30)
+        )
 
     def question(self) -> None:
         """The engineer's question. All that it needs is acknowledged, so it may not fail."""
@@ -58,6 +62,32 @@ class Readers:
             first = f"{ledger.device}/1/{max(1, ledger.saved - 10)}"
             self._ask(node, EXPORT, device=ledger.device, **{"from": first})
 
+    def probe_cache(self, node: str) -> None:
+        """Asks about this instant, which no mark has reached, and the same again seconds later.
+
+        A node that kept its first result would be wrong the second time.
+        """
+        early = self._early[node]
+        if early and random.random() < 0.6:
+            path, params = random.choice(early)
+        else:
+            path, params = self._about_now()
+            early.append((path, params))
+        self._ask(node, path, **params)
+
+    def _about_now(self) -> tuple[str, dict[str, str]]:
+        at = now()
+        table = {"device": random.choice(self._ledgers).device, "relation": "check_entry"}
+        key = json.dumps({"slot": random.randrange(LEDGER_KEYS)})
+        return random.choice(
+            [
+                (WHY, self._window(at - FABRIC_DELAY)),
+                (EXPLAIN, table | {"key": key, "at": stamp(at)}),
+                (TUPLES, table | {"until": stamp(at)}),
+                (TUPLES, table | {"since": stamp(at - SECOND), "until": stamp(at)}),
+            ]
+        )
+
     def _ask(self, node: str, path: str, /, **params: str) -> None:
         self._note(self._api.one(node, "probe", path, **params))
 
@@ -84,6 +114,10 @@ class Readers:
             self._answered.append(attempt.params | reply["window"])
         if attempt.path == EXPLAIN:
             self._shown.extend(vertex["id"] for vertex in reply.get("vertices", [])[-1:])
+
+
+def audit_status(api: Api, node: str) -> bool:
+    return bool(api.one(node, "audit", STATUS).reply.get("complete"))
 
 
 def audit(api: Api, node: str, device: str) -> bool:

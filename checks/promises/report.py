@@ -1,6 +1,7 @@
 """Judges a run's folder, and prints what was found."""
 
 import json
+import re
 from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
@@ -8,8 +9,14 @@ from pathlib import Path
 from . import stalls
 from .checkers import CHECKERS
 from .history import History
-from .readers import EXPLAIN, EXPORT, STATUS, WHY
+from .readers import EXPLAIN, EXPORT, STATUS, TUPLES, WHY
 from .record import read_attempts, read_faults
+
+# The simulator also reads back during the run, from any node, and does not know when all were off.
+# Its complaints after the run name the node that was asked.
+_UNANSWERED_IN_RUN = re.compile(
+    r"durable: the acknowledged record \S+ cannot be read: no node answered \(.*\)"
+)
 
 
 def judge(folder: Path, timed: bool) -> bool:
@@ -27,7 +34,7 @@ def judge(folder: Path, timed: bool) -> bool:
     if run["load_ends"]:
         undisturbed = all(fault.ended < run["load_ends"] for fault in faults)
         outage = any(len(fault.nodes) == len(history.nodes) for fault in faults)
-        found["load"] = list(_load_violations(folder / "load.json", undisturbed, outage))
+        found["load"] = list(load_violations(folder / "load.json", undisturbed, outage))
     print()
     for name, violations in found.items():
         print(f"{name:18} {f'VIOLATED {len(violations)} times' if violations else 'held'}")
@@ -55,17 +62,19 @@ def _print_stalls(rows: list[stalls.Stalls]) -> None:
 
 def _unexercised(history: History) -> Iterator[str]:
     """A cluster that refused everything would break no promise, and must not pass."""
-    for path in WHY, EXPLAIN, EXPORT, STATUS:
+    for path in WHY, EXPLAIN, EXPORT, STATUS, TUPLES:
         if not history.reads_of(path):
             yield f"{path} never answered"
     verdicts = {read.reply["verdict"] for read in history.reads_of(WHY) if read.reply["complete"]}
     for verdict in sorted({"cause", "no_fault"} - verdicts):
         yield f"no complete answer was {verdict}"
+    if not any(read.reply["complete"] for read in history.reads_of(TUPLES)):
+        yield "no listing was complete"
     if not any(write.outcome == "refused" for write in history.writes):
         yield "no overwrite was refused"
 
 
-def _load_violations(path: Path, undisturbed: bool, outage: bool) -> Iterator[str]:
+def load_violations(path: Path, undisturbed: bool, outage: bool) -> Iterator[str]:
     """The simulator scores its own questions, and at its end reads back the agents' records."""
     if not path.exists():
         yield "the simulator wrote no report: see load.log"
@@ -76,7 +85,8 @@ def _load_violations(path: Path, undisturbed: bool, outage: bool) -> Iterator[st
     if report["questions"]["wrong"]:
         yield f"{report['questions']['wrong']} of the simulator's questions got a wrong answer"
     if undisturbed:
-        # It also reads back during the run, and does not know when every node was switched off.
-        yield from (v for v in report["violations"] if not (outage and "no node answered" in v))
+        for violation in report["violations"]:
+            if not (outage and _UNANSWERED_IN_RUN.fullmatch(violation)):
+                yield violation
     else:
-        print("The simulator's reading back is not counted: faults may have disturbed it.")
+        yield "the faults outlasted the load, so the simulator's reading back proves nothing"

@@ -4,6 +4,7 @@ import dataclasses
 from collections import defaultdict
 from collections.abc import Iterator
 
+from .readers import STATUS
 from .record import SECOND, Attempt, Fault
 
 LIMIT = SECOND
@@ -21,6 +22,7 @@ class Stalls:
     questions: int = 0
     longest_question: int = 0
     failed: list[Attempt] = dataclasses.field(default_factory=list)
+    partial_statuses: list[Attempt] = dataclasses.field(default_factory=list)
 
     @property
     def is_limited(self) -> bool:
@@ -45,6 +47,10 @@ def measure(attempts: list[Attempt], faults: list[Fault]) -> list[Stalls]:
     for attempt in attempts:
         if attempt.purpose in ("write", "question"):
             calls[attempt.call].append(attempt)
+        elif attempt.path == STATUS and attempt.status == 200 and not attempt.reply["complete"]:
+            rows_hit = during(attempt.sent, attempt.done)
+            if not any(row.fault and attempt.node in row.fault.nodes for row in rows_hit):
+                rows_hit[0].partial_statuses.append(attempt)
     # A device's wait runs on through failed calls, until one is acknowledged.
     waiting_since: dict[str, int] = {}
     for tries in calls.values():
@@ -73,7 +79,7 @@ def _done(attempt: Attempt) -> int:
 
 
 def violations(rows: list[Stalls]) -> Iterator[str]:
-    """Where the limit applies, no question fails and nothing takes a second."""
+    """Where the limit applies, nothing fails, is partial or takes a second."""
     for row in rows:
         if not row.is_limited:
             continue
@@ -81,6 +87,8 @@ def violations(rows: list[Stalls]) -> Iterator[str]:
             first = row.failed[0]
             reason = first.reply.get("missing") or first.reply
             yield f"{row}: {len(row.failed)} questions failed, first {first}: {reason}"
+        for status in row.partial_statuses:
+            yield f"{row}: a sound node's list is partial in {status}"
         for what, wait in ("a write", row.longest_write), ("a question", row.longest_question):
             if wait >= LIMIT:
                 yield f"{row}: {what} waited {wait // 1000} ms"

@@ -2,12 +2,14 @@
 
 import copy
 import json
+import tempfile
 import unittest
 from collections.abc import Callable, Iterator
+from pathlib import Path
 
-from . import checkers, fabric, stalls
+from . import checkers, fabric, report, stalls
 from .history import History
-from .readers import EXPLAIN, EXPORT, STATUS, WHY
+from .readers import EXPLAIN, EXPORT, STATUS, TUPLES, WHY
 from .record import SECOND, Attempt, Fault, Json, id_of, stamp
 from .writers import CONTESTED, RECORDS, progress
 
@@ -17,7 +19,11 @@ LEDGER = "check-ledger-0"
 
 def line(seq: int, device: str = LEDGER, **fields: object) -> Json:
     identity = {"device": device, "incarnation": 1, "seq": seq, "time": stamp(seq)}
-    return identity | {"op": "insert", "relation": "r", "key": {"slot": 0}, "causes": []} | fields
+    return (
+        identity
+        | {"op": "insert", "relation": "r", "key": {"slot": 0}, "value": {}, "causes": []}
+        | fields
+    )
 
 
 def vertex(record: Json) -> Json:
@@ -74,7 +80,13 @@ class CheckersTest(unittest.TestCase):
         self.lost = write(4, [lost], 422, acknowledged=0, refusal={"line": 1, "bad": True})
         self.by_id = explain(10, {"id": id_of(second)}, first, second)
         self.by_key = explain(11, {"device": LEDGER, "key": json.dumps({"slot": 0})}, first, second)
-        self.status = read(12, STATUS, {}, {"devices": [entry]})
+        self.status = read(12, STATUS, {}, {"devices": [entry], "complete": True})
+        self.last_status = read(19, STATUS, {}, self.status.reply)
+        self.last_status.purpose = "audit"
+        self.by_time = explain(15, self.by_key.params | {"at": stamp(1)}, first)
+        window = {"since": stamp(2), "until": stamp(2)}
+        listing = {"complete": True, "missing": [], "window": window, "records": [vertex(second)]}
+        self.listing = read(16, TUPLES, {"device": LEDGER, "until": stamp(2)}, listing)
         self.why, self.again = why(13, first), why(14, first)
         self.audit = export(20, LEDGER, [first, second, progress(LEDGER, 3)])
         self.claims = export(21, CONTESTED, [won])
@@ -133,6 +145,22 @@ class CheckersTest(unittest.TestCase):
     def test_a_status_may_say_that_its_list_is_partial(self) -> None:
         self.status.reply |= {"devices": [], "complete": False}
         self.assertEqual(self.failing(), [])
+
+    def test_a_status_stays_partial_after_the_faults(self) -> None:
+        self.last_status.reply["complete"] = False
+        self.assertEqual(self.failing(), [checkers.fresh])
+
+    def test_a_listing_is_cut_short(self) -> None:
+        self.listing.params["until"] = stamp(6 * SECOND)
+        self.assertEqual(self.failing(), [checkers.fresh])
+
+    def test_a_listing_keeps_a_replaced_version(self) -> None:
+        self.listing.reply["records"] = [vertex(line(1))]
+        self.assertEqual(self.failing(), [checkers.right_answers])
+
+    def test_a_past_moment_gets_another_version(self) -> None:
+        self.by_time.params["at"] = stamp(2)
+        self.assertEqual(self.failing(), [checkers.right_answers])
 
     def test_an_answer_that_needs_a_silent_switch_is_complete(self) -> None:
         self.why.params["dst"] = fabric.MUTE_RACK
@@ -197,3 +225,28 @@ class StallsTest(unittest.TestCase):
         self.assertEqual(self.violations([question], ["a"]), [])
         omit(question, "unreachable")
         self.assertEqual(len(self.violations([question], ["a"])), 1)
+
+    def test_only_a_faulty_node_or_a_wider_fault_excuses_a_partial_status(self) -> None:
+        status = read(1, STATUS, {}, {"complete": False})
+        self.assertEqual(len(self.violations([status], ["b"])), 1)
+        self.assertEqual(self.violations([status], ["a"]), [])
+        self.assertEqual(self.violations([status], ["b", "c"]), [])
+
+
+class LoadTest(unittest.TestCase):
+    UNREAD = "durable: the acknowledged record d/1/1 cannot be read: no node answered (a: refused)"
+
+    def violations(self, said: list[str], undisturbed: bool = True, outage: bool = True) -> int:
+        rates = {"changes_per_s": 1, "packets_per_s": 1}
+        with tempfile.TemporaryDirectory() as folder:
+            path = Path(folder, "load.json")
+            path.write_text(json.dumps(rates | {"questions": {"wrong": 0}, "violations": said}))
+            return len(list(report.load_violations(path, undisturbed, outage)))
+
+    def test_an_outage_excuses_only_the_reads_during_the_run(self) -> None:
+        self.assertEqual(self.violations([self.UNREAD]), 0)
+        self.assertEqual(self.violations([self.UNREAD], outage=False), 1)
+        self.assertEqual(self.violations([self.UNREAD + " on a", "durable: and 3 more"]), 2)
+
+    def test_a_run_whose_faults_outlast_its_load_does_not_pass(self) -> None:
+        self.assertEqual(self.violations([], undisturbed=False), 1)

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from . import fabric
 from .api import Api
-from .readers import STATUS, Readers, audit
+from .readers import Readers, audit, audit_status
 from .record import SECOND, Log, now
 from .writers import CONTESTED, FABRIC_DELAY, Ledger, Replayer, Rivals
 
@@ -53,6 +53,7 @@ def running(cluster: Path, folder: Path, load: Load | None, pace: float = 1) -> 
         steps += [(0.1, ledger.step) for ledger in ledgers]
         steps += [(0.5, Rivals(api).step), *[(0.2, readers.question)] * 4]
         steps += [(0.2, functools.partial(readers.probe, node)) for node in api.nodes * 2]
+        steps += [(0.2, functools.partial(readers.probe_cache, node)) for node in api.nodes]
         with _simulator(cluster, folder, load) if load else contextlib.nullcontext() as simulator:
             run = {"nodes": api.nodes, "fabric_start": start}
             run["load_ends"] = now() + load.seconds * SECOND if load else 0
@@ -72,7 +73,7 @@ def running(cluster: Path, folder: Path, load: Load | None, pace: float = 1) -> 
 
 def _audit_node(api: Api, devices: list[str], node: str) -> None:
     deadline = time.monotonic() + RECOVERY_S
-    api.one(node, "audit", STATUS)
+    eventually(functools.partial(audit_status, api, node), deadline)
     for device in devices:
         if not eventually(functools.partial(audit, api, node, device), deadline):
             return

@@ -78,8 +78,8 @@ public record Coverage(List<Life> lives, List<Hole> holes, boolean reachable) {
   /** The newest mark, or 0. There may be holes before it. */
   public long completeThrough() {
     long through = 0;
-    for (Life life : lives) {
-      through = Math.max(through, life.completeThrough());
+    for (int i = 0; i < lives.size(); i++) {
+      through = Math.max(through, lives.get(i).completeThrough());
     }
     return through;
   }

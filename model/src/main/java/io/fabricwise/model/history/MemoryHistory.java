@@ -2,13 +2,11 @@ package io.fabricwise.model.history;
 
 import static io.fabricwise.model.Checks.require;
 
-import com.google.common.collect.Lists;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
-import io.fabricwise.model.Tuple;
 import io.fabricwise.model.packet.Counts;
 import io.fabricwise.model.packet.Packet;
 import io.fabricwise.model.packet.PacketId;
@@ -18,11 +16,9 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 
 /** A history held whole in memory, for simulations in virtual time and as the store's reference. */
@@ -183,7 +179,7 @@ public final class MemoryHistory implements History {
 
   private static List<?> items(Device device, Coverage coverage, Read<?> read) {
     if (read instanceof Read.Select select) {
-      return select(device.byRelation.getOrDefault(select.relation(), List.of()), coverage, select);
+      return select.among(device.byRelation.getOrDefault(select.relation(), List.of()), coverage);
     } else if (read instanceof Read.Traffic all && all.pair().equals(RackPair.ANY)) {
       return Counts.totals(
           device.traffic.values().stream().flatMap(List::stream), all.since(), all.until());
@@ -211,26 +207,5 @@ public final class MemoryHistory implements History {
             .sorted(Comparator.comparingLong(Packet::time))
             .toList();
     return packets.subList(Math.max(0, packets.size() - wanted.limit()), packets.size());
-  }
-
-  private static List<StateRecord> select(
-      List<StateRecord> relation, Coverage coverage, Read.Select select) {
-    long incarnation = coverage.incarnationAt(select.since());
-    Set<Tuple.Key> seen = new HashSet<>();
-    List<StateRecord> newestFirst = new ArrayList<>();
-    for (StateRecord record : Lists.reverse(relation)) {
-      if (record.time() > select.until() || !select.filter().matches(record.tuple())) {
-        continue;
-      }
-      boolean wanted =
-          record.time() > select.since()
-              || (record.id().incarnation() == incarnation
-                  && seen.add(record.tuple().key())
-                  && (record.op().adds() || select.withRemoved()));
-      if (wanted) {
-        newestFirst.add(record);
-      }
-    }
-    return Lists.reverse(newestFirst);
   }
 }

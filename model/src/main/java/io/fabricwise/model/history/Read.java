@@ -1,11 +1,16 @@
 package io.fabricwise.model.history;
 
+import com.google.common.collect.Lists;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.packet.Counts;
 import io.fabricwise.model.packet.Packet;
 import io.fabricwise.model.packet.RackPair;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /** A read of one device's history over {@code [since, until]}, which yields items of type T. */
 public sealed interface Read<T> {
@@ -38,6 +43,28 @@ public sealed interface Read<T> {
 
     public Select during(long newSince, long newUntil) {
       return new Select(device, relation, filter, newSince, newUntil, withRemoved);
+    }
+
+    /**
+     * Its result, given the relation's records in stream order, or those that a wider window found.
+     */
+    public List<StateRecord> among(List<StateRecord> records, Coverage coverage) {
+      long incarnation = coverage.incarnationAt(since);
+      Set<Tuple.Key> seen = new HashSet<>();
+      List<StateRecord> newestFirst = new ArrayList<>();
+      for (int i = records.size() - 1; i >= 0; i--) {
+        StateRecord record = records.get(i);
+        if (record.time() > until || !filter.matches(record.tuple())) {
+          continue;
+        }
+        if (record.time() > since
+            || (record.id().incarnation() == incarnation
+                && seen.add(record.tuple().key())
+                && (record.op().adds() || withRemoved))) {
+          newestFirst.add(record);
+        }
+      }
+      return Lists.reverse(newestFirst);
     }
 
     /** Every version of one key. */

@@ -46,7 +46,7 @@ public final class ClusterHistory implements History {
 
   private final Streams streams;
   private final Replicas replicas;
-  private final QuietTables quiet = new QuietTables();
+  private final SelectCache selects = new SelectCache();
   private final Cache<RecordId, StateRecord> cache =
       Caffeine.newBuilder()
           .maximumWeight(CACHED_BYTES)
@@ -80,9 +80,9 @@ public final class ClusterHistory implements History {
     Set<String> asked = new HashSet<>();
     for (int i = 0; i < results.length; i++) {
       Read<?> read = reads.get(i);
-      QuietTables.Standing known =
-          read instanceof Read.Select ? quiet.standing(read.device()) : null;
-      Result<?> found = known == null ? null : quiet.find(known, (Read.Select) read);
+      SelectCache.Standing known =
+          read instanceof Read.Select ? selects.standing(read.device()) : null;
+      Result<?> found = known == null ? null : selects.find(known, (Read.Select) read);
       if (found == null) {
         first.add(new WantResult(read, i, now));
         asked.add(read.device());
@@ -100,9 +100,9 @@ public final class ClusterHistory implements History {
     List<WantResult> second = new ArrayList<>();
     for (int i : waiting) {
       Read.Select select = (Read.Select) reads.get(i);
-      QuietTables.Standing known = quiet.standing(select.device());
+      SelectCache.Standing known = selects.standing(select.device());
       Result<?> found =
-          known != null && known.isCurrentFor(select, now) ? quiet.find(known, select) : null;
+          known != null && known.isCurrentFor(select, now) ? selects.find(known, select) : null;
       if (found == null) {
         second.add(new WantResult(select, i, now));
       } else {
@@ -120,10 +120,17 @@ public final class ClusterHistory implements History {
     }
     Gather.fetch(replicas, wants);
     for (WantResult want : wants) {
-      results[want.place] = want.result();
-      if (want.read instanceof Read.Select select && want.changes != null && want.settled()) {
-        quiet.keep(select, (Result<StateRecord>) want.result(), want.changes, want.now);
+      Result<?> result = want.result();
+      if (want.read instanceof Read.Select select && want.sent instanceof Read.Select sent) {
+        Result<StateRecord> found = (Result<StateRecord>) result;
+        if (want.changes != null && want.settled()) {
+          selects.keep(select, sent, found, want.changes, want.now);
+        }
+        if (!sent.equals(select)) {
+          result = new Result<>(select.among(found.items(), found.coverage()), found.coverage());
+        }
       }
+      results[want.place] = result;
     }
   }
 
@@ -163,7 +170,7 @@ public final class ClusterHistory implements History {
   /** After a sweep, so that every node says the same of a record that has expired. */
   public void forgetRecords() {
     cache.invalidateAll();
-    quiet.forget();
+    selects.forget();
   }
 
   /** Consecutive records, for an export: they would only push useful ones out of the cache. */
@@ -242,6 +249,7 @@ public final class ClusterHistory implements History {
 
   private static final class WantResult extends Gather.Want {
     private final Read<?> read;
+    private final Read<?> sent;
     private final int place;
     private final long now;
     private Result<Object> best = Result.unreachable();
@@ -250,13 +258,14 @@ public final class ClusterHistory implements History {
     WantResult(Read<?> read, int place, long now) {
       super(read.device());
       this.read = read;
+      this.sent = read instanceof Read.Select select ? SelectCache.widened(select, now) : read;
       this.place = place;
       this.now = now;
     }
 
     @Override
     int addTo(Replica.Request request) {
-      return append(request.reads(), read);
+      return append(request.reads(), sent);
     }
 
     @Override

@@ -12,9 +12,13 @@ final class Doubt {
   private Doubt() {}
 
   static boolean settles(Coverage coverage, Read<?> read, long now) {
-    long since = Math.max(read.since(), coverage.expiredBefore());
+    return isKnown(coverage, read.since(), Math.min(read.until(), now - MARK_AGE_MICROS));
+  }
+
+  /** Whether the replica holds all of a span that has not expired. */
+  static boolean isKnown(Coverage coverage, long since, long until) {
     // A replica that was away for the whole of an earlier incarnation shows no sign of it.
-    return coverage.unknownDuring(since, Math.min(read.until(), now - MARK_AGE_MICROS)).isEmpty()
-        && (read.since() >= coverage.began() || coverage.lives().getFirst().incarnation() == 1);
+    return coverage.unknownDuring(Math.max(since, coverage.expiredBefore()), until).isEmpty()
+        && (since >= coverage.began() || coverage.lives().getFirst().incarnation() == 1);
   }
 }

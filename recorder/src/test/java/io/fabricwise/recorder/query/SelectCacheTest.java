@@ -41,7 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What a node remembers of quiet tables must never differ from what the store holds. */
-class QuietTablesTest {
+class SelectCacheTest {
   private static final String DEVICE = "spine";
   private static final List<String> RELATIONS = List.of("route", "member", "link", "never");
 

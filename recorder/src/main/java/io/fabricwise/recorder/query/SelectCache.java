@@ -1,0 +1,179 @@
+package io.fabricwise.recorder.query;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.KeyFilter;
+import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Result;
+import io.fabricwise.recorder.store.index.LastChanges;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers selects from what earlier ones found. Most of a question's are of quiet relations: links,
+ * ECMP members, rules, and tables that a switch never had. Questions about one incident also share
+ * their selects of busy ones.
+ *
+ * <p>Nothing is ever invalidated. What a select found is true of its window for good, and each
+ * reply says when its device's relations last changed, which shows whether it is true of later
+ * times as well. Safe for many threads.
+ */
+final class SelectCache {
+  private static final long CACHED_BYTES =
+      Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
+  private static final int MAX_DEVICES = 1 << 14;
+
+  /** Long enough for one question, and too short to pull its window back by much. */
+  private static final long JUST_HEARD = 50 * Times.MILLISECOND;
+
+  /** Well short of the age at which a mark makes its device lagging. */
+  private static final long OLDEST_MARK = 1500 * Times.MILLISECOND;
+
+  /** People ask about one incident with windows that differ a little. */
+  private static final long SLACK = 2 * Times.SECOND;
+
+  private final Cache<String, Standing> standings =
+      Caffeine.newBuilder().maximumSize(MAX_DEVICES).executor(Runnable::run).build();
+  private final Cache<Key, Span> spans =
+      Caffeine.newBuilder()
+          .maximumWeight(CACHED_BYTES)
+          .executor(Runnable::run)
+          .<Key, Span>weigher((_, span) -> 384 + HeapBytes.of(span.items()))
+          .build();
+
+  /** A select without its window. */
+  private record Key(String device, String relation, KeyFilter filter, boolean withRemoved) {
+    Key(Read.Select select) {
+      this(select.device(), select.relation(), select.filter(), select.withRemoved());
+    }
+
+    @Override
+    public int hashCode() {
+      return (device.hashCode() * 0x9E3779B1 + relation.hashCode()) * 0x9E3779B1
+          + filter.hashCode();
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Key that
+          && withRemoved == that.withRemoved
+          && device.equals(that.device)
+          && relation.equals(that.relation)
+          && filter.equals(that.filter);
+    }
+  }
+
+  /**
+   * All that a select finds in a window.
+   *
+   * @param newest the time of the latest item
+   * @param expiredBefore the floor when it was read, since a sweep changes what a select finds
+   */
+  private record Span(
+      long since, long until, List<StateRecord> items, long newest, long expiredBefore) {
+    List<StateRecord> narrowedTo(Read.Select select, Coverage coverage) {
+      boolean opensAlike =
+          select.since() == since
+              || (newest <= since
+                  && coverage.incarnationAt(select.since()) == coverage.incarnationAt(since));
+      return opensAlike && newest <= select.until() ? items : select.among(items, coverage);
+    }
+  }
+
+  /** What a replica said of a device, and when it was asked. */
+  record Standing(Coverage coverage, LastChanges changes, long askedAt) {
+    /** Whether asking a replica again could not make the read's result more useful. */
+    boolean isCurrentFor(Read<?> read, long now) {
+      long mark = coverage.completeThrough();
+      return (now - askedAt <= JUST_HEARD || (read.until() <= mark && now - mark <= OLDEST_MARK))
+          && Doubt.settles(coverage, read, now);
+    }
+
+    /** From when on the relation has held what it does now. */
+    private long quietSince(String relation) {
+      return Math.max(changes.of(relation), coverage.lives().getLast().began());
+    }
+  }
+
+  /** What to ask a replica for, so that the next question about that time finds it here. */
+  static Read.Select widened(Read.Select select, long now) {
+    return isPast(select, now) && !select.filter().equals(KeyFilter.ALL)
+        ? select.during(Math.max(0, select.since() - SLACK), select.until() + SLACK)
+        : select;
+  }
+
+  /** A window that ends about now will not be asked for again. */
+  private static boolean isPast(Read.Select select, long now) {
+    return select.since() <= select.until() && select.until() < now - SLACK;
+  }
+
+  @Nullable Standing standing(String device) {
+    return standings.getIfPresent(device);
+  }
+
+  /** What the select finds as of that standing; null if a replica has to be asked. */
+  @Nullable Result<StateRecord> find(Standing standing, Read.Select select) {
+    Coverage coverage = standing.coverage();
+    if (standing.changes().of(select.relation()) == 0) {
+      return new Result<>(List.of(), coverage);
+    }
+    Span span = spans.getIfPresent(new Key(select));
+    if (span == null
+        || select.since() < span.since()
+        || select.until() < select.since()
+        || span.until() < Math.min(select.until(), standing.quietSince(select.relation()))
+        || span.expiredBefore() != coverage.expiredBefore()) {
+      return null;
+    }
+    return new Result<>(span.narrowedTo(select, coverage), coverage);
+  }
+
+  /**
+   * Takes a result that leaves no doubt about the select.
+   *
+   * @param sent the select as {@link #widened}, which the result is of
+   * @param changes as of the result or later
+   */
+  void keep(
+      Read.Select select,
+      Read.Select sent,
+      Result<StateRecord> result,
+      LastChanges changes,
+      long askedAt) {
+    Coverage coverage = result.coverage();
+    long mark = coverage.completeThrough();
+    Standing heard = new Standing(coverage, changes, askedAt);
+    Standing known = standing(select.device());
+    if (known == null
+        || (known.askedAt() < askedAt && known.coverage().completeThrough() <= mark)) {
+      standings.put(select.device(), heard);
+    }
+
+    long quiet = heard.quietSince(select.relation());
+    long until = Math.min(sent.until(), mark);
+    boolean lasts = quiet <= until && (quiet <= sent.since() || sent.since() == 0);
+    if (changes.of(select.relation()) != 0
+        && (lasts || isPast(select, askedAt))
+        && sent.since() <= until
+        && Doubt.isKnown(coverage, sent.since(), until)) {
+      List<StateRecord> items = result.items();
+      spans.put(
+          new Key(select),
+          new Span(
+              Math.min(sent.since(), quiet),
+              until,
+              items,
+              items.stream().mapToLong(StateRecord::time).max().orElse(0),
+              coverage.expiredBefore()));
+    }
+  }
+
+  /** After a sweep, so that every node says the same of what has expired. */
+  void forget() {
+    standings.invalidateAll();
+    spans.invalidateAll();
+  }
+}

@@ -206,7 +206,7 @@ public final class Agent implements AutoCloseable {
         .claimFrom(name, incarnation)
         .thenApply(
             state -> {
-              Device device = new Device(claims.begin(state), claims, clock);
+              Device device = new Device(claims.begin(state), claims, shared);
               rota.add(device);
               devices.put(name, device);
               return device;

@@ -8,6 +8,7 @@ package io.fabricwise.agent;
  *     once it has been made good
  * @param resentBytes sent again after a refusal, a timeout or a slow reply
  * @param threadCpuNanos of the agent's own threads, without the callers' and the network's
+ * @param callCpuNanos of callers' threads while they record, estimated from a sample of the calls
  */
 public record AgentStats(
     long offeredRecords,
@@ -22,4 +23,5 @@ public record AgentStats(
     long resentBytes,
     long memoryBytes,
     long spoolBytes,
-    long threadCpuNanos) {}
+    long threadCpuNanos,
+    long callCpuNanos) {}

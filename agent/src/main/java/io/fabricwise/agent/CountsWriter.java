@@ -7,7 +7,7 @@ import io.fabricwise.model.Times;
 import io.fabricwise.model.codec.BlockHeader;
 import io.fabricwise.model.codec.CountsBlock;
 import io.fabricwise.model.packet.Counts;
-import io.fabricwise.model.packet.Flow;
+import io.fabricwise.model.packet.FlowView;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.model.packet.RackPair;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -63,22 +63,35 @@ final class CountsWriter {
   }
 
   synchronized void sent(long sentAt, RackPair pair, long packets) {
-    long key = BlockHeader.key(pair) << 4 | SENT;
+    sent(sentAt, BlockHeader.key(pair), packets);
+  }
+
+  private void sent(long sentAt, long pair, long packets) {
     Interval interval = interval(sentAt);
     if (interval != null) {
-      interval.rows.add(key, packets);
+      interval.rows.add(pair << 4 | SENT, packets);
       writeIfFull(interval);
     }
   }
 
-  synchronized void ended(long sentAt, Flow flow, long time, long packets) {
+  synchronized void add(long sentAt, Readout counters) {
+    for (int i = 0; i < counters.sent.size(); i += 2) {
+      sent(sentAt, counters.sent.getLong(i), counters.sent.getLong(i + 1));
+    }
+    Interval interval = interval(sentAt);
+    for (int i = 0; interval != null && i < interval.transit.length; i++) {
+      interval.transit[i] += counters.transit[i];
+    }
+  }
+
+  synchronized void ended(long sentAt, FlowView flow, long time, long packets) {
     long pair = BlockHeader.key(flow.pair());
     long key = pair << 4 | (flow.outcome().ordinal() + 1);
     Interval interval = interval(sentAt);
     if (interval != null
         && interval.rows.add(key, packets) == 0
         && witnesses.wants(pair, flow.outcome(), interval.start)) {
-      interval.witnesses.put(key, new Counts.Witness(time, flow));
+      interval.witnesses.put(key, new Counts.Witness(time, flow.toFlow()));
     }
     writeIfFull(interval);
   }

@@ -1,6 +1,5 @@
 package io.fabricwise.agent;
 
-import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
@@ -8,7 +7,7 @@ import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.codec.CountsBlock;
 import io.fabricwise.model.packet.Counts;
-import io.fabricwise.model.packet.Flow;
+import io.fabricwise.model.packet.FlowView;
 import io.fabricwise.model.packet.RackPair;
 import io.fabricwise.model.packet.Train;
 import java.util.List;
@@ -28,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class Device {
   private final Claims claims;
   private final ClusterClock clock;
+  private final CallMeter calls;
   private final long opened;
   private volatile Incarnation current;
   private volatile LongConsumer onRestart = incarnation -> {};
@@ -36,11 +36,12 @@ public final class Device {
   private @Nullable CompletableFuture<Outbox> next;
   private boolean held;
 
-  Device(Incarnation first, Claims claims, ClusterClock clock) {
+  Device(Incarnation first, Claims claims, Shared shared) {
     this.opened = first.number();
     this.current = first;
     this.claims = claims;
-    this.clock = clock;
+    this.clock = shared.clock();
+    this.calls = shared.tally().calls;
   }
 
   public String name() {
@@ -55,22 +56,30 @@ public final class Device {
    * Records a base tuple, which replaces any with its key. A null source is an unrecorded origin.
    */
   public RecordId insert(Tuple tuple, @Nullable Source source) {
-    return current.state.change(Op.INSERT, tuple, "", List.of(), source);
+    return change(Op.INSERT, tuple, "", List.of(), source);
   }
 
   public RecordId delete(Tuple tuple, @Nullable Source source) {
-    return current.state.change(Op.DELETE, tuple, "", List.of(), source);
+    return change(Op.DELETE, tuple, "", List.of(), source);
   }
 
   /**
    * Records a tuple that a rule produced, which replaces any with its key. The trigger is first.
    */
   public RecordId derive(Tuple tuple, String rule, List<? extends Cause> causes) {
-    return current.state.change(Op.DERIVE, tuple, rule, causes, null);
+    return change(Op.DERIVE, tuple, rule, causes, null);
   }
 
   public RecordId underive(Tuple tuple, String rule, List<? extends Cause> causes) {
-    return current.state.change(Op.UNDERIVE, tuple, rule, causes, null);
+    return change(Op.UNDERIVE, tuple, rule, causes, null);
+  }
+
+  private RecordId change(
+      Op op, Tuple tuple, String rule, List<? extends Cause> causes, @Nullable Source source) {
+    long begun = calls.begin();
+    RecordId id = current.state.change(op, tuple, rule, causes, source);
+    calls.end(begun);
+    return id;
   }
 
   /**
@@ -125,7 +134,10 @@ public final class Device {
    * @param entries the versions that matched, all of this incarnation
    */
   public RecordId template(Tuple description, List<RecordId> entries) {
-    return current.state.template(description, entries);
+    long begun = calls.begin();
+    RecordId id = current.state.template(description, entries);
+    calls.end(begun);
+    return id;
   }
 
   /**
@@ -137,8 +149,19 @@ public final class Device {
 
   /** Counts packets that entered the fabric here. */
   public void sent(long sentAt, RackPair pair, long count) {
-    if (isPositive(count)) {
+    if (Readout.isPositive(count)) {
+      long begun = calls.begin();
       current.counts.sent(sentAt, pair, count);
+      calls.end(begun);
+    }
+  }
+
+  /** Takes what a switch's counters gathered in the interval of {@code sentAt}, in one call. */
+  public void count(long sentAt, Readout counters) {
+    if (!counters.isEmpty()) {
+      long begun = calls.begin();
+      current.counts.add(sentAt, counters);
+      calls.end(begun);
     }
   }
 
@@ -146,35 +169,34 @@ public final class Device {
    * Counts packets of one {@link Counts#bucketOf bucket} that arrived, and that were dealt with.
    */
   public void transit(long sentAt, int bucket, long received, long handled) {
-    if (bucket < 0 || bucket >= Counts.BUCKETS) {
-      throw new BadInputException("there is no bucket " + bucket);
-    } else if (isPositive(received | handled)) {
+    Readout.checkBucket(bucket);
+    if (Readout.isPositive(received | handled)) {
+      long begun = calls.begin();
       current.counts.transit(sentAt, bucket, received, handled);
+      calls.end(begun);
     }
-  }
-
-  private static boolean isPositive(long count) {
-    if (count < 0) {
-      throw new BadInputException("a count of packets cannot be negative");
-    }
-    return count > 0;
   }
 
   /**
-   * Records packets that were delivered or dropped here, and counts their outcome. The train may be
-   * reused at once. Packets that ended more than a second ago may become a gap instead.
+   * Records packets that were delivered or dropped here, and counts their outcome. The flow and the
+   * train may be reused at once. Packets that ended more than a second ago may become a gap
+   * instead.
    */
-  public void ended(long sentAt, Flow flow, Train train) {
+  public void ended(long sentAt, FlowView flow, Train train) {
     if (train.size() > 0) {
+      long begun = calls.begin();
       CountsBlock.checkWitness(flow);
       current.packets.add(sentAt, flow, train);
       current.counts.ended(sentAt, flow, train.time(0), train.size());
+      calls.end(begun);
     }
   }
 
   /** Records rows that are already added up, as history is. The clock must not have passed them. */
   public void addCounts(List<Counts.PairRow> pairs, List<Counts.TransitRow> transit) {
+    long begun = calls.begin();
     current.counts.add(new CountsBlock(pairs, transit));
+    calls.end(begun);
   }
 
   /** The last state record of this incarnation that is synced on two recorders. */

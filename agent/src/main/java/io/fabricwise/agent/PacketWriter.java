@@ -2,7 +2,7 @@ package io.fabricwise.agent;
 
 import io.fabricwise.model.Times;
 import io.fabricwise.model.codec.PacketBlockWriter;
-import io.fabricwise.model.packet.Flow;
+import io.fabricwise.model.packet.FlowView;
 import io.fabricwise.model.packet.Train;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,7 @@ final class PacketWriter {
     stream.lose(stream.outbox.began, time + 1, "restarted");
   }
 
-  void add(long sentAt, Flow flow, Train train) {
+  void add(long sentAt, FlowView flow, Train train) {
     boolean sealed = false;
     synchronized (this) {
       if (train.time(0) <= markedThrough) {

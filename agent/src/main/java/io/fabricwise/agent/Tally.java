@@ -15,6 +15,7 @@ final class Tally {
   final LongAdder gapMicros = new LongAdder();
   final LongAdder sentBytes = new LongAdder();
   final LongAdder resentBytes = new LongAdder();
+  final CallMeter calls = new CallMeter();
   final Recorder ackMicros = new Recorder(2);
 
   AgentStats read(long memoryBytes, long spoolBytes, long threadCpuNanos) {
@@ -31,6 +32,7 @@ final class Tally {
         resentBytes.sum(),
         memoryBytes,
         spoolBytes,
-        threadCpuNanos);
+        threadCpuNanos,
+        calls.nanos());
   }
 }

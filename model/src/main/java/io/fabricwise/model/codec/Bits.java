@@ -166,7 +166,14 @@ final class Bits {
     }
 
     long number() {
-      return getWide((int) get(7));
+      long word = peek();
+      int width = (int) word & 0x7F;
+      if (width > WORD - 7) {
+        skip(7);
+        return getWide(width);
+      }
+      skip(7L + width);
+      return word >>> 7 & ((1L << width) - 1);
     }
 
     int count(int limit) {

@@ -6,7 +6,7 @@ import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.packet.Counts;
-import io.fabricwise.model.packet.Flow;
+import io.fabricwise.model.packet.FlowView;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.model.packet.RackPair;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ public record CountsBlock(List<Counts.PairRow> pairs, List<Counts.TransitRow> tr
   }
 
   /** Refuses a flow that could not be stored as a witness or in a packet block. */
-  public static void checkWitness(Flow flow) {
+  public static void checkWitness(FlowView flow) {
     BlockHeader.key(flow.pair());
     FlowColumns.check(flow);
   }

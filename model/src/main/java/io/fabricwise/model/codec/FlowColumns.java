@@ -6,8 +6,10 @@ import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.packet.Flow;
+import io.fabricwise.model.packet.FlowView;
 import io.fabricwise.model.packet.Header;
 import io.fabricwise.model.packet.Hop;
+import io.fabricwise.model.packet.NumberedName;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.model.packet.RackPair;
 import java.util.Arrays;
@@ -72,56 +74,56 @@ final class FlowColumns {
   }
 
   /** Refuses a flow that the format cannot hold. */
-  static void check(Flow flow) {
+  static void check(FlowView flow) {
     Header header = flow.header();
     if (!header.src().isAddress() || !header.dst().isAddress()) {
       throw new BadInputException("a flow has addresses, not prefixes: " + header);
     } else if (header.protocol() >>> 8 != 0 || (header.srcPort() | header.dstPort()) >>> 16 != 0) {
       throw new BadInputException("a protocol is 0 to 255, and a port 0 to 65535: " + header);
-    } else if (flow.path().size() > MAX_HOPS) {
+    } else if (flow.hops() > MAX_HOPS) {
       throw new BadInputException("a path may have " + MAX_HOPS + " hops");
     }
-    for (int i = 0; i < flow.path().size(); i++) {
-      if (flow.path().get(i).choices().size() > MAX_CHOICES) {
+    for (int i = 0; i < flow.hops(); i++) {
+      if (flow.choices(i) > MAX_CHOICES) {
         throw new BadInputException("a hop may have " + MAX_CHOICES + " choices");
       }
     }
   }
 
   /** Appends a flow to a log, from which a {@link Splitter} must later read it. */
-  void stage(Flow flow, Bits.Out staged) {
+  void stage(FlowView flow, Bits.Out staged) {
     check(flow);
     Header header = flow.header();
-    List<Hop> path = flow.path();
+    int length = flow.hops();
     long families = (header.src().v6() ? 1 : 0) | (header.dst().v6() ? 2 : 0);
     staged.put(
         families | (long) header.protocol() << 2 | (long) flow.outcome().ordinal() << 10, 14);
-    staged.put(path.size() | (long) header.dstPort() << 8 | (long) header.srcPort() << 24, 40);
+    staged.put(length | (long) header.dstPort() << 8 | (long) header.srcPort() << 24, 40);
     stage(header.src(), flow.pair().src(), staged);
     stage(header.dst(), flow.pair().dst(), staged);
-    for (int i = 0; i < path.size(); i++) {
-      RecordId template = path.get(i).template();
-      List<Long> choices = path.get(i).choices();
-      NumberedName name = NumberedName.of(template.device());
+    for (int i = 0; i < length; i++) {
+      NumberedName name = flow.device(i);
+      int choices = flow.choices(i);
       staged.number(indexOf(name.stem()));
       staged.number(name.major());
       staged.number(name.minor());
-      staged.number(template.incarnation());
-      staged.number(template.seq());
-      staged.put(choices.size(), 4);
-      for (int j = 0; j < choices.size(); j++) {
-        staged.number(choices.get(j));
+      staged.number(flow.incarnation(i));
+      staged.number(flow.template(i));
+      staged.put(choices, 4);
+      for (int j = 0; j < choices; j++) {
+        staged.number(flow.choice(i, j));
       }
-      mostChoices = Math.max(mostChoices, choices.size());
+      mostChoices = Math.max(mostChoices, choices);
     }
     flows++;
-    hops += path.size();
+    hops += length;
   }
 
+  @SuppressWarnings("ReferenceEquality") // Stems are interned.
   private int indexOf(String stem) {
     // Only the latest are searched, so that a fabric of unrelated names costs bytes but not time.
     for (int i = stemCount - 1; i >= Math.max(0, stemCount - RECENT_STEMS); i--) {
-      if (stems[i].equals(stem)) {
+      if (stems[i] == stem) {
         return i;
       }
     }

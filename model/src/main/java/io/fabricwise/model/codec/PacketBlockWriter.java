@@ -5,7 +5,7 @@ import static io.fabricwise.model.Checks.check;
 import com.github.luben.zstd.ZstdCompressCtx;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.StreamKind;
-import io.fabricwise.model.packet.Flow;
+import io.fabricwise.model.packet.FlowView;
 import io.fabricwise.model.packet.Train;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
@@ -55,7 +55,7 @@ public final class PacketBlockWriter {
   }
 
   /** Adds a train of at least one packet to a block that is not {@link #isFull full}. */
-  public void add(Flow flow, Train train) {
+  public void add(FlowView flow, Train train) {
     int size = train.size();
     long pair = BlockHeader.key(flow.pair());
     if (size == 0 || train.time(0) <= 0 || isFull()) {

@@ -1,9 +1,11 @@
 package io.fabricwise.simulator.dataplane;
 
-import io.fabricwise.agent.Device;
+import io.fabricwise.agent.Readout;
 import io.fabricwise.model.packet.Counts;
 import io.fabricwise.model.packet.RackPair;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 
 /**
  * One thread's share of the switches' sent, received and handled counters, for one interval. As in
@@ -19,11 +21,20 @@ final class Counters {
   /** By place, then bucket: packets received, then packets handled. */
   private final int[] transit;
 
-  /** For each flow: its destination, its packets, and where its source's flow before it ends. */
+  /** For each flow: its source's place, its destination, and its packets. */
   private final IntArrayList sent = new IntArrayList();
 
-  /** By place: where its last flow ends in {@link #sent}, or 0. */
-  private final int[] lastSent;
+  /** By place: its flows in {@link #sent}; while reading out, where they end in {@link #sorted}. */
+  private final int[] flows;
+
+  /** Destinations and packets, by place. */
+  private int[] sorted = {};
+
+  private final Readout readout = new Readout();
+
+  /** Keeps the compiler from dropping the reads that only fill the cache. */
+  @SuppressWarnings("unused")
+  private int touched;
 
   private long interval;
 
@@ -32,9 +43,9 @@ final class Counters {
     this.network = network;
     this.firstReadOut = firstReadOut;
     this.transit = new int[network.own().length * Counts.BUCKETS * 2];
-    this.lastSent = new int[network.own().length];
+    this.flows = new int[network.own().length];
     this.places = new int[network.fabric().size()];
-    for (int place = 0; place < lastSent.length; place++) {
+    for (int place = 0; place < flows.length; place++) {
       places[network.own()[place]] = place;
     }
   }
@@ -58,40 +69,62 @@ final class Counters {
 
   /** A rack's switch has the rack's number. */
   void sent(RackPair pair, int packets) {
+    int place = places[pair.src()];
+    sent.add(place);
     sent.add(pair.dst());
     sent.add(packets);
-    int place = places[pair.src()];
-    sent.add(lastSent[place]);
-    lastSent[place] = sent.size();
+    flows[place]++;
+  }
+
+  /** Brings the counter of a pair's source into the cache. */
+  void touch(RackPair pair) {
+    touched = transit[at(pair.src(), Counts.bucketOf(pair.src(), pair.dst()))];
+  }
+
+  private int at(int device, int bucket) {
+    return 2 * (places[device] * Counts.BUCKETS + bucket);
   }
 
   void transit(int device, int bucket, int received, int handled) {
-    int at = 2 * (places[device] * Counts.BUCKETS + bucket);
+    int at = at(device, bucket);
     transit[at] += received;
     transit[at + 1] += handled;
   }
 
   void readOut() {
-    for (int i = 0; i < lastSent.length; i++) {
-      readOut((firstReadOut + i) % lastSent.length);
+    sortBySource();
+    for (int i = 0; i < flows.length; i++) {
+      readOut((firstReadOut + i) % flows.length);
     }
     sent.clear();
+    Arrays.fill(flows, 0);
+    Arrays.fill(transit, 0);
+  }
+
+  private void sortBySource() {
+    sorted = IntArrays.grow(sorted, sent.size() / 3 * 2, 0);
+    for (int place = 0, end = 0; place < flows.length; place++) {
+      int start = end;
+      end += 2 * flows[place];
+      flows[place] = start;
+    }
+    for (int i = 0; i < sent.size(); i += 3) {
+      int place = sent.getInt(i);
+      sorted[flows[place]++] = sent.getInt(i + 1);
+      sorted[flows[place]++] = sent.getInt(i + 2);
+    }
   }
 
   private void readOut(int place) {
     int number = network.own()[place];
-    Device device = network.at(number).reporter().device();
-    for (int end = lastSent[place]; end != 0; end = sent.getInt(end - 1)) {
-      device.sent(interval, new RackPair(number, sent.getInt(end - 3)), sent.getInt(end - 2));
+    readout.clear();
+    for (int i = place == 0 ? 0 : flows[place - 1]; i < flows[place]; i += 2) {
+      readout.sent(new RackPair(number, sorted[i]), sorted[i + 1]);
     }
-    lastSent[place] = 0;
     for (int bucket = 0; bucket < Counts.BUCKETS; bucket++) {
-      int at = 2 * (place * Counts.BUCKETS + bucket);
-      if (transit[at] != 0) {
-        device.transit(interval, bucket, transit[at], transit[at + 1]);
-        transit[at] = 0;
-        transit[at + 1] = 0;
-      }
+      int at = at(number, bucket);
+      readout.transit(bucket, transit[at], transit[at + 1]);
     }
+    network.at(number).reporter().device().count(interval, readout);
   }
 }

@@ -3,6 +3,7 @@ package io.fabricwise.simulator.dataplane;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.agent.Agent;
+import io.fabricwise.model.packet.NumberedName;
 import io.fabricwise.simulator.control.DeviceLog;
 import io.fabricwise.simulator.control.Network;
 import io.fabricwise.simulator.control.SwitchTables;
@@ -31,6 +32,8 @@ public final class DataPlane implements Network {
   /** By number; null for another share's. */
   private final @Nullable Switch[] switches;
 
+  private final NumberedName[] names;
+  private final ClassTable.All plainClasses;
   private final int[] own;
   private final ReadWriteLock incarnations = new ReentrantReadWriteLock(true);
   private final Map<String, Reporter> reporters = new ConcurrentHashMap<>();
@@ -54,8 +57,12 @@ public final class DataPlane implements Network {
                 agents::ofSwitch, Collectors.mapping(fabric::name, Collectors.toList())))
         .forEach(Agent::devices);
     switches = new Switch[fabric.size()];
+    names = new NumberedName[fabric.size()];
+    Arrays.setAll(names, i -> NumberedName.of(fabric.name(i)));
+    plainClasses = new ClassTable.All(fabric.size(), fabric.racks());
     for (int i : own) {
-      switches[i] = new Switch(fabric, reporter(fabric.name(i), agents.ofSwitch(i)));
+      switches[i] =
+          new Switch(fabric, i, reporter(fabric.name(i), agents.ofSwitch(i)), plainClasses);
     }
   }
 
@@ -128,6 +135,14 @@ public final class DataPlane implements Network {
 
   Fabric fabric() {
     return fabric;
+  }
+
+  NumberedName name(int number) {
+    return names[number];
+  }
+
+  ClassTable.All plainClasses() {
+    return plainClasses;
   }
 
   Switch at(int number) {

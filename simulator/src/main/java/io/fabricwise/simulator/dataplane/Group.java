@@ -15,8 +15,10 @@ final class Group {
   /** For each member in name order: its record's seq, and its neighbour's port in the low bits. */
   private volatile long[] slots = {};
 
-  /** Where the switch's {@link ClassCache} last filed it. */
+  /** Where the switch's {@link ClassTable} has a copy of the slots, and in which generation. */
   int place;
+
+  int placedIn;
 
   static long pack(long seq, int low) {
     return seq << 20 | low;

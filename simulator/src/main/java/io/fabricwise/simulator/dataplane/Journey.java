@@ -1,23 +1,19 @@
 package io.fabricwise.simulator.dataplane;
 
 import io.fabricwise.model.Prefix;
-import io.fabricwise.model.RecordId;
 import io.fabricwise.model.codec.Wire;
-import io.fabricwise.model.packet.Flow;
+import io.fabricwise.model.packet.FlowView;
 import io.fabricwise.model.packet.Header;
-import io.fabricwise.model.packet.Hop;
+import io.fabricwise.model.packet.NumberedName;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.model.packet.RackPair;
 import io.fabricwise.simulator.fabric.Addresses;
 import io.fabricwise.simulator.fabric.Fabric;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Arrays;
-import java.util.List;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /** Takes one flow after another across the fabric, and holds the last one's path. One thread's. */
-final class Journey {
+final class Journey implements FlowView {
   static final int MAX_HOPS = 64;
   private static final int[] PORTS = {53, 443, 5432, 8080};
 
@@ -29,34 +25,44 @@ final class Journey {
   private static final int CLIENT_PORTS = 28_232;
   private static final int TCP = 6;
   private static final int UDP = 17;
+  private static final Outcome[] OUTCOMES = Outcome.values();
+  private static final int UNDER_WAY = -1;
 
   private final DataPlane network;
-  private final int[] switches = new int[MAX_HOPS];
-  private final Hop[] hops = new Hop[MAX_HOPS];
-  private RackPair pair = new RackPair(0, 0);
+  private final ClassTable.All plain;
+  private final Path path = new Path();
+
+  // Numbers only: a journey lives long, and each reference stored in it would cost a write barrier.
+  private int srcRack;
+  private int dstRack;
   private int src;
   private int dst;
   private int srcPort;
   private int port;
   private int protocol;
   private long flowHash;
-  private int length;
 
   /** The hops that other shares decided, and have counted. */
   private int earlier;
 
   private int next;
   private int rewrittenDst;
-  private @Nullable Outcome outcome;
+  private int outcome;
+
+  /** Keeps the compiler from dropping the reads that only fill the cache. */
+  @SuppressWarnings("unused")
+  private long touched;
 
   Journey(DataPlane network) {
     this.network = network;
+    this.plain = network.plainClasses();
   }
 
   /** Starts a flow. Consecutive turns go through the halves of both racks and the ports evenly. */
   void begin(RackPair pair, int turn, RandomGenerator random) {
     long bits = random.nextLong();
-    this.pair = pair;
+    srcRack = pair.src();
+    dstRack = pair.dst();
     src = host(pair.src(), turn >> 3, (int) bits & 0xFFFF);
     dst = host(pair.dst(), turn, (int) (bits >> 16) & 0xFFFF);
     port = PORTS[(turn >> 1) & 3];
@@ -69,7 +75,8 @@ final class Journey {
   void begin(Header header) {
     src = header.src().v4Address();
     dst = header.dst().v4Address();
-    pair = new RackPair(Addresses.rackOf(src), Addresses.rackOf(dst));
+    srcRack = Addresses.rackOf(src);
+    dstRack = Addresses.rackOf(dst);
     port = header.dstPort();
     srcPort = header.srcPort();
     protocol = header.protocol();
@@ -82,11 +89,11 @@ final class Journey {
 
   private void depart() {
     flowHash = hash();
-    length = 0;
+    path.clear();
     earlier = 0;
-    next = pair.src();
+    next = srcRack;
     rewrittenDst = dst;
-    outcome = null;
+    outcome = UNDER_WAY;
   }
 
   private long hash() {
@@ -95,25 +102,16 @@ final class Journey {
 
   /** Writes a flow that {@link #goesOn}, for the share that has its next switch. */
   void writeTo(Wire.Out out) {
-    for (int field :
-        new int[] {pair.src(), pair.dst(), src, dst, srcPort, port, rewrittenDst, next, length}) {
+    for (int field : new int[] {srcRack, dstRack, src, dst, srcPort, port, rewrittenDst, next}) {
       out.signed(field);
     }
-    for (int hop = 0; hop < length; hop++) {
-      out.unsigned(switches[hop]);
-      out.unsigned(hops[hop].template().incarnation());
-      out.unsigned(hops[hop].template().seq());
-      List<Long> choices = hops[hop].choices();
-      out.unsigned(choices.size());
-      for (int i = 0; i < choices.size(); i++) {
-        out.unsigned(choices.get(i));
-      }
-    }
+    path.writeTo(out);
   }
 
   /** Takes up a flow where another share left it. */
   void resume(Wire.In in) {
-    pair = new RackPair((int) in.signed(), (int) in.signed());
+    srcRack = (int) in.signed();
+    dstRack = (int) in.signed();
     src = (int) in.signed();
     dst = (int) in.signed();
     srcPort = (int) in.signed();
@@ -121,27 +119,10 @@ final class Journey {
     protocol = protocolOf(port);
     rewrittenDst = (int) in.signed();
     next = (int) in.signed();
-    length = (int) in.signed();
-    for (int hop = 0; hop < length; hop++) {
-      switches[hop] = (int) in.unsigned();
-      var template =
-          new RecordId(network.fabric().name(switches[hop]), in.unsigned(), in.unsigned());
-      hops[hop] = new Hop(template, choices(in));
-    }
-    earlier = length;
+    path.readFrom(in);
+    earlier = path.length();
     flowHash = hash();
-    outcome = null;
-  }
-
-  private static List<Long> choices(Wire.In in) {
-    int count = in.count();
-    // Nearly every hop has a member and a link, and this form is not copied again.
-    if (count == 2) {
-      return List.of(in.unsigned(), in.unsigned());
-    }
-    Long[] choices = new Long[count];
-    Arrays.setAll(choices, _ -> in.unsigned());
-    return List.of(choices);
+    outcome = UNDER_WAY;
   }
 
   private static int host(int rack, int half, int draw) {
@@ -149,58 +130,131 @@ final class Journey {
   }
 
   /**
-   * Crosses one more switch. Returns false if the flow has already gone as far as it will in this
-   * share.
+   * Takes flows as far as they go in this share. They move a hop at a time together, and first read
+   * their tables in short loops, in which the processor has many cache misses under way at once.
    */
-  boolean step() {
-    if (outcome != null) {
+  static void finishAll(Journey[] journeys, int count) {
+    for (boolean moved = true; moved; ) {
+      for (int i = 0; i < count; i++) {
+        journeys[i].touchClass();
+      }
+      for (int i = 0; i < count; i++) {
+        journeys[i].touchMember();
+      }
+      moved = false;
+      for (int i = 0; i < count; i++) {
+        moved |= journeys[i].step();
+      }
+    }
+  }
+
+  private void touchClass() {
+    if (outcome == UNDER_WAY) {
+      touched = plain.touchClass(next, rewrittenDst) + network.name(next).minor();
+    }
+  }
+
+  private void touchMember() {
+    if (outcome == UNDER_WAY) {
+      touched = plain.touchMember(next, rewrittenDst, hashHere());
+    }
+  }
+
+  /** Each switch salts the hash, or the same flows would pick the same member at every tier. */
+  private int hashHere() {
+    return (int) HashCommon.murmurHash3(flowHash + ((long) next << 40));
+  }
+
+  /** Crosses one more switch. Returns whether the flow may go further in this share. */
+  private boolean step() {
+    if (outcome != UNDER_WAY) {
       return false;
     }
+    int hash = hashHere();
+    int after = plain.cross(next, rewrittenDst, hash, path);
+    if (after != ClassTable.UNKNOWN) {
+      next = after;
+    } else if (!askSwitch(hash)) {
+      return false;
+    }
+    if (path.length() == MAX_HOPS) {
+      outcome = Outcome.LOOP.ordinal();
+    }
+    return outcome == UNDER_WAY;
+  }
+
+  private boolean askSwitch(int hash) {
     Switch here = network.find(next);
     if (here == null) {
       return false;
     }
     if (!here.isOn()) {
-      outcome = Outcome.SILENT;
+      outcome = Outcome.SILENT.ordinal();
       return false;
     }
-    // Each switch salts the hash, or the same flows would pick the same member at every tier.
-    Pass pass =
-        here.pass(
-            src,
-            rewrittenDst,
-            port == 0 ? PORTLESS : port,
-            (int) HashCommon.murmurHash3(flowHash + ((long) next << 40)));
-    switches[length] = next;
-    hops[length++] = pass.hop();
-    outcome = pass.outcome() == null && length == MAX_HOPS ? Outcome.LOOP : pass.outcome();
+    Pass pass = here.passUnplain(src, rewrittenDst, port == 0 ? PORTLESS : port, hash);
+    path.add(next, pass.hop());
+    outcome = pass.outcome() == null ? UNDER_WAY : pass.outcome().ordinal();
     rewrittenDst = pass.rewrittenTo() == null ? rewrittenDst : pass.rewrittenTo().v4Address();
     next = pass.next();
-    return true;
+    return outcome == UNDER_WAY;
   }
 
   /**
-   * Goes the rest of the way. Returns null if the flow ran into a switch that is off, or {@link
-   * #goesOn}.
+   * Goes the rest of the way. Returns whether a switch ended the flow: not if it ran into one that
+   * is off, or {@link #goesOn}.
    */
-  @Nullable Flow finish() {
+  boolean finish() {
     while (step()) {
       // Each step is one switch.
     }
-    if (outcome == null || outcome == Outcome.SILENT) {
-      return null;
-    }
-    var header = new Header(Prefix.v4(src, 32), Prefix.v4(dst, 32), protocol, srcPort, port);
-    return new Flow(pair, header, List.of(Arrays.copyOf(hops, length)), outcome);
+    return outcome != UNDER_WAY && outcome != Outcome.SILENT.ordinal();
   }
 
-  RackPair pair() {
-    return pair;
+  @Override
+  public RackPair pair() {
+    return new RackPair(srcRack, dstRack);
+  }
+
+  @Override
+  public Header header() {
+    return new Header(Prefix.v4(src, 32), Prefix.v4(dst, 32), protocol, srcPort, port);
+  }
+
+  @Override
+  public Outcome outcome() {
+    return OUTCOMES[outcome];
   }
 
   /** The number of switches that have decided the flow. */
-  int length() {
-    return length;
+  @Override
+  public int hops() {
+    return path.length();
+  }
+
+  @Override
+  public NumberedName device(int hop) {
+    return network.name(path.switchAt(hop));
+  }
+
+  @Override
+  public long incarnation(int hop) {
+    return path.incarnation(hop);
+  }
+
+  @Override
+  public long template(int hop) {
+    return path.template(hop);
+  }
+
+  @Override
+  public int choices(int hop) {
+    return path.choices(hop);
+  }
+
+  @Override
+  public long choice(int hop, int index) {
+    return path.choice(hop, index);
   }
 
   /** The first hop that this share decided. */
@@ -210,7 +264,7 @@ final class Journey {
 
   /** After {@link #finish}: whether the next switch is another share's. */
   boolean goesOn() {
-    return outcome == null;
+    return outcome == UNDER_WAY;
   }
 
   int nextSwitch() {
@@ -219,19 +273,19 @@ final class Journey {
 
   /** The length of the whole path: for a flow that goes on, that of a shortest one. */
   int wholeLength() {
-    if (outcome != null) {
-      return length;
+    if (outcome != UNDER_WAY) {
+      return hops();
     }
     Fabric fabric = network.fabric();
     int shortest =
-        fabric.pod(pair.src()) == fabric.pod(pair.dst())
+        fabric.pod(srcRack) == fabric.pod(dstRack)
             ? 3
-            : fabric.zone(pair.src()) == fabric.zone(pair.dst()) ? 5 : 7;
-    return Math.max(shortest, length + 1);
+            : fabric.zone(srcRack) == fabric.zone(dstRack) ? 5 : 7;
+    return Math.max(shortest, hops() + 1);
   }
 
   int switchAt(int hop) {
-    return switches[hop];
+    return path.switchAt(hop);
   }
 
   int src() {

@@ -94,7 +94,8 @@ final class Mishaps {
 
   /** The chance that a packet of the journey's flow vanishes at this hop. */
   double lossAt(Journey journey, int hop, double seconds) {
-    double kept = 1 - scenario.traffic().backgroundLoss() / journey.wholeLength();
+    double background = scenario.traffic().backgroundLoss();
+    double kept = background == 0 ? 1 : 1 - background / journey.wholeLength();
     int device = journey.switchAt(hop);
     if (dropping.get(device)) {
       for (Mishap drop : drops) {

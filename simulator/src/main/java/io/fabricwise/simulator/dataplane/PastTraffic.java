@@ -2,7 +2,6 @@ package io.fabricwise.simulator.dataplane;
 
 import io.fabricwise.model.Times;
 import io.fabricwise.model.packet.Counts;
-import io.fabricwise.model.packet.Flow;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.model.packet.RackPair;
 import java.util.ArrayList;
@@ -85,10 +84,10 @@ final class PastTraffic {
     return flows;
   }
 
-  private void count(RackPair pair, @Nullable Flow flow, long packets) {
+  private void count(RackPair pair, boolean ends, long packets) {
     int bucket = Counts.bucketOf(pair.src(), pair.dst());
     long left = packets;
-    for (int hop = journey.firstHop(); hop < journey.length() && left > 0; hop++) {
+    for (int hop = journey.firstHop(); hop < journey.hops() && left > 0; hop++) {
       Rows rows = bySwitch.computeIfAbsent(journey.switchAt(hop), _ -> new Rows());
       if (hop == 0) {
         add(rows, new RowKey(pair, null), packets, null);
@@ -96,12 +95,12 @@ final class PastTraffic {
       rows.received[bucket] += left;
       left -= TrainShape.lost(left, mishaps.lossAt(journey, hop, seconds), random);
       rows.handled[bucket] += left;
-      if (flow != null && left > 0 && hop == journey.length() - 1) {
+      if (ends && left > 0 && hop == journey.hops() - 1) {
         add(
             rows,
-            new RowKey(pair, flow.outcome()),
+            new RowKey(pair, journey.outcome()),
             left,
-            new Counts.Witness((from + to) / 2, flow));
+            new Counts.Witness((from + to) / 2, journey.toFlow()));
       }
     }
     if (left > 0 && journey.goesOn()) {

@@ -1,7 +1,7 @@
 package io.fabricwise.simulator.dataplane;
 
+import io.fabricwise.model.codec.BlockHeader;
 import io.fabricwise.model.packet.Counts;
-import io.fabricwise.model.packet.Flow;
 import io.fabricwise.model.packet.RackPair;
 import io.fabricwise.model.packet.Train;
 import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
@@ -15,8 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One thread's share of the traffic. */
 public final class Sender {
-  private static final int FLOWS_AT_ONCE = 32;
+  private static final int FLOWS_AT_ONCE = 64;
+  private static final int BATCHES_AT_ONCE = 8;
   private static final double LEAD_IN_SECONDS = 3;
+  private static final int WALKS_PER_PAIR = 8;
   private static final long DEPARTURE_MICROS = 4000;
   private static final int BUNDLES_AT_ONCE = 64;
   private static final int CAPTURED_AT_ONCE = 4096;
@@ -44,6 +46,7 @@ public final class Sender {
   private final Mishaps mishaps;
   private final ActivePairs pairs;
   private final Share share;
+  private final Lineup lineup;
   private final double backgroundPerSecond;
   private final List<Steady> scripted = new ArrayList<>();
   private final SplittableRandom random;
@@ -66,11 +69,12 @@ public final class Sender {
   private Replay.@Nullable Packet captured;
   private long departedAt;
   private long backgroundSent;
+  private int ranksWalked;
   private double leadInLeft;
   private volatile long offered;
   private volatile @Nullable Sample sample;
   private long ended;
-  private @Nullable RackPair lastPair;
+  private long lastPair;
 
   Sender(
       DataPlane network,
@@ -86,6 +90,7 @@ public final class Sender {
     this.share = share;
     this.backgroundPerSecond = allPerSecond * share.ofAllPackets();
     this.leadInLeft = LEAD_IN_SECONDS * this.backgroundPerSecond;
+    this.lineup = new Lineup(pairs, share, network.fabric().racks(), backgroundPerSecond);
     this.random = random;
     Arrays.setAll(journeys, _ -> new Journey(network));
     this.counters = new Counters(network, random.nextInt(network.fabric().size()));
@@ -148,23 +153,34 @@ public final class Sender {
     return behind;
   }
 
-  /** Sends a batch of flows that hold about this many packets at most, and returns their number. */
+  /** Sends some flows that hold about this many packets at most, and returns their number. */
   private long sendBackground(double most, double seconds, long time) {
+    long packets = 0;
+    for (int i = 0; i < BATCHES_AT_ONCE && packets < most; i++) {
+      packets += sendBatch(most - packets, seconds, time);
+    }
+    publish();
+    return packets;
+  }
+
+  private long sendBatch(double most, double seconds, long time) {
     long packets = 0;
     int flows = 0;
     for (int i = 0; i < FLOWS_AT_ONCE && packets < most; i++) {
-      RackPair pair = pairs.at(share.nextRank(random), seconds);
+      RackPair pair = lineup.next(seconds, random);
       sizes[flows] = shape.packets();
       packets += sizes[flows];
       if (!mishaps.stopped(pair, seconds)) {
         journeys[flows++].begin(pair, random.nextInt(), random);
       }
     }
-    travel(flows);
+    Journey.finishAll(journeys, flows);
+    for (int i = 0; i < flows; i++) {
+      counters.touch(journeys[i].pair());
+    }
     for (int i = 0; i < flows; i++) {
       begun(journeys[i], sizes[i], seconds, time);
     }
-    publish();
     return packets;
   }
 
@@ -181,7 +197,7 @@ public final class Sender {
         bundles < BUNDLES_AT_ONCE && (trains = crossings.poll()) != null;
         bundles++) {
       for (int flows = take(trains); flows > 0; flows = take(trains)) {
-        travel(flows);
+        Journey.finishAll(journeys, flows);
         for (int i = 0; i < flows; i++) {
           Counters into = counters.covers(sentAt[i]) ? counters : stragglers;
           into.moveTo(sentAt[i]);
@@ -213,16 +229,6 @@ public final class Sender {
     return flows;
   }
 
-  /** The flows move a hop at a time together, so that their cache misses overlap. */
-  private void travel(int flows) {
-    for (boolean moved = true; moved; ) {
-      moved = false;
-      for (int i = 0; i < flows; i++) {
-        moved |= journeys[i].step();
-      }
-    }
-  }
-
   private void publish() {
     if (!underWay.isEmpty()) {
       underWay
@@ -230,8 +236,12 @@ public final class Sender {
           .forEach(each -> crossings.count(each.getLongKey(), each.getLongValue()));
       underWay.clear();
     }
-    if (lastPair != null && ended > offered) {
-      sample = new Sample(lastPair, train.time(train.size() - 1), train.ipId(train.size() - 1));
+    if (ended > offered) {
+      sample =
+          new Sample(
+              BlockHeader.pairOf(lastPair),
+              train.time(train.size() - 1),
+              train.ipId(train.size() - 1));
     }
     offered = ended;
   }
@@ -262,8 +272,27 @@ public final class Sender {
    */
   public boolean leadIn(long time) {
     counters.moveTo(time);
+    if (ranksWalked < share.size() && backgroundPerSecond > 0) {
+      walkSomePairs();
+      return true;
+    }
     leadInLeft -= sendBackground(leadInLeft, 0, time);
     return leadInLeft > 0;
+  }
+
+  /**
+   * Teaches the switches the classes of some active pairs, with flows of no packets. Most pairs
+   * send too seldom for the lead-in's packets to do that.
+   */
+  private void walkSomePairs() {
+    int flows = 0;
+    while (flows + WALKS_PER_PAIR <= FLOWS_AT_ONCE && ranksWalked < share.size()) {
+      RackPair pair = pairs.at(share.rank(ranksWalked++), 0);
+      for (int turn = 0; turn < WALKS_PER_PAIR; turn++) {
+        journeys[flows++].begin(pair, turn, random);
+      }
+    }
+    Journey.finishAll(journeys, flows);
   }
 
   private void begun(Journey journey, int packets, double seconds, long time) {
@@ -276,10 +305,10 @@ public final class Sender {
   private boolean record(
       Journey journey, int packets, double seconds, long sentAt, long now, Counters into) {
     RackPair pair = journey.pair();
-    Flow flow = journey.finish();
+    boolean ends = journey.finish();
     int bucket = Counts.bucketOf(pair.src(), pair.dst());
     int left = packets;
-    for (int hop = journey.firstHop(); hop < journey.length() && left > 0; hop++) {
+    for (int hop = journey.firstHop(); hop < journey.hops() && left > 0; hop++) {
       int at = journey.switchAt(hop);
       if (hop == 0) {
         into.sent(pair, packets);
@@ -287,15 +316,15 @@ public final class Sender {
       int received = left;
       left -= (int) TrainShape.lost(left, mishaps.lossAt(journey, hop, seconds), random);
       into.transit(at, bucket, received, left);
-      if (flow != null && left > 0 && hop == journey.length() - 1) {
+      if (ends && left > 0 && hop == journey.hops() - 1) {
         if (captured == null) {
           shape.fill(train, now, packets, left);
         } else {
           train.clear().add(now, captured.length(), captured.ipId());
         }
-        network.at(at).reporter().device().ended(sentAt, flow, train);
+        network.at(at).reporter().device().ended(sentAt, journey, train);
         ended += left;
-        lastPair = pair;
+        lastPair = BlockHeader.key(pair);
       }
     }
     if (left == 0 || !journey.goesOn()) {

@@ -75,6 +75,14 @@ final class Share {
     return ofAllPackets;
   }
 
+  int size() {
+    return ranks.length;
+  }
+
+  int rank(int index) {
+    return ranks[index];
+  }
+
   /** Only for a share that has some packets. */
   int nextRank(RandomGenerator random) {
     return ranks[draws.next(random)];

@@ -27,14 +27,22 @@ final class Switch implements SwitchTables {
   private final Fabric fabric;
   private final Reporter reporter;
   private final EntryTables tables = new EntryTables();
+  private final int number;
+  private final ClassTable.All allPlain;
+  private final ClassTable plain;
   private final ClassCache classes;
   private volatile boolean on = true;
   private long changes;
 
-  Switch(Fabric fabric, Reporter reporter) {
+  Switch(Fabric fabric, int number, Reporter reporter, ClassTable.All allPlain) {
     this.fabric = fabric;
     this.reporter = reporter;
-    this.classes = new ClassCache(fabric.racks());
+    this.number = number;
+    this.allPlain = allPlain;
+    // Neighbours take the first ports, for which the table has room.
+    fabric.neighbours(number).forEach(peer -> tables.port(Value.of(fabric.name(peer))));
+    this.plain = new ClassTable(allPlain, number, fabric.neighbours(number).size());
+    this.classes = new ClassCache(fabric.racks(), plain);
   }
 
   Reporter reporter() {
@@ -83,6 +91,7 @@ final class Switch implements SwitchTables {
       if (wasEmpty != (group.slots().length == 0)) {
         classes.retireAll();
       }
+      plain.retire(group);
     } else if (EntryTables.isWiring(tuple.relation())) {
       classes.retireAll();
     } else {
@@ -93,7 +102,11 @@ final class Switch implements SwitchTables {
 
   @Override
   public void power(boolean on) {
-    this.on = on;
+    synchronized (this) {
+      // Flows find plain classes without asking the switch, so one that is off must have none.
+      this.on = on;
+      classes.retireAll();
+    }
     reporter.silence(Reporter.Silence.POWERED_OFF, !on);
   }
 
@@ -120,6 +133,18 @@ final class Switch implements SwitchTables {
    * state, so only a change or a crash retires a template.
    */
   Pass pass(int src, int dst, int port, int hash) {
+    var path = new Path();
+    int next = allPlain.cross(number, dst, hash, path);
+    if (next == ClassTable.UNKNOWN) {
+      return passUnplain(src, dst, port, hash);
+    }
+    var template = new RecordId(reporter.name(), path.incarnation(0), path.template(0));
+    return new Pass(
+        new Hop(template, List.of(path.choice(0, 0), path.choice(0, 1))), null, next, null);
+  }
+
+  /** Likewise, for a caller that has looked among the plain classes itself. */
+  Pass passUnplain(int src, int dst, int port, int hash) {
     Pass known = classes.find(src, dst, port, hash);
     return known != null ? known : runRules(src, dst, port, hash);
   }
@@ -140,7 +165,7 @@ final class Switch implements SwitchTables {
                 ? fabric.index(requireNonNull(decision.next()))
                 : Fabric.NONE,
             leaving.equals(decision.part().dst()) ? null : leaving);
-    if (classes.holds(Addresses.rackOf(dst))) {
+    if (on && classes.holds(Addresses.rackOf(dst))) {
       learn(decision, pass);
     }
     return pass;
@@ -188,8 +213,11 @@ final class Switch implements SwitchTables {
     } else if (pass.outcome() == null) {
       // A dead member has a template of its own, so its flows always run the rules.
       classes.learn(decision.part(), pass, tables.group(member.get("group")));
-      classes.learnExit(
-          tables.port(member.get("next")), pass.hop().choices().getLast(), pass.next());
+      plain.learnExit(
+          pass.hop().template(),
+          tables.port(member.get("next")),
+          pass.hop().choices().getLast(),
+          pass.next());
     }
   }
 

@@ -13,7 +13,7 @@ final class TrainShape {
   private static final double SIGMA = 1.5;
   private static final double MU = Math.log(MEAN_PACKETS) - SIGMA * SIGMA / 2;
   private static final int MAX_PACKETS = 20_000;
-  private static final double SHORT_GAP_MICROS = 12;
+  private static final long SHORT_GAP_MICROS = 12;
 
   /** A packet's draws are fields of one random long; these are their chances in 65,536. */
   private static final int SHORT_GAP = 65_536 * 80 / 100;
@@ -22,9 +22,15 @@ final class TrainShape {
   private static final int FULL_OR_BARE_LENGTH = 65_536 * 80 / 100;
   private static final int ID_JUMP = 65_536 * 2 / 100;
 
-  /** The exponential distribution at even quantiles, which spares a logarithm for each packet. */
-  private static final double[] EXPONENTIAL =
-      IntStream.range(0, 4096).mapToDouble(i -> -Math.log((i + 0.5) / 4096)).toArray();
+  private static final int ONE_BITS = 20;
+  private static final int ONE = 1 << ONE_BITS;
+
+  /**
+   * The exponential distribution at even quantiles, in parts of {@link #ONE}, which spares a
+   * logarithm for each packet.
+   */
+  private static final int[] EXPONENTIAL =
+      IntStream.range(0, 4096).map(i -> (int) (-Math.log((i + 0.5) / 4096) * ONE)).toArray();
 
   private final SplittableRandom random;
   private long[] draws = new long[256];
@@ -46,44 +52,48 @@ final class TrainShape {
       draws = Arrays.copyOf(draws, 2 * sent);
     }
     // The long gaps, with one before the first packet and one after the last, share out the second.
-    double shortMicros = 0;
-    double longWeights = EXPONENTIAL[random.nextInt(4096)];
+    // The draws are random, so these loops do arithmetic where a branch would be mispredicted.
+    long allWeights = 0;
+    long longWeights = 0;
     for (int i = 0; i < sent; i++) {
-      long draw = random.nextLong();
+      // The first gap is a long one.
+      long draw = random.nextLong() | (i == 0 ? 0xFFFF : 0);
       draws[i] = draw;
-      if (isShort(draw, i)) {
-        shortMicros += SHORT_GAP_MICROS * weight(draw);
-      } else {
-        longWeights += weight(draw);
-      }
+      allWeights += weight(draw);
+      longWeights += weight(draw) & ~shortMask(draw);
     }
-    double longMicros = Math.max(0, Times.SECOND - 1 - shortMicros) / longWeights;
-    double offset = 0;
+    double shortMicros = (double) SHORT_GAP_MICROS * (allWeights - longWeights) / ONE;
+    longWeights += EXPONENTIAL[random.nextInt(4096)];
+    long longMicros = (long) (Math.max(0, Times.SECOND - 1 - shortMicros) * ONE / longWeights);
+    long offset = 0;
     int ipId = random.nextInt();
     train.clear();
     for (int i = 0, wanted = arrived; i < sent; i++) {
       long draw = draws[i];
-      offset += weight(draw) * (isShort(draw, i) ? SHORT_GAP_MICROS : longMicros);
+      offset += weight(draw) * (longMicros + (shortMask(draw) & (SHORT_GAP_MICROS - longMicros)));
       int idDraw = (int) (draw >> 16) & 0xFFFF;
       ipId += idDraw < ID_JUMP ? 2 + idDraw % 7 : 1;
       if (wanted == sent - i || random.nextInt(sent - i) < wanted) {
         wanted--;
-        train.add(start + (long) offset, length((int) (draw >> 32) & 0xFFFF), ipId & 0xFFFF);
+        train.add(start + (offset >> ONE_BITS), length((int) (draw >> 32) & 0xFFFF), ipId & 0xFFFF);
       }
     }
   }
 
-  private static boolean isShort(long draw, int index) {
-    return index > 0 && (draw & 0xFFFF) < SHORT_GAP;
+  /** All ones for a short gap, and 0 for a long one. */
+  private static long shortMask(long draw) {
+    return ((draw & 0xFFFF) - SHORT_GAP) >> 63;
   }
 
-  private static double weight(long draw) {
+  private static long weight(long draw) {
     return EXPONENTIAL[(int) (draw >>> 52)];
   }
 
   private static int length(int draw) {
     int between = 67 + (draw - FULL_OR_BARE_LENGTH) * (1500 - 67) / (65_536 - FULL_OR_BARE_LENGTH);
-    return draw < FULL_LENGTH ? 1500 : draw < FULL_OR_BARE_LENGTH ? 66 : between;
+    int full = (draw - FULL_LENGTH) >> 31;
+    int usual = (draw - FULL_OR_BARE_LENGTH) >> 31;
+    return (usual & (66 + (full & (1500 - 66)))) | (~usual & between);
   }
 
   /** How many of the packets are lost, each with this chance. */

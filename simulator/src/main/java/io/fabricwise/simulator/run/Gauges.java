@@ -7,10 +7,15 @@ import io.fabricwise.simulator.hosts.Call;
 import io.fabricwise.simulator.hosts.Call.Nothing;
 import io.fabricwise.simulator.hosts.Codec;
 import io.fabricwise.simulator.hosts.Hosts;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
+import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import org.HdrHistogram.Histogram;
@@ -23,6 +28,7 @@ final class Gauges {
       long changes,
       long sentPackets,
       long cpuNanos,
+      long networkCpuNanos,
       boolean backedUp,
       double trafficLagSeconds,
       double changeLagSeconds) {}
@@ -55,6 +61,9 @@ final class Gauges {
 
   private final Hosts hosts;
 
+  /** CPU time by thread id, so that a thread that ends keeps its part. */
+  private final Map<Long, Long> networkThreads = new HashMap<>();
+
   Gauges(Playback playback) {
     Simulation simulation = playback.simulation;
     hosts = simulation.hosts;
@@ -66,12 +75,25 @@ final class Gauges {
                 simulation.network.changes(),
                 simulation.traffic.offered(),
                 ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos(),
+                networkCpuNanos(),
                 playback.backedUp(),
                 playback.trafficLagSeconds(),
                 playback.changeLagSeconds()));
     hosts.serve(
         ACKS, _ -> sum(simulation.agents.all().stream().map(Agent::takeAckMicros).toList()));
     hosts.serve(NOT_MADE, _ -> simulation.agentFaults.notMade());
+  }
+
+  /** Of gRPC's threads, which carry the agents' frames, and what shares send each other too. */
+  private synchronized long networkCpuNanos() {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    for (ThreadInfo thread : threads.getThreadInfo(threads.getAllThreadIds())) {
+      if (thread != null && thread.getThreadName().startsWith("grpc-")) {
+        long id = thread.getThreadId();
+        networkThreads.merge(id, Math.max(0, threads.getThreadCpuTime(id)), Math::max);
+      }
+    }
+    return networkThreads.values().stream().mapToLong(Long::longValue).sum();
   }
 
   Sum read() {

@@ -101,7 +101,9 @@ final class Meter {
             totals.ofAgents(
                 stats -> stats.droppedRecords() + stats.refusedRecords() + stats.droppedPackets()),
             usage.cpuSeconds(),
-            totals.ofAgents(AgentStats::threadCpuNanos) / 1e9,
+            (totals.ofAgents(stats -> stats.threadCpuNanos() + stats.callCpuNanos())
+                    + totals.of(Gauges.Totals::networkCpuNanos))
+                / 1e9,
             totals.of(Gauges.Totals::cpuNanos) / 1e9));
     return totals;
   }

@@ -34,12 +34,12 @@ import java.util.stream.IntStream;
  * cluster. The share that leads loads, starts and finishes them all.
  */
 final class Playback implements AutoCloseable {
-  private static final double PACKETS_PER_THREAD = 2e6;
+  private static final double PACKETS_PER_THREAD = 4e6;
   private static final double CHANGES_PER_THREAD = 1e5;
   private static final int SWITCHES_PER_AGENT = 3000;
   private static final long AGENT_BYTES = Runtime.getRuntime().maxMemory() / 6;
   private static final double IDLE_SECONDS = 0.002;
-  private static final int BATCHES_IN_A_TURN = 64;
+  private static final int BATCHES_IN_A_TURN = 4;
 
   /** Time for every share to hear of the start before it comes. */
   private static final long START_NOTICE = 500 * Times.MILLISECOND;

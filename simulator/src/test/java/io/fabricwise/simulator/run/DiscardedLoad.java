@@ -59,12 +59,14 @@ public final class DiscardedLoad {
           second += EVERY_SECONDS) {
         long[] now = totals(playback.simulation);
         System.out.printf(
-            "%d s: %,d changes/s, %,d records/s, %,d packets/s, %.1f cores, worst lag: traffic %.2f s, changes %.2f s%n",
+            "%d s: %,d changes/s, %,d records/s, %,d packets/s, %.1f cores (agents %.2f on their threads, %.2f in calls), worst lag: traffic %.2f s, changes %.2f s%n",
             second,
             (now[0] - before[0]) / EVERY_SECONDS,
             (now[1] - before[1]) / EVERY_SECONDS,
             (now[2] - before[2]) / EVERY_SECONDS,
             (now[3] - before[3]) / 1e9 / EVERY_SECONDS,
+            (now[4] - before[4]) / 1e9 / EVERY_SECONDS,
+            (now[5] - before[5]) / 1e9 / EVERY_SECONDS,
             playback.trafficLagSeconds(),
             playback.changeLagSeconds());
         before = now;
@@ -78,7 +80,9 @@ public final class DiscardedLoad {
       simulation.network.changes(),
       simulation.agents.total(AgentStats::acknowledgedRecords),
       simulation.agents.total(AgentStats::acknowledgedPackets),
-      ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos()
+      ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos(),
+      simulation.agents.total(AgentStats::threadCpuNanos),
+      simulation.agents.total(AgentStats::callCpuNanos)
     };
   }
 }

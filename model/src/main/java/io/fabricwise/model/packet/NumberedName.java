@@ -1,4 +1,4 @@
-package io.fabricwise.model.codec;
+package io.fabricwise.model.packet;
 
 import io.fabricwise.model.StreamId;
 import java.util.regex.Matcher;
@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
  * @param major the first number plus one, or 0 if there is none
  * @param minor likewise the last number
  */
-record NumberedName(String name, String stem, long major, long minor) {
+public record NumberedName(String name, String stem, long major, long minor) {
   private static final String NUMBER = "(0|[1-9][0-9]{0,8})";
   private static final Pattern FORM = Pattern.compile("(.*?)(?:" + NUMBER + "-)?" + NUMBER);
   private static final int SLOTS = 1 << 16;
@@ -19,7 +19,7 @@ record NumberedName(String name, String stem, long major, long minor) {
   // Shared without a lock: entries are immutable, and a lost one is only parsed again.
   private static final NumberedName[] PARSED = new NumberedName[SLOTS];
 
-  static NumberedName of(String name) {
+  public static NumberedName of(String name) {
     int slot = (name.hashCode() * 0x9E3779B9) >>> 16;
     for (int probe = slot; ; probe = (probe + 1) % SLOTS) {
       NumberedName known = PARSED[probe];
@@ -36,14 +36,14 @@ record NumberedName(String name, String stem, long major, long minor) {
   private static NumberedName parse(String name) {
     Matcher parts = FORM.matcher(name);
     if (!parts.matches()) {
-      return new NumberedName(name, name, 0, 0);
+      return new NumberedName(name, name.intern(), 0, 0);
     }
     long major = parts.group(2) == null ? 0 : Long.parseLong(parts.group(2)) + 1;
     return new NumberedName(
         name, parts.group(1).intern(), major, Long.parseLong(parts.group(3)) + 1);
   }
 
-  static String join(String stem, long major, long minor) {
+  public static String join(String stem, long major, long minor) {
     return StreamId.checkDeviceName(
         stem
             + (major == 0 ? "" : (major - 1) + "-")

@@ -1,0 +1,185 @@
+package io.fabricwise.simulator.dataplane;
+
+import io.fabricwise.model.RecordId;
+import io.fabricwise.simulator.fabric.Addresses;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+
+/**
+ * One switch's plain classes: all the packets to one rack, sent on by a group. Nearly every class
+ * is one, and a fabric has millions, so a lookup is mostly cache misses. They lie in one array,
+ * which a hop reads in three places:
+ *
+ * <ul>
+ *   <li>its head: the templates' incarnation and where the racks begin; then, for each port that
+ *       the rules have sent on, its link's seq and its neighbour;
+ *   <li>for each rack, its template's seq and where its group lies, or 0;
+ *   <li>copies of the groups' {@link Group#slots}.
+ * </ul>
+ *
+ * <p>Written under the switch's lock, and read without it. A copy of a group is never overwritten.
+ */
+final class ClassTable {
+  static final int UNKNOWN = -1;
+
+  private static final VarHandle CELL = MethodHandles.arrayElementVarHandle(long[].class);
+  private static final long[] EMPTY = {0};
+  private static final int SIZE_BITS = 10;
+  private static final int MOST_MEMBERS = (1 << SIZE_BITS) - 1;
+  private static final int MOST_CELLS = 1 << (Integer.SIZE - 1 - SIZE_BITS);
+  private static final int GROWTH = 512;
+
+  /** Every switch's array, by its number, so that a hop need not go by way of the switch. */
+  static final class All {
+    private final AtomicReferenceArray<long[]> tables;
+    private final int racks;
+
+    All(int switches, int racks) {
+      long[][] empty = new long[switches][];
+      Arrays.fill(empty, EMPTY);
+      this.tables = new AtomicReferenceArray<>(empty);
+      this.racks = racks;
+    }
+
+    /** Adds the switch's hop to the path and returns the next switch, or else {@link #UNKNOWN}. */
+    int cross(int number, int dst, int hash, Path path) {
+      long[] cells = tables.get(number);
+      long known = classOf(cells, dst);
+      long slot = slotOf(cells, known, hash);
+      long exit = exitOf(cells, slot);
+      if (exit == 0) {
+        return UNKNOWN;
+      }
+      path.add(number, Group.seq(cells[0]), known >>> 32, Group.seq(slot), Group.seq(exit));
+      return Group.low(exit);
+    }
+
+    /** The first read of {@link #cross}, to bring it into the cache. */
+    long touchClass(int number, int dst) {
+      return classOf(tables.get(number), dst);
+    }
+
+    /** Likewise the second. */
+    long touchMember(int number, int dst, int hash) {
+      long[] cells = tables.get(number);
+      return slotOf(cells, classOf(cells, dst), hash);
+    }
+
+    private long classOf(long[] cells, int dst) {
+      int rack = Addresses.rackOf(dst);
+      return isEmpty(cells) || rack < 0 || rack >= racks
+          ? 0
+          : (long) CELL.getAcquire(cells, Group.low(cells[0]) + rack);
+    }
+
+    private static long slotOf(long[] cells, long known, int hash) {
+      int place = (int) known;
+      return place == 0
+          ? 0
+          : cells[(place >>> SIZE_BITS) + Math.floorMod(hash, place & MOST_MEMBERS)];
+    }
+  }
+
+  private final All all;
+  private final int number;
+  private final int firstRack;
+  private long[] cells = EMPTY;
+  private int end;
+
+  /** Counts the times that the table was emptied, which voids each group's place. */
+  private int generation = 1;
+
+  ClassTable(All all, int number, int ports) {
+    this.all = all;
+    this.number = number;
+    this.firstRack = 1 + ports;
+  }
+
+  private static boolean isEmpty(long[] cells) {
+    return cells[0] == 0;
+  }
+
+  private static long exitOf(long[] cells, long slot) {
+    int at = 1 + Group.low(slot);
+    return slot == 0 || at >= Group.low(cells[0]) ? 0 : (long) CELL.getAcquire(cells, at);
+  }
+
+  /** The link's seq and the neighbour for a group's slot, or 0 if the rules have not sent there. */
+  long exit(long slot) {
+    return exitOf(all.tables.get(number), slot);
+  }
+
+  void learnExit(RecordId template, int port, long linkSeq, int next) {
+    prepare(template);
+    if (1 + port < firstRack) {
+      CELL.setRelease(cells, 1 + port, Group.pack(linkSeq, next));
+    }
+  }
+
+  /** Returns false if the class does not fit the table's fields. */
+  boolean learn(int rack, RecordId template, Group group) {
+    long[] slots = group.slots();
+    if (slots.length > MOST_MEMBERS || template.seq() >>> 32 != 0) {
+      return false;
+    }
+    if (end + slots.length > MOST_CELLS) {
+      retireAll();
+    }
+    prepare(template);
+    if (group.placedIn != generation) {
+      if (end + slots.length > cells.length) {
+        int copies = end - firstRack - all.racks;
+        publish(Arrays.copyOf(cells, end + slots.length + Math.max(GROWTH, copies)));
+      }
+      System.arraycopy(slots, 0, cells, end, slots.length);
+      group.place = end << SIZE_BITS | slots.length;
+      group.placedIn = generation;
+      end += slots.length;
+    }
+    CELL.setRelease(cells, firstRack + rack, template.seq() << 32 | group.place);
+    return true;
+  }
+
+  private void prepare(RecordId template) {
+    if (Group.seq(cells[0]) != template.incarnation()) {
+      retireAll();
+      end = firstRack + all.racks;
+      long[] fresh = new long[end + Math.min(GROWTH, all.racks)];
+      fresh[0] = Group.pack(template.incarnation(), firstRack);
+      publish(fresh);
+    }
+  }
+
+  private void publish(long[] newest) {
+    cells = newest;
+    all.tables.set(number, newest);
+  }
+
+  void retire(int rack) {
+    if (!isEmpty(cells)) {
+      CELL.setRelease(cells, firstRack + rack, 0L);
+    }
+  }
+
+  /** The group's members have changed, so its copy is out of date. */
+  void retire(Group group) {
+    if (group.placedIn == generation) {
+      group.placedIn = 0;
+      for (int rack = 0; rack < all.racks; rack++) {
+        if ((int) cells[firstRack + rack] == group.place) {
+          retire(rack);
+        }
+      }
+    }
+  }
+
+  void retireAll() {
+    if (!isEmpty(cells)) {
+      generation++;
+      end = 0;
+      publish(EMPTY);
+    }
+  }
+}

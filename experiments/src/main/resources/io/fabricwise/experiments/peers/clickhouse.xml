@@ -1,0 +1,22 @@
+<yandex>
+  <listen_host>127.0.0.1</listen_host>
+  <http_port>%d</http_port>
+  <path>%s/data/</path>
+  <logger><console>1</console><level>warning</level></logger>
+  <mark_cache_size>5368709120</mark_cache_size>
+  <uncompressed_cache_size>4294967296</uncompressed_cache_size>
+  <compression><case><method>zstd</method></case></compression>
+  <users_config>config.xml</users_config>
+  <profiles>
+    <default><use_uncompressed_cache>1</use_uncompressed_cache><max_threads>2</max_threads></default>
+  </profiles>
+  <users>
+    <default>
+      <password/>
+      <networks><ip>127.0.0.1</ip></networks>
+      <profile>default</profile>
+      <quota>default</quota>
+    </default>
+  </users>
+  <quotas><default/></quotas>
+</yandex>

@@ -24,6 +24,7 @@
     <module>example</module>
     <module>cli</module>
     <module>dist</module>
+    <module>experiments</module>
   </modules>
 
   <properties>

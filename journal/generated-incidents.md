@@ -74,3 +74,19 @@ oracle also ran out of memory on a mutant with exponentially many looping paths,
 
 One earlier attempt at the first 2,000 was stopped by my own time limit after 31 minutes of CPU, on a
 machine with a load above 100. The same build and seeds then finished in 15. I did not find out why.
+
+## Review of the changed tests, by a model that wrote none of them
+
+**Either answer inside convergence (2287eae): accepted.** The old judge was wrong, since it demanded a cause for loss that the scenario format
+calls a transient. An answer that passes over it must still be the truth of the window before it.
+
+**Its widening (89f2773): too wide.** It excuses a spell that ended within `converge_ms` of any failure among its causes, however long before
+that failure the spell began. Seconds of real loss could be passed over. The failure should also be no later than the spell's beginning. The
+published figures for `why` do not rest on it, as no answer used the excuse. For the lists it may account for some of the open entries.
+
+**Drafts with a million paths (ea8a58e): accepted.** They used to end the survey with no verdict, and they are dropped before diagnosis is asked, so its
+answers cannot select them. Nobody counts them, and so nothing here shows that diagnosis says `too_large` for them.
+
+**`LossListsTest` (1cdd8d2): stricter for each incident, on fewer.** The old test was weak and not wrong: it still passes on its 12 seeds. The new one
+judges every pair both ways, demands complete lists and catches a planted omission, on 6 incidents. Under the new judge the old 12 give 11 right and
+1 incomplete.

@@ -47,4 +47,8 @@ Peak heap depends on when the collector runs, so growth is judged by bytes alloc
 taking 30 times the memory of 90, in the sets of relations that each one needs; as bits it takes 10 times. Without
 sealing in the measure, small loads ended before the sealer woke and looked cheaper than they were.
 
+`GrowthTest` fails at 20 times the memory. A model that did not write it reviewed that bound. It has been the same since the test's first commit, so no
+earlier test was loosened, and it catches the 30 above. But it misses a quadratic part that is under a ninth of the small case's cost. Only the
+size of a record needs it, at 14.6 times, which nobody has explained. The other six measure 8 to 11.5, and could be held to 13.
+
 Testing the limit of 200 partial sets found that each replay's trace is kept: 200 faults on 200 spines hold 400 MB.

@@ -67,3 +67,20 @@ Commit e760b5d, with 470 s of load where the second had 530, failed on the same 
 other. The figures are in the docs. The stuck stream is deliberate, safety over progress, and stays an
 open failure of the check. `status` gained a `complete` field afterwards, and the `fresh` checker now
 accepts a list that says it is partial.
+
+## Review of three changes to the check, by a model that wrote none of them
+
+| Change | Was the old check wrong? | Was the new one as strict? | Now |
+|---|---|---|---|
+| Nodes are audited side by side (39ee0e5) | Yes: one stuck node failed the others | Yes. All still have the same 60 s, though none now waits for another | Kept |
+| A partial `status` is accepted (b76d64b) | Yes, once a reply could say so | No. A cluster that always said "partial" passed | Each node must give a complete one in the audit, and so must a sound node while at most one other is killed, paused or restarted |
+| "No node answered" is excused if all nodes were ever off (39ee0e5) | Yes, for reads during the outage | No. It also excused the reading back after the run, and failed repeats | Only the reads during the run |
+| The reading back is ignored if faults outlast the load | Yes: it called records lost while all nodes were off | No. The run passed with the agents' records unchecked. `local` had 120 s of load, which its faults can outlast | Such a run fails, and `local` has 240 s |
+
+The simulator's complaints carry no time, so a read that no node answered at another moment of such a run is still excused.
+
+## Caches
+
+Nodes began to keep what they had read. The probes seldom asked the same node twice about a moment that was still open the first time, and only a
+complete answer was ever repeated. A new probe does exactly that, with `why`, with `explain` at a time, and with listings of tuples, which nothing had
+covered. The ledgers' history is known, so these are held to the exact versions.

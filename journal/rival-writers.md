@@ -64,3 +64,18 @@ The agent used to retry for ever. Three ways out:
 
 Two traps. A program that was still loading its tables would call `restated()` on an incarnation that has half of them, so the call names
 its incarnation. And before its first incarnation a device is taken to have held nothing, so one that is gone altogether has its beginning recorded again.
+
+## Review of the changed tests, by a model that wrote none of them
+
+From the diffs of 4ee804d and c910c6d.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| Half of the writers claim first | No, but without claims no seed would reach the one-round path with a rival | Stricter: both allowances are gone, and every seed must recover. Two losses are below |
+| `RivalsTest` for a story in `PitfallTest` | It demanded the stall that was the defect | Yes. The same assertions remain for two writers that share a claim, and six cases now demand that the acknowledged version wins |
+| Two stories in `MoveTest` | Yes. Each needed a certain node not to lead, and left that to its seed | Yes. No assertion changed, and one now asserts its premise |
+
+- A forked writer never claims, so no seed has two one-round writers of one stream. Every forking seed used to. That the cluster then abstains and
+  is not wrong now rests on one story.
+- A writer that has been replaced may now have its claim refused for good. That is right, since its successor may get there first, but any reason
+  is accepted where only `WHY_SUPERSEDED` is expected.

@@ -96,17 +96,16 @@ public final class Oracle {
     String verdict = "unexplained";
     if (losses.stream().anyMatch(way -> !way.isSilent())) {
       Set<Undo> undos = undos(moment);
-      for (Undo undo : List.copyOf(undos)) {
-        if (onlySteered(undo, spell)) {
-          undos.remove(undo);
-          if (cures(Set.of(undo), moment)) {
-            steering.add(undo.change().id());
-          }
-        }
-      }
+      List<Undo> steered = undos.stream().filter(undo -> onlySteered(undo, spell)).toList();
+      steered.forEach(undos::remove);
       cures = smallestCures(undos, moment);
       if (cures.isEmpty()) {
         return Optional.empty();
+      }
+      for (Undo undo : steered) {
+        if (cures(Set.of(undo), moment) || standsIn(undo, cures, moment)) {
+          steering.add(undo.change().id());
+        }
       }
       boolean fromTheStart =
           cures.stream()
@@ -127,6 +126,13 @@ public final class Oracle {
                 .map(cure -> cure.stream().map(undo -> undo.change().id()).toList())
                 .toList(),
             steering));
+  }
+
+  /** Whether the loss still ends when this undo takes the place of one in a smallest set. */
+  private boolean standsIn(Undo undo, List<List<Undo>> cures, double moment) {
+    return cures.stream()
+        .flatMap(cure -> Sets.combinations(Set.copyOf(cure), cure.size() - 1).stream())
+        .anyMatch(rest -> cures(Set.copyOf(Sets.union(rest, Set.of(undo))), moment));
   }
 
   private List<List<Undo>> smallestCures(Set<Undo> undos, double moment) {

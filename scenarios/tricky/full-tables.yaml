@@ -27,3 +27,10 @@ incidents:
   - {id: filled, at: 5, kind: config, file: tenant.conf, line: 84, stmt: {type: import_routes, devices: tor-16}}
   questions:
   - {id: rolled-back, at: 12, src: 16, dst: 21, about: [0, 12], truth: {verdict: cause, symptom: table_full, loss: 1.0, causes: [filled, bad-version], relation: joint}}
+- id: bug-long-over
+  story: An undeclared bug withholds a route for two seconds, and by then the route no longer fits.
+  changes:
+  - {id: passing-bug, at: 1, kind: app_deploy, app: ecmp, version: '2.0', bug: {type: omits_route, rule: nightly, devices: tor-14, dst: 'rack:22', during: [4, 6], declared: false}}
+  - {id: no-room, at: 3, kind: config, file: routing.conf, line: 85, stmt: {type: import_routes, devices: tor-14}}
+  questions:
+  - {id: bug-long-over, at: 12, src: 14, dst: 22, about: [0, 12], truth: {verdict: cause, symptom: table_full, loss: 1.0, causes: [no-room, passing-bug], relation: joint}}

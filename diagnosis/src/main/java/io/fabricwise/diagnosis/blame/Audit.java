@@ -169,13 +169,24 @@ final class Audit {
             proof.trace().switches().forEach(device -> places.add(new Place(device, key)));
           }
         }
-        if (places.stream().anyMatch(place -> world.revives(place.device()))) {
-          places.sort(Comparator.comparing(place -> !wanted.contains(place.key())));
-          deploys.forEach(deploy -> samples(rule, deploy, places).forEach(samples::add));
+        if (places.stream().noneMatch(place -> world.revives(place.device()))) {
+          // If it broke for the pair's own entries, it may have put them on the dead switch.
+          places.removeIf(place -> !looksUp(proof, place));
         }
+        places.sort(Comparator.comparing(place -> !wanted.contains(place.key())));
+        deploys.forEach(deploy -> samples(rule, deploy, places).forEach(samples::add));
       }
     }
     return samples;
+  }
+
+  private static boolean looksUp(Trial proof, Place place) {
+    return proof.trace().ways().values().stream()
+        .flatMap(List::stream)
+        .filter(hop -> hop.device().equals(place.device()))
+        .flatMap(hop -> hop.searches().stream())
+        .anyMatch(
+            search -> new Query(place.device(), search.relation(), search.filter()).matches(place));
   }
 
   /** The keys that a rule's text derives on all devices; none if they are too many to list. */

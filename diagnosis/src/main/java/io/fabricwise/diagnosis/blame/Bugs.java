@@ -101,6 +101,40 @@ final class Bugs {
   }
 
   /**
+   * The bug, if a record that has since been replaced broke its rule when it was made. Only a full
+   * table remembers that, by refusing a route that the bug had moved.
+   */
+  Optional<Bug> once(StateRecord record, Rulebook.Named rule) {
+    App app = rule.app();
+    Change.Deploy deploy = app.deployAt(record.time());
+    DeclaredRule text = rule.current();
+    if (!record.op().adds()
+        || deploy == null
+        || app.isFirst(deploy)
+        || text == null
+        || text.keeps()) {
+      return Optional.empty();
+    }
+    Place place = Place.of(record);
+    Fact actual = Fact.of(record);
+    if (record.tuple().equals(Fact.tupleOf(past.moment().at(place)))) {
+      return Optional.empty();
+    }
+    Collection<App> apps =
+        Forwarding.isWritten(place.key().relation()) ? List.of(app) : past.rulebook().apps();
+    Moment then = moment(record.time());
+    Set<Query> inputs = new LinkedHashSet<>();
+    if (Derivation.agrees(expected(apps, place, then, inputs), actual)
+        || isCatchingUp(apps, place, actual, inputs, then)
+        || !isKnown(place, app, inputs)) {
+      return Optional.empty();
+    }
+    Bug bug = new Bug(rule, deploy);
+    past.distrust().found(place, bug);
+    return Optional.of(bug);
+  }
+
+  /**
    * Whether a bug first showed, on new input, under a version that did declare its changes, when an
    * earlier version had declared none. It may have lain dormant since that one.
    */
@@ -139,7 +173,8 @@ final class Bugs {
             ? past.rulebook().named(requireNonNull(expected).rule())
             : maker;
     if (rule.app().deploys().isEmpty()
-        || (isCatchingUp(apps, place, actual, inputs) && !hasActed(rule, place, inputs))
+        || (isCatchingUp(apps, place, actual, inputs, past.moment())
+            && !hasActed(rule, place, inputs))
         || !isKnown(place, rule.app(), inputs)) {
       return null;
     }
@@ -178,8 +213,8 @@ final class Bugs {
 
   /** Whether the rules asked for exactly what is recorded, at some moment just before. */
   private boolean isCatchingUp(
-      Collection<App> apps, Place place, @Nullable Fact actual, Set<Query> inputs) {
-    long since = past.time() - Past.CONVERGENCE;
+      Collection<App> apps, Place place, @Nullable Fact actual, Set<Query> inputs, Moment now) {
+    long since = now.time() - Past.CONVERGENCE;
     if (Derivation.agrees(expected(apps, place, moment(since), inputs), actual)
         && wasAlreadySo(place, actual, since)) {
       return true;
@@ -187,10 +222,7 @@ final class Bugs {
     NavigableSet<Long> changes = new TreeSet<>();
     reads.<Query>each(
         List.copyOf(inputs),
-        query ->
-            past.moment()
-                .versions(query, since, false)
-                .forEach(version -> changes.add(version.time())));
+        query -> now.versions(query, since, false).forEach(version -> changes.add(version.time())));
     apps.stream()
         .flatMap(app -> app.texts().values().stream().flatMap(List::stream))
         .forEach(text -> changes.add(text.record().time()));

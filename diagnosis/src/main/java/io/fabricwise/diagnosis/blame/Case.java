@@ -57,7 +57,8 @@ final class Case {
     Explorer explorer = new Explorer(past, bugs, recent);
     Audit audit = new Audit(past, bugs, recent);
     trials = new Trials(past, incident, explorer);
-    search = new CauseSearch(past, trials, audit, new Plumbing(incident.recordingBegan()), recent);
+    Plumbing plumbing = new Plumbing(incident.recordingBegan());
+    search = new CauseSearch(past, trials, audit, plumbing, new Onset(past, incident, recent));
     doubts = new Doubts(past, trials, bugs, explorer, audit);
   }
 
@@ -228,7 +229,7 @@ final class Case {
     }
     List<Trial.Undo> causes = new ArrayList<>(solution.causes());
     List<Trial> proofs = new ArrayList<>(solution.proofs());
-    for (Trial.Undo undo : NarrowMatch.find(past, incident.trace())) {
+    for (Trial.Undo undo : NarrowMatch.find(past, incident)) {
       Trial trial = trials.run(List.of(undo));
       if (undo.change().time() <= firstState && trial.delivered()) {
         causes.add(undo);

@@ -45,15 +45,12 @@ final class CauseSearch {
             .thenComparingInt(Node::order);
   }
 
-  /**
-   * @param recent the time from which a removal can have begun the loss
-   */
-  CauseSearch(Past past, Trials trials, Audit audit, Plumbing plumbing, long recent) {
+  CauseSearch(Past past, Trials trials, Audit audit, Plumbing plumbing, Onset onset) {
     this.plumbing = plumbing;
     this.past = past;
     this.trials = trials;
     this.audit = audit;
-    onset = new Onset(past, trials.root().trace().failing().getFirst(), recent);
+    this.onset = onset;
   }
 
   Solution solve() {
@@ -116,7 +113,11 @@ final class CauseSearch {
             .toList();
     return plumbing.withoutConduits(
         least.stream()
-            .filter(trial -> !steers(trial) || (isRecent(trial) && trial.equals(least.getLast())))
+            .filter(
+                trial ->
+                    !steers(trial)
+                        || onset.precedes(trial.last().change())
+                        || (isRecent(trial) && trial.equals(least.getLast())))
             .toList());
   }
 

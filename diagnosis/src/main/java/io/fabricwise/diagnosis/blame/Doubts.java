@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.replay.App;
 import io.fabricwise.diagnosis.replay.Change;
+import io.fabricwise.diagnosis.replay.Conduct;
 import io.fabricwise.diagnosis.replay.DeclaredRule;
 import io.fabricwise.diagnosis.replay.Distrust.Bug;
 import io.fabricwise.diagnosis.replay.Fact;
@@ -55,7 +56,7 @@ final class Doubts {
       boolean blamed = named.stream().anyMatch(undo -> undo.change().equals(bug.since()));
       if ((blamed ? bugs.mayBeOlder(bug) : getsNewInputs(bug, solution))
           || absences.mayHideACause(bug, solution)
-          || solution.proofs().stream().anyMatch(proof -> addsUnseen(bug, proof.world()))) {
+          || solution.proofs().stream().anyMatch(proof -> addsUnseen(bug, proof))) {
         apps.add(bug.rule().app().device());
       }
     }
@@ -156,15 +157,23 @@ final class Doubts {
   }
 
   /**
-   * Whether a rule that adds entries of its own writes to a switch that only the replay has alive.
+   * Whether a broken rule may have put entries of its own on a switch that only the replay has
+   * alive. One that has kept none of its entries may have moved them anywhere.
    */
-  private boolean addsUnseen(Bug bug, World world) {
+  private boolean addsUnseen(Bug bug, Trial proof) {
+    World world = proof.world();
     DeclaredRule rule = bug.rule().current();
-    return rule != null
-        && Forwarding.isWritten(rule.head().name())
-        && !world.undone().contains(bug.since())
-        && past.distrust().conductOf(bug).adds()
-        && audit.outputs(rule).stream().anyMatch(place -> world.revives(place.device()));
+    if (rule == null
+        || !Forwarding.isWritten(rule.head().name())
+        || world.undone().contains(bug.since())) {
+      return false;
+    }
+    Conduct conduct = past.distrust().conductOf(bug);
+    return (conduct.adds()
+            && audit.outputs(rule).stream().anyMatch(place -> world.revives(place.device())))
+        || (conduct.someKept().isEmpty()
+            && !conduct.someOmitted().isEmpty()
+            && proof.trace().switches().stream().anyMatch(world::revives));
   }
 
   /** Whether a second bug may lie under a tuple that an undone one had made. */

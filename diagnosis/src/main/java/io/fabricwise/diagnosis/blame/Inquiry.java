@@ -114,6 +114,11 @@ final class Inquiry implements Join.Observer {
     Rulebook.Named rule = record.op().isBase() ? null : past.rulebook().ruleOf(record);
     if (rule != null) {
       bugs.behind(record, rule)
+          .or(
+              () ->
+                  past.distrust().fullTables().isEmpty()
+                      ? Optional.empty()
+                      : bugs.once(record, rule))
           .ifPresent(bug -> changes.add(new Reached(bug.since(), rule.name())));
     }
     boolean explained = record.op().isBase() || rule != null;

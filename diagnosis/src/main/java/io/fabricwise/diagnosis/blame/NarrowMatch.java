@@ -4,6 +4,7 @@ import io.fabricwise.diagnosis.replay.Change;
 import io.fabricwise.diagnosis.replay.Fact;
 import io.fabricwise.diagnosis.replay.Past;
 import io.fabricwise.diagnosis.trace.Branch;
+import io.fabricwise.diagnosis.trace.Incident;
 import io.fabricwise.diagnosis.trace.Trace;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
@@ -34,7 +35,8 @@ final class NarrowMatch {
   private NarrowMatch() {}
 
   /** For each such line, an undo that widens its entries to the failing headers. */
-  static List<Trial.Undo> find(Past past, Trace trace) {
+  static List<Trial.Undo> find(Past past, Incident incident) {
+    Trace trace = incident.trace();
     SortedMap<StateRecord, List<Fact>> lines = new TreeMap<>(StateRecord.ORDER);
     for (Branch branch : trace.failing()) {
       Decision drop = branch.last();
@@ -42,7 +44,7 @@ final class NarrowMatch {
         continue;
       }
       String relation = drop.matched().getLast().tuple().relation();
-      for (Entry saviour : saviours(trace, drop, relation)) {
+      for (Entry saviour : saviours(incident, drop, relation)) {
         Tuple widened = widened(saviour.tuple(), drop.part());
         StateRecord line = past.reads().complete(() -> nearestLine(past, saviour.id()));
         if (line != null && !widened.equals(saviour.tuple())) {
@@ -65,12 +67,15 @@ final class NarrowMatch {
   }
 
   /** The entries that outrank the dropping one for other packets of the pair. */
-  private static List<Entry> saviours(Trace trace, Decision drop, String relation) {
+  private static List<Entry> saviours(Incident incident, Decision drop, String relation) {
     Tuple dropping = drop.matched().getLast().tuple();
-    return trace.ways().values().stream()
+    // Packets that were rewritten to another destination are no neighbours of the dropped ones.
+    Prefix asked = incident.headers().dst();
+    return incident.trace().ways().values().stream()
         .flatMap(List::stream)
         .filter(other -> other.device().equals(drop.device()) && other.outcome() != drop.outcome())
         .filter(other -> covers(dropping, other.part()))
+        .filter(other -> asked.contains(other.part().dst()) == asked.contains(drop.part().dst()))
         .flatMap(other -> other.matched().stream())
         .filter(entry -> entry.tuple().relation().equals(relation))
         .distinct()

@@ -3,7 +3,7 @@ package io.fabricwise.diagnosis.blame;
 import io.fabricwise.diagnosis.replay.Change;
 import io.fabricwise.diagnosis.replay.Past;
 import io.fabricwise.diagnosis.replay.Query;
-import io.fabricwise.diagnosis.trace.Branch;
+import io.fabricwise.diagnosis.trace.Incident;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.StateRecord;
@@ -21,23 +21,30 @@ final class Onset {
 
   private final Past past;
   private final long recent;
+  private final @Nullable Long began;
   private final List<Query> routes;
   private @Nullable Set<RecordId> triggers;
 
   /**
    * @param recent the time from which a change can have begun the loss at once
    */
-  Onset(Past past, Branch failing, long recent) {
+  Onset(Past past, Incident incident, long recent) {
     this.past = past;
     this.recent = recent;
+    began = incident.began();
     routes =
-        failing.hops().stream()
+        incident.trace().failing().getFirst().hops().stream()
             .flatMap(
                 hop ->
                     hop.searches().stream()
                         .filter(search -> search.relation().equals(Relations.ROUTE))
                         .map(search -> new Query(hop.device(), Relations.ROUTE, search.filter())))
             .toList();
+  }
+
+  /** Whether packets were already being lost when the change was made. */
+  boolean precedes(Change change) {
+    return began != null && began < change.time();
   }
 
   boolean cameWith(Change change) {

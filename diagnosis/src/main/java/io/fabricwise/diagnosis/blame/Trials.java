@@ -141,7 +141,8 @@ final class Trials {
           hop.entries().stream()
               .filter(entry -> entry.id() == null)
               .forEach(entry -> given.add(new Place(hop.device(), entry.tuple().key())));
-          if (past.reads().complete(() -> replay.world().alters(routing(hop)))) {
+          if (past.reads().complete(() -> replay.world().alters(routing(hop)))
+              || replay.world().reachesRoutesOf(hop.device())) {
             altered.add(hop.device());
           }
         }

@@ -151,4 +151,12 @@ public final class App {
     }
     return rules;
   }
+
+  /** Whether the app has been rolled back to a version that it ran before this deploy. */
+  boolean runsOlderThan(Change.Deploy deploy) {
+    String running = deploys().getLast().version();
+    return deploys().stream()
+        .takeWhile(earlier -> !earlier.version().equals(deploy.version()))
+        .anyMatch(earlier -> earlier.version().equals(running));
+  }
 }

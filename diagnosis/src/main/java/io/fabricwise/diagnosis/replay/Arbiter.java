@@ -200,7 +200,7 @@ final class Arbiter {
     boolean stands =
         rule != null
             && others.contains(rule)
-            && past.distrust().isBroken(rule)
+            && !past.distrust().breakersOf(rule).stream().allMatch(rule.app()::runsOlderThan)
             && Collections.disjoint(past.distrust().breakersOf(rule), undone);
     return stands ? Fact.of(displaced) : null;
   }

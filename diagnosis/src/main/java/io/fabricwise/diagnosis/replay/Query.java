@@ -25,7 +25,7 @@ public record Query(@Nullable String device, String relation, KeyFilter filter) 
         && filter.matches(tuple);
   }
 
-  boolean matches(Place place) {
+  public boolean matches(Place place) {
     if (device != null && !device.equals(place.device())) {
       return false;
     }

@@ -45,6 +45,7 @@ final class Rederivation {
   private final Set<Rulebook.Named> rolledBack = new HashSet<>();
   private final Set<Rulebook.Named> toMend = new HashSet<>();
   private final Set<String> revived = new HashSet<>();
+  private final Set<String> rerouted = new HashSet<>();
   private final Set<String> roots = new HashSet<>();
   private final Set<String> unlisted = new HashSet<>();
   private final Map<Query, List<Affected>> affected = new HashMap<>();
@@ -54,7 +55,11 @@ final class Rederivation {
   private record Input(int atom, Fact fact, boolean inWorld) {}
 
   /** A rule that may derive something else; {@code inputs} is null if it must be run whole. */
-  private record Affected(Rulebook.Named named, @Nullable List<Input> inputs) {}
+  private record Affected(Rulebook.Named named, @Nullable List<Input> inputs) {
+    boolean hasManyInputs() {
+      return inputs != null && inputs.size() > FEW_INPUTS;
+    }
+  }
 
   Rederivation(Past past, World world, Set<Change> undone) {
     this.past = past;
@@ -100,6 +105,10 @@ final class Rederivation {
     return revived.contains(device);
   }
 
+  boolean reachesRoutesOf(String device) {
+    return rerouted.contains(device);
+  }
+
   boolean differsBy(Rulebook.Named rule) {
     return differing.contains(rule);
   }
@@ -129,12 +138,18 @@ final class Rederivation {
         touched,
         rule -> {
           List<Input> inputs = rule.inputs();
-          if (inputs == null || (inputs.size() > FEW_INPUTS && isOnSwitch(query))) {
+          if (inputs == null || (rule.hasManyInputs() && isOnSwitch(query))) {
             runWhole(rule.named(), query, keys, fresh);
           } else {
             reads.<Input>each(inputs, input -> follow(rule.named(), input, query, keys, fresh));
           }
         });
+    // A rule that is run whole notes only the keys that come out otherwise.
+    if (query.relation().equals(Relations.ROUTE)
+        && query.device() != null
+        && (!keys.isEmpty() || touched.stream().anyMatch(Affected::hasManyInputs))) {
+      rerouted.add(query.device());
+    }
     reads.<Place>each(
         keys.keySet(),
         place -> {

@@ -130,6 +130,14 @@ public final class World implements State, TableSource {
     return rederivation.revives(device);
   }
 
+  /**
+   * Whether a route that was looked up on a switch has other inputs here. It may come out the same
+   * now, and yet have moved in between.
+   */
+  public boolean reachesRoutesOf(String device) {
+    return rederivation.reachesRoutesOf(device);
+  }
+
   /** The devices whose state or rules went into what has been worked out so far. */
   public SortedSet<String> consulted() {
     return Collections.unmodifiableSortedSet(consulted);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.fabricwise.diagnosis.proof.Ancestry;
 import io.fabricwise.diagnosis.proof.Ancestry.Link;
 import io.fabricwise.diagnosis.spell.Timeline.Change;
+import io.fabricwise.diagnosis.trace.Probe;
 import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
@@ -215,10 +216,9 @@ public final class Convergence {
       return repair - 1;
     }
     List<StateRecord> recent =
-        sweep
-            .timelines()
-            .changes(repair - ONE_REPAIR, repair - 1)
-            .map(Change::record)
+        Stream.concat(
+                sweep.timelines().changes(repair - ONE_REPAIR, repair - 1).map(Change::record),
+                unseenLinkFailures(repair - ONE_REPAIR, repair - 1))
             .filter(Objects::nonNull)
             .toList();
     Map<RecordId, Link> origins = Origins.of(ancestry, recent);
@@ -230,6 +230,25 @@ public final class Convergence {
                     && repairs.stream().allMatch(link -> isApart(origin, link)))
         .mapToLong(StateRecord::time)
         .reduce(repair - 1 - ONE_REPAIR, Math::max);
+  }
+
+  /** A dead switch does not report its ports, so while there is one the monitors are asked. */
+  private Stream<StateRecord> unseenLinkFailures(long from, long to) {
+    List<String> monitors = sweep.route().monitors();
+    List<Probe> deaths =
+        monitors.stream()
+            .map(each -> new Probe(each, Relations.SWITCH_DOWN, KeyFilter.ALL))
+            .toList();
+    if (sweep.timelines().at(to).read(deaths).stream().allMatch(List::isEmpty)) {
+      return Stream.of();
+    }
+    List<Read.Select> selects =
+        monitors.stream()
+            .map(each -> new Read.Select(each, Relations.LINK_DOWN, KeyFilter.ALL, from - 1, to))
+            .toList();
+    return history.<StateRecord>read(selects).stream()
+        .flatMap(result -> result.items().stream())
+        .filter(record -> record.time() >= from);
   }
 
   private static boolean isApart(StateRecord change, Link repair) {

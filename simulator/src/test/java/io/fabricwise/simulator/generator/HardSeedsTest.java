@@ -1,0 +1,68 @@
+package io.fabricwise.simulator.generator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.RootCause;
+import io.fabricwise.simulator.generator.Judge.Grade;
+import io.fabricwise.simulator.run.VirtualRun;
+import io.fabricwise.simulator.scenario.Span;
+import java.io.IOException;
+import java.util.EnumSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Rare incidents that random sweeps have found, and that invite a confident wrong answer. */
+class HardSeedsTest {
+  private static Survey survey(long seed) {
+    return Survey.run(seed, 1, EnumSet.allOf(Kind.class), GeneratorTest::why);
+  }
+
+  private static Answer why(long seed, int src, int dst, double until) throws IOException {
+    VirtualRun run = new VirtualRun(Generated.of(seed).scenario());
+    run.playUntil(16);
+    return GeneratorTest.why(run.history(), run.question(src, dst, new Span(0, until)));
+  }
+
+  @ParameterizedTest(name = "{1}")
+  @CsvSource({
+    "13003001, a dead switch's link fails just before the repair",
+    "13004593, a shutdown and a drain are both lifted during the loss",
+    "20002567, an undo gives the same route but has moved it through a full table",
+    "16009969, a removed route can stand in for one undo of three"
+  })
+  void theAnswerIsRight(long seed, String story) {
+    assertThat(survey(seed).misses()).as(story).isEmpty();
+  }
+
+  @Test
+  void aBrokenRuleThatKeptNoEntryMayHaveWrittenToADeadSwitch() {
+    assertThat(survey(13023501).misses())
+        .singleElement()
+        .satisfies(miss -> assertThat(miss.grade()).isEqualTo(Grade.INCOMPLETE))
+        .satisfies(miss -> assertThat(miss.reason()).contains("app-te", "unrecorded"));
+  }
+
+  @Test
+  void aPermitIsNotTooNarrowForPassingARewrittenAddress() throws IOException {
+    Answer answer = why(21000064, 13, 1, 2.52);
+
+    assertThat(answer.complete()).isTrue();
+    assertThat(answer.causes())
+        .singleElement()
+        .isInstanceOfSatisfying(
+            RootCause.Config.class, line -> assertThat(line.text()).contains("action=deny"));
+  }
+
+  @Test
+  void aBugThatWasRolledBackIsNotUncoveredByUndoingALaterOne() throws IOException {
+    Answer answer = why(7230, 0, 4, 12);
+
+    assertThat(answer.complete()).isTrue();
+    assertThat(answer.causes())
+        .singleElement()
+        .isInstanceOfSatisfying(
+            RootCause.Controller.class, deploy -> assertThat(deploy.app()).isEqualTo("qos"));
+  }
+}

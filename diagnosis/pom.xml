@@ -32,4 +32,31 @@
       <artifactId>caffeine</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-test</id>
+            <configuration>
+              <excludedGroups>large-heap</excludedGroups>
+            </configuration>
+          </execution>
+          <!-- A search that reaches its limit of switch visits holds about 450 MB. -->
+          <execution>
+            <id>large-heap</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <groups>large-heap</groups>
+              <argLine>-Xmx640m</argLine>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -16,6 +16,7 @@ import io.fabricwise.model.history.Reason;
 import java.util.Map;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Just under a limit the answer is whole, and just over it says {@code too_large}. */
@@ -81,19 +82,25 @@ class WorkLimitsTest {
 
   @Test
   void replaysOfOneSearch() {
-    Answer answer =
-        assertLimit(
-            1_990,
-            2_001,
-            (fabric, lines) ->
-                fabric.derive(
-                    "tor-2",
-                    TinyFabric.deny(rack(2), 0),
-                    IntStream.range(100, 100 + lines)
-                        .mapToObj(fabric::addLine)
-                        .toArray(Cause[]::new)));
+    Answer answer = assertLimit(1_990, 2_001, WorkLimitsTest::denyBy);
 
     assertThat(answer.causes()).hasSize(1_990);
+  }
+
+  @Test
+  @Tag("large-heap")
+  void switchVisitsOfOneSearch() {
+    // Each line is a replay of 1,000 switches, and so are a few of the fabric's own lines.
+    Answer answer =
+        assertLimit(
+            197,
+            201,
+            (fabric, lines) -> {
+              addSpines(fabric, 990);
+              denyBy(fabric, lines);
+            });
+
+    assertThat(answer.causes()).hasSize(197);
   }
 
   @Test
@@ -109,6 +116,14 @@ class WorkLimitsTest {
             });
 
     assertThat(answer.causes()).hasSize(200);
+  }
+
+  /** One deny at the destination, with this many lines as its joint causes. */
+  private static void denyBy(TinyFabric fabric, int lines) {
+    fabric.derive(
+        "tor-2",
+        TinyFabric.deny(rack(2), 0),
+        IntStream.range(100, 100 + lines).mapToObj(fabric::addLine).toArray(Cause[]::new));
   }
 
   /** Each is one more way from rack 0 to rack 2. */

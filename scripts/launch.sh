@@ -63,6 +63,12 @@ launch() {
     jvm_options="$jvm_options -XX:+IgnoreUnrecognizedVMOptions -XX:+UseTransparentHugePages"
     ;;
   esac
+  # A simulator's tables fill half its heap for good, and by default G1 would mark them without pause.
+  case ${1:-} in
+  sim | bench)
+    jvm_options="$jvm_options -XX:-G1UseAdaptiveIHOP -XX:InitiatingHeapOccupancyPercent=75"
+    ;;
+  esac
   # Its service manager starts a node again, which is better than one that limps on.
   [ "${1:-}" != serve ] || jvm_options="$jvm_options -XX:+ExitOnOutOfMemoryError"
 

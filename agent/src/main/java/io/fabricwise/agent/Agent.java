@@ -233,6 +233,11 @@ public final class Agent implements AutoCloseable {
     return clock.now();
   }
 
+  /** No earlier than any stamp so far, and cheaper than {@link #now}, which it may lag. */
+  public long lastStamp() {
+    return clock.latest();
+  }
+
   /**
    * Takes in the {@link #now} that came with a message from another process, so that nothing it
    * causes is stamped earlier. A time more than a second ahead is not adopted, and gives false.

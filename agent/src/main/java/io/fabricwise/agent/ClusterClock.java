@@ -81,7 +81,14 @@ final class ClusterClock {
     return Math.max(time, seen);
   }
 
+  long latest() {
+    return latest.get();
+  }
+
   boolean witness(long time) {
+    if (time <= latest.get()) {
+      return true;
+    }
     boolean plausible = isKnown() && time <= physical(ticks()) + MOST_AHEAD;
     if (plausible) {
       raiseTo(time);

@@ -4,6 +4,7 @@ import io.fabricwise.model.Value;
 import io.fabricwise.rules.lang.Builtin;
 import io.fabricwise.rules.lang.Expr;
 import io.fabricwise.rules.lang.RuleException;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,9 @@ public interface Code {
             : Value.of(left.equals(right) == (function == Builtin.EQUAL));
       };
     }
+    Function<Value[], @Nullable Value> apply = values -> function.apply(values, call.at());
+    Function<Value[], @Nullable Value> run =
+        function == Builtin.SPLIT || function == Builtin.CONCAT ? new LastCall(apply) : apply;
     return frame -> {
       Value[] values = new Value[arguments.length];
       for (int i = 0; i < values.length; i++) {
@@ -72,7 +76,7 @@ public interface Code {
         }
         values[i] = value;
       }
-      return function.apply(values, call.at());
+      return run.apply(values);
     };
   }
 }

@@ -18,6 +18,9 @@ public interface SwitchTables extends DeviceLog {
    */
   void power(boolean on);
 
+  /** A hint that this tuple is about to change, so that its place can be fetched from memory. */
+  default void expect(Tuple tuple) {}
+
   /** The installed route that has the same key as this one. */
   @Nullable Tuple installedRoute(Tuple route);
 

@@ -16,6 +16,7 @@ import java.util.Set;
 /** All the fabric's switches, as the controllers reach them: directly, or by way of their share. */
 final class Switches {
   private static final int CHANGES_PER_PARCEL = 10_000;
+  private static final int EXPECTED_AT_ONCE = 64;
 
   /** {@code first} is a part of the first state, which is never short of room. */
   private record Message(TableChange change, boolean first, long time) {}
@@ -76,7 +77,11 @@ final class Switches {
   void send(List<TableChange> changes, boolean first) {
     Map<Integer, List<Message>> away = new HashMap<>();
     long time = hosts.count() > 1 ? network.now() : 0;
-    for (TableChange change : changes) {
+    for (int i = 0; i < changes.size(); i++) {
+      if (i % EXPECTED_AT_ONCE == 0) {
+        expect(changes.subList(i, Math.min(changes.size(), i + EXPECTED_AT_ONCE)));
+      }
+      TableChange change = changes.get(i);
       int share = layout.shareOf(change.device());
       if (share == hosts.here()) {
         make(change, first);
@@ -85,6 +90,15 @@ final class Switches {
       }
     }
     away.forEach(courier::send);
+  }
+
+  /** Each change finds its switch cold, and in a short loop of their own the misses overlap. */
+  private void expect(List<TableChange> changes) {
+    for (TableChange change : changes) {
+      if (layout.shareOf(change.device()) == hosts.here()) {
+        network.tables(change.device()).expect(change.tuple());
+      }
+    }
   }
 
   private void make(TableChange change, boolean first) {

@@ -1,7 +1,5 @@
 package io.fabricwise.simulator.dataplane;
 
-import static java.util.Objects.requireNonNull;
-
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Tuple;
@@ -27,7 +25,8 @@ final class EntryTables {
   /** Links, ports that are down, and the like, by relation and then by their one key field. */
   private final Map<String, Map<Value, Entry>> few = new HashMap<>();
 
-  private @Nullable RecordId newest;
+  private String device = "";
+  private long incarnation;
 
   static boolean isMember(Tuple tuple) {
     return tuple.relation().equals(Relations.MEMBER);
@@ -42,7 +41,10 @@ final class EntryTables {
   }
 
   void put(Tuple tuple, RecordId id) {
-    newest = id;
+    if (incarnation != id.incarnation()) {
+      device = id.device();
+      incarnation = id.incarnation();
+    }
     if (isMember(tuple)) {
       group(tuple.get("group")).put(tuple, id.seq(), port(tuple.get("next")));
     } else if (isWiring(tuple.relation())) {
@@ -60,6 +62,11 @@ final class EntryTables {
     } else {
       bulk.remove(tuple);
     }
+  }
+
+  /** As {@link PrefixTable#touch}. */
+  long touch(Tuple tuple) {
+    return bulk.touch(tuple);
   }
 
   @Nullable Tuple sameKey(Tuple tuple) {
@@ -106,6 +113,6 @@ final class EntryTables {
   }
 
   private Entry entry(Tuple tuple, long seq) {
-    return new Entry(tuple, requireNonNull(newest).withSeq(seq));
+    return new Entry(tuple, new RecordId(device, incarnation, seq));
   }
 }

@@ -54,6 +54,16 @@ final class PrefixTable {
     marks[slot] = (long) hash << 32 | Math.toIntExact(seq);
   }
 
+  /** Brings an entry's slot into the cache. Safe without the lock, as the result means nothing. */
+  long touch(Tuple tuple) {
+    long[] someMarks = marks;
+    @Nullable Tuple[] someTuples = tuples;
+    int slot = home(hash(tuple, rackDestination(tuple)));
+    return slot >= Math.min(someMarks.length, someTuples.length)
+        ? 0
+        : someMarks[slot] + (someTuples[slot] == null ? 0 : 1);
+  }
+
   /** The entry with the same key. */
   @Nullable Tuple get(Tuple tuple) {
     return tuples[find(tuple, hash(tuple, rackDestination(tuple)))];

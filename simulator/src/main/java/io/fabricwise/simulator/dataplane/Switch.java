@@ -34,6 +34,10 @@ final class Switch implements SwitchTables {
   private volatile boolean on = true;
   private long changes;
 
+  /** Keeps the compiler from dropping the reads that only fill the cache. */
+  @SuppressWarnings("unused")
+  private long touched;
+
   Switch(Fabric fabric, int number, Reporter reporter, ClassTable.All allPlain) {
     this.fabric = fabric;
     this.reporter = reporter;
@@ -75,6 +79,11 @@ final class Switch implements SwitchTables {
   @Override
   public synchronized RecordId underive(Tuple tuple, String rule, List<RecordId> causes) {
     return changed(tuple, reporter.underive(tuple, rule, causes), false);
+  }
+
+  @Override
+  public void expect(Tuple tuple) {
+    touched = tables.touch(tuple) + (reporter.device().isStopped() ? 1 : 0);
   }
 
   private RecordId changed(Tuple tuple, RecordId id, boolean adds) {

@@ -35,7 +35,7 @@ import java.util.stream.IntStream;
  */
 final class Playback implements AutoCloseable {
   private static final double PACKETS_PER_THREAD = 4e6;
-  private static final double CHANGES_PER_THREAD = 1e5;
+  private static final double CHANGES_PER_THREAD = 6e4;
   private static final int SWITCHES_PER_AGENT = 3000;
   private static final long AGENT_BYTES = Runtime.getRuntime().maxMemory() / 6;
   private static final double IDLE_SECONDS = 0.002;

@@ -68,6 +68,10 @@ launch() {
   sim | bench)
     jvm_options="$jvm_options -XX:-G1UseAdaptiveIHOP -XX:InitiatingHeapOccupancyPercent=75"
     ;;
+  # These end before the optimising compiler would pay for its work.
+  why | explain | packets | changes | losses | impact | status | ui | device | node | credential | --*)
+    jvm_options="$jvm_options -XX:TieredStopAtLevel=1"
+    ;;
   esac
   # Its service manager starts a node again, which is better than one that limps on.
   [ "${1:-}" != serve ] || jvm_options="$jvm_options -XX:+ExitOnOutOfMemoryError"

@@ -104,10 +104,7 @@ final class Case {
       return Findings.none(lacking);
     }
     if (solution.causes().isEmpty()) {
-      Findings none = Findings.none(List.copyOf(reads.complete(() -> missing(solution))));
-      // With nothing missing, a rule that is known to be untrue may be why no replay ended the
-      // loss.
-      return none.missing().isEmpty() ? doubting(none, doubts.brokenApps()) : none;
+      return withoutCause(solution);
     }
     long firstState = reads.complete(this::firstStateUntil);
     boolean neverWorked =
@@ -116,6 +113,18 @@ final class Case {
         findings(neverWorked ? withNarrowLines(solution, firstState) : solution, neverWorked);
     Set<String> doubted = doubts.about(solution, withoutRepaired(solution));
     return doubted.isEmpty() ? found : doubting(found, doubted);
+  }
+
+  /**
+   * With nothing missing, a rule that is known to be untrue may be why no replay ended the loss.
+   */
+  private Findings withoutCause(Solution solution) {
+    Findings none = Findings.none(List.copyOf(reads.complete(() -> missing(solution))));
+    if (!none.missing().isEmpty() || doubts.brokenApps().isEmpty()) {
+      return none;
+    }
+    List<Missing> unread = reads.complete(() -> unknown(incident.trace().switches(), past.time()));
+    return unread.isEmpty() ? doubting(none, doubts.brokenApps()) : Findings.none(unread);
   }
 
   private Findings findings(Solution solution, boolean neverWorked) {

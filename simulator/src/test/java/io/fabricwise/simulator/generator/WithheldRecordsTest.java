@@ -66,6 +66,11 @@ class WithheldRecordsTest {
     assertThat(trials).anyMatch(Trial::complete).anyMatch(trial -> !trial.complete());
   }
 
+  @Test
+  void aBrokenAppIsNotNamedForASwitchThatCannotBeRead() {
+    assertThat(new Incident(8000146).trials()).extracting(Trial::fault).containsOnly("");
+  }
+
   private static final class Incident {
     private final Generated incident;
     private final Question asked;

@@ -772,6 +772,7 @@ components:
         name: {type: string}
         host: {type: string}
         port: {type: integer}
+        zone: {type: string}
         draining: {type: boolean}
         lost: {type: boolean}
     Name:

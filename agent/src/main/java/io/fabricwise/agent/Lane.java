@@ -49,6 +49,9 @@ final class Lane {
   private static final int WINDOW_BYTES = 4 << 20;
   private static final long PROBE_PERIOD = 200 * Times.MILLISECOND;
   private static final long LARGE_CLUSTER_PROBE_PERIOD = Times.SECOND;
+  private static final int FULL_RATE_NODES = 8;
+  private static final long SPACING_FOR_A_NODE = 600;
+  private static final long MOST_SPACING = 30 * Times.MILLISECOND;
   private static final long MOST_PATIENCE = 2 * Times.SECOND;
   private static final long GIVE_UP_AFTER = 10 * Times.SECOND;
 
@@ -188,12 +191,26 @@ final class Lane {
     long horizon = kind == StreamKind.STATE && clock.isKnown() ? clock.now() - 1 : 0;
     idleMarks.turn(ticks, outbox -> outbox.markIfQuietSince(ticks - MARK_PERIOD / 2, horizon));
     route(ticks);
+    long spacing = frameSpacing();
     for (Link link : links) {
-      while (!link.waiting.isEmpty() && link.unansweredBytes() < WINDOW_BYTES) {
+      boolean due = ticks - link.sentAt() >= spacing;
+      while (due && !link.waiting.isEmpty() && link.unansweredBytes() < WINDOW_BYTES) {
         sendFrame(link, horizon);
       }
     }
     return received || lastFrameId != framesBefore;
+  }
+
+  /**
+   * The more nodes it writes to, the less often each gets a frame. Otherwise a cluster's frames
+   * would grow with its nodes times its agents, and hold ever fewer batches.
+   */
+  private long frameSpacing() {
+    long used = 0;
+    for (Link link : links) {
+      used += link.wanted ? 1 : 0;
+    }
+    return used <= FULL_RATE_NODES ? 0 : Math.min(used * SPACING_FOR_A_NODE, MOST_SPACING);
   }
 
   private void onReply(Link link, Link.Reply reply) {

@@ -40,8 +40,9 @@ final class InitCommand implements Callable<Integer> {
 
   @Parameters(
       arity = "1..*",
-      paramLabel = "NAME=HOST:PORT",
-      description = "The nodes, at the addresses that agents and the other nodes will use.")
+      paramLabel = "NAME=HOST:PORT[@ZONE]",
+      description =
+          "The nodes, at the addresses that agents and the other nodes will use. Copies are kept in different zones.")
   List<String> nodes = List.of();
 
   @Option(
@@ -79,6 +80,12 @@ final class InitCommand implements Callable<Integer> {
   }
 
   static ClusterMap.Member member(String text) {
+    int at = text.indexOf('@');
+    require(!text.endsWith("@"), "'%s' names no zone after its @", text);
+    return at < 0 ? address(text) : address(text.substring(0, at)).inZone(text.substring(at + 1));
+  }
+
+  private static ClusterMap.Member address(String text) {
     require(text.matches("[^=]+=.+:\\d{1,5}"), "a node is NAME=HOST:PORT, not '%s'", text);
     int equals = text.indexOf('=');
     int colon = text.lastIndexOf(':');

@@ -2,6 +2,7 @@ package io.fabricwise.client;
 
 import static io.fabricwise.model.Checks.require;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.fabricwise.client.access.Authority;
 import io.fabricwise.client.access.Credential;
 import io.fabricwise.client.access.Grant;
@@ -50,7 +51,13 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
 
   /** The cluster as it was founded. Later maps are in a file beside it. */
   private record Contents(
-      int version, String id, List<Node> nodes, @Nullable Integer replaceAfterSeconds) {}
+      int version, String id, List<Founder> nodes, @Nullable Integer replaceAfterSeconds) {}
+
+  private record Founder(
+      String name,
+      String host,
+      int port,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) String zone) {}
 
   public ClusterFolder {
     path = path.toAbsolutePath().normalize();
@@ -117,7 +124,10 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
       ClusterMap first =
           ClusterMap.first(
               contents.nodes().stream()
-                  .map(node -> new ClusterMap.Member(node.name(), node.host(), node.port()))
+                  .map(
+                      node ->
+                          new ClusterMap.Member(node.name(), node.host(), node.port())
+                              .inZone(node.zone()))
                   .toList(),
               Objects.requireNonNullElse(
                   contents.replaceAfterSeconds(), ClusterMap.DEFAULT_REPLACE_AFTER_SECONDS));
@@ -191,11 +201,15 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
   }
 
   private void write() throws IOException {
+    List<Founder> founders =
+        map.members().stream()
+            .map(node -> new Founder(node.name(), node.host(), node.port(), node.zone()))
+            .toList();
     PrivateFiles.replace(
         file(),
         Json.MAPPER
                 .writerWithDefaultPrettyPrinter()
-                .writeValueAsString(new Contents(VERSION, id, nodes(), map.replaceAfterSeconds()))
+                .writeValueAsString(new Contents(VERSION, id, founders, map.replaceAfterSeconds()))
             + "\n");
   }
 

@@ -4,7 +4,11 @@ import static io.fabricwise.model.Checks.require;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -23,11 +27,23 @@ public record ClusterMap(
   /**
    * A node.
    *
+   * @param zone nodes of one zone may fail together. Empty if it was not given
    * @param draining an operator wants its shards moved away
    * @param lost it has been silent for too long. That ends when it answers again
    */
-  public record Member(String name, String host, int port, boolean draining, boolean lost) {
+  public record Member(
+      String name,
+      String host,
+      int port,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) String zone,
+      boolean draining,
+      boolean lost) {
     public Member {
+      zone = Objects.requireNonNullElse(zone, "");
+      require(
+          zone.matches("[\\w.-]{0,63}"),
+          "a zone's name has up to 63 letters, digits and . _ -, and '%s' does not",
+          zone);
       require(
           name != null && name.matches("[a-zA-Z0-9][\\w-]{0,62}"),
           "a node's name has up to 63 letters, digits, - and _, and '%s' does not",
@@ -40,15 +56,24 @@ public record ClusterMap(
     }
 
     public Member(String name, String host, int port) {
-      this(name, host, port, false, false);
+      this(name, host, port, "", false, false);
+    }
+
+    public Member inZone(String other) {
+      return new Member(name, host, port, other, draining, lost);
+    }
+
+    /** Equal for nodes that may fail together. A node with no zone fails alone. */
+    public String failsWith() {
+      return zone.isEmpty() ? "node " + name : zone;
     }
 
     public Member draining(boolean now) {
-      return new Member(name, host, port, now, lost);
+      return new Member(name, host, port, zone, now, lost);
     }
 
     public Member lost(boolean now) {
-      return new Member(name, host, port, draining, now);
+      return new Member(name, host, port, zone, draining, now);
     }
   }
 
@@ -124,8 +149,13 @@ public record ClusterMap(
   }
 
   /** A new cluster's map, which every node works out for itself. */
-  public static ClusterMap first(List<Member> members, int replaceAfterSeconds) {
-    require(!members.isEmpty(), "a cluster needs at least one node");
+  public static ClusterMap first(List<Member> given, int replaceAfterSeconds) {
+    require(!given.isEmpty(), "a cluster needs at least one node");
+    // Zones take turns, since neighbours share shards and the first nodes keep the map.
+    Map<String, Integer> seen = new HashMap<>();
+    Map<Member, Integer> turns = new HashMap<>();
+    given.forEach(member -> turns.put(member, seen.merge(member.failsWith(), 1, Integer::sum)));
+    List<Member> members = given.stream().sorted(Comparator.comparing(turns::get)).toList();
     return new ClusterMap(
         1,
         replaceAfterSeconds,

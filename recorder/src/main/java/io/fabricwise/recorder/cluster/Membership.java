@@ -16,7 +16,10 @@ import java.util.stream.Stream;
 public final class Membership {
   private Membership() {}
 
-  /** Adding a node that is being drained takes it back into service. */
+  /**
+   * Adding a node that is being drained takes it back into service. A zone that is given replaces
+   * its own.
+   */
   public static ClusterMap add(ClusterMap map, Member added) {
     Member known = map.member(added.name()).orElse(null);
     if (known == null) {
@@ -31,7 +34,8 @@ public final class Membership {
         known.name(),
         known.host(),
         known.port());
-    return with(map, known.draining(false));
+    return with(
+        map, known.draining(false).inZone(added.zone().isEmpty() ? known.zone() : added.zone()));
   }
 
   public static ClusterMap drain(ClusterMap map, String name) {

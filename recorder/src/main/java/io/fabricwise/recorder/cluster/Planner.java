@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -23,6 +24,9 @@ import java.util.function.Predicate;
  * When the new node reports that it has it, the map is <em>switched</em>: a new epoch, in which the
  * new node has the old one's place. When it reports that it also holds all that the old one may
  * have acknowledged, the move <em>ends</em>, and the old node deletes its copy.
+ *
+ * <p>It wants, in this order: three copies on nodes in service; the copies in as many zones as
+ * there are; equal numbers of shards; and equal loads.
  */
 public final class Planner {
   /** Few enough that a node which was taken for lost finds most of its shards still its own. */
@@ -32,6 +36,7 @@ public final class Planner {
   private final Map<String, Report> reports;
   private final Map<String, Member> members = new LinkedHashMap<>();
   private final List<Shard> shards;
+  private final Zones zones;
 
   /** Each node's shards once the moves under way have ended. */
   private final Map<String, Integer> load = new HashMap<>();
@@ -41,6 +46,7 @@ public final class Planner {
   private Planner(ClusterMap map, Map<String, Report> reports) {
     this.map = map;
     this.reports = reports;
+    zones = new Zones(map);
     shards = new ArrayList<>(map.shards());
     map.members().forEach(member -> members.put(member.name(), member));
     shards.forEach(shard -> count(shard, 1));
@@ -77,7 +83,10 @@ public final class Planner {
 
   private Shard copy(int number, Move move) {
     Shard shard = shards.get(number);
-    boolean needless = isInService(move.from()) && load(move.to()) - load(move.from()) > 1;
+    boolean needless =
+        isInService(move.from())
+            && load(move.to()) - load(move.from()) > 1
+            && zones.gain(shard, move.from(), move.to()) <= 0;
     boolean inTheWay = shard.nodes().stream().anyMatch(node -> isLostBeside(node, move.from()));
     if (!isInService(move.to()) || needless || inTheWay) {
       return new Shard(shard.epoch(), shard.nodes(), null);
@@ -95,7 +104,8 @@ public final class Planner {
       return shard;
     }
     // The new node died with the handover open. It may have voted, so it hands over in its turn.
-    Optional<String> heir = member(move.from()).lost() ? emptiest(shard) : Optional.of(move.from());
+    Optional<String> heir =
+        member(move.from()).lost() ? emptiest(shard, move.to()) : Optional.of(move.from());
     return heir.filter(this::isUp).map(to -> switched(shard, move.to(), to, 0)).orElse(shard);
   }
 
@@ -112,7 +122,7 @@ public final class Planner {
       String from = shard.nodes().stream().filter(leaving).findFirst().orElse(null);
       if (from != null && shard.move() == null && othersAreUp(shard, from)) {
         // Rather wait for the emptiest node than move the shard twice.
-        String to = emptiest(shard).filter(this::hasRoom).orElse(null);
+        String to = emptiest(shard, from).filter(this::hasRoom).orElse(null);
         if (to != null) {
           start(number, from, to);
         }
@@ -120,7 +130,7 @@ public final class Planner {
     }
   }
 
-  /** Moves shards only from nodes above the mean to nodes below it, and only while all is well. */
+  /** Improves the placement, and only while all is well. */
   private void balance() {
     List<String> serving = members.keySet().stream().filter(this::isInService).toList();
     int total = serving.stream().mapToInt(this::load).sum();
@@ -128,25 +138,69 @@ public final class Planner {
         || total < shards.stream().mapToInt(shard -> shard.nodes().size()).sum()) {
       return;
     }
-    for (boolean moved = true; moved; ) {
-      moved = false;
-      for (String to : serving) {
-        if (hasRoom(to) && load(to) * serving.size() < total) {
-          moved |=
-              serving.stream()
-                  .filter(from -> load(from) * serving.size() > total && load(from) > load(to) + 1)
-                  .max(Comparator.comparingInt(this::load))
-                  .map(from -> startAny(from, to))
-                  .orElse(false);
+    spreadOverZones();
+    // From nodes above the mean to nodes below it first, so that no shard moves twice.
+    evenOut(
+        serving,
+        (from, to) -> load(from) * serving.size() > total && load(to) * serving.size() < total);
+    if (isStill()) {
+      // Unequal zones keep some nodes from the mean, and those must still be equal among
+      // themselves.
+      evenOut(serving, (_, _) -> true);
+    }
+    if (isStill()) {
+      for (Swaps.Swap swap : Swaps.find(shards, zones, serving, this::report)) {
+        start(swap.heavy(), swap.busy(), swap.quiet());
+        start(swap.light(), swap.quiet(), swap.busy());
+      }
+    }
+  }
+
+  private boolean isStill() {
+    return shards.stream().allMatch(shard -> shard.move() == null);
+  }
+
+  private void spreadOverZones() {
+    for (int number = 0; number < shards.size(); number++) {
+      Shard shard = shards.get(number);
+      for (String from :
+          shard.move() == null && zones.crowds(shard)
+              ? fullestFirst(shard.nodes())
+              : List.<String>of()) {
+        String to = emptiest(shard, from).filter(this::hasRoom).orElse(null);
+        if (to != null && zones.gain(shard, from, to) > 0) {
+          start(number, from, to);
+          break;
         }
       }
     }
   }
 
+  private void evenOut(List<String> serving, BiPredicate<String, String> allowed) {
+    for (boolean moved = true; moved; ) {
+      moved = false;
+      for (String to : serving) {
+        for (String from : hasRoom(to) ? fullestFirst(serving) : List.<String>of()) {
+          if (load(from) > load(to) + 1 && allowed.test(from, to) && startAny(from, to)) {
+            moved = true;
+            break;
+          }
+        }
+      }
+    }
+  }
+
+  private List<String> fullestFirst(List<String> nodes) {
+    return nodes.stream().sorted(Comparator.comparingInt(node -> -load(node))).toList();
+  }
+
   private boolean startAny(String from, String to) {
     for (int number = 0; number < shards.size(); number++) {
       Shard shard = shards.get(number);
-      if (shard.move() == null && shard.involves(from) && !shard.involves(to)) {
+      if (shard.move() == null
+          && shard.involves(from)
+          && !shard.involves(to)
+          && zones.gain(shard, from, to) >= 0) {
         start(number, from, to);
         return true;
       }
@@ -176,10 +230,13 @@ public final class Planner {
     }
   }
 
-  private Optional<String> emptiest(Shard shard) {
+  /** The best node for the copy that leaves {@code from}. */
+  private Optional<String> emptiest(Shard shard, String from) {
     return members.keySet().stream()
         .filter(name -> isInService(name) && isUp(name) && !shard.involves(name))
-        .min(Comparator.comparingInt(this::load));
+        .min(
+            Comparator.<String>comparingInt(to -> -zones.gain(shard, from, to))
+                .thenComparingInt(this::load));
   }
 
   private boolean hasArrived(int number, String node) {

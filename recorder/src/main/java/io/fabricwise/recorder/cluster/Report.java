@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.cluster;
 
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -9,10 +10,18 @@ import java.util.Set;
  * @param mapVersion the map that it was acting on
  * @param run tells one run of its process from the next
  * @param arrived the shards moving to it for which it has synced all that the map's stage requires
+ * @param loads for each of its shards, what it wrote a second in its last whole window. Empty
+ *     before the first
  */
 public record Report(
-    boolean up, long silentMicros, long mapVersion, long run, Set<Integer> arrived, Keeper keeper) {
-  public static final Report UNHEARD = new Report(false, 0, 0, 0, Set.of(), Keeper.NONE);
+    boolean up,
+    long silentMicros,
+    long mapVersion,
+    long run,
+    Set<Integer> arrived,
+    Keeper keeper,
+    Map<Integer, Long> loads) {
+  public static final Report UNHEARD = new Report(false, 0, 0, 0, Set.of(), Keeper.NONE, Map.of());
 
   /**
    * A node's part in the group that agrees on the map.

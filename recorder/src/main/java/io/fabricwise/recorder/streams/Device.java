@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class Device {
   final String name;
 
+  /** See {@link ShardLoads}. */
+  long load;
+
   /** In order of incarnation. */
   private final List<StreamLog> logs = new ArrayList<>(3);
 

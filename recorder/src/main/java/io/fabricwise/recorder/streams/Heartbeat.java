@@ -23,6 +23,7 @@ final class Heartbeat {
   private final DiskWitness witness;
   private final Standing standing;
   private final Readiness readiness;
+  private final ShardLoads loads;
   private final long run;
   private long nextAt = Long.MIN_VALUE;
   private Arrivals synced = new Arrivals(0, List.of());
@@ -35,7 +36,9 @@ final class Heartbeat {
       ClusterClock clock,
       DiskWitness witness,
       Standing standing,
-      Readiness readiness) {
+      Readiness readiness,
+      ShardLoads loads) {
+    this.loads = loads;
     this.host = host;
     this.peers = peers;
     this.clock = clock;
@@ -70,6 +73,7 @@ final class Heartbeat {
             .setKeeperBlank(part.blank())
             .setKeeperFollows(part.follows())
             .setKeeperLeads(part.leads())
+            .putAllLoads(loads.takeReport())
             .build();
     peers.pinged(host.name(), ping);
     PeerMessage message = PeerMessage.newBuilder().setPing(ping).build();

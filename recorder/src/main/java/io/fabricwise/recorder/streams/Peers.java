@@ -31,6 +31,7 @@ final class Peers {
     boolean met;
     long run;
     Ping ping = Ping.getDefaultInstance();
+    Map<Integer, Long> loads = Map.of();
   }
 
   private final Host host;
@@ -121,6 +122,7 @@ final class Peers {
   void pinged(String node, Ping ping) {
     State state = state(node);
     state.ping = ping;
+    state.loads = ping.getLoadsCount() > 0 ? ping.getLoadsMap() : state.loads;
     state.run = ping.getRun();
     if (state.caughtUp != ping.getCaughtUp()) {
       state.caughtUp = ping.getCaughtUp();
@@ -143,7 +145,8 @@ final class Peers {
             ping.getKeeperId(),
             ping.getKeeperBlank(),
             ping.getKeeperFollows(),
-            ping.getKeeperLeads()));
+            ping.getKeeperLeads()),
+        state.loads);
   }
 
   void tick() {

@@ -110,6 +110,17 @@ final class Replica {
   void append(StreamLog log, List<ByteString> entries) {
     writes++;
     log.append(entries);
+    requireNonNull(devices.get(log.id().device())).load += ShardLoads.of(entries);
+  }
+
+  /** What has been written to a shard since the last call. */
+  long takeLoad(int shard) {
+    long load = 0;
+    for (Device device : shards.get(shard)) {
+      load += device.load;
+      device.load = 0;
+    }
+    return load;
   }
 
   void raiseMark(StreamLog log, Mark mark) {

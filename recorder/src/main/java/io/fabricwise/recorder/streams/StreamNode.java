@@ -66,7 +66,9 @@ public final class StreamNode implements Streams {
     clock = new ClusterClock(host);
     standing = new Standing(host, replica, peers, witness);
     readiness = new Readiness(host, peers);
-    heartbeat = new Heartbeat(host, peers, clock, witness, standing, readiness);
+    heartbeat =
+        new Heartbeat(
+            host, peers, clock, witness, standing, readiness, new ShardLoads(host, replica));
     coordinator = new Coordinator(host, this::send, peers, clock);
     intake = new Intake(host, clock, peers, coordinator, readiness);
     resender = new Resender(host, intake);

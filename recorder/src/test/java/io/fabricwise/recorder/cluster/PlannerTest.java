@@ -22,6 +22,7 @@ class PlannerTest {
       IntStream.range(0, 256).boxed().collect(Collectors.toSet());
 
   private final Set<String> dead = new HashSet<>();
+  private final Map<Integer, Long> loads = new HashMap<>();
   private ClusterMap map;
 
   @ParameterizedTest
@@ -71,6 +72,79 @@ class PlannerTest {
     assertThatThrownBy(() -> Membership.remove(map, "n0")).hasMessageContaining("not drained");
   }
 
+  @ParameterizedTest
+  @CsvSource({"aabbcc, 3", "aaaabbbbcc, 3", "aaabb, 2", "aaaaabbbbbcccccddddd, 3"})
+  void copiesLieInAsManyZonesAsThereAre(String zones, int spread) {
+    map =
+        ClusterMap.first(
+            IntStream.range(0, zones.length())
+                .mapToObj(i -> member(i).inZone(zones.substring(i, i + 1)))
+                .toList(),
+            60);
+    settle();
+
+    assertThat(map.shards()).allMatch(shard -> zonesOf(shard) == spread);
+    for (Member one : map.members()) {
+      assertThat(map.members())
+          .filteredOn(other -> other.zone().equals(one.zone()))
+          .allMatch(other -> Math.abs(held(other.name()) - held(one.name())) <= 1);
+    }
+  }
+
+  @Test
+  void zonesThatAreToldLaterAreUsedAndOutliveANode() {
+    found(9);
+    IntStream.range(0, 9).forEach(i -> map = Membership.add(map, member(i).inZone("z" + i / 3)));
+    settle();
+    dead.add("n4");
+    settle();
+
+    assertThat(held("n4")).isZero();
+    assertThat(map.shards()).allMatch(shard -> zonesOf(shard) == 3);
+  }
+
+  @Test
+  void busyShardsAreTradedUntilNoNodeHasMuchMoreThanTheMean() {
+    found(40);
+    settle();
+    IntStream.range(0, 256).forEach(shard -> loads.put(shard, 10_000_000L));
+    IntStream.range(0, 256)
+        .filter(shard -> map.shards().get(shard).involves("n7"))
+        .limit(8)
+        .forEach(shard -> loads.put(shard, 25_000_000L));
+    double mean = 3.0 * loads.values().stream().mapToLong(Long::longValue).sum() / 40;
+    assertThat((double) sent("n7")).isGreaterThan(1.4 * mean);
+
+    assertThat(settle()).isBetween(2, 40);
+
+    assertThat(map.names())
+        .allMatch(name -> sent(name) <= 1.15 * mean && Math.abs(held(name) - 19.2) < 1);
+    loads.clear();
+    assertThat(settle()).isZero();
+  }
+
+  @Test
+  void unevenLoadsMoveNothingInAQuietCluster() {
+    found(8);
+    IntStream.range(0, 256).forEach(shard -> loads.put(shard, shard < 2 ? 100_000L : 10));
+
+    assertThat(settle()).isZero();
+  }
+
+  private long zonesOf(ClusterMap.Shard shard) {
+    return shard.nodes().stream()
+        .map(node -> map.member(node).orElseThrow().zone())
+        .distinct()
+        .count();
+  }
+
+  private long sent(String name) {
+    return IntStream.range(0, 256)
+        .filter(shard -> map.shards().get(shard).involves(name))
+        .mapToLong(shard -> loads.getOrDefault(shard, 0L))
+        .sum();
+  }
+
   private void found(int nodes) {
     map = ClusterMap.first(IntStream.range(0, nodes).mapToObj(PlannerTest::member).toList(), 60);
   }
@@ -99,7 +173,9 @@ class PlannerTest {
     for (String name : map.names()) {
       boolean up = !dead.contains(name);
       reports.put(
-          name, new Report(up, up ? 0 : MINUTE, map.version(), 1, EVERY_SHARD, Report.Keeper.NONE));
+          name,
+          new Report(
+              up, up ? 0 : MINUTE, map.version(), 1, EVERY_SHARD, Report.Keeper.NONE, loads));
     }
     return reports;
   }

@@ -35,8 +35,9 @@ of range, and one allocation that filled the heap. Frames from agents, the only 
 - **Journal records and manifests** do not count as damage. Setting the store aside is right for a bad disk, but a bug in
   the writer strikes all three copies, and all three would empty themselves.
 - **Peers' messages** are checked for form before anything acts on them. Catching exceptions instead would leave a
-  half-applied message. Their entries are not decoded again, which would triple that cost, so a node that sends malformed
-  entries can still stop its peers.
+  half-applied message. Their entries were at first believed, since checking them on each replica triples that cost,
+  and three findings were excused that way. But the check at intake is about 1% of a node's samples, and one unreadable entry would
+  be journaled and stop both other replicas at every start. They are now checked too.
 
 Two of the new checks were wrong, and the suite caught them: blocks may have more rows than the sealer gives them, and the
 simulated store lets state expire though the real one does not.

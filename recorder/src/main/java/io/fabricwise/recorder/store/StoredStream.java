@@ -216,9 +216,15 @@ final class StoredStream implements StreamLog {
     journalEntriesAfter(length);
   }
 
+  /** Swept state leaves stubs instead. */
+  @Override
+  public boolean canExpire() {
+    return id.kind() != StreamKind.STATE;
+  }
+
   @Override
   public synchronized void skipTo(long seq, long hashThere) {
-    check(id.kind() != StreamKind.STATE, "state does not expire, so %s cannot skip", id);
+    check(canExpire(), "state does not expire, so %s cannot skip", id);
     check(seq >= length && confirmed.length() == length, "%s cannot skip to %s", id, seq);
     expireThrough(seq, hashThere);
     lane.journal().append(JournalRecord.skip(number, seq, hashThere));

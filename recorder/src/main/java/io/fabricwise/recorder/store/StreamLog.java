@@ -92,6 +92,11 @@ public interface StreamLog {
   /** Drops the unconfirmed entries after {@code length}. The mark is already within it. */
   void truncate(long length);
 
+  /** Whether its start can be gone. If not, a peer that says so is not believed. */
+  default boolean canExpire() {
+    return true;
+  }
+
   /**
    * Moves past entries that expired on the peers before this replica could copy them. There is no
    * unconfirmed entry; afterwards the length and the confirmed length are {@code length}.

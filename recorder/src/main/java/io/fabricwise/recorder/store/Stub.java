@@ -40,7 +40,7 @@ public record Stub(long time, long lastSeq, long hash, long floor) {
         record.time(), tuple.number("last_seq"), tuple.number("hash"), tuple.number("floor"));
   }
 
-  static Stub read(byte[] entry) {
+  public static Stub read(byte[] entry) {
     return read(entry, 0, entry.length);
   }
 

@@ -79,7 +79,9 @@ final class Adopter {
     if (log == null) {
       log = replica.create(id, head.getBegan());
     }
-    if (copy.hasHashAfterExpired() && log.confirmed().length() < copy.getFirstSeq() - 1) {
+    if (copy.hasHashAfterExpired()
+        && log.canExpire()
+        && log.confirmed().length() < copy.getFirstSeq() - 1) {
       replica.truncate(log, new Mark(log.confirmed().length(), 0));
       log.skipTo(copy.getFirstSeq() - 1, copy.getHashAfterExpired());
     }

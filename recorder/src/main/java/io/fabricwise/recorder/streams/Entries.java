@@ -11,11 +11,15 @@ import io.fabricwise.model.codec.BlockHeader;
 import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.model.packet.Counts;
 import io.fabricwise.recorder.store.Mark;
+import io.fabricwise.recorder.store.Stub;
 import io.fabricwise.rules.forwarding.Pipeline;
 import io.fabricwise.wire.Batch;
+import java.util.List;
 
 /** What the protocol needs to know about the bytes that it copies. */
 final class Entries {
+  private static final RecordId ANY_ID = new RecordId("peer", 1, 1);
+
   private Entries() {}
 
   /**
@@ -36,12 +40,30 @@ final class Entries {
         yield record.time();
       }
       case COUNTS, PACKETS -> {
-        require(
-            BlockHeader.read(entry).kind() == Wires.kind(batch.getKind()),
-            "malformed block: it belongs in the other stream");
+        checkBlock(Wires.kind(batch.getKind()), entry);
         yield 0;
       }
     };
+  }
+
+  /**
+   * Checks the form of entries that a peer has accepted, which may be stubs. One that could not be
+   * read would stop this node now, and again each time that it replayed its journal.
+   */
+  static void checkCopies(StreamKind kind, List<ByteString> entries) {
+    for (ByteString entry : entries) {
+      byte[] bytes = entry.toByteArray();
+      if (kind != StreamKind.STATE) {
+        checkBlock(kind, bytes);
+      } else if (RecordCodec.decode(ANY_ID, bytes).op() == Op.EXPIRED) {
+        Stub.read(bytes);
+      }
+    }
+  }
+
+  private static void checkBlock(StreamKind kind, byte[] block) {
+    require(
+        BlockHeader.read(block).kind() == kind, "malformed block: it belongs in the other stream");
   }
 
   /** The earliest mark that would claim that all of this entry is already written. */

@@ -6,6 +6,7 @@ import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.codec.Json;
+import io.fabricwise.wire.Batch;
 import io.fabricwise.wire.Kind;
 import io.fabricwise.wire.peer.Copy;
 import io.fabricwise.wire.peer.Head;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Checks the form of a peer's message, so that a malformed one is lost like any other instead of
- * stopping this node. What it says is believed, and its entries were checked where they came in.
+ * stopping this node. What it says is believed.
  */
 final class PeerMessages {
   private static final Logger LOG = LoggerFactory.getLogger(PeerMessages.class);
@@ -60,7 +61,12 @@ final class PeerMessages {
     require(
         proposal.getAgreedCount() == 0 || proposal.getAgreedCount() == proposal.getBatchesCount(),
         "a second round has a hash for each of its batches");
-    proposal.getBatchesList().forEach(BatchCheck::checkHeader);
+    proposal.getBatchesList().forEach(PeerMessages::check);
+  }
+
+  private static void check(Batch batch) {
+    BatchCheck.checkHeader(batch);
+    Entries.checkCopies(Wires.kind(batch.getKind()), batch.getEntriesList());
   }
 
   private static void check(Head head) {
@@ -83,8 +89,9 @@ final class PeerMessages {
     check(copy.getHead());
     require(copy.getRank() != Rank.UNRECOGNIZED, "there is no such rank");
     require(!copy.hasHashAfterExpired() || copy.getFirstSeq() >= 1, "seq starts at 1");
+    Entries.checkCopies(Wires.kind(copy.getHead().getKind()), copy.getEntriesList());
     if (copy.hasTail()) {
-      BatchCheck.checkHeader(copy.getTail());
+      check(copy.getTail());
     }
   }
 }

@@ -3,22 +3,14 @@ package io.fabricwise.recorder.streams.simulation;
 import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.fabricwise.fuzz.FuzzSuite;
 import io.fabricwise.fuzz.Target;
 import io.fabricwise.model.BadInputException;
-import io.fabricwise.model.Op;
-import io.fabricwise.model.RecordId;
-import io.fabricwise.model.StateRecord;
-import io.fabricwise.model.codec.BlockHeader;
-import io.fabricwise.model.codec.RecordCodec;
-import io.fabricwise.wire.Batch;
 import io.fabricwise.wire.Frame;
 import io.fabricwise.wire.FrameReply;
 import io.fabricwise.wire.Kind;
-import io.fabricwise.wire.peer.Copy;
 import io.fabricwise.wire.peer.PeerMessage;
 import java.util.List;
 import java.util.Map;
@@ -67,11 +59,6 @@ class MessageFuzzTest extends FuzzSuite {
    */
   private static void peerMessage(byte[] input) {
     PeerMessage forged = parse(PeerMessage.parser(), input);
-    forged.getPropose().getBatchesList().forEach(MessageFuzzTest::requireSoundEntries);
-    for (Copy copy : forged.getCopies().getCopiesList()) {
-      requireSoundEntries(copy.getTail());
-      requireSoundEntries(copy.getHead().getKind(), copy.getEntriesList());
-    }
     AtomicBoolean sent = new AtomicBoolean();
     try {
       catchUp(
@@ -83,25 +70,6 @@ class MessageFuzzTest extends FuzzSuite {
       // See above.
     } catch (BadInputException uncaught) {
       throw new AssertionError("the node stopped", uncaught);
-    }
-  }
-
-  private static void requireSoundEntries(Batch batch) {
-    requireSoundEntries(batch.getKind(), batch.getEntriesList());
-  }
-
-  /** Entries are checked once, by the node that takes them from the device. */
-  private static void requireSoundEntries(Kind kind, List<ByteString> entries) {
-    for (ByteString entry : entries) {
-      if (kind == Kind.KIND_STATE) {
-        StateRecord record = RecordCodec.decode(new RecordId("any", 1, 1), entry.toByteArray());
-        // Only a sweep makes stubs, and it gives them these fields.
-        if (record.op() == Op.EXPIRED) {
-          Stream.of("last_seq", "hash", "floor").forEach(record.tuple()::number);
-        }
-      } else {
-        BlockHeader.read(entry.toByteArray());
-      }
     }
   }
 

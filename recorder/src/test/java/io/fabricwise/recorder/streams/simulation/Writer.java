@@ -94,7 +94,11 @@ final class Writer {
     } else if (refusal.getWhy() == Refusal.Why.WHY_BUSY
         || refusal.getWhy() == Refusal.Why.WHY_HOLE) {
       sent = acknowledged;
-    } else if (contested || (stopped && claims && !batch.getClaimed())) {
+    } else if (contested
+        || (stopped
+            && claims
+            && !batch.getClaimed()
+            && refusal.getWhy() == Refusal.Why.WHY_SUPERSEDED)) {
       stopped = true;
       refused = true;
     } else {

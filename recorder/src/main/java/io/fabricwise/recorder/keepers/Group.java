@@ -153,6 +153,13 @@ final class Group implements AutoCloseable {
         .toList();
   }
 
+  /** Those before a change that is under way. Until it ends, a leader needs most of them too. */
+  List<String> formerKeepers() {
+    return division.getRaftConf().getPreviousPeers().stream()
+        .map(peer -> peer.getId().toString())
+        .toList();
+  }
+
   boolean isRegrouping() {
     return !regrouping.isDone();
   }

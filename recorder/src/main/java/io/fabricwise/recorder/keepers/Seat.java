@@ -106,9 +106,15 @@ final class Seat implements AutoCloseable {
         summoned = true;
       }
     } else if (System.nanoTime() - hopefulAtNanos > GIVE_UP_AFTER_NANOS
-        && (group == null ? !summoned : Roster.hasLostMost(group.keepers(), reports))) {
+        && (group == null ? !summoned : canNeverElect(group, reports))) {
       renounce();
     }
+  }
+
+  private static boolean canNeverElect(Group group, Map<String, Report> reports) {
+    List<String> former = group.formerKeepers();
+    return Roster.hasLostMost(group.keepers(), reports)
+        || (!former.isEmpty() && Roster.hasLostMost(former, reports));
   }
 
   private void renounce() throws IOException {

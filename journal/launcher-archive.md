@@ -11,7 +11,11 @@ command that exits with its HTTP threads alive seems open to the same race.
 The archive is now made from the class list of a rehearsal that runs a node, records a history and asks
 about it. A user's command, and the nodes that it starts, only read it.
 
-It cannot be shipped, because it fits one exact JVM. Nor can an installed copy write beside its jars. So
+JDK 25's ahead-of-time cache was tried in its place, and was no faster: `why` took 1.28 s against 1.37, and 1.36 against 1.16
+with the first compiler alone (single runs, at a load average of 30). Short commands now use that compiler alone. What remains is
+picocli's reflection (a third), Jackson's (a quarter) and the TLS handshake, so the aim of half a second is missed.
+
+The archive cannot be shipped, because it fits one exact JVM. Nor can an installed copy write beside its jars. So
 both launchers make it before the first command, the installed one in the user's cache, under a name
 that changes with the JVM and the build. Making it in the background would hide the wait, but leave a
 JVM running after a command has returned. `serve` never waits for it.

@@ -1,0 +1,67 @@
+# Making a question cheap
+
+## The problem
+
+At Tallgrass's size the first run on a fairly quiet machine kept up until questions began, and then fell behind.
+A storm is 3.4% of that scenario's questions, so it alone sets the slowest 1%, and it arrives at 350 a second.
+
+To see why a question cost so much, five stored replicas of the 6,000-switch fabric were opened in one process, with the real
+codec between them and no network. It asked 460 of the scenario's questions in turn, printed every call to the history,
+and hashed the answers. The hashes stayed the same through every change below. The machine was a 32-core AMD EPYC virtual
+machine at a load average of 25 to 160, so times are noisy by a factor of two. Bytes allocated and round trips are not.
+
+| Question | CPU before | After | Allocated before | After | Calls to peers before | After, first time | After, again |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Healthy | 18 to 25 ms | 9 to 10 ms | 19 MB | 9 MB | 27 | 22 | 14 |
+| Discard route | 24 ms | 7 to 8 ms | 23 MB | 8 MB | 28 | 11 | 1 |
+| ACL deny | 25 to 29 ms | 9 to 12 ms | 31 MB | 12 MB | 35 | 19 | 2 |
+| Deleted announcement | 34 to 42 ms | 13 to 15 ms | 51 MB | 16 MB | 48 | 21 | 3 |
+| One spine without its route (the storm) | 36 to 47 ms | 9 to 12 ms | 50 MB | 13 MB | 38 | 23 | 2 |
+
+"After" is with the incident already asked about on that node, except in the column that says otherwise. Live nodes took
+about twice these times in their first minute.
+
+## Reads
+
+A trace reads six things on each of 176 spines. Two are tables that a spine never had, three hardly ever change, and only
+the routes are busy. The store was 45% of the samples.
+
+| Option | Outcome |
+|---|---|
+| One read for each switch, which returns all that forwarding may need | A second copy of the pipeline, in the store. Not built |
+| Mirror whole quiet tables at the asker | An aggregation switch has 5,000 members, so 448 of them are about 900 MB, and a first question would load 40,000 records. Not built |
+| Keep each select under the time when its relation last changed | Built. Every reply carries those times, about 30 bytes a device, so the one read of the routes validates the other five. Nothing is invalidated |
+| Keep busy selects too, for their own window, read 2 s wider | Built on top, as the same cache. It took the storm from 23 calls to 2 |
+| Let diagnosis see at once what is cached, and skip the batch | It would spare reruns. But the order of its work would then depend on the cache, and with it what counts against a limit. Refused, for `deterministic` |
+
+The last-change times replaced the index's set of relations, and cost one small map for each stream.
+
+A unary gRPC call for each batch cost as much as a quarter of all the question's samples on the client side alone, mostly in flushes and
+wake-ups. Reads now share one lasting call to each peer. That change was not timed by itself.
+
+## Tracing
+
+- The spines of a plane hold the same entries under different ids. A switch now compares what it holds with the last switch whose rules
+  were run, and takes over its decisions if they agree. The rules fell from 14% of the samples to 6%, and comparing took 5%.
+  I had expected most of the 14.
+- A withdrawal reaches 186 switches one by one, and each arrival was traced with fresh maps. The tracer now keeps its graph as
+  objects. That took the deleted announcement from 43 MB to 23.
+
+## Wrong guesses
+
+- Compact object headers cut allocation by a tenth, and the time not at all.
+- More rounds of warm-up changed nothing after about 1,400 questions.
+- ZGC on the recorders was to remove the pauses. On a machine that was short of CPU, three alternating runs carried the same load with either
+  collector and none finished, so it showed nothing about waits. G1 stays.
+- Raising a run's priority did not shield it from other work on the machine, and two profiles were wasted on that.
+
+## What is left
+
+The profile is flat, and mostly cache misses. Half of a healthy question is the way back. A route that an undo restores is derived again on
+each of 186 switches. A rule that picks switches by pattern scans all 6,000. Each is a tenth to a third of its kind of question.
+
+## Clients
+
+Over HTTP/1.1 each waiting question opened a connection. In overload the handshakes were a fifth of the network threads, which also carry
+ingest. HTTP/2 would end that, but a connection to a machine that lost power would then hang every request on it. The client instead
+keeps at most 32 requests open to a node.

@@ -65,8 +65,26 @@ The next round fixed those seven or made them incomplete ([transients](transient
 Ordinary sweeps found little, and biased ones found more for the same CPU: decoys that are all failures, bugs that all end,
 and asking about every pair instead of one.
 
-The 2,000 from 20000000 then gave none wrong, at the first attempt, and are the published table. At the rate seen in development
-that needed some luck, so I ran the next 4,000 as well, and publish their one wrong answer beside it.
+The 2,000 from 20000000 then gave none wrong, at the first attempt. At the rate seen in development
+that needed some luck, so I ran the next 4,000 as well. With the known wrong answers then fixed, a last run took new seeds.
+
+| Seeds from | Incidents | Commit | Right | Unconfirmed | Incomplete | Wrong |
+|---|---|---|---|---|---|---|
+| 20000000 | 2,000 | `a9c67b0` | 1,994 | 1 | 5 | 0 |
+| 20002000 | 4,000 | `a9c67b0` | 3,995 | 0 | 4 | 1 |
+| 40000000, published | 2,000 | `382f105` | 1,996 | 0 | 3 | 1 |
+
+The last run's wrong answer is again a bug that changed no record. The fixes were each for one seed in thousands, so these
+totals cannot show them; `HardSeedsTest` does. The lists from 21000000 gave 194 exact, 5 incomplete and 1 wrong, where a
+virtual IP made a permit look too narrow. With that fixed, those from 41000000 gave 197, 2 and 1, and are published.
+
+With records withheld, 3 of 1,950 answers named an app beside the withheld switch. I guessed that a silent switch
+looked like a rule that had not run, and a fix for that changed nothing. The packets ended at the unreadable switch, so no
+undo worked, and the fallback for a search without a cause named every app known to be broken.
+
+Seed 16009969 was the oracle's gap. It let an answer name a removed steering line only if putting it back ended the loss alone,
+though the reason, that nothing says whether it was a repair, holds within a set too. It now checks by a rerun that the
+line can replace one undo of a smallest set.
 
 Two misses were the oracle's. With instant convergence it saw spells of 10 and 62 ms that lay wholly inside the real convergence
 of a failure, which the scenario format does not score. The judge now accepts either answer there, and prints when it has. The

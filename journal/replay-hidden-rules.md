@@ -69,10 +69,18 @@ A dormant bug is blamed on the version under which it first shows. An earlier ve
 doubting that would make every such bug incomplete in an app with two deploys. It is doubted only when the
 later version declared its changes and the earlier one did not.
 
-Three wrong answers have other reasons, and are not fixed. In seed 13023501 the hidden rule writes to a
-dead switch where its text does not. In 13003001 an undo revives a switch whose link failed 19 ms earlier,
-and replay takes the loss there for a transient. In 13004593 a lifted shutdown is missed as a joint cause
-at a full table.
+Could such answers at least stop saying confirmed? The test would be a replay that counts on a rule whose app was
+since deployed and declared no change. It catches three of the four known seeds (not 16003870, deployed before the
+loss), and also 50 of 500 mixed incidents, none of which was answered wrongly. A flag that is false for one
+answer in ten, to warn of one in 2,000, says nothing, so `confirmed` stays and the limit is stated.
+
+Three nearby cases could be decided or doubted:
+
+| Seed | What the record held | Change |
+|---|---|---|
+| 13023501 | The rule dropped its only entry on a living switch, and wrote to a dead one | The audit also samples entries that the replayed packets look up. A broken rule that kept none is doubted on a revived switch |
+| 7230, pair 0 to 4 | Two bugs on one key, the first rolled back | Undoing the second no longer uncovers the first |
+| A bug with a time window | Its tuple came and went, and the route that came back met a full table | Once a full table is involved, replaced ancestors are judged at their own time |
 
 ## Full tables
 
@@ -84,3 +92,10 @@ These were a larger source of wrong answers: 7 of 500 incidents of that kind, an
 - One change is several records. Judged between two of them, a route met half-updated next hops: 4 of
   2,000 in `RandomCausesTest`, whose records are a microsecond apart. The generator, whose are simultaneous,
   never showed it. Records within 0.5 ms now count as one change.
+- A table was looked at only on switches whose routes differ in the replay. In seed 20002567 the route ends up as
+  recorded, but would have moved during a link failure and been refused. Looking on every switch would add a read
+  for each to every question, so it is done where the undo reaches a route's inputs. A moved announcement now pays
+  what a deleted one did.
+
+Seed 13004593 looked like one more, and was not: replay had it right. Of two steering lines lifted during the loss,
+only the later was named, by a rule meant for those lifted before it.

@@ -119,6 +119,7 @@ final class Reruns {
    */
   boolean isWithinConvergence(Span spell, List<String> causes) {
     return failures()
+        .filter(failure -> failure.at() <= spell.from())
         .filter(failure -> failure.at() == spell.from() || causes.contains(failure.id()))
         .anyMatch(
             failure -> (spell.to() - failure.at()) * 1000 < scenario.fabric().convergeMillis());

@@ -8,6 +8,7 @@ import io.fabricwise.model.answer.CauseRelation;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.history.History;
 import io.fabricwise.simulator.generator.Judge.Grade;
+import io.fabricwise.simulator.scenario.Span;
 import java.util.EnumSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,15 @@ class GeneratorTest {
     assertThat(Survey.run(seed, 1, EnumSet.allOf(Kind.class), GeneratorTest::why).misses())
         .as(story)
         .isEmpty();
+  }
+
+  @Test
+  void aLateFailureDoesNotExcuseTheLossBeforeIt() {
+    // Its c9 is a link failure at 2.513 s, and routing has 250 ms.
+    Reruns reruns = Generated.of(13003001).oracle().reruns();
+
+    assertThat(reruns.isWithinConvergence(new Span(2.513, 2.6), List.of("c9"))).isTrue();
+    assertThat(reruns.isWithinConvergence(new Span(1, 2.6), List.of("c9"))).isFalse();
   }
 
   @Test

@@ -47,6 +47,11 @@ final class FlowColumns {
   private static final int CHOICES = 5;
   private static final int HOP_FIELDS = 6;
 
+  // A staged switch: its number of choices, this flag, and unless that is set, three numbers of
+  // SMALL bits and its name's last, which has three bits more.
+  private static final int LARGE = 16;
+  private static final int SMALL = 12;
+
   private static final int TIERS = 8;
   private static final int RECENT_STEMS = 64;
   private static final Outcome[] OUTCOMES = Outcome.values();
@@ -104,12 +109,8 @@ final class FlowColumns {
     for (int i = 0; i < length; i++) {
       NumberedName name = flow.device(i);
       int choices = flow.choices(i);
-      staged.number(indexOf(name.stem()));
-      staged.number(name.major());
-      staged.number(name.minor());
-      staged.number(flow.incarnation(i));
+      stageSwitch(indexOf(name.stem()), name, flow.incarnation(i), choices, staged);
       staged.number(flow.template(i));
-      staged.put(choices, 4);
       for (int j = 0; j < choices; j++) {
         staged.number(flow.choice(i, j));
       }
@@ -117,6 +118,33 @@ final class FlowColumns {
     }
     flows++;
     hops += length;
+  }
+
+  /** The usual switch is four small numbers, which take one step to write and to read. */
+  private static void stageSwitch(
+      long stem, NumberedName name, long incarnation, int choices, Bits.Out staged) {
+    if ((stem | name.major() | name.minor() >>> 3 | incarnation) >>> SMALL == 0) {
+      long numbers =
+          stem | name.major() << SMALL | incarnation << 2 * SMALL | name.minor() << 3 * SMALL;
+      staged.put(numbers << 5 | choices, Bits.WORD);
+    } else {
+      staged.put(LARGE | choices, Bits.WORD);
+      staged.number(stem);
+      staged.number(name.major());
+      staged.number(incarnation);
+      staged.number(name.minor());
+    }
+  }
+
+  private static void unstageSwitch(Bits.In in, long[] row) {
+    long word = in.get(Bits.WORD);
+    boolean small = (word & LARGE) == 0;
+    int mask = (1 << SMALL) - 1;
+    row[CHOICES] = word & (LARGE - 1);
+    row[STEM] = small ? word >>> 5 & mask : in.number();
+    row[MAJOR] = small ? word >>> (5 + SMALL) & mask : in.number();
+    row[INCARNATION] = small ? word >>> (5 + 2 * SMALL) & mask : in.number();
+    row[MINOR] = small ? word >>> (5 + 3 * SMALL) : in.number();
   }
 
   @SuppressWarnings("ReferenceEquality") // Stems are interned.
@@ -175,10 +203,8 @@ final class FlowColumns {
     void unstage(Bits.In in) {
       int length = unstageHeader(in, row, scratch);
       for (int i = 0; i < length; i++) {
-        for (int field = STEM; field <= TEMPLATE; field++) {
-          row[field] = in.number();
-        }
-        row[CHOICES] = in.get(4);
+        unstageSwitch(in, row);
+        row[TEMPLATE] = in.number();
         for (int j = 0; j < mostChoices; j++) {
           row[HOP_FIELDS + j] = j < row[CHOICES] ? in.number() : 0;
         }

@@ -4,6 +4,9 @@ import java.util.Arrays;
 
 /** A sequence of rows of numbers, in which a row that repeats is stored once. */
 final class RowTable {
+  /** Every row has this many, and a loop of a fixed length is unrolled. */
+  private static final int FIRST_FIELDS = 6;
+
   private final Column isNew = new Column();
   private final Column repeats = new Column();
   private long[] rows = new long[256];
@@ -34,7 +37,10 @@ final class RowTable {
 
   private int slotOf(long[] row, int start) {
     long hash = 0;
-    for (int i = 0; i < width; i++) {
+    for (int i = 0; i < FIRST_FIELDS; i++) {
+      hash = Long.rotateLeft(hash, 13) + row[start + i];
+    }
+    for (int i = FIRST_FIELDS; i < width; i++) {
       hash = Long.rotateLeft(hash, 13) + row[start + i];
     }
     hash = (hash ^ hash >>> 32) * 0x9E3779B97F4A7C15L;
@@ -46,11 +52,7 @@ final class RowTable {
   }
 
   private boolean holds(int index, long[] row, int start) {
-    long differs = 0;
-    for (int i = 0; i < width; i++) {
-      differs |= rows[index * width + i] ^ row[start + i];
-    }
-    return differs == 0;
+    return Arrays.equals(rows, index * width, (index + 1) * width, row, start, start + width);
   }
 
   void add(long[] row) {

@@ -93,10 +93,10 @@ final class ClassCache {
    * Remembers a class that takes this pass, or another member of the group, under each of its
    * racks.
    */
-  void learn(HeaderSpace part, Pass pass, @Nullable Group group) {
+  void learn(HeaderSpace part, Pass pass, @Nullable Group group, boolean renewable) {
     int first = Addresses.rackOf(part.dst().v4Address());
     for (int rack = first; rack < Math.min(racks, first + racksIn(part.dst())); rack++) {
-      learn(rack, part, pass, group);
+      learn(rack, part, pass, group, renewable);
     }
   }
 
@@ -104,7 +104,8 @@ final class ClassCache {
     return 1 << Math.max(0, PrefixTable.RACK_LENGTH - prefix.length());
   }
 
-  private void learn(int rack, HeaderSpace part, Pass pass, @Nullable Group group) {
+  private void learn(
+      int rack, HeaderSpace part, Pass pass, @Nullable Group group, boolean renewable) {
     int src = part.src().v4Address();
     int dst = part.dst().v4Address();
     Ports ports = part.ports().equals(Ports.all()) ? null : part.ports();
@@ -113,7 +114,7 @@ final class ClassCache {
         && pass.rewrittenTo() == null
         && part.src().length() == 0
         && part.dst().length() <= PrefixTable.RACK_LENGTH
-        && plain.learn(rack, pass.hop().template(), group)) {
+        && plain.learn(rack, pass.hop().template(), group, renewable)) {
       return;
     }
     for (Known known = others.get(rack); known != null; known = known.next) {
@@ -144,15 +145,26 @@ final class ClassCache {
 
   /** An entry for this destination has changed; null is one that overlaps no rack. */
   void retire(@Nullable Prefix dst) {
-    if (!rewritten.isEmpty()) {
-      rewritten.stream().forEach(others::remove);
-      rewritten.clear();
-    }
+    retireRewritten();
     if (dst != null && dst.length() <= 8) {
       retire(0, racks);
     } else if (dst != null) {
       int first = Addresses.rackOf(dst.v4Address());
       retire(first, first + racksIn(dst));
+    }
+  }
+
+  /** Likewise, for a change that leaves the rack's plain class its way, but not its template. */
+  void suspend(int rack) {
+    retireRewritten();
+    others.remove(rack);
+    plain.suspend(rack);
+  }
+
+  private void retireRewritten() {
+    if (!rewritten.isEmpty()) {
+      rewritten.stream().forEach(others::remove);
+      rewritten.clear();
     }
   }
 

@@ -15,7 +15,8 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
  * <ul>
  *   <li>its head: the templates' incarnation and where the racks begin; then, for each port that
  *       the rules have sent on, its link's seq and its neighbour;
- *   <li>for each rack, its template's seq and where its group lies, or 0;
+ *   <li>for each rack, its template's seq and where its group lies, or 0. A class that is {@link
+ *       #suspend suspended} has no seq;
  *   <li>copies of the groups' {@link Group#slots}.
  * </ul>
  *
@@ -29,6 +30,8 @@ final class ClassTable {
   private static final int SIZE_BITS = 10;
   private static final int MOST_MEMBERS = (1 << SIZE_BITS) - 1;
   private static final int MOST_CELLS = 1 << (Integer.SIZE - 1 - SIZE_BITS);
+  private static final int PLACE = Integer.MAX_VALUE;
+  private static final long RENEWABLE = 1L << 31;
   private static final int GROWTH = 512;
 
   /** Every switch's array, by its number, so that a hop need not go by way of the switch. */
@@ -75,8 +78,8 @@ final class ClassTable {
     }
 
     private static long slotOf(long[] cells, long known, int hash) {
-      int place = (int) known;
-      return place == 0
+      int place = (int) known & PLACE;
+      return known >>> 32 == 0
           ? 0
           : cells[(place >>> SIZE_BITS) + Math.floorMod(hash, place & MOST_MEMBERS)];
     }
@@ -119,7 +122,7 @@ final class ClassTable {
   }
 
   /** Returns false if the class does not fit the table's fields. */
-  boolean learn(int rack, RecordId template, Group group) {
+  boolean learn(int rack, RecordId template, Group group, boolean renewable) {
     long[] slots = group.slots();
     if (slots.length > MOST_MEMBERS || template.seq() >>> 32 != 0) {
       return false;
@@ -138,7 +141,8 @@ final class ClassTable {
       group.placedIn = generation;
       end += slots.length;
     }
-    CELL.setRelease(cells, firstRack + rack, template.seq() << 32 | group.place);
+    CELL.setRelease(
+        cells, firstRack + rack, template.seq() << 32 | (renewable ? RENEWABLE : 0) | group.place);
     return true;
   }
 
@@ -157,6 +161,30 @@ final class ClassTable {
     all.tables.set(number, newest);
   }
 
+  private long classOf(int rack) {
+    return isEmpty(cells) || rack < 0 || rack >= all.racks ? 0 : cells[firstRack + rack];
+  }
+
+  /** Whether the rack has a class that may be suspended. */
+  boolean isRenewable(int rack) {
+    return (classOf(rack) & RENEWABLE) != 0;
+  }
+
+  /** Takes a renewable class out of use until it has a new template. It keeps its group. */
+  void suspend(int rack) {
+    CELL.setRelease(cells, firstRack + rack, classOf(rack) & (RENEWABLE | PLACE));
+  }
+
+  boolean isSuspended(int rack) {
+    return isRenewable(rack) && classOf(rack) >>> 32 == 0;
+  }
+
+  void renew(int rack, RecordId template) {
+    if (template.seq() >>> 32 == 0 && template.incarnation() == Group.seq(cells[0])) {
+      CELL.setRelease(cells, firstRack + rack, template.seq() << 32 | classOf(rack));
+    }
+  }
+
   void retire(int rack) {
     if (!isEmpty(cells)) {
       CELL.setRelease(cells, firstRack + rack, 0L);
@@ -168,7 +196,7 @@ final class ClassTable {
     if (group.placedIn == generation) {
       group.placedIn = 0;
       for (int rack = 0; rack < all.racks; rack++) {
-        if ((int) cells[firstRack + rack] == group.place) {
+        if ((cells[firstRack + rack] & PLACE) == group.place) {
           retire(rack);
         }
       }

@@ -1,5 +1,6 @@
 package io.fabricwise.simulator.dataplane;
 
+import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Tuple;
@@ -105,11 +106,15 @@ final class EntryTables {
         Entry entry = few(relation).get(key.iterator().next());
         return entry == null ? List.of() : List.of(entry);
       }
-      List<Entry> found = new ArrayList<>(2);
-      bulk.overlapping(
-          relation, filter.overlapping().get("dst"), (tuple, seq) -> found.add(entry(tuple, seq)));
-      return found;
+      return overlapping(relation, filter.overlapping().get("dst"));
     };
+  }
+
+  /** At least the entries whose {@code dst} overlaps the prefix, of a relation that has many. */
+  List<Entry> overlapping(String relation, @Nullable Prefix dst) {
+    List<Entry> found = new ArrayList<>(2);
+    bulk.overlapping(relation, dst, (tuple, seq) -> found.add(entry(tuple, seq)));
+    return found;
   }
 
   private Entry entry(Tuple tuple, long seq) {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A switch: tables that record their changes, and the forwarding rules behind a cache. */
 final class Switch implements SwitchTables {
+  private static final int NO_RACK = -1;
 
   private final Fabric fabric;
   private final Reporter reporter;
@@ -33,6 +34,9 @@ final class Switch implements SwitchTables {
   private final ClassCache classes;
   private volatile boolean on = true;
   private long changes;
+
+  /** What the templates of renewable classes say: the first way that matched one route alone. */
+  private @Nullable Tuple usualWay;
 
   /** Keeps the compiler from dropping the reads that only fill the cache. */
   @SuppressWarnings("unused")
@@ -90,6 +94,8 @@ final class Switch implements SwitchTables {
     changes++;
     Group group = EntryTables.isMember(tuple) ? tables.group(tuple.get("group")) : null;
     boolean wasEmpty = group != null && group.slots().length == 0;
+    Prefix dst = PrefixTable.rackDestination(tuple);
+    int reissuedFor = adds && dst != null ? rackReissued(tuple, dst) : NO_RACK;
     if (adds) {
       tables.put(tuple, id);
     } else {
@@ -103,10 +109,28 @@ final class Switch implements SwitchTables {
       plain.retire(group);
     } else if (EntryTables.isWiring(tuple.relation())) {
       classes.retireAll();
+    } else if (reissuedFor != NO_RACK) {
+      classes.suspend(reissuedFor);
     } else {
-      classes.retire(PrefixTable.rackDestination(tuple));
+      classes.retire(dst);
     }
     return id;
+  }
+
+  /** The rack of a route that replaces one which the rules cannot tell from it. */
+  private int rackReissued(Tuple tuple, Prefix dst) {
+    int rack = Addresses.rackOf(dst.v4Address());
+    return dst.length() == PrefixTable.RACK_LENGTH
+            && isRoute(tuple)
+            && plain.isRenewable(rack)
+            && tables.sameKey(tuple) instanceof Tuple old
+            && Pipeline.standard().forwardsAlike(old, tuple)
+        ? rack
+        : NO_RACK;
+  }
+
+  private static boolean isRoute(Tuple tuple) {
+    return tuple.relation().equals(Relations.ROUTE);
   }
 
   @Override
@@ -142,28 +166,54 @@ final class Switch implements SwitchTables {
    * state, so only a change or a crash retires a template.
    */
   Pass pass(int src, int dst, int port, int hash) {
+    Pass known = passPlain(dst, hash);
+    return known != null ? known : passUnplain(src, dst, port, hash);
+  }
+
+  private @Nullable Pass passPlain(int dst, int hash) {
     var path = new Path();
     int next = allPlain.cross(number, dst, hash, path);
     if (next == ClassTable.UNKNOWN) {
-      return passUnplain(src, dst, port, hash);
+      return null;
     }
     var template = new RecordId(reporter.name(), path.incarnation(0), path.template(0));
     return new Pass(
         new Hop(template, List.of(path.choice(0, 0), path.choice(0, 1))), null, next, null);
   }
 
-  /** Likewise, for a caller that has looked among the plain classes itself. */
+  /** As {@link #pass}, for a caller that has looked among the plain classes itself. */
   Pass passUnplain(int src, int dst, int port, int hash) {
     Pass known = classes.find(src, dst, port, hash);
-    return known != null ? known : runRules(src, dst, port, hash);
+    return known != null ? known : decide(src, dst, port, hash);
   }
 
-  private synchronized Pass runRules(int src, int dst, int port, int hash) {
+  private synchronized Pass decide(int src, int dst, int port, int hash) {
+    Pass renewed = renew(Addresses.rackOf(dst)) ? passPlain(dst, hash) : null;
+    return renewed != null ? renewed : runRules(src, dst, port, hash);
+  }
+
+  /**
+   * Gives a suspended class its new template. The rules would go the same way as before, which
+   * matched one route; if the rack has only one, that is it.
+   */
+  private boolean renew(int rack) {
+    if (!plain.isSuspended(rack)) {
+      return false;
+    }
+    List<Entry> routes = tables.overlapping(Relations.ROUTE, Addresses.rack(rack));
+    if (routes.size() != 1) {
+      return false;
+    }
+    plain.renew(rack, reporter.device().template(requireNonNull(usualWay), ids(routes)));
+    return true;
+  }
+
+  private Pass runRules(int src, int dst, int port, int hash) {
     var packet = new HeaderSpace(Prefix.v4(src, 32), Prefix.v4(dst, 32), new Ports.One(port));
     Tables view = tables.forFlow(hash);
     Decision decision = widened(decideClass(packet, PrefixTable.RACK_LENGTH, view), packet, view);
-    RecordId template =
-        reporter.device().template(Templates.describe(decision), ids(decision.matched()));
+    Tuple way = Templates.describe(decision);
+    RecordId template = reporter.device().template(way, ids(decision.matched()));
     List<Long> choices = ids(decision.choices()).stream().map(RecordId::seq).toList();
     Prefix leaving = decision.leaving().dst();
     var pass =
@@ -175,7 +225,7 @@ final class Switch implements SwitchTables {
                 : Fabric.NONE,
             leaving.equals(decision.part().dst()) ? null : leaving);
     if (on && classes.holds(Addresses.rackOf(dst))) {
-      learn(decision, pass);
+      learn(decision, way, pass);
     }
     return pass;
   }
@@ -186,10 +236,7 @@ final class Switch implements SwitchTables {
    */
   private Decision widened(Decision inRack, HeaderSpace packet, Tables view) {
     for (Entry entry : inRack.matched()) {
-      int length =
-          entry.tuple().relation().equals(Relations.ROUTE)
-              ? entry.tuple().prefix("dst").length()
-              : 0;
+      int length = isRoute(entry.tuple()) ? entry.tuple().prefix("dst").length() : 0;
       if (length >= PrefixTable.WIDEST_LOOKUP
           && length < PrefixTable.RACK_LENGTH
           && inRack.leaving().equals(inRack.part())) {
@@ -215,13 +262,20 @@ final class Switch implements SwitchTables {
     }
   }
 
-  private void learn(Decision decision, Pass pass) {
+  private void learn(Decision decision, Tuple way, Pass pass) {
     Tuple member = decision.choices().isEmpty() ? null : decision.choices().getFirst().tuple();
     if (member == null || !EntryTables.isMember(member)) {
-      classes.learn(decision.part(), pass, null);
+      classes.learn(decision.part(), pass, null, false);
     } else if (pass.outcome() == null) {
       // A dead member has a template of its own, so its flows always run the rules.
-      classes.learn(decision.part(), pass, tables.group(member.get("group")));
+      boolean oneRoute =
+          decision.matched().size() == 1 && isRoute(decision.matched().getFirst().tuple());
+      usualWay = usualWay == null && oneRoute ? way : usualWay;
+      classes.learn(
+          decision.part(),
+          pass,
+          tables.group(member.get("group")),
+          oneRoute && way.equals(usualWay));
       plain.learnExit(
           pass.hop().template(),
           tables.port(member.get("next")),

@@ -96,6 +96,23 @@ class TrafficTest {
   }
 
   @Test
+  void aReadoutAddsToTheSameRowsAsSingleCalls() {
+    var counters = new Readout().sent(PAIR, 100).transit(8, 1, 1);
+    tor.count(START, counters.clear().sent(PAIR, 3).sent(PAIR, 2).transit(7, 9, 5));
+    tor.sent(START + 20, PAIR, 2);
+    flushAt(START + 2 * Times.SECOND);
+
+    assertThat(Samples.traffic(history, "tor-903").items())
+        .containsExactly(new Counts.PairRow(START, START + Times.SECOND, PAIR, null, 7, null));
+    assertThat(history.read(new Read.Transit("tor-903", 7, START, START)).items())
+        .containsExactly(new Counts.TransitRow(START, START + Times.SECOND, 7, 9, 5));
+    assertThat(history.read(new Read.Transit("tor-903", 8, START, START)).items()).isEmpty();
+    assertThatThrownBy(() -> counters.sent(PAIR, -1)).isInstanceOf(BadInputException.class);
+    assertThatThrownBy(() -> counters.transit(Counts.BUCKETS, 1, 1))
+        .isInstanceOf(BadInputException.class);
+  }
+
+  @Test
   void theWatermarkKeepsAnIntervalOpenAndWithoutItLateCountsAreAGap() {
     watermark.set(START);
     flushAt(START + Times.MINUTE);

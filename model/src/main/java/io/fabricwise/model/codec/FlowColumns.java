@@ -125,7 +125,7 @@ final class FlowColumns {
       long stem, NumberedName name, long incarnation, int choices, Bits.Out staged) {
     if ((stem | name.major() | name.minor() >>> 3 | incarnation) >>> SMALL == 0) {
       long numbers =
-          stem | name.major() << SMALL | incarnation << 2 * SMALL | name.minor() << 3 * SMALL;
+          stem | name.major() << SMALL | incarnation << (2 * SMALL) | name.minor() << (3 * SMALL);
       staged.put(numbers << 5 | choices, Bits.WORD);
     } else {
       staged.put(LARGE | choices, Bits.WORD);

@@ -52,7 +52,14 @@ final class RowTable {
   }
 
   private boolean holds(int index, long[] row, int start) {
-    return Arrays.equals(rows, index * width, (index + 1) * width, row, start, start + width);
+    long differs = 0;
+    for (int i = 0; i < FIRST_FIELDS; i++) {
+      differs |= rows[index * width + i] ^ row[start + i];
+    }
+    for (int i = FIRST_FIELDS; i < width; i++) {
+      differs |= rows[index * width + i] ^ row[start + i];
+    }
+    return differs == 0;
   }
 
   void add(long[] row) {

@@ -37,20 +37,22 @@ final class ClassTable {
   /** Every switch's array, by its number, so that a hop need not go by way of the switch. */
   static final class All {
     private final AtomicReferenceArray<long[]> tables;
+    private final int[] firstRacks;
     private final int racks;
 
     All(int switches, int racks) {
       long[][] empty = new long[switches][];
       Arrays.fill(empty, EMPTY);
       this.tables = new AtomicReferenceArray<>(empty);
+      this.firstRacks = new int[switches];
       this.racks = racks;
     }
 
     /** Adds the switch's hop to the path and returns the next switch, or else {@link #UNKNOWN}. */
     int cross(int number, int dst, int hash, Path path) {
       long[] cells = tables.get(number);
-      long known = classOf(cells, dst);
-      long slot = slotOf(cells, known, hash);
+      long known = isEmpty(cells) ? 0 : read(cells, classIndex(number, dst));
+      long slot = read(cells, slotIndex(known, hash));
       long exit = exitOf(cells, slot);
       if (exit == 0) {
         return UNKNOWN;
@@ -59,29 +61,16 @@ final class ClassTable {
       return Group.low(exit);
     }
 
-    /** The first read of {@link #cross}, to bring it into the cache. */
-    long touchClass(int number, int dst) {
-      return classOf(tables.get(number), dst);
-    }
-
-    /** Likewise the second. */
-    long touchMember(int number, int dst, int hash) {
-      long[] cells = tables.get(number);
-      return slotOf(cells, classOf(cells, dst), hash);
-    }
-
-    private long classOf(long[] cells, int dst) {
+    /** Where a switch has the class of a destination, or 0. */
+    int classIndex(int number, int dst) {
       int rack = Addresses.rackOf(dst);
-      return isEmpty(cells) || rack < 0 || rack >= racks
-          ? 0
-          : (long) CELL.getAcquire(cells, Group.low(cells[0]) + rack);
+      return rack < 0 || rack >= racks ? 0 : firstRacks[number] + rack;
     }
 
-    private static long slotOf(long[] cells, long known, int hash) {
-      int place = (int) known & PLACE;
-      return known >>> 32 == 0
-          ? 0
-          : cells[(place >>> SIZE_BITS) + Math.floorMod(hash, place & MOST_MEMBERS)];
+    /** Any cell, or 0 if there is none. */
+    long peek(int number, int index) {
+      long[] cells = tables.get(number);
+      return index < cells.length ? cells[index] : 0;
     }
   }
 
@@ -98,15 +87,33 @@ final class ClassTable {
     this.all = all;
     this.number = number;
     this.firstRack = 1 + ports;
+    all.firstRacks[number] = firstRack;
   }
 
   private static boolean isEmpty(long[] cells) {
     return cells[0] == 0;
   }
 
+  /** Index 0 stands for none. */
+  private static long read(long[] cells, int index) {
+    return index == 0 ? 0 : (long) CELL.getAcquire(cells, index);
+  }
+
+  /** Where a class has the member that a hash picks, or 0. */
+  static int slotIndex(long known, int hash) {
+    int place = (int) known & PLACE;
+    int members = place & MOST_MEMBERS;
+    return known >>> 32 == 0 || members == 0
+        ? 0
+        : (place >>> SIZE_BITS) + Math.floorMod(hash, members);
+  }
+
+  static int exitIndex(long slot) {
+    return slot == 0 ? 0 : 1 + Group.low(slot);
+  }
+
   private static long exitOf(long[] cells, long slot) {
-    int at = 1 + Group.low(slot);
-    return slot == 0 || at >= Group.low(cells[0]) ? 0 : (long) CELL.getAcquire(cells, at);
+    return exitIndex(slot) < Group.low(cells[0]) ? read(cells, exitIndex(slot)) : 0;
   }
 
   /** The link's seq and the neighbour for a group's slot, or 0 if the rules have not sent there. */

@@ -49,10 +49,6 @@ final class Journey implements FlowView {
   private int rewrittenDst;
   private int outcome;
 
-  /** Keeps the compiler from dropping the reads that only fill the cache. */
-  @SuppressWarnings("unused")
-  private long touched;
-
   Journey(DataPlane network) {
     this.network = network;
     this.plain = network.plainClasses();
@@ -129,44 +125,18 @@ final class Journey implements FlowView {
     return Addresses.rack(rack).v4Address() + (half & 1) * 128 + 1 + draw % (HOSTS / 2);
   }
 
-  /**
-   * Takes flows as far as they go in this share. They move a hop at a time together, and first read
-   * their tables in short loops, in which the processor has many cache misses under way at once.
-   */
-  static void finishAll(Journey[] journeys, int count) {
-    for (boolean moved = true; moved; ) {
-      for (int i = 0; i < count; i++) {
-        journeys[i].touchClass();
-      }
-      for (int i = 0; i < count; i++) {
-        journeys[i].touchMember();
-      }
-      moved = false;
-      for (int i = 0; i < count; i++) {
-        moved |= journeys[i].step();
-      }
-    }
-  }
-
-  private void touchClass() {
-    if (outcome == UNDER_WAY) {
-      touched = plain.touchClass(next, rewrittenDst) + network.name(next).minor();
-    }
-  }
-
-  private void touchMember() {
-    if (outcome == UNDER_WAY) {
-      touched = plain.touchMember(next, rewrittenDst, hashHere());
-    }
+  /** The destination that the next switch sees. */
+  int dstHere() {
+    return rewrittenDst;
   }
 
   /** Each switch salts the hash, or the same flows would pick the same member at every tier. */
-  private int hashHere() {
+  int hashHere() {
     return (int) HashCommon.murmurHash3(flowHash + ((long) next << 40));
   }
 
   /** Crosses one more switch. Returns whether the flow may go further in this share. */
-  private boolean step() {
+  boolean step() {
     if (outcome != UNDER_WAY) {
       return false;
     }

@@ -53,6 +53,7 @@ public final class Sender {
   private final Journey[] journeys = new Journey[FLOWS_AT_ONCE];
   private final int[] sizes = new int[FLOWS_AT_ONCE];
   private final long[] sentAt = new long[FLOWS_AT_ONCE];
+  private final Convoy convoy;
   private final TrainShape shape;
   private final Counters counters;
   private final Train train = new Train();
@@ -94,6 +95,7 @@ public final class Sender {
     this.random = random;
     Arrays.setAll(journeys, _ -> new Journey(network));
     this.counters = new Counters(network, random.nextInt(network.fabric().size()));
+    this.convoy = new Convoy(network, FLOWS_AT_ONCE);
     this.shape = new TrainShape(random);
     this.crossings = crossings;
     this.departures = crossings.new Departures();
@@ -174,7 +176,7 @@ public final class Sender {
         journeys[flows++].begin(pair, random.nextInt(), random);
       }
     }
-    Journey.finishAll(journeys, flows);
+    convoy.finish(journeys, flows);
     for (int i = 0; i < flows; i++) {
       counters.touch(journeys[i].pair());
     }
@@ -197,7 +199,7 @@ public final class Sender {
         bundles < BUNDLES_AT_ONCE && (trains = crossings.poll()) != null;
         bundles++) {
       for (int flows = take(trains); flows > 0; flows = take(trains)) {
-        Journey.finishAll(journeys, flows);
+        convoy.finish(journeys, flows);
         for (int i = 0; i < flows; i++) {
           Counters into = counters.covers(sentAt[i]) ? counters : stragglers;
           into.moveTo(sentAt[i]);
@@ -292,7 +294,7 @@ public final class Sender {
         journeys[flows++].begin(pair, turn, random);
       }
     }
-    Journey.finishAll(journeys, flows);
+    convoy.finish(journeys, flows);
   }
 
   private void begun(Journey journey, int packets, double seconds, long time) {

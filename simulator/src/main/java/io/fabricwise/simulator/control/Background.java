@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -50,6 +51,9 @@ final class Background {
     }
   }
 
+  /** A worker has one rule engine for the tenants' lines, and one for those in use. */
+  private record Engine(int worker, boolean inUse) {}
+
   /** Draws from some lines. Guarded by its own lock. */
   private static final class Mix {
     private final List<BackgroundLine> lines;
@@ -57,6 +61,9 @@ final class Background {
     private final SplittableRandom random;
     private final Map<List<Boolean>, List<List<BackgroundLine>>> pools = new HashMap<>();
     private long made;
+
+    /** Changes made less changes expected, not yet reported: a retagged route may be withdrawn. */
+    final AtomicLong surplus = new AtomicLong();
 
     Mix(List<BackgroundLine> lines, List<Share> shares, long seed) {
       this.lines = lines;
@@ -109,6 +116,7 @@ final class Background {
   private final Predicate<Slices.Slice> isOwn;
   private final ToIntFunction<BackgroundLine> commit;
   private final Part steady;
+  private final Map<Engine, EditQueue> queues = new ConcurrentHashMap<>();
   private final Map<Names, Part> bursts = new ConcurrentHashMap<>();
 
   /** {@code commit} makes an edited line take effect, and returns the number of changes. */
@@ -200,18 +208,20 @@ final class Background {
   }
 
   private long make(Mix mix, long changes) {
-    long made = 0;
-    // A retagged route may be withdrawn, so the loop counts what was asked for, not what came of
-    // it.
-    for (long asked = 0; asked < changes && !mix.lines.isEmpty(); ) {
+    long asked = 0;
+    while (asked < changes && !mix.lines.isEmpty()) {
       Edit edit = mix.next();
       asked += edit.changes();
       BackgroundLine line = edit.line();
-      synchronized (line) {
-        line.edit(edit.draw(), fabric.pods());
-        made += commit.applyAsInt(line);
-      }
+      queues
+          .computeIfAbsent(new Engine(line.slice().worker(), line.inUse()), _ -> new EditQueue())
+          .submit(
+              edit.changes(),
+              () -> {
+                line.edit(edit.draw(), fabric.pods());
+                mix.surplus.addAndGet(commit.applyAsInt(line) - edit.changes());
+              });
     }
-    return made;
+    return asked + mix.surplus.getAndSet(0);
   }
 }

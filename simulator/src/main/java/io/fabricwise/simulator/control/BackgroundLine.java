@@ -66,7 +66,7 @@ final class BackgroundLine {
     return !inUse && ((draw & 4) == 0 || FirstConfig.ACL_APPS.contains(app));
   }
 
-  /** The caller holds this line's lock until the rules have seen the edit. */
+  /** No other edit may come until the rules have seen this one. */
   void edit(long draw, int pods) {
     if (moves(draw)) {
       Prefix next = tenantPrefix(draw);

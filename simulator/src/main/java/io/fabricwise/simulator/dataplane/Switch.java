@@ -120,13 +120,11 @@ final class Switch implements SwitchTables {
   /** The rack of a route that replaces one which the rules cannot tell from it. */
   private int rackReissued(Tuple tuple, Prefix dst) {
     int rack = Addresses.rackOf(dst.v4Address());
-    return dst.length() == PrefixTable.RACK_LENGTH
-            && isRoute(tuple)
-            && plain.isRenewable(rack)
-            && tables.sameKey(tuple) instanceof Tuple old
-            && Pipeline.standard().forwardsAlike(old, tuple)
-        ? rack
-        : NO_RACK;
+    if (dst.length() != PrefixTable.RACK_LENGTH || !isRoute(tuple) || !plain.isRenewable(rack)) {
+      return NO_RACK;
+    }
+    Tuple old = tables.sameKey(tuple);
+    return old != null && Pipeline.standard().forwardsAlike(old, tuple) ? rack : NO_RACK;
   }
 
   private static boolean isRoute(Tuple tuple) {

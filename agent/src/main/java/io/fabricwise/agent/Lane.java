@@ -15,12 +15,10 @@ import io.fabricwise.wire.Refusal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -70,8 +68,7 @@ final class Lane {
   private Link[][] linksOfShard = {};
   private final AtomicReference<Outbox> lastOffered = new AtomicReference<>();
   private final ArrayDeque<Outbox> unrouted = new ArrayDeque<>();
-  private final PriorityQueue<Retry> retries =
-      new PriorityQueue<>(Comparator.comparingLong(Retry::due));
+  private final Retries retries;
   private final Rota<Outbox> idleMarks;
   private final BitSet shardsInUse = new BitSet();
   private long heardAt;
@@ -81,8 +78,6 @@ final class Lane {
   private long hedgeBytes = WINDOW_BYTES;
 
   private boolean closed;
-
-  private record Retry(long due, Outbox outbox) {}
 
   Lane(
       StreamKind kind,
@@ -100,6 +95,7 @@ final class Lane {
     this.idleMarks = new Rota<>(MARK_PERIOD, clock.ticks());
     this.newest = newest;
     this.heardAt = clock.ticks();
+    this.retries = new Retries(random, clock.ticks());
     follow(requireNonNull(newest.get()));
   }
 
@@ -232,7 +228,7 @@ final class Lane {
       Refusal refusal = refusals.isEmpty() ? null : refusals.get(i);
       if (refusal == null) {
         hedgeBytes = Math.min(WINDOW_BYTES, hedgeBytes + sent.bytes() / 10);
-        sent.outbox().refusals = 0;
+        retries.onAcknowledged(sent);
         sent.outbox().onAcknowledged(sent, reply.ticks(), !flight.abandoned);
       } else if (refusal.getWhy() == Refusal.Why.WHY_SUPERSEDED
           || refusal.getWhy() == Refusal.Why.WHY_INVALID) {
@@ -241,20 +237,13 @@ final class Lane {
         if (refusal.getWhy() == Refusal.Why.WHY_HOLE) {
           sent.outbox().onHole(reply.ticks());
         }
-        backOff(sent.outbox(), reply.ticks());
+        retries.onRefused(sent, reply.ticks());
         putOff++;
       }
     }
     if (2 * putOff > flight.batches.size()) {
       link.avoid(reply.ticks());
     }
-  }
-
-  /** Tries the other two nodes at once, and then ever more slowly, up to every half second. */
-  private void backOff(Outbox outbox, long ticks) {
-    int round = Math.min(++outbox.refusals - 2, 7);
-    long most = round <= 0 ? 0 : (4 * Times.MILLISECOND) << round;
-    retries.add(new Retry(ticks + most / 2 + random.nextLong(most / 2 + 1), outbox));
   }
 
   private void tend(Link link, long ticks) {
@@ -322,9 +311,7 @@ final class Lane {
   }
 
   private void route(long ticks) {
-    while (!retries.isEmpty() && retries.element().due() <= ticks) {
-      unrouted.add(retries.remove().outbox());
-    }
+    retries.takeDue(ticks, unrouted);
     for (Outbox outbox = lastOffered.getAndSet(null); outbox != null; ) {
       unrouted.add(outbox);
       if (!shardsInUse.get(outbox.shard)) {

@@ -28,6 +28,25 @@ class LargeClusterTest {
   }
 
   @Test
+  void largeBatchesThatAreRefusedAreResentSparinglyAndThenAllGetThrough() {
+    List<Device> devices =
+        IntStream.range(0, 100).mapToObj(i -> cluster.open(agent, "agg-" + i)).toList();
+    cluster.busy.addAll(FORTY.shards().stream().flatMap(List::stream).toList());
+    devices.forEach(
+        device -> IntStream.range(0, 2000).forEach(i -> device.insert(Samples.entry(i, i), null)));
+    cluster.run(3 * Times.SECOND);
+
+    long before = agent.stats().sentBytes();
+    cluster.run(5 * Times.SECOND);
+    assertThat(agent.stats().sentBytes() - before).isBetween(1L << 20, 7L << 20);
+
+    cluster.heal();
+    long healedAt = cluster.ticks;
+    cluster.runUntil(() -> devices.stream().allMatch(device -> device.acknowledgedSeq() == 2000));
+    assertThat(cluster.ticks - healedAt).isLessThan(2 * Times.SECOND);
+  }
+
+  @Test
   void anyOtherNodeRelaysWhileThoseAreOutOfReach() {
     cluster.run(5 * Times.SECOND);
     List<String> usual = cluster.connected();

@@ -3,7 +3,6 @@ package io.fabricwise.recorder.query;
 import io.fabricwise.model.Placement;
 import io.fabricwise.recorder.streams.Streams;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -51,13 +50,19 @@ final class Replicas {
   }
 
   /**
-   * Each device's replicas, best first: this node, then the ones after it in the map. One order for
-   * all devices keeps a question's reads on few peers, and spreads different nodes' reads evenly.
+   * Each device's replicas, best first: this node, then every third one after it in the map, then
+   * the rest. A shard starts out on three neighbours, so that keeps a question's reads on a third
+   * of the nodes, and spreads different nodes' reads evenly.
    */
   Function<String, List<String>> ranking() {
-    List<Streams.NodeStatus> nodes = new ArrayList<>(streams.nodes());
-    Collections.rotate(
-        nodes, -nodes.stream().map(Streams.NodeStatus::name).toList().indexOf(self()));
+    List<Streams.NodeStatus> all = streams.nodes();
+    int here = all.stream().map(Streams.NodeStatus::name).toList().indexOf(self());
+    List<Streams.NodeStatus> nodes = new ArrayList<>(all.size());
+    for (int first = 0; first < Placement.COPIES; first++) {
+      for (int offset = first; offset < all.size(); offset += Placement.COPIES) {
+        nodes.add(all.get(Math.floorMod(here + offset, all.size())));
+      }
+    }
     Set<String> slow = Set.copyOf(stalled);
     nodes.sort(
         Comparator.comparingInt(

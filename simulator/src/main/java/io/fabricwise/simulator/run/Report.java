@@ -8,8 +8,10 @@ import io.fabricwise.simulator.run.plan.Asking;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
@@ -25,6 +27,8 @@ public record Report(
     List<String> notes,
     ObjectNode figures,
     List<Asked> asked) {
+  private static final int SHOWN_OF_A_KIND = 10;
+
   public boolean held() {
     return violations.isEmpty();
   }
@@ -39,7 +43,19 @@ public record Report(
 
   public String text() {
     var text = new StringBuilder((held() ? "HELD: " : "DID NOT HOLD: ") + scenario + "\n");
-    violations.forEach(violation -> text.append("  ").append(violation).append('\n'));
+    // The JSON has them all. A violation begins with its promise, if it has one.
+    Map<String, Integer> seen = new LinkedHashMap<>();
+    for (String violation : violations) {
+      if (seen.merge(violation.replaceFirst(":.*", ""), 1, Integer::sum) <= SHOWN_OF_A_KIND) {
+        text.append("  ").append(violation).append('\n');
+      }
+    }
+    seen.forEach(
+        (kind, count) -> {
+          if (count > SHOWN_OF_A_KIND) {
+            text.append("  ").append(kind).append(": more are in the JSON report\n");
+          }
+        });
     text.append('\n');
     figures
         .properties()

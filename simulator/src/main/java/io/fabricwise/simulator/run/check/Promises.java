@@ -32,7 +32,7 @@ import java.util.function.Supplier;
 public final class Promises {
   public static final int FRESH_SECONDS = 5;
   private static final Duration RETRY = Duration.ofMillis(200);
-  private static final int EXAMPLES_KEPT = 10;
+  private static final int EXAMPLES_KEPT = 1000;
 
   private final Questions anyNode;
   private final Map<Promise, List<String>> examples = new EnumMap<>(Promise.class);

@@ -78,6 +78,9 @@ The last run's wrong answer is again a bug that changed no record. The fixes wer
 totals cannot show them; `HardSeedsTest` does. The lists from 21000000 gave 194 exact, 5 incomplete and 1 wrong, where a
 virtual IP made a permit look too narrow. With that fixed, those from 41000000 gave 197, 2 and 1, and are published.
 
+The excuse for loss within convergence was too wide: it covered a spell of any length if a failure came just before its
+end. It was narrowed after those runs. None of the 2,000 answers had used it, and the lists, judged again, came out the same.
+
 With records withheld, 3 of 1,950 answers named an app beside the withheld switch. I guessed that a silent switch
 looked like a rule that had not run, and a fix for that changed nothing. The packets ended at the unreadable switch, so no
 undo worked, and the fallback for a search without a cause named every app known to be broken.

@@ -46,6 +46,13 @@ origins makes the answer incomplete. For this to be safe the rules must err towa
   helped. Counting reads by relation showed that 14,200 of 23,900, at 32 leaves, paired each spine's subnets
   with each leaf. One rule now compares subnets as text, and 128 leaves are answered.
 
+### Review of turning groups off, by a model that wrote neither the lab nor the adapter
+
+From the text and the lab's config; the disagreement was not reproduced. It hides no fault in the decoder, since zebra's own table disagreed with the kernel's.
+It does hide a weakness of the product. Groups are on by default, and unnumbered sessions need them. There an answer after a flap can be complete and
+rest on a next hop that the kernel lacks, and only the docs warn of it. `RealFrrTest` no longer meets that: it has groups only with `-Dfrr.unnumbered`,
+which skips link failures. FPM does show that groups are in use, so a group that outlives a flap could be marked as not known.
+
 ## Waiting
 
 A table change can arrive before the commit or the link's other end that explains it. Recorded at once

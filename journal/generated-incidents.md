@@ -103,7 +103,12 @@ calls a transient. An answer that passes over it must still be the truth of the 
 
 **Its widening (89f2773): too wide.** It excuses a spell that ended within `converge_ms` of any failure among its causes, however long before
 that failure the spell began. Seconds of real loss could be passed over. The failure should also be no later than the spell's beginning. The
-published figures for `why` do not rest on it, as no answer used the excuse. For the lists it may account for some of the open entries.
+published figures for `why` do not rest on it, as no answer used the excuse. For the lists it may account for some of the open entries. Commit f761eca made that
+change, with a test that the wider rule fails: accepted.
+
+**A steering line in place of one undo (3ba4290): accepted, though it allows more.** The old truth was wrong for seed 16009969. Its route was removed
+0.26 s before the loss, and the [definition](../docs/causes.md) names such a line. A rerun must confirm the swap, and a whole smallest set must still be named.
+But the oracle, old and new, accepts a removal of any age, where the definition allows one second. It cannot catch an answer that blames an old one.
 
 **Drafts with a million paths (ea8a58e): accepted.** They used to end the survey with no verdict, and they are dropped before diagnosis is asked, so its
 answers cannot select them. Nobody counts them, and so nothing here shows that diagnosis says `too_large` for them.

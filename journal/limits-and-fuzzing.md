@@ -37,7 +37,8 @@ of range, and one allocation that filled the heap. Frames from agents, the only 
 - **Peers' messages** are checked for form before anything acts on them. Catching exceptions instead would leave a
   half-applied message. Their entries were at first believed, since checking them on each replica triples that cost,
   and three findings were excused that way. But the check at intake is about 1% of a node's samples, and one unreadable entry would
-  be journaled and stop both other replicas at every start. They are now checked too.
+  be journaled and stop both other replicas at every start. They are now checked too. A model that did not
+  write that change reviewed its test: the fuzz target only lost its excuse, so it is stricter.
 
 Two of the new checks were wrong, and the suite caught them: blocks may have more rows than the sealer gives them, and the
 simulated store lets state expire though the real one does not.

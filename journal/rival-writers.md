@@ -78,4 +78,4 @@ From the diffs of 4ee804d and c910c6d.
 - A forked writer never claims, so no seed has two one-round writers of one stream. Every forking seed used to. That the cluster then abstains and
   is not wrong now rests on one story.
 - A writer that has been replaced may now have its claim refused for good. That is right, since its successor may get there first, but any reason
-  is accepted where only `WHY_SUPERSEDED` is expected.
+  was accepted. Since 49eb502 only `WHY_SUPERSEDED` is.

@@ -38,6 +38,7 @@ cache. There, of 625 samples in the agent, the loop over packets has 56. Staging
 unstaging and interning its hops 138, and counts blocks 95. The cost is per flow, spread over about
 45 fields that are each written, read and written again.
 
-Not tried: letting a switch hand over each hop already encoded, once for each template and member,
+Not tried then: letting a switch hand over each hop already encoded, once for each template and member,
 and handing over trains grouped by ending switch. The first would remove most of the work per flow,
-and the second most of the cache misses.
+and the second most of the cache misses. [simulator-cache-misses.md](simulator-cache-misses.md) has the second, and a
+part of the first.

@@ -40,9 +40,8 @@ and off every 3 s in one run, it took a traffic thread from 423 to 368 ns a pack
 The machine was then overloaded (load average 62), so only the ratio means anything, and the final version has
 no whole-run figure.
 
-The aim of 40 million on 10 cores is missed. The next thing to try is to give each thread its own
-destination racks: three quarters of the threads' waiting for locks is for the packet buffer of a popular
-ToR, and each thread's working set would shrink too.
+That missed the aim of 40 million on 10 cores, and giving each thread its own destination racks did not reach it
+either. [simulator-cache-misses.md](simulator-cache-misses.md) has what did.
 
 ## What trains cost
 

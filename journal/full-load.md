@@ -88,9 +88,5 @@ was level after 23 s.
 
 ## Left alone
 
-- Encoding each entry again at intake. All of intake's checks were 11% of a node's samples during the first load, and
-  decoding was 8 of those. The rest guards against replicas that disagree.
-- Idle marks. With no load, 6,000 devices send about 70,000 a second, and the recorders' network, protocol and sync threads
-  take about two cores. Counts need only one of their five.
 - The disk. Five writers got about 110 MB/s each from it with a sync for each MiB. Three copies of Tallgrass's packets
   are 340 MB/s before the journal, so on one machine the disk may be the next limit.

@@ -45,13 +45,18 @@ final class Intake {
 
   /** Calls {@code reply} once, on this thread or on the loop. */
   void take(Frame frame, Consumer<FrameReply> reply) {
+    take(frame, false, reply);
+  }
+
+  /** With {@code elsewhere}, the sender is told to try another node. */
+  void take(Frame frame, boolean elsewhere, Consumer<FrameReply> reply) {
     long time = clock.now();
     long alreadyInFlight = inFlightBytes.get();
     BatchCheck check = new BatchCheck(time);
     Round round = new Round(frame.getBatchesList(), host.map(), peers.upNow());
     for (int i = 0; i < frame.getBatchesCount(); i++) {
       Batch batch = frame.getBatches(i);
-      Refusal refusal = turnAway(frame, batch, time, alreadyInFlight);
+      Refusal refusal = turnAway(frame, batch, time, alreadyInFlight, elsewhere);
       if (refusal == null) {
         refusal = check.refusal(batch);
       }
@@ -75,7 +80,8 @@ final class Intake {
     host.loop().execute(() -> coordinator.start(round, finish));
   }
 
-  private @Nullable Refusal turnAway(Frame frame, Batch batch, long time, long inFlight) {
+  private @Nullable Refusal turnAway(
+      Frame frame, Batch batch, long time, long inFlight, boolean elsewhere) {
     if (frame.getVersion() != RecordCodec.VERSION) {
       return Wires.refusal(
           Refusal.Why.WHY_INVALID,
@@ -87,7 +93,7 @@ final class Intake {
           Refusal.Why.WHY_INVALID, batch.getFirstSeq(), "a frame may take at most 16 MiB");
     } else if (time == 0) {
       return Round.busy(batch, "the recorder is starting, and has not yet heard from its peers");
-    } else if (readiness.isStandingBy()) {
+    } else if (elsewhere || readiness.isStandingBy()) {
       return Round.busy(batch, "the recorder is catching up");
     }
     boolean overloaded =

@@ -3,19 +3,20 @@ package io.fabricwise.recorder.streams;
 import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 
-import java.util.List;
-
 /**
  * When a node that has started takes up its share of agents and questions. Cold code that copies
  * and votes can use every core, and more work on top makes the node drop in and out of the cluster.
  * So it is ready only once it has kept up for a while, and until then it stands by, unless another
  * node does not serve. Being needed does not make it ready: a node that stalls takes its peers for
  * dead, and whoever restarts the cluster would go on to stop the next.
+ *
+ * <p>A node that has been paused stays ready, but leaves the agents to the others in the same way.
  */
 final class Readiness {
   private static final long STEADY_FOR = SECOND;
   private static final long STALL = 125 * MILLISECOND;
   private static final long SLOW_PING = 250 * MILLISECOND;
+  private static final long PAUSE = SECOND;
   private static final long MOST_WAIT = 15 * SECOND;
 
   private final Host host;
@@ -23,6 +24,9 @@ final class Readiness {
   private long tickedAt;
   private long unmetAt;
   private long unsteadyAt;
+  private long resumedAt;
+  private boolean resuming;
+  private volatile boolean sparingAgents;
   private volatile boolean ready;
   private volatile boolean standingBy;
 
@@ -44,6 +48,23 @@ final class Readiness {
     return standingBy;
   }
 
+  /** Safe on any thread. */
+  boolean isSparingAgents() {
+    return sparingAgents;
+  }
+
+  /** Follows each tick once the node is ready. */
+  void watchForPause(boolean level) {
+    long now = host.now();
+    if (now - tickedAt > PAUSE) {
+      resuming = true;
+      resumedAt = now;
+    }
+    noteIfUnsteady(level, now);
+    resuming &= now - unsteadyAt < STEADY_FOR && now - resumedAt < MOST_WAIT;
+    sparingAgents = resuming && !isNeeded();
+  }
+
   /** A ping also passes through the network's threads, which the loop's own pace does not show. */
   void onRoundTrip(long micros) {
     if (micros > SLOW_PING) {
@@ -61,19 +82,26 @@ final class Readiness {
     if (!met) {
       unmetAt = now;
     }
-    if (!met || !level || now - tickedAt > STALL) {
-      unsteadyAt = now;
-    }
-    tickedAt = now;
-    List<Streams.NodeStatus> others =
-        peers.statuses().stream().filter(node -> !node.name().equals(host.name())).toList();
-    boolean needed = !others.stream().allMatch(node -> node.up() && node.caughtUp());
+    noteIfUnsteady(met && level, now);
     ready =
         met
             && (empty
-                || others.isEmpty()
+                || peers.statuses().size() == 1
                 || now - unsteadyAt >= STEADY_FOR
                 || now - unmetAt >= MOST_WAIT);
-    standingBy = !ready && !needed;
+    standingBy = !ready && !isNeeded();
+  }
+
+  private void noteIfUnsteady(boolean level, long now) {
+    if (!level || now - tickedAt > STALL) {
+      unsteadyAt = now;
+    }
+    tickedAt = now;
+  }
+
+  private boolean isNeeded() {
+    return peers.statuses().size() == 1
+        || !peers.statuses().stream()
+            .allMatch(node -> node.name().equals(host.name()) || (node.up() && node.caughtUp()));
   }
 }

@@ -140,6 +140,8 @@ public final class StreamNode implements Streams {
     if (!isReady()) {
       boolean met = clock.now() != 0 && standing.hasMetPeers();
       readiness.tick(met, level, replica.size() == 0 && behind == 0);
+    } else {
+      readiness.watchForPause(level);
     }
     gauges = new Gauges(intake.inFlightBytes(), behind, fetcher.copiedBytes(), arbiter.disputed());
   }
@@ -201,7 +203,7 @@ public final class StreamNode implements Streams {
 
   /** Takes an agent's frame, and calls {@code reply} once, on any thread. */
   public void take(Frame frame, Consumer<FrameReply> reply) {
-    intake.take(frame, reply);
+    intake.take(frame, readiness.isSparingAgents(), reply);
   }
 
   @Override

@@ -1,0 +1,36 @@
+package io.fabricwise.recorder.streams.simulation;
+
+import static io.fabricwise.model.Times.MILLISECOND;
+import static io.fabricwise.model.Times.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** A node that is catching up after a pause would be slow to acknowledge. */
+class ResumeTest extends Story {
+  @Test
+  void itSendsAgentsElsewhereUntilItHasKeptUp() {
+    pause(c);
+
+    assertThat(attempt(c, entries(1, 1)).orElseThrow().getMessage()).contains("catching up");
+    assertThat(attempt(a, entries(1, 1))).isEmpty();
+    time.runFor(2 * SECOND);
+    assertThat(attempt(c, entries(2, 2))).isEmpty();
+  }
+
+  @Test
+  void itServesThemIfAnotherNodeIsDown() {
+    pause(c);
+    b.kill();
+    time.runFor(600 * MILLISECOND);
+
+    assertThat(attempt(c, entries(1, 1))).isEmpty();
+  }
+
+  private void pause(Machine machine) {
+    machine.pause();
+    time.runFor(3 * SECOND);
+    machine.resume();
+    time.runFor(50 * MILLISECOND);
+  }
+}

@@ -162,7 +162,11 @@ final class Link {
     quietSince = reply.ticks();
     Flight flight = forget(reply.message().getId());
     if (flight != null) {
-      latencyMicros += (reply.ticks() - flight.sentAt - latencyMicros) / 4;
+      // A node that turns frames away answers at once, and would make all the others look late.
+      if (reply.message().getRefusalsCount() == 0
+          && (!flight.batches.isEmpty() || reply.ticks() >= avoidUntil)) {
+        latencyMicros += (reply.ticks() - flight.sentAt - latencyMicros) / 4;
+      }
       if (!flight.late && !flight.batches.isEmpty() && reply.message().getRefusalsCount() == 0) {
         strikes = 0;
       }

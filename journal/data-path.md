@@ -57,7 +57,6 @@ Loading ahead did less than I expected. The loads are now 17% of the protocol th
 The worst waits above all fell in the 5 s after the paused node resumed: 342, 803 and 2,591 ms at p99, against 125 to 271 ms in the other spells.
 Agents return to a node as soon as it answers, and it then coordinates a fifth of all frames on a thread that is busy catching up. They may resend only
 a tenth. So it now turns them away until it has kept up for a second, as after a start.
-PAUSEFIG
 
 ## Left alone
 

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * blocks: what the peer does not take is dropped, and made up for by catching up.
  *
  * <p>An envelope costs wake-ups and system calls at both ends, however little it holds. So on a
- * busy link, proposals and confirmations wait for the votes of the next sync, and go with them.
+ * busy link, the messages of rounds wait a moment and go together.
  */
 final class PeerLink implements AutoCloseable {
   static final int VERSION = 1;
@@ -63,7 +63,7 @@ final class PeerLink implements AutoCloseable {
 
   private int patienceMillis(PeerMessage message) {
     if (message.hasPropose() || message.hasConfirm()) {
-      return link == Link.PACKETS ? 20 : 5;
+      return link == Link.PACKETS ? 10 : 2;
     }
     // The votes of one sync are queued one by one.
     return message.hasVotes() ? 1 : 0;

@@ -87,8 +87,8 @@ public final class Store implements StreamStore, AutoCloseable {
     resources.register(shelf::close);
     registry = new Registry(shelf);
     Replay replay = new Replay(registry);
-    openLane(Lane.STATE, folder.journal(), Duration.ofMillis(4), replay);
-    openLane(Lane.PACKETS, folder.packets(), Duration.ofMillis(20), replay);
+    openLane(Lane.STATE, folder.journal(), Duration.ofMillis(2), replay);
+    openLane(Lane.PACKETS, folder.packets(), Duration.ofMillis(10), replay);
     note = replay.note();
     registry.all().forEach(StoredStream::settle);
     housekeeper = new Housekeeper(directory, registry, options, this::rewriteNote, this::fail);

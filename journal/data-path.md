@@ -30,7 +30,7 @@ practice questions' calls. The aim was 5 cores at the full load, and it is misse
 
 | Cost | How it showed | Change |
 |---|---|---|
-| Each frame became up to twelve messages between peers, most with an envelope of their own | In the sending threads, `epoll` and system calls outweighed encryption | Proposals and confirmations wait for the next votes. Syncs are 4 ms apart, not 2 |
+| Each frame became up to twelve messages between peers, most with an envelope of their own | In the sending threads, `epoll` and system calls outweighed encryption | Proposals and confirmations wait up to 5 ms for the next votes, and syncs are 4 ms apart. Both went back to 2 ms, as told below |
 | A survey's page was 16 shards, so five nodes compared everything every 0.75 s and not every 2.4 | 15% of the protocol thread, and 7% afterwards | A page is a sixteenth of the shards that the pair shares |
 | A batch of one record loads some 17 cache lines, one after another | The top lines of the protocol thread were plain field reads | A proposal's streams are loaded in short loops first, so the loads overlap |
 | Each record was encoded again at intake, to refuse other forms | Decoding refuses them already, and a fuzz target says so | Removed |
@@ -39,6 +39,23 @@ practice questions' calls. The aim was 5 cores at the full load, and it is misse
 | The scrub slept after every read | 19% of its thread | It sleeps for each 512 KiB |
 
 Loading ahead did less than I expected. The loads are now 17% of the protocol thread, and a profile cannot say what they saved.
+
+## At the full rate
+
+`IngestLoad` offers 560,000 records and 40 million packets a second from one agent, without counts or practice questions, and leaves the machine half idle.
+Each spell is 5 s. The first old run had not recovered from its warm-up in the first two spells, and is left out of those.
+
+| Spell | Cores before | after | p50 before, ms | after | p99 before, ms | after |
+|---|---|---|---|---|---|---|
+| All well, 10 s after the start | 10.4 to 10.7 | 9.7 to 10.2 | 35 to 42 | 52 to 61 | 107 to 133 | 136 to 173 |
+| One paused | 7.3 to 7.4 | 6.5 to 7.5 | 52 to 59 | 60 to 82 | 127 to 173 | 177 to 178 |
+| Catching up | 13.5 to 14.3 | 12.6 to 13.2 | 80 to 88 | 82 to 106 | 235 to 309 | 252 to 289 |
+| All well again | 9.1 to 11.4 | 8.1 to 8.7 | 36 to 79 | 59 to 66 | 133 to 210 | 165 to 225 |
+| One killed | 7.7 to 8.6 | 6.6 to 7.0 | 52 to 68 | 58 to 68 | 124 to 196 | 132 to 164 |
+
+I had reckoned that the longer spacing would add 1 ms. The median rose by about 20. A stream has one batch in flight, so a record waits for up to two round
+trips, and that explains only part of it. The spacing is 2 ms again, which has not been timed on a quiet machine. Why even the old median is 35 ms is not known.
+The candidates are the one thread that sends 6,000 streams, state syncs that queue behind packets on a shared disk, and the hedging described below.
 
 ## Three ways to stop for good
 
@@ -58,6 +75,10 @@ The worst waits above all fell in the 5 s after the paused node resumed: 342, 80
 Agents return to a node as soon as it answers, and it then coordinates a fifth of all frames on a thread that is busy catching up. They may resend only
 a tenth. So it now turns them away until it has kept up for a second, as after a start.
 
+That alone did not help: in `IngestLoad` the p99 stayed the same, and the worst wait rose from 0.4 s to between 1.4 and 3.1 s. From reading the agent, I believe that
+its patience is the cause. It is four times the quickest other node's latency, and a node that refuses answers at once. So the healthy nodes looked late and were
+avoided, and batches backed off at the one that refused. Refusals no longer count as latency. The effect of that is not measured.
+
 ## Left alone
 
 - **Fewer counts marks.** Reads round a counts mark up to its interval, so four of five say nothing. But a switch that dies would leave up to a second
@@ -66,4 +87,4 @@ a tenth. So it now turns them away until it has kept up for a second, as after a
   is over 7%. Sealing once and sending the block would avoid two thirds of the 650 ns, but needs a second kind of copying.
 - **Collection pauses.** They were 25 to 100 ms every 2 to 3 s on each node, and the simulator's own, which hold up its agents, 60 to 90 ms. Most of a pause is copying survivors.
   The tails, 130 MB that live about 4 s, are the likely bulk. Reusing their arrays would need readers to say when they are done.
-- **The disk** was not the limit, as I had feared: it took 360 MB/s at 0.3 to 0.4 ms a write.
+- **The disk** took 360 MB/s at 0.3 to 0.4 ms a write in the saturated runs. It was not watched at the full rate.

@@ -5,6 +5,7 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.wire.Batch;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +14,9 @@ import java.util.Set;
 
 /** Turns records back into the batches that an agent sends. */
 public final class Frames {
+  /** Half of the 20 ms within which an acknowledgement should come. */
+  public static final Duration EVERY = Duration.ofMillis(10);
+
   private final Set<String> claimed = new HashSet<>();
 
   /** One for each device, marked up to just before its last record. */

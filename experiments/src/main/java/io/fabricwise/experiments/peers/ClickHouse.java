@@ -168,14 +168,6 @@ final class ClickHouse implements Peer {
   }
 
   @Override
-  public int copies() {
-    return 1;
-  }
-
-  @Override
-  public void loseANode() {}
-
-  @Override
   public List<ProcessHandle> servers() {
     return List.of(server.process().toHandle());
   }

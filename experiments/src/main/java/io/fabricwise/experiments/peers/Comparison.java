@@ -7,12 +7,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.fabricwise.experiments.load.Frames;
 import io.fabricwise.experiments.load.Player;
 import io.fabricwise.experiments.load.Tape;
 import io.fabricwise.experiments.load.Waits;
 import io.fabricwise.model.RecordId;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -47,7 +49,7 @@ public final class Comparison {
     describe("large", tape.large());
     for (String name : stores) {
       Path folder = Files.createTempDirectory("peers");
-      try (Peer peer = start(name, programs, folder, new Rows(tape.devices()))) {
+      try (Peer peer = start(name, programs, folder, tape)) {
         new Comparison(tape, name, peer).measure();
       } finally {
         MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
@@ -55,10 +57,13 @@ public final class Comparison {
     }
   }
 
-  private static Peer start(String name, Path programs, Path folder, Rows rows) throws Exception {
+  private static Peer start(String name, Path programs, Path folder, Tape tape) throws Exception {
+    var rows = new Rows(tape.devices());
     Path modules = programs.resolve("chdb/node_modules");
     return switch (name) {
-      case "fabricwise" -> new Fabricwise(folder);
+      case "fabricwise" -> new Fabricwise(folder, Frames.EVERY, new LiveFrames(tape)::batches);
+      case "fabricwise-100ms" ->
+          new Fabricwise(folder, Duration.ofMillis(100), new LiveFrames(tape)::batches);
       case "postgresql" -> new Postgres(programs.resolve("pg/bin"), folder, rows);
       case "clickhouse-18" -> ClickHouse.old(folder, rows);
       case "clickhouse-lookups" ->

@@ -9,7 +9,6 @@ import io.fabricwise.agent.Transport;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.LocalCluster;
 import io.fabricwise.client.Questions;
-import io.fabricwise.experiments.load.Frames;
 import io.fabricwise.experiments.load.Tallgrass;
 import io.fabricwise.model.Placement;
 import io.fabricwise.model.RecordId;
@@ -34,19 +33,27 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /**
  * Five recorders as the Tallgrass scenario starts them: TLS, three copies, synced on two. The agent
  * would give the records new ids, so frames are sent here as it sends them.
  */
 public final class Fabricwise implements Peer {
+  private static final int PRACTICE_QUESTIONS = 600;
+
+  private final Duration batchEvery;
   private final LocalCluster cluster;
   private final Placement placement;
   private final Questions questions;
-  private final Frames frames = new Frames();
+  private final Function<List<StateRecord>, List<Batch>> frames;
   private final Map<String, Link> links = new HashMap<>();
 
-  public Fabricwise(Path folder) throws IOException, InterruptedException {
+  public Fabricwise(
+      Path folder, Duration batchEvery, Function<List<StateRecord>, List<Batch>> frames)
+      throws IOException, InterruptedException {
+    this.batchEvery = batchEvery;
+    this.frames = frames;
     ClusterFolder nodes = LocalCluster.create(folder, 5);
     cluster = new LocalCluster(nodes, Recorders.options(Tallgrass.full()));
     placement = nodes.placement();
@@ -57,8 +64,16 @@ public final class Fabricwise implements Peer {
       throw e;
     }
     questions = Questions.to(nodes);
+    nodes.nodes().forEach(this::skipPractice);
     var transport = new GrpcTransport(nodes);
     nodes.names().forEach(node -> links.put(node, new Link(transport, node)));
+  }
+
+  /** A new node's own practice questions would count as ingest CPU. Any others take their place. */
+  private void skipPractice(ClusterFolder.Node node) {
+    for (int i = 0; i < PRACTICE_QUESTIONS; i++) {
+      questions.only(node).get("why", Map.of()).handle((_, _) -> node).join();
+    }
   }
 
   private static final class Link implements Transport.Listener {
@@ -108,12 +123,12 @@ public final class Fabricwise implements Peer {
 
   @Override
   public Duration batchEvery() {
-    return Duration.ofMillis(10);
+    return batchEvery;
   }
 
   @Override
   public void write(List<StateRecord> records) throws InterruptedException {
-    for (List<Batch> open = frames.batches(records); !open.isEmpty(); ) {
+    for (List<Batch> open = frames.apply(records); !open.isEmpty(); ) {
       Map<Link, List<Batch>> byLink = open.stream().collect(groupingBy(this::linkFor));
       byLink.forEach(Link::send);
       open = new ArrayList<>();

@@ -8,7 +8,12 @@ import java.util.List;
 public interface Peer extends Store {
   String version() throws Exception;
 
-  int copies();
+  default int copies() {
+    return 1;
+  }
+
+  @Override
+  default void loseANode() throws Exception {}
 
   /** One copy of the records and their indexes, without logs. */
   double diskBytes() throws Exception;

@@ -187,14 +187,6 @@ final class Postgres implements Peer {
   }
 
   @Override
-  public int copies() {
-    return 1;
-  }
-
-  @Override
-  public void loseANode() {}
-
-  @Override
   public List<ProcessHandle> servers() {
     return List.of(server.process().toHandle());
   }

@@ -4,6 +4,7 @@ import static io.fabricwise.experiments.load.Figures.print;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.fabricwise.experiments.load.Frames;
 import io.fabricwise.experiments.load.Player;
 import io.fabricwise.experiments.load.Store;
 import io.fabricwise.experiments.load.Tape;
@@ -28,7 +29,7 @@ public final class Copying {
       Path folder = Files.createTempDirectory("copying");
       try (Store store =
           side.equals("streams")
-              ? new Fabricwise(folder)
+              ? new Fabricwise(folder, Frames.EVERY, new Frames()::batches)
               : new RaftGroups(folder, Integer.parseInt(side))) {
         measure(side, store, new Player(tape, store));
       } finally {

@@ -84,7 +84,7 @@ final class RaftGroups implements Store {
 
   @Override
   public Duration batchEvery() {
-    return Duration.ofMillis(10);
+    return Frames.EVERY;
   }
 
   @Override

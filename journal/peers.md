@@ -10,7 +10,7 @@ recursive query, from memory on one node, in 3 ms. It pays with 23 to 87 times t
 | Fault | Effect | Fix |
 |---|---|---|
 | New nodes ask themselves practice questions, and `explain` does not pause them | Live ingest seemed to cost 57 µs a record and copy, not 17 | Use them up before loading |
-| The tape's dates were months old, so every device was lagging and each `explain` made the replicas check with each other | Large walks had a p99 of 32, 48, 81 and 96 ms at loads of 35, 32, 67 and 61 | Move live records to the present, and send idle devices' marks |
+| The tape's dates were months old, so every device was lagging and each `explain` made the replicas check with each other | Large walks had a p99 of 32, 48, 81 and 96 ms at loads of 35, 32, 67 and 61. From the scheduled moment, the last two were 591 and 1,300 ms | Move live records to the present, and send idle devices' marks |
 
 **Where the CPU goes.** At 44,000 records a second over 6,000 devices, a 10 ms frame has about one record for each device in it, and each such batch is proposed, voted on and confirmed. The same nodes take 5 µs a
 record in bulk. ClickHouse gets a second's records at once. A profile of ingest with walks, a minute after the start, still had a quarter of its samples in the compiler and 30% in the network threads.

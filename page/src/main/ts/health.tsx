@@ -42,6 +42,11 @@ function Report({ status }: { status: Status }) {
     all.length > LISTED && <p class="quiet">and {count(all.length - LISTED)} more</p>;
   return (
     <>
+      {!status.complete && (
+        <p class="notice incomplete" role="alert">
+          <strong>▲ INCOMPLETE: too few nodes answer to list every device.</strong>
+        </p>
+      )}
       <section class={`verdict ${well ? "no_fault" : "doubtful"}`}>
         <h1>
           {up} of {plural(status.nodes.length, "node")} up, {count(lagging.length)} of{" "}

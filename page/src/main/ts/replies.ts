@@ -75,6 +75,7 @@ export type Outcome =
   | "loop"
   | "wrong_rack"
   | "table_full"
+  | "unmodelled"
   | "silent";
 
 export interface Loss {
@@ -119,7 +120,7 @@ export interface Answer extends Limited {
     unused: Loss[];
     way_back: Loss | null;
     traffic: { sent: number; stopped_sending: string | null } | null;
-    sampled: { device: string; samples: number; dropped: number; estimate: number }[];
+    sampled: { device: string; samples: number; dropped: number; estimate: number; last: string }[];
   };
   failing: string[];
   working: string[];
@@ -139,6 +140,7 @@ export interface Traffic extends Limited {
 }
 
 export interface Status {
+  complete: boolean;
   time: string;
   copies: number;
   nodes: { name: string; state: string }[];

@@ -6,7 +6,9 @@ import { useReply } from "./cluster";
 import { Limits, Shown } from "./notices";
 import { Go } from "./place";
 import type { Vertex } from "./replies";
-import { fields, origin, removes, time } from "./words";
+import { fields, origin, plural, removes, time } from "./words";
+
+const CAUSES_DRAWN = 20;
 
 export interface Graph {
   vertices: Map<string, Vertex>;
@@ -59,12 +61,28 @@ export function Tree({ id, graph, above = [] }: { id: string; graph: Graph; abov
             </Go>
           </p>
           {versions && <Versions of={vertex} />}
-          {vertex.causes.map((cause) => (
-            <Tree key={cause} id={cause} graph={graph} above={[...above, id]} />
-          ))}
+          <Causes ids={vertex.causes} graph={graph} above={[...above, id]} />
         </div>
       )}
     </details>
+  );
+}
+
+/** Thousands would take long to draw, and bury the rest. Those that start open are always drawn. */
+function Causes({ ids, graph, above }: { ids: string[]; graph: Graph; above: string[] }) {
+  const [all, setAll] = useState(false);
+  const drawn = all ? ids : ids.filter((id, i) => i < CAUSES_DRAWN || graph.open?.has(id));
+  return (
+    <>
+      {drawn.map((id) => (
+        <Tree key={id} id={id} graph={graph} above={above} />
+      ))}
+      {(all || drawn.length < ids.length) && (
+        <button type="button" class="plain" aria-expanded={all} onClick={() => setAll(!all)}>
+          {all ? "show fewer" : `show all ${plural(ids.length, "cause")}`}
+        </button>
+      )}
+    </>
   );
 }
 

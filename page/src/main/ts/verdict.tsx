@@ -3,7 +3,18 @@ import { useState } from "preact/hooks";
 import { useReply } from "./cluster";
 import { Go } from "./place";
 import type { Answer, Cause, Line } from "./replies";
-import { headline, lasted, list, lost, outcomes, share, time, timeOf } from "./words";
+import {
+  count,
+  headline,
+  lasted,
+  list,
+  lost,
+  outcomes,
+  plural,
+  share,
+  time,
+  timeOf,
+} from "./words";
 
 export function Verdict({ answer, link }: { answer: Answer; link: string }) {
   const [copy, setCopy] = useState("Copy link");
@@ -168,7 +179,7 @@ function Facts({ answer }: { answer: Answer }) {
       {context.sampled.map((at) =>
         fact(
           "Sampled",
-          `${at.device}: ${at.samples} samples of roughly ${at.estimate} packets; ${at.dropped} of the samples dropped`,
+          `${at.device}: ${plural(at.samples, "sample")} of roughly ${count(at.estimate)} packets; ${count(at.dropped)} of the samples dropped; the last at ${time(at.last)}`,
         ),
       )}
       {context.earlier.map((each) => fact("Earlier", `${lost(each)}, ${lasted(each)}`))}

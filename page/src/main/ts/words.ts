@@ -11,6 +11,7 @@ export const outcomes: Record<Outcome, string> = {
   loop: "caught in a loop",
   wrong_rack: "sent to the wrong rack",
   table_full: "dropped for a route that a full table refused",
+  unmodelled: "taken by an entry that cannot be modelled",
   silent: "lost with no drop reported",
 };
 

@@ -137,6 +137,28 @@ test("a proof of 2,000 vertices can be opened", async ({ page, cluster }) => {
   await expect(page.locator(".vertex.cause")).toBeVisible();
   const millis = await page.evaluate(() => Math.round(performance.now()));
   console.log(`    a proof of ${WIDE_PROOF} vertices was on the page after ${millis} ms`);
+  const facts = region(page, "Proof").locator("summary", { hasText: "inventory fact" });
+  await expect(facts).toHaveCount(20);
+  await page.getByRole("button", { name: "show all 2,001 causes" }).click();
+  await expect(facts).toHaveCount(WIDE_PROOF);
+});
+
+test("unmodelled entries and sampled traffic are put in words", async ({ page, cluster }) => {
+  await page.route("**/v1/why?*", async (route) => {
+    const json = await (await route.fetch()).json();
+    json.complete = false;
+    json.missing = [{ device: "edge-101", reason: "unmodelled" }];
+    json.paths.failing.outcome = "unmodelled";
+    json.context.sampled = [
+      { device: "edge-100", samples: 12, dropped: 3, estimate: 12_000, last: at(20) },
+    ];
+    await route.fulfill({ json });
+  });
+  await open(page, cluster, { src: "100", dst: "101", ...BY_HAND });
+  await expect(page.getByRole("alert").first()).toContainText(/edge-101: .* cannot be modelled/);
+  await expect(region(page, "Path")).toContainText("taken by an entry that cannot be modelled");
+  await expect(region(page, "Verdict")).toContainText("12 samples of roughly 12,000 packets");
+  await photograph(page, "unmodelled");
 });
 
 test("dragging on the timeline asks about that window", async ({ page, cluster }) => {
@@ -245,7 +267,7 @@ test("a shared link holds no credential, and opens after signing in", async ({
   await colleague.close();
 });
 
-// Last, since it leaves the cluster a node short.
+// Last, since it leaves the cluster two nodes short.
 test("an open page goes on when its node dies", async ({ page, cluster }) => {
   await open(page, cluster, { src: "1", dst: "20", ...cluster.window });
   await expect(heading(page)).toContainText("acl.conf:41");
@@ -259,4 +281,9 @@ test("an open page goes on when its node dies", async ({ page, cluster }) => {
   await photograph(page, "health");
   await page.goBack();
   await expect(heading(page)).toHaveText("Cause: acl.conf:41 was added");
+
+  process.kill(cluster.nodes[1]?.pid as number, "SIGKILL");
+
+  await page.getByRole("link", { name: "Health" }).click();
+  await expect(page.getByText("too few nodes answer to list every device")).toBeVisible();
 });

@@ -88,7 +88,7 @@ export function recordedByHand(): string {
   const facts = Array.from({ length: WIDE_PROOF }, (_, n) =>
     add("inventory", 0, "fact", { n }, {}, given),
   );
-  deny(102, [line(10, 20, "deny 102"), ...facts]);
+  deny(102, [...facts, line(10, 20, "deny 102")]);
   deny(103, [line(10, 30, "deny 103"), "app-late/1/7"]);
   add("edge-gappy", 0, "link", { peer: "edge-100" }, {}, given);
   const gap = { stream: "state", from: at(5), to: at(6), reason: "overload" };

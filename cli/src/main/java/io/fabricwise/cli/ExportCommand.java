@@ -2,7 +2,7 @@ package io.fabricwise.cli;
 
 import io.fabricwise.client.Questions;
 import io.fabricwise.model.RecordId;
-import io.fabricwise.model.api.ExportPage;
+import io.fabricwise.model.StreamId;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.codec.RecordJson;
 import io.fabricwise.model.history.Reason;
@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -30,13 +29,12 @@ final class ExportCommand implements Callable<Integer> {
     Questions questions = target.questions().hedgingAfter(Duration.ofSeconds(2));
     ProgressNotes progress = new ProgressNotes();
     Reason incomplete = null;
-    CompletableFuture<byte[]> next = questions.get("export", Map.of("device", device));
-    while (next != null) {
-      ExportPage page = Json.read(Questions.await(next), ExportPage.class);
-      next =
-          page.next() == null
-              ? null
-              : questions.get("export", Map.of("device", device, "from", page.next().toString()));
+    ExportPages pages =
+        new ExportPages(
+            new RecordId(StreamId.checkDeviceName(device), 1, 1),
+            from -> questions.get("export", Map.of("device", device, "from", from.toString())));
+    while (pages.hasNext()) {
+      ExportPages.Page page = pages.next();
       RecordId reached = page.next();
       if (reached != null) {
         progress.note(() -> "Exporting " + reached);
@@ -46,8 +44,7 @@ final class ExportCommand implements Callable<Integer> {
       boolean whole = incomplete == null;
       Output.lines(
           page.lines().stream()
-              .filter(line -> whole || !RecordJson.isProgress(line))
-              .map(Json::write)
+              .filter(line -> whole || !RecordJson.isProgress(Json.parse(line)))
               .toList());
     }
     if (incomplete != null) {

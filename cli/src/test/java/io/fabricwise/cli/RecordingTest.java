@@ -7,7 +7,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.fabricwise.client.LocalCluster;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -144,6 +146,20 @@ class RecordingTest {
       assertThat(run.json().get("acknowledged").asInt()).isEqualTo(2);
       assertThat(export("careless")).isEqualTo(good);
     }
+  }
+
+  @Test
+  void aBadLineDeepInALongFileIsNamedAndAllBeforeItIsExported() throws Exception {
+    List<String> lines =
+        IntStream.rangeClosed(1, 30_000)
+            .mapToObj(seq -> line("long", 1, "é" + seq).replace("\"seq\":1", "\"seq\":" + seq))
+            .toList();
+    String good = String.join("", lines.subList(0, 27_000));
+    String rest = String.join("", lines.subList(27_000, lines.size()));
+
+    assertThat(shell.pipe(good + "\noops\n" + rest, "record", "-").exits(2).err())
+        .contains("line 27002: bad JSON", "27000 acknowledged");
+    assertThat(export("long")).isEqualTo(good);
   }
 
   @Test

@@ -2,24 +2,21 @@ package io.fabricwise.recorder.api;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.fabricwise.client.access.Grant;
-import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.api.Recorded;
-import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.model.codec.RecordJson;
 import io.fabricwise.model.history.Coverage;
+import io.fabricwise.recorder.api.BodyLines.Line;
 import io.fabricwise.recorder.query.ClusterHistory;
 import io.fabricwise.recorder.streams.Streams;
 import io.fabricwise.wire.Frame;
 import io.fabricwise.wire.FrameReply;
 import io.fabricwise.wire.Refusal;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -44,19 +41,10 @@ final class RecordLoader {
   private final Map<String, LineBatch> byDevice = new LinkedHashMap<>();
   private final Map<StreamId, Long> nextSeqs = new HashMap<>();
   private final Set<StreamId> openedByProgress = new HashSet<>();
+  private long lines;
   private int bytes;
   private long acknowledged;
   private Recorded.@Nullable Refusal refusal;
-
-  private sealed interface Line {
-    record Blank() implements Line {}
-
-    record Entry(StateRecord record, byte[] bytes) implements Line {}
-
-    record Mark(RecordJson.Progress progress) implements Line {}
-
-    record Bad(String reason) implements Line {}
-  }
 
   private RecordLoader(Streams streams, ClusterHistory history) {
     this.streams = streams;
@@ -65,35 +53,14 @@ final class RecordLoader {
 
   static Recorded load(Streams streams, ClusterHistory history, Grant grant, byte[] body) {
     RecordLoader loader = new RecordLoader(streams, history);
-    long number = 0;
-    for (int start = 0, end; start < body.length && loader.refusal == null; start = end + 1) {
-      for (end = start; end < body.length && body[end] != '\n'; ) {
-        end++;
-      }
-      loader.add(++number, parse(Arrays.copyOfRange(body, start, end), grant));
-    }
+    var _ = BodyLines.of(body, grant).allMatch(loader::add);
     loader.flush();
     return new Recorded(loader.acknowledged, loader.refusal);
   }
 
-  private static Line parse(byte[] line, Grant grant) {
-    try {
-      JsonNode json = Json.tree(line);
-      if (json.isMissingNode()) {
-        return new Line.Blank();
-      } else if (json.hasNonNull("device") && !grant.mayWrite(json.get("device").asText())) {
-        return new Line.Bad("the credential '" + grant.name() + "' may not write this device");
-      } else if (RecordJson.isProgress(json)) {
-        return new Line.Mark(RecordJson.progress(json));
-      }
-      StateRecord record = RecordJson.record(json);
-      return new Line.Entry(record, RecordCodec.encode(record));
-    } catch (BadInputException e) {
-      return new Line.Bad(String.valueOf(e.getMessage()));
-    }
-  }
-
-  private void add(long number, Line line) {
+  /** Says whether to go on. */
+  private boolean add(Line line) {
+    long number = ++lines;
     switch (line) {
       case Line.Blank _ -> {}
       case Line.Bad(String reason) -> refuse(number, reason, true);
@@ -117,6 +84,7 @@ final class RecordLoader {
         }
       }
     }
+    return refusal == null;
   }
 
   /** A progress line with no record before it in this request follows whatever is recorded. */

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** All the fabric's switches, as the controllers reach them: directly, or by way of their share. */
 final class Switches {
@@ -111,6 +112,14 @@ final class Switches {
 
   void flush() {
     courier.flush();
+  }
+
+  /** Waits only for the shares that have these changes' switches. */
+  void flush(List<TableChange> changes) {
+    courier.flush(
+        changes.stream()
+            .map(change -> layout.shareOf(change.device()))
+            .collect(Collectors.toSet()));
   }
 
   void power(int device, boolean on) {

@@ -89,11 +89,12 @@ final class Worker {
 
   /** Returns once the switches have made the phase's changes. */
   void release(Phase phase) {
-    switches.send(requireNonNull(unsent.remove(phase)), false);
+    List<TableChange> changes = requireNonNull(unsent.remove(phase));
+    switches.send(changes, false);
     if (unsent.isEmpty()) {
       turn.release();
     }
-    switches.flush();
+    switches.flush(changes);
   }
 
   private List<TableChange> inOrder(List<TableChange> changes) {

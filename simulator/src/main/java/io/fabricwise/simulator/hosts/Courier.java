@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -38,7 +40,9 @@ public final class Courier<T> {
     private final int share;
     private final Deque<Parcel<T>> waiting = new ArrayDeque<>();
     private CompletableFuture<Nothing> last = CompletableFuture.completedFuture(Nothing.NOTHING);
+    private CompletableFuture<Nothing> pause = last;
     private boolean busy;
+    private boolean hurried;
 
     Route(int share) {
       this.share = share;
@@ -63,12 +67,27 @@ public final class Courier<T> {
       return waiting.size() > MOST_PARCELS_WAITING ? waiting.getFirst() : null;
     }
 
-    synchronized CompletableFuture<Nothing> last() {
+    /** Cuts the pause short. Returns the last parcel's delivery. */
+    synchronized CompletableFuture<Nothing> hurry() {
+      hurried = !waiting.isEmpty();
+      if (hurried) {
+        pause.complete(Nothing.NOTHING);
+      }
       return last;
+    }
+
+    private synchronized void pauseAfter(Parcel<T> parcel) {
+      long micros =
+          hurried || parcel.items().size() == parcelItems ? 0 : MICROS_PER_CALL * routes.size();
+      pause =
+          new CompletableFuture<Nothing>()
+              .completeOnTimeout(Nothing.NOTHING, micros, TimeUnit.MICROSECONDS);
+      var _ = pause.thenRunAsync(this::dispatch, DISPATCHERS);
     }
 
     private synchronized @Nullable Parcel<T> next() {
       busy = !waiting.isEmpty();
+      hurried &= waiting.size() > 1;
       return waiting.poll();
     }
 
@@ -77,7 +96,7 @@ public final class Courier<T> {
       if (parcel == null) {
         return;
       }
-      long pause = parcel.items().size() < parcelItems ? MICROS_PER_CALL * routes.size() : 0;
+
       var _ =
           hosts
               .send(share, call, parcel.items())
@@ -85,8 +104,7 @@ public final class Courier<T> {
                   (_, failure) -> {
                     if (failure == null) {
                       parcel.delivered().complete(Nothing.NOTHING);
-                      CompletableFuture.delayedExecutor(pause, TimeUnit.MICROSECONDS, DISPATCHERS)
-                          .execute(this::dispatch);
+                      pauseAfter(parcel);
                     } else {
                       fail(parcel, failure);
                     }
@@ -116,6 +134,16 @@ public final class Courier<T> {
 
   /** Waits until all that was sent so far has been handled. */
   public void flush() {
-    routes.values().stream().map(Route::last).toList().forEach(Hosts::await);
+    flush(routes.keySet());
+  }
+
+  /** The same for these shares only. */
+  public void flush(Set<Integer> shares) {
+    shares.stream()
+        .map(routes::get)
+        .filter(Objects::nonNull)
+        .map(Route::hurry)
+        .toList()
+        .forEach(Hosts::await);
   }
 }

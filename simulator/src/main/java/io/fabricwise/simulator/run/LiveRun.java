@@ -251,6 +251,9 @@ final class LiveRun {
         .ifPresent(most -> atMost("wall_clock_s", figures.path("wall_clock_s"), most));
     keptUp("traffic", totals.most(Gauges.Totals::trafficLagSeconds));
     keptUp("changes", totals.most(Gauges.Totals::changeLagSeconds));
+    keptUp(
+        "incidents, so answers about them are scored against the wrong times",
+        playback.stepLagSeconds());
     violations.addAll(faults.failures());
     violations.addAll(outside.failures());
     notes.addAll(outside.notes());

@@ -66,6 +66,7 @@ final class Playback implements AutoCloseable {
   private final CountDownLatch over = new CountDownLatch(1);
   private final AtomicReference<Throwable> failure = new AtomicReference<>();
   private final DoubleAccumulator trafficLag = new DoubleAccumulator(Math::max, 0);
+  private final DoubleAccumulator stepLag = new DoubleAccumulator(Math::max, 0);
   private final DoubleAccumulator changeLag = new DoubleAccumulator(Math::max, 0);
   private volatile long startNanos = System.nanoTime() + Long.MAX_VALUE / 2;
   private volatile Instant startedAt = Instant.EPOCH;
@@ -187,7 +188,9 @@ final class Playback implements AutoCloseable {
   private void takeSteps() throws InterruptedException {
     while (simulation.nextStepSeconds() <= scenario.durationSeconds()
         && until(simulation.nextStepSeconds())) {
-      simulation.takeSteps(simulation.nextStepSeconds());
+      double due = simulation.nextStepSeconds();
+      stepLag.accumulate(seconds() - due);
+      simulation.takeSteps(due);
     }
   }
 
@@ -307,6 +310,11 @@ final class Playback implements AutoCloseable {
   /** The furthest that the traffic has been behind its schedule. */
   double trafficLagSeconds() {
     return trafficLag.get();
+  }
+
+  /** The latest that this share has begun a scripted step. */
+  double stepLagSeconds() {
+    return stepLag.get();
   }
 
   double changeLagSeconds() {

@@ -248,7 +248,8 @@ public final class World implements State, TableSource {
         wide.add(query);
       }
     }
-    deltas.put(query, delta);
+    // Nearly all are empty, and a search keeps every one.
+    deltas.put(query, delta.isEmpty() ? Collections.emptySortedMap() : delta);
     return delta;
   }
 

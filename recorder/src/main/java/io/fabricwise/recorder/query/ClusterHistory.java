@@ -46,6 +46,7 @@ public final class ClusterHistory implements History {
 
   private final Streams streams;
   private final Replicas replicas;
+  private final Doubt doubt = new Doubt();
   private final SelectCache selects = new SelectCache();
   private final Cache<RecordId, StateRecord> cache =
       Caffeine.newBuilder()
@@ -121,9 +122,12 @@ public final class ClusterHistory implements History {
     Gather.fetch(replicas, wants);
     for (WantResult want : wants) {
       Result<?> result = want.result();
+      if (want.certain) {
+        doubt.checked(want.read, result.coverage(), want.now);
+      }
       if (want.read instanceof Read.Select select && want.sent instanceof Read.Select sent) {
         Result<StateRecord> found = (Result<StateRecord>) result;
-        if (want.changes != null && want.settled()) {
+        if (want.changes != null && want.isKnown()) {
           selects.keep(select, sent, found, want.changes, want.now);
         }
         if (!sent.equals(select)) {
@@ -247,7 +251,7 @@ public final class ClusterHistory implements History {
     return list.size() - 1;
   }
 
-  private static final class WantResult extends Gather.Want {
+  private final class WantResult extends Gather.Want {
     private final Read<?> read;
     private final Read<?> sent;
     private final int place;
@@ -281,6 +285,10 @@ public final class ClusterHistory implements History {
 
     @Override
     boolean settled() {
+      return isKnown() || doubt.wasJustChecked(best.coverage(), read, now);
+    }
+
+    boolean isKnown() {
       return Doubt.settles(best.coverage(), read, now);
     }
 

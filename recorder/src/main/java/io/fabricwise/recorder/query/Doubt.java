@@ -1,18 +1,49 @@
 package io.fabricwise.recorder.query;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Read;
 
-/** Decides from a result's coverage whether another replica could know more. */
+/**
+ * Decides from a result's coverage whether another replica could know more. Finding out costs a round
+ * on the threads that carry ingest, and devices fall behind just when those are busy. So it is done
+ * only for a device that is about to count as lagging, and not again at once. Safe for many threads.
+ */
 final class Doubt {
-  /** An idle agent's newest mark can be this old, so no other replica would have a newer one. */
-  private static final long MARK_AGE_MICROS = 600 * Times.MILLISECOND;
+  /** A window can be pulled back to a mark of this age, with time to spare for closing its counts. */
+  static final long USABLE_MARK_AGE = 1500 * Times.MILLISECOND;
 
-  private Doubt() {}
+  private static final long CHECK_LASTS = 200 * Times.MILLISECOND;
+  private static final int MAX_STREAMS = 1 << 14;
+
+  private final Cache<Stream, Check> checks =
+      Caffeine.newBuilder().maximumSize(MAX_STREAMS).executor(Runnable::run).build();
+
+  private record Stream(String device, StreamKind kind) {}
+
+  private record Check(Coverage coverage, long time) {}
+
+  /** Notes what a replica said after checking with its peers. */
+  void checked(Read<?> read, Coverage coverage, long now) {
+    checks.put(new Stream(read.device(), read.stream()), new Check(coverage, now));
+  }
+
+  /** Whether such a check has just found no more than this. */
+  boolean wasJustChecked(Coverage coverage, Read<?> read, long now) {
+    Check check = checks.getIfPresent(new Stream(read.device(), read.stream()));
+    return check != null
+        && now - check.time() <= CHECK_LASTS
+        && !coverage.lives().isEmpty()
+        && coverage.began() == check.coverage().began()
+        && coverage.holes().equals(check.coverage().holes())
+        && coverage.completeThrough() >= check.coverage().completeThrough();
+  }
 
   static boolean settles(Coverage coverage, Read<?> read, long now) {
-    return isKnown(coverage, read.since(), Math.min(read.until(), now - MARK_AGE_MICROS));
+    return isKnown(coverage, read.since(), Math.min(read.until(), now - USABLE_MARK_AGE));
   }
 
   /** Whether the replica holds all of a span that has not expired. */

@@ -29,9 +29,6 @@ final class SelectCache {
   /** Long enough for one question, and too short to pull its window back by much. */
   private static final long JUST_HEARD = 50 * Times.MILLISECOND;
 
-  /** Well short of the age at which a mark makes its device lagging. */
-  private static final long OLDEST_MARK = 1500 * Times.MILLISECOND;
-
   /** People ask about one incident with windows that differ a little. */
   private static final long SLACK = 2 * Times.SECOND;
 
@@ -88,7 +85,7 @@ final class SelectCache {
     /** Whether asking a replica again could not make the read's result more useful. */
     boolean isCurrentFor(Read<?> read, long now) {
       long mark = coverage.completeThrough();
-      return (now - askedAt <= JUST_HEARD || (read.until() <= mark && now - mark <= OLDEST_MARK))
+      return (now - askedAt <= JUST_HEARD || (read.until() <= mark && now - mark <= Doubt.USABLE_MARK_AGE))
           && Doubt.settles(coverage, read, now);
     }
 

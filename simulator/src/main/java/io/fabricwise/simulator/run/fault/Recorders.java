@@ -76,10 +76,9 @@ public final class Recorders {
   /** JVM options for recorders of the scenario's size. */
   public static List<String> options(Scenario scenario) {
     List<String> options = new ArrayList<>();
-    options.add(
-        "-Xmx"
-            + Math.round(HEAP_MIB_PER_CORE * Math.max(1, scenario.recorders().coresEach()))
-            + "m");
+    long heapMib = Math.round(HEAP_MIB_PER_CORE * Math.max(1, scenario.recorders().coresEach()));
+    // A heap that may shrink does, and is then marked without pause.
+    options.addAll(List.of("-Xms" + heapMib + "m", "-Xmx" + heapMib + "m"));
     // Left alone, each of the JVMs would size its collector for the whole machine.
     options.add(
         "-XX:ParallelGCThreads="

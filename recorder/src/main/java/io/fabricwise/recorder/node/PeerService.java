@@ -4,9 +4,11 @@ import io.fabricwise.recorder.streams.StreamNode;
 import io.fabricwise.wire.peer.Closed;
 import io.fabricwise.wire.peer.Envelope;
 import io.fabricwise.wire.peer.PeerGrpc;
+import io.fabricwise.wire.peer.PeerMessage;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.util.List;
 import java.util.concurrent.Executor;
 
 /** Passes the peers' messages to the loop, and reads no further ahead than a few envelopes. */
@@ -38,9 +40,14 @@ final class PeerService extends PeerGrpc.PeerImplBase {
           call.onError(Status.UNIMPLEMENTED.withDescription(problem).asException());
           return;
         }
+        String from = envelope.getFrom();
+        List<PeerMessage> messages =
+            envelope.getMessagesList().stream()
+                .filter(each -> node.isWellFormed(from, each))
+                .toList();
         loop.execute(
             () -> {
-              envelope.getMessagesList().forEach(each -> node.receive(envelope.getFrom(), each));
+              messages.forEach(each -> node.receiveWellFormed(from, each));
               if (++handled == WINDOW / 2) {
                 handled = 0;
                 call.request(WINDOW / 2);

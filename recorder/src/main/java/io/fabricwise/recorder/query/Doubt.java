@@ -8,12 +8,15 @@ import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Read;
 
 /**
- * Decides from a result's coverage whether another replica could know more. Finding out costs a round
- * on the threads that carry ingest, and devices fall behind just when those are busy. So it is done
- * only for a device that is about to count as lagging, and not again at once. Safe for many threads.
+ * Decides from a result's coverage whether another replica could know more. Finding out costs a
+ * round on the threads that carry ingest, and devices fall behind just when those are busy. So it
+ * is done only for a device that is about to count as lagging, and not again at once. Safe for many
+ * threads.
  */
 final class Doubt {
-  /** A window can be pulled back to a mark of this age, with time to spare for closing its counts. */
+  /**
+   * A window can be pulled back to a mark of this age, with time to spare for closing its counts.
+   */
   static final long USABLE_MARK_AGE = 1500 * Times.MILLISECOND;
 
   private static final long CHECK_LASTS = 200 * Times.MILLISECOND;

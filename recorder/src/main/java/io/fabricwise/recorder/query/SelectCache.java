@@ -85,7 +85,8 @@ final class SelectCache {
     /** Whether asking a replica again could not make the read's result more useful. */
     boolean isCurrentFor(Read<?> read, long now) {
       long mark = coverage.completeThrough();
-      return (now - askedAt <= JUST_HEARD || (read.until() <= mark && now - mark <= Doubt.USABLE_MARK_AGE))
+      return (now - askedAt <= JUST_HEARD
+              || (read.until() <= mark && now - mark <= Doubt.USABLE_MARK_AGE))
           && Doubt.settles(coverage, read, now);
     }
 

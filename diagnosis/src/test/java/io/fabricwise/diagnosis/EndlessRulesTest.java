@@ -8,7 +8,6 @@ import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.history.Reason;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -28,25 +27,12 @@ class EndlessRulesTest {
 
   private static Answer whyDenied(String counting) {
     TinyFabric fabric = new TinyFabric().at(1);
-    RecordId deploy = new RecordId("app", 1, 1);
-    DECLARATIONS.forEach(
-        (relation, text) ->
-            fabric.derive(
-                "app",
-                Tuple.of("declaration", Map.of("relation", relation), Map.of("text", text)),
-                deploy));
-    Map<String, RecordId> rules = new TreeMap<>();
-    for (String text :
-        List.of(
+    Map<String, RecordId> rules =
+        fabric.declare(
+            DECLARATIONS,
             "start: count(@\"app\", L) :- line(@\"config\", L), L == 99.",
             "more: count(@\"app\", M) :- " + counting + ".",
-            "block: acl(@\"tor-2\", \"block\", 500, 0.0.0.0/0, 10.0.2.0/24, 0, \"deny\") :- count(@\"app\", N), N >= 99.")) {
-      String name = text.substring(0, text.indexOf(':'));
-      rules.put(
-          name,
-          fabric.derive(
-              "app", Tuple.of("rule", Map.of("name", name), Map.of("text", text)), deploy));
-    }
+            "block: acl(@\"tor-2\", \"block\", 500, 0.0.0.0/0, 10.0.2.0/24, 0, \"deny\") :- count(@\"app\", N), N >= 99.");
     RecordId count =
         fabric
             .at(10)

@@ -180,6 +180,26 @@ final class TinyFabric {
     return add(device, Op.UNDERIVE, tuple, null, cause);
   }
 
+  /** Has the controller's first version declare a program. Returns its rules by name. */
+  Map<String, RecordId> declare(Map<String, String> declarations, String... texts) {
+    RecordId deploy = new RecordId("app", 1, 1);
+    new TreeMap<>(declarations)
+        .forEach(
+            (relation, text) ->
+                derive(
+                    "app",
+                    Tuple.of("declaration", Map.of("relation", relation), Map.of("text", text)),
+                    deploy));
+    Map<String, RecordId> rules = new TreeMap<>();
+    for (String text : texts) {
+      String name = text.substring(0, text.indexOf(':'));
+      rules.put(
+          name,
+          derive("app", Tuple.of("rule", Map.of("name", name), Map.of("text", text)), deploy));
+    }
+    return rules;
+  }
+
   RecordId addLine(int line) {
     return line(Op.INSERT, line);
   }

@@ -5,6 +5,7 @@ import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.answer.Missing;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedSet;
 
 /**
@@ -14,6 +15,7 @@ import java.util.SortedSet;
  * @param removals of entries that the switch at the end of the branch used to have
  * @param missing ancestors that could not be read
  * @param devices all whose state was consulted
+ * @param unlocated the relations of premises whose device a rule could not name
  * @param undeclared whether some app on the way declares no rule for what it did
  */
 record Candidates(
@@ -21,6 +23,7 @@ record Candidates(
     List<StateRecord> removals,
     SortedSet<Missing> missing,
     SortedSet<String> devices,
+    Set<String> unlocated,
     boolean undeclared) {
 
   /**

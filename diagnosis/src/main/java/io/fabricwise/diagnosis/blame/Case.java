@@ -62,8 +62,14 @@ final class Case {
     doubts = new Doubts(past, trials, bugs, explorer, audit);
   }
 
-  /** Where a broken rule's conduct had to be guessed, the opposite guess must name the same. */
   Findings findings() {
+    Findings found = underBothGuesses();
+    Set<String> unlocated = past.distrust().unlocated();
+    return unlocated.isEmpty() ? found : doubting(found, past.rulebook().appsReading(unlocated));
+  }
+
+  /** Where a broken rule's conduct had to be guessed, the opposite guess must name the same. */
+  private Findings underBothGuesses() {
     Findings found = search();
     if (past.distrust().guessedAt().isEmpty() || !found.missing().isEmpty()) {
       return found;
@@ -86,6 +92,7 @@ final class Case {
         Stream.concat(
                 found.missing().stream(),
                 apps.stream().map(app -> new Missing(app, Reason.UNRECORDED)))
+            .distinct()
             .toList());
   }
 
@@ -116,15 +123,20 @@ final class Case {
   }
 
   /**
-   * With nothing missing, a rule that is known to be untrue may be why no replay ended the loss.
+   * With nothing missing, a rule that is known to be untrue may be why no replay ended the loss. So
+   * may a premise that could not be looked for.
    */
   private Findings withoutCause(Solution solution) {
     Findings none = Findings.none(List.copyOf(reads.complete(() -> missing(solution))));
-    if (!none.missing().isEmpty() || doubts.brokenApps().isEmpty()) {
+    Set<String> doubted = doubts.brokenApps();
+    for (Trial step : solution.steps()) {
+      doubted.addAll(past.rulebook().appsReading(trials.candidates(step).unlocated()));
+    }
+    if (!none.missing().isEmpty() || doubted.isEmpty()) {
       return none;
     }
     List<Missing> unread = reads.complete(() -> unknown(incident.trace().switches(), past.time()));
-    return unread.isEmpty() ? doubting(none, doubts.brokenApps()) : Findings.none(unread);
+    return unread.isEmpty() ? doubting(none, doubted) : Findings.none(unread);
   }
 
   private Findings findings(Solution solution, boolean neverWorked) {

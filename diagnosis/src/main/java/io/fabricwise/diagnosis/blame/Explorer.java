@@ -140,6 +140,7 @@ final class Explorer {
     List<StateRecord> removals = new ArrayList<>();
     SortedSet<Missing> missing = new TreeSet<>();
     SortedSet<String> devices = new TreeSet<>();
+    Set<String> unlocated = new HashSet<>();
     boolean undeclared = false;
     for (Deque<Lead> queue = new ArrayDeque<>(roots); !queue.isEmpty(); ) {
       Lead lead = queue.pop();
@@ -166,11 +167,12 @@ final class Explorer {
       inquiry.removals.stream().filter(each -> each.device().equals(last)).forEach(removals::add);
       missing.addAll(inquiry.missing);
       devices.addAll(inquiry.devices);
+      unlocated.addAll(inquiry.unlocated);
       undeclared |= inquiry.undeclared;
     }
     List<Candidates.Candidate> oldestFirst = new ArrayList<>(changes.values());
     oldestFirst.sort(Comparator.comparing(Candidates.Candidate::change, Change.ORDER));
-    return new Candidates(oldestFirst, removals, missing, devices, undeclared);
+    return new Candidates(oldestFirst, removals, missing, devices, unlocated, undeclared);
   }
 
   /** Nothing cites an absence, so the proof has to be given what lies beyond one. */

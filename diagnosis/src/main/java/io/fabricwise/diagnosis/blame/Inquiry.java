@@ -47,6 +47,7 @@ final class Inquiry implements Join.Observer {
   final List<Reached> changes = new ArrayList<>();
   final List<StateRecord> removals = new ArrayList<>();
   final List<Missing> missing = new ArrayList<>();
+  final List<String> unlocated = new ArrayList<>();
   final Set<String> devices = new HashSet<>();
   boolean undeclared;
 
@@ -312,6 +313,9 @@ final class Inquiry implements Join.Observer {
 
   @Override
   public void lookedUp(Query query, List<Fact> found, boolean unique) {
+    if (query.device() == null) {
+      unlocated.add(query.relation());
+    }
     // With another value, a premise that is there might have given another result.
     List<Fact> valued =
         found.stream().filter(fact -> !fact.tuple().shape().valueNames().isEmpty()).toList();

@@ -32,6 +32,7 @@ public final class Distrust {
   private final SortedSet<String> guessedAt = new TreeSet<>();
   private boolean hopeful;
   private final Set<String> full = new HashSet<>();
+  private final Set<String> unlocated = new HashSet<>();
   private int revision;
 
   /** An app does not do what a rule of its says, and has not since this deploy. */
@@ -97,6 +98,18 @@ public final class Distrust {
 
   public Set<String> fullTables() {
     return Collections.unmodifiableSet(full);
+  }
+
+  /**
+   * A replayed rule needed a premise whose device it could not name, so it may have fired unseen.
+   */
+  void unlocated(Query premise) {
+    unlocated.add(premise.relation());
+  }
+
+  /** The relations of those premises. */
+  public Set<String> unlocated() {
+    return Collections.unmodifiableSet(unlocated);
   }
 
   public int revision() {

@@ -51,6 +51,18 @@ final class Rederivation {
   private final Map<Query, List<Affected>> affected = new HashMap<>();
   private final Set<Rulebook.Named> differing = new HashSet<>();
 
+  /** How many listings of a premise's difference are under way, one inside another. */
+  private int listings;
+
+  /** A listing leaves open the key from which a rule finds a premise's device. */
+  private static final class Unlocated extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Unlocated() {
+      super(null, null, false, false);
+    }
+  }
+
   /** A differing tuple in one atom, through which the rule may fire in the world or the record. */
   private record Input(int atom, Fact fact, boolean inWorld) {}
 
@@ -87,6 +99,12 @@ final class Rederivation {
 
   private State consulting(State state) {
     return query -> {
+      if (query.device() == null) {
+        if (listings > 0) {
+          throw new Unlocated();
+        }
+        past.distrust().unlocated(query);
+      }
       world.consult(query);
       return state.select(query);
     };
@@ -220,7 +238,7 @@ final class Rederivation {
           if (unlisted.contains(atoms.get(atom).declaration().name())) {
             throw reads.again();
           }
-          SortedMap<Place, Optional<Fact>> delta = world.delta(join.atom(atom));
+          SortedMap<Place, Optional<Fact>> delta = list(join.atom(atom));
           boolean negated = rule.negates(atom);
           reads.<Place>each(
               delta.keySet(),
@@ -235,6 +253,27 @@ final class Rederivation {
         });
     inputs.removeIf(input -> join.through(input.atom(), input.fact()) == null);
     return inputs;
+  }
+
+  /**
+   * A premise's difference. If it cannot be listed, the rules that read it are run whole instead,
+   * and their other atoms supply the keys.
+   */
+  private SortedMap<Place, Optional<Fact>> list(Query premise) {
+    listings++;
+    try {
+      return world.delta(premise);
+    } catch (Unlocated _) {
+      throw stopListing(premise.relation());
+    } finally {
+      listings--;
+    }
+  }
+
+  private RuntimeException stopListing(String relation) {
+    unlisted.add(relation);
+    unlisted.addAll(past.rulebook().downstream(relation));
+    return reads.again();
   }
 
   private void follow(
@@ -304,9 +343,7 @@ final class Rederivation {
     }
     return lookup -> {
       if (++lookups[0] > MAX_LOOKUPS) {
-        unlisted.add(relation);
-        unlisted.addAll(past.rulebook().downstream(relation));
-        throw reads.again();
+        throw stopListing(relation);
       }
       return state.select(lookup);
     };

@@ -15,8 +15,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,6 +117,18 @@ public final class Rulebook {
   /** The rules that derive the relation, or once did. */
   public List<Named> deriving(String relation) {
     return byHead.getOrDefault(relation, List.of());
+  }
+
+  /** The devices of the apps whose rules read any of the relations, or once did. */
+  public SortedSet<String> appsReading(Set<String> relations) {
+    return byHead.values().stream()
+        .flatMap(List::stream)
+        .flatMap(named -> named.texts().stream())
+        .map(App.Text::rule)
+        .filter(Objects::nonNull)
+        .filter(rule -> relations.stream().anyMatch(rule::reads))
+        .map(DeclaredRule::owner)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /** The rules whose text a change altered. */

@@ -1,0 +1,91 @@
+package io.fabricwise.diagnosis.replay;
+
+import io.fabricwise.diagnosis.trace.TableSource;
+import io.fabricwise.model.Op;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.history.MemoryHistory;
+import io.fabricwise.rules.engine.Engine;
+import io.fabricwise.rules.engine.Listener;
+import io.fabricwise.rules.lang.Program;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A program on the engine, recorded. */
+final class Run implements Listener<RecordId> {
+  static final String APP = "app";
+
+  record Write(String device, Op op, Tuple tuple) {}
+
+  final MemoryHistory history = new MemoryHistory();
+  final List<StateRecord> lines = new ArrayList<>();
+  private final Map<String, Long> seqs = new HashMap<>();
+  private long time = 1;
+
+  Run(Program program, List<Write> writes) {
+    RecordId deploy =
+        add(APP, Op.INSERT, said("deploy", "app", "a", "version", "1"), "", List.of()).id();
+    program
+        .declarations()
+        .forEach(
+            (name, it) -> say(said("declaration", "relation", name, "text", it.text()), deploy));
+    Engine<RecordId> engine = new Engine<>(this);
+    engine.deploy(
+        APP,
+        program,
+        deploy,
+        rule -> say(said("rule", "name", rule.name(), "text", rule.text()), deploy));
+    engine.commit();
+    for (Write write : writes) {
+      lines.add(add(write.device(), write.op(), write.tuple(), "", List.of()));
+      if (write.op().adds()) {
+        engine.insert(write.device(), write.tuple(), lines.getLast().id());
+      } else {
+        engine.delete(write.device(), write.tuple(), lines.getLast().id());
+      }
+      engine.commit();
+    }
+  }
+
+  static List<Tuple> tuples(Past past, State state, Query query) {
+    return past.reads().complete(() -> state.select(query)).stream()
+        .map(Fact::tuple)
+        .sorted()
+        .toList();
+  }
+
+  private static Tuple said(String relation, String key, String name, String field, String text) {
+    return Tuple.of(relation, Map.of(key, name), Map.of(field, text));
+  }
+
+  private RecordId say(Tuple tuple, RecordId deploy) {
+    return add(APP, Op.DERIVE, tuple, "deploy", List.of(deploy)).id();
+  }
+
+  private StateRecord add(String device, Op op, Tuple tuple, String rule, List<RecordId> causes) {
+    RecordId id = new RecordId(device, 1, seqs.merge(device, 1L, Long::sum));
+    StateRecord record = new StateRecord(id, time++, op, tuple, rule, List.copyOf(causes), null);
+    history.add(record);
+    return record;
+  }
+
+  Past past() {
+    TableSource none = _ -> List.of();
+    return Past.of(history, time, none, List.of(APP), new Rulebooks());
+  }
+
+  @Override
+  public RecordId derived(
+      String owner, String rule, String device, Tuple tuple, List<RecordId> causes) {
+    return add(device, Op.DERIVE, tuple, rule, causes).id();
+  }
+
+  @Override
+  public RecordId underived(
+      String owner, String rule, String device, Tuple tuple, List<RecordId> causes) {
+    return add(device, Op.UNDERIVE, tuple, rule, causes).id();
+  }
+}

@@ -7,6 +7,8 @@ One file for each key decision: the problem, the options with their numbers, the
 - [What Fabricwise takes from the papers](papers.md)
 - [The baseline](baseline.md)
 - [What broke first at Tallgrass's size](full-load.md)
+- [What the comparison with databases showed](peers.md)
+- [What broke at each size](scaling-out.md)
 
 ## Records and rules
 
@@ -24,18 +26,27 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Letting changes expire](retention.md)
 - [The outside check](outside-check.md)
 - [A lost disk between rival writers](lost-votes.md)
+- [Rival writers, decided without an operator](rival-writers.md)
 - [Moving shards without a leader on the data path](moving-shards.md)
 - [Repairing a damaged store](repair.md)
 - [Reading one pair's counts](counts-series.md)
+- [What the data path costs](data-path.md)
+- [Stalls on cold processes](cold-starts.md)
+- [Leaderless streams against a Raft group for each shard](streams-or-raft.md)
+- [A template for each hop, for each path, or reset on update](template-schemes.md)
+- [Backups](backups.md)
 
 ## Diagnosis
 
 - [Reading from one replica](reading-replicas.md)
 - [Running the forwarding rules over a remote history](tracing-in-batches.md)
+- [Making a question cheap](cheaper-questions.md)
+- [Walking from the asked node, or pushing the walk to the data](pull-or-push.md)
 - [Telling a transient from a fault](transients.md)
 - [Finding where a silent loss starts and ends](silent-loss.md)
 - [Replay as a difference, derived on demand](replay-by-difference.md)
 - [Replaying an app that declares no rules](replay-without-rules.md)
+- [Replaying a rule that is not what the app declares](replay-hidden-rules.md)
 - [Random incidents, and what they found](generated-incidents.md)
 
 ## The simulator
@@ -43,9 +54,21 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Routing 6,000 switches with rules](simulated-routing.md)
 - [Forwarding 40 million packets a second through a rule program](simulated-forwarding.md)
 - [The truth of questions that nobody wrote](truth-for-load-questions.md)
+- [Halving the simulator: order, flat arrays and a lock convoy](simulator-cache-misses.md)
+- [Spreading the simulator over machines](spread-simulator.md)
+
+## Real switches and routers
+
+- [Putting an OpenFlow pipeline into the standard forwarding rules](flow-tables.md)
+- [What the OpenFlow adapter may claim](openflow-adapter.md)
+- [Giving a real router's routes their causes](explaining-bgp.md)
+- [What makes two config lines the same](config-lines.md)
 
 ## Access and commands
 
 - [Credentials and revocation](credentials.md)
+- [Limits on relations and loads, and fuzzing trusted input](limits-and-fuzzing.md)
+- [Metrics that cost a record nothing](metrics.md)
+- [Recording and exporting many lines](bulk-lines.md)
 - [The launcher's class archive](launcher-archive.md)
 - [The on-call page: its session, its build, and what it lists](on-call-page.md)

@@ -47,13 +47,23 @@ wake-ups. Reads now share one lasting call to each peer. That change was not tim
 - A withdrawal reaches 186 switches one by one, and each arrival was traced with fresh maps. The tracer now keeps its graph as
   objects. That took the deleted announcement from 43 MB to 23.
 
+## A loop that fed itself
+
+With questions cheaper, a cut of Tallgrass still collapsed: waits of 20 to 50 s, with a third of the cores idle. A mark over 600 ms old
+made the replica check with its peers, on the protocol's thread. Once that thread was 600 ms behind, every batch of every question asked for
+a check of up to 186 devices, and that was a fifth of the thread. A mark may now be 1.5 s old, and a check is not repeated for 200 ms.
+
+That was not enough. I had just added the check of peers' entries to the same thread, reckoning it at 2% of a node. It was, but it was also a
+quarter of the one thread that everything waits for, and the cluster fell behind for good at the kill. On the network threads it does no harm. The next run
+answered all 5,079 questions rightly, the slowest in 826 ms. It was also the first with nothing else on the machine, so the two effects cannot be told apart.
+
 ## Wrong guesses
 
 - Compact object headers cut allocation by a tenth, and the time not at all.
 - More rounds of warm-up changed nothing after about 1,400 questions.
 - ZGC on the recorders was to remove the pauses. On a machine that was short of CPU, three alternating runs carried the same load with either
   collector and none finished, so it showed nothing about waits. G1 stays.
-- Raising a run's priority did not shield it from other work on the machine, and two profiles were wasted on that.
+- Raising a run's priority did not shield it from other work on the machine, and a profile was wasted on that.
 
 ## What is left
 

@@ -172,7 +172,8 @@ class FuzzTest extends FuzzSuite {
   }
 
   private static void configLine(byte[] input) {
-    call("io.fabricwise.simulator.control.ConfigSyntax", "parse", "acl", 1, text(input));
+    call(
+        "io.fabricwise.simulator.control.ConfigSyntax", "parse", "acl", "acl.conf", 1, text(input));
   }
 
   private static List<byte[]> configLineSeeds() {

@@ -92,7 +92,7 @@ record Division(int workers, List<Slices.Slice> slices) {
               return "$1(@" + variable;
             });
     if (text.contains("tag_line(") && !text.contains("band(")) {
-      // A replay that asks about one prefix in any band must be able to list the devices.
+      // A replay that asks about one prefix in any band is quicker if it can list the devices.
       bindings.add(", band(@\"inventory\", Band)");
     }
     return Schema.rule(

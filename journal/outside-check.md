@@ -64,8 +64,8 @@ took 60 to 66 s in four runs, and passed each.
 ## Third run
 
 Commit e760b5d, with 470 s of load where the second had 530, failed on the same two findings and no
-other. The figures are in the docs. The stuck stream is deliberate, safety over progress, and stays an
-open failure of the check. `status` gained a `complete` field afterwards, and the `fresh` checker now
+other. With one node killed, paused or restarted, the longest write took 207 ms and the longest question 330 ms. The stuck stream
+was deliberate, safety over progress, until [rival writers were decided](rival-writers.md). `status` gained a `complete` field afterwards, and the `fresh` checker now
 accepts a list that says it is partial.
 
 ## Review of three changes to the check, by a model that wrote none of them
@@ -84,3 +84,33 @@ The simulator's complaints carry no time, so a read that no node answered at ano
 Nodes began to keep what they had read. The probes seldom asked the same node twice about a moment that was still open the first time, and only a
 complete answer was ever repeated. A new probe does exactly that, with `why`, with `explain` at a time, and with listings of tuples, which nothing had
 covered. The ledgers' history is known, so these are held to the exact versions.
+
+## Fourth and fifth runs
+
+Both passed every checker at the first attempt, with the stricter check above. The fifth was made because the read path changed after the fourth was built.
+The machines, rates and kinds of fault were those of the third run. Its schedule had not been kept, so this one was written before the fourth, and used for both:
+
+| Second of 500, about | Fault on nodes a to e |
+|---|---|
+| 15, 35 | b paused for 12 s; a killed for 12 s, and its disk copied |
+| 70, 155 | e destroyed and replaced; c without power for 10 s |
+| 185, 210, 235 | For 16 s each: d cut off from its peers, e unheard by them, b deaf to them. Clients reached all |
+| 255 | a and b cut off from the rest for 10 s |
+| 280, 310 | For 22 s each: c's disk at 20 operations a second, and d's full |
+| 345, 385 | a killed, and back after 12 s with that copy; all without power for 3 s |
+| 415 | Each gets SIGTERM as soon as the one before is ready |
+
+| | 9160959 | 3426896 |
+|---|---|---|
+| `why` answers; wrong | 20,982; 0 | 20,957; 0 |
+| Longest write and question with no fault | 286 and 169 ms | 367 and 266 ms |
+| The same with any fault of one node, in which no question failed | 182 and 195 ms | 190 and 203 ms |
+| Questions that failed with two cut off from three | 183 of 233 | 153 of 197 |
+| From starting on the old disk to ready | 15 s | 17 s |
+
+- **A disputed id waits for a dead replica.** In the fourth run the rivals were refused as busy for 15 and 17 s, each time from a kill until that node
+  was back, as is to be expected when the two live replicas hold a version each. No checker times the rivals, and `available` had been worded with no exception. It now has this one.
+- **Far more questions failed in the partition** than the third run's 21 of 230. In the fourth, all came from the larger side, and named one or both of the
+  two aggregation switches as unreachable. Which two nodes the third run cut off is not known, so I cannot say whether placement or the code made the difference.
+- **The simulator kept ten complaints for each promise,** so reads during the outage could have pushed a lost record out of its report. It keeps 1,000 now.
+  In each run it had two under `durable`, both reads that no node answered.

@@ -62,7 +62,9 @@ answered all 5,079 questions rightly, the slowest in 826 ms. It was also the fir
 - Compact object headers cut allocation by a tenth, and the time not at all.
 - More rounds of warm-up changed nothing after about 1,400 questions.
 - ZGC on the recorders was to remove the pauses. On a machine that was short of CPU, three alternating runs carried the same load with either
-  collector and none finished, so it showed nothing about waits. G1 stays.
+  collector and none finished, so it showed nothing about waits. A second trial, after the simulator had been halved, ended the same way. G1 stays.
+- I took the storm's 40 ms of CPU a question, four times the warm figure, for compiled code being thrown away as new branches are taken.
+  Compiling without those guesses (`-XX:PerMethodTrapLimit=0`) gave a p99 of 641 ms against 669, in one run each.
 - Raising a run's priority did not shield it from other work on the machine, and a profile was wasted on that.
 
 ## What is left

@@ -9,6 +9,9 @@ The first run was tallgrass.yaml cut to 50 s, with one kill. Nothing ran out of 
 largest node), nothing was lost and no answer was wrong. But 1,031 of 3,411 questions failed, the median wait was 37 s,
 and the last answer came over a minute after the last question.
 
+What came after is in [the data path's costs](data-path.md), [the simulator's](simulator-cache-misses.md) and
+[a question's](cheaper-questions.md).
+
 ## Three loops that fed themselves
 
 | Loop | How it showed | Change |

@@ -6,7 +6,6 @@ import io.fabricwise.model.codec.BlockHeader;
 import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.recorder.store.shelf.Key;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -95,65 +94,34 @@ public final class Expiry {
    * Puts stubs in the place of these records, as far as they are sealed, and says how many were not
    * stubs already. From then on the device's state before {@code floor} is shown as expired.
    */
-  public long sweep(StreamId id, Roaring64NavigableMap seqs, long floor) {
+  public long sweep(StreamId id, Roaring64NavigableMap seqs, long floor) throws IOException {
     StoredStream stream = registry.find(id);
     if (stream == null || id.kind() != StreamKind.STATE || seqs.isEmpty()) {
       return 0;
     }
-    StreamView view = stream.view();
-    Catalog catalog = view.catalog();
-    Roaring64NavigableMap swept = new Roaring64NavigableMap();
-    long end = Math.min(catalog.end(), catalog.ordinalOf(seqs.last()) + 1);
-    for (long ordinal = catalog.ordinalOf(seqs.first()); ordinal < end; ordinal++) {
-      Extent extent = catalog.get(ordinal);
-      if (seqs.rankLong(extent.lastSeq()) > seqs.rankLong(extent.firstSeq() - 1)) {
-        long before = swept.getLongCardinality();
-        List<byte[]> entries = withStubs(view, ordinal, seqs, floor, swept);
-        if (swept.getLongCardinality() > before) {
-          housekeeper.rewrite(stream, extent, entries);
-        }
-      }
-    }
+    Roaring64NavigableMap swept = new StreamSweep(registry, stream.view(), floor).run(seqs);
     housekeeper.purgeIndex(stream, swept);
     return swept.getLongCardinality();
   }
 
-  private static List<byte[]> withStubs(
-      StreamView view,
-      long ordinal,
-      Roaring64NavigableMap seqs,
-      long floor,
-      Roaring64NavigableMap swept) {
-    long firstSeq = view.catalog().get(ordinal).firstSeq();
-    List<byte[]> entries = new ArrayList<>(view.verified(ordinal));
-    long[] hashes = new long[entries.size()];
-    long hash = view.catalog().hashBefore(ordinal);
-    for (int i = 0; i < hashes.length; i++) {
-      hash = StreamHash.next(hash, entries.get(i), 0, entries.get(i).length);
-      hashes[i] = hash;
+  /** The first seq that is not dated before a time; one past {@code lastSeq} if all those are. */
+  public long firstSince(StreamId id, long time, long lastSeq) throws IOException {
+    return Math.min(lastSeq + 1, StateScan.firstSince(viewThrough(id, lastSeq), time));
+  }
+
+  /** Reads those of these confirmed records that have not been swept, in order, past the cache. */
+  public void scan(StreamId id, Roaring64NavigableMap seqs, StateScan.Visitor visitor)
+      throws IOException {
+    StateScan.forEachRow(viewThrough(id, seqs.last()), seqs, visitor);
+  }
+
+  private StreamView viewThrough(StreamId id, long seq) throws IOException {
+    StoredStream stream = registry.find(id);
+    StreamView view = stream == null ? null : stream.view();
+    if (view == null || view.confirmed().length() < seq) {
+      throw new IOException("this node does not hold " + id + " through " + seq);
     }
-    byte[] run = null;
-    for (int i = hashes.length - 1; i >= 0; i--) {
-      byte[] entry = entries.get(i);
-      long seq = firstSeq + i;
-      if (Stub.isAt(entry, 0)) {
-        if (run == null) {
-          Stub old = Stub.read(entry);
-          run =
-              new Stub(old.time(), old.lastSeq(), old.hash(), Math.max(floor, old.floor())).entry();
-        }
-        entries.set(i, run);
-      } else if (seqs.contains(seq)) {
-        if (run == null) {
-          run = new Stub(RecordCodec.time(entry), seq, hashes[i], floor).entry();
-        }
-        entries.set(i, run);
-        swept.addLong(seq);
-      } else {
-        run = null;
-      }
-    }
-    return entries;
+    return view;
   }
 
   /**

@@ -2,7 +2,6 @@ package io.fabricwise.recorder.store;
 
 import static io.fabricwise.model.Checks.check;
 
-import com.google.protobuf.UnsafeByteOperations;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.codec.BlockHeader;
@@ -10,6 +9,7 @@ import io.fabricwise.model.codec.PairSeries;
 import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.recorder.store.block.CommonSkeletons;
 import io.fabricwise.recorder.store.block.Compression;
+import io.fabricwise.recorder.store.block.Rows;
 import io.fabricwise.recorder.store.block.StateBlock;
 import io.fabricwise.recorder.store.block.StateBlockWriter;
 import io.fabricwise.recorder.store.shelf.ShelfException;
@@ -155,19 +155,28 @@ final class Sealer {
 
   /** Writes a sealed state block again: mended, or with stubs in the place of some records. */
   void rewrite(StoredStream stream, Extent extent, List<byte[]> entries) {
-    Tail rows = new Tail(extent.firstSeq(), 0);
+    byte[] previous = {};
     for (byte[] entry : entries) {
-      rows.add(UnsafeByteOperations.unsafeWrap(entry));
-      if (Stub.isAt(entry, 0)) {
-        stream.noteSwept(Stub.read(entry));
+      if (Arrays.equals(entry, previous)) {
+        writer.repeat();
+      } else {
+        writer.add(entry, 0, entry.length);
+        if (Stub.isAt(entry, 0)) {
+          stream.noteSwept(Stub.read(entry));
+        }
       }
+      previous = entry;
     }
+    byte[] block =
+        finishBlock(
+            extent.firstSeq(),
+            (seq, row, from, to) -> {
+              byte[] entry = entries.get((int) (seq - extent.firstSeq()));
+              checkSame(Arrays.equals(row, from, to, entry, 0, entry.length));
+            });
     // The shelf saves writes in order, so no crash leaves a record gone and its time not expired.
     stream.saveSweptBefore();
-    stream
-        .catalog()
-        .shelf()
-        .replace(stream.view().key(extent), stateBlock(rows, extent.firstSeq(), extent.lastSeq()));
+    stream.catalog().shelf().replace(stream.view().key(extent), block);
   }
 
   private static Summary summarizeBlocks(Tail tail, long first, long last) {
@@ -187,16 +196,22 @@ final class Sealer {
     for (long seq = first; seq <= last; seq++) {
       writer.add(tail.bytes(), tail.start(seq), tail.end(seq));
     }
+    return finishBlock(
+        first,
+        (seq, row, from, to) ->
+            checkSame(Arrays.equals(row, from, to, tail.bytes(), tail.start(seq), tail.end(seq))));
+  }
+
+  private byte[] finishBlock(long first, Rows.Visitor checkRow) {
     byte[] block = writer.finish();
     // A fault in the codec would strike all three copies alike, so try the way back first. One row
     // of each form tries every skeleton and every column, at a tenth of the cost of all the rows.
     StateBlock written = new StateBlock(first, block, skeletons);
-    written.forEach(
-        written::isLastOfItsForm,
-        (seq, row, from, to) ->
-            check(
-                Arrays.equals(row, from, to, tail.bytes(), tail.start(seq), tail.end(seq)),
-                "a sealed record does not read back as it was written"));
+    written.forEach(written::isLastOfItsForm, checkRow);
     return Compression.compress(block);
+  }
+
+  private static void checkSame(boolean same) {
+    check(same, "a sealed record does not read back as it was written");
   }
 }

@@ -417,8 +417,8 @@ final class StoredStream implements StreamLog {
     sweptBefore = Math.max(sweptBefore, stub.floor());
   }
 
-  /** Comes before any block with stubs is written. For the sealer's thread. */
-  void saveSweptBefore() {
+  /** Comes before any block with stubs is written. */
+  synchronized void saveSweptBefore() {
     long floor = sweptBefore;
     if (floor > sweptBeforeSaved) {
       registry.shelf.put(sweptKey(), Longs.toByteArray(floor));

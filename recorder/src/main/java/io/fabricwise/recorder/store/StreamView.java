@@ -43,7 +43,7 @@ record StreamView(
     return new StateBlock(extent.firstSeq(), Compression.expand(stored), stream.skeletons());
   }
 
-  private StateBlock stateBlock(Extent extent) {
+  StateBlock stateBlock(Extent extent) {
     return stateBlock(extent, catalog.shelf().get(key(extent)));
   }
 

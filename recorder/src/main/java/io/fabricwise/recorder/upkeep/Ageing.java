@@ -1,14 +1,17 @@
 package io.fabricwise.recorder.upkeep;
 
 import io.fabricwise.client.Retention;
+import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
 import io.fabricwise.recorder.store.Expiry;
 import io.fabricwise.recorder.streams.Streams;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** Applies the retention ages to this node's store. */
 final class Ageing {
@@ -56,15 +59,13 @@ final class Ageing {
         latest, expiry.cutoffs(latest, retention.stayMicros(StreamKind.STATE)));
   }
 
-  long sweep(Call.Sweep call) {
-    return call.records().streams().entrySet().stream()
-        .mapToLong(
-            stream ->
-                expiry.sweep(
-                    stream.getKey(),
-                    stream.getValue(),
-                    Objects.requireNonNull(call.cutoffs().get(stream.getKey().device()))))
-        .sum();
+  long sweep(Call.Sweep call) throws IOException {
+    long removed = 0;
+    for (Map.Entry<StreamId, Roaring64NavigableMap> stream : call.records().streams().entrySet()) {
+      long floor = Objects.requireNonNull(call.cutoffs().get(stream.getKey().device()));
+      removed += expiry.sweep(stream.getKey(), stream.getValue(), floor);
+    }
+    return removed;
   }
 
   void sweepIsOver() {

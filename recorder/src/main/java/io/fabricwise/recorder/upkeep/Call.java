@@ -58,7 +58,7 @@ sealed interface Call<T> {
   }
 
   /** Parts the records of devices, given their cutoffs, into roots and the rest. */
-  record Roots(Map<String, Long> cutoffs) implements Call<Roots.Reply> {
+  record Roots(Map<String, Long> cutoffs, Destinations destinations) implements Call<Roots.Reply> {
     record Reply(RecordSet roots, RecordSet rest) {}
 
     @Override
@@ -68,7 +68,8 @@ sealed interface Call<T> {
   }
 
   /** What these records cite, of the devices' records that are {@code atRisk}. */
-  record Causes(RecordSet of, Map<String, Risk> atRisk) implements Call<RecordSet> {
+  record Causes(RecordSet of, Map<String, Risk> atRisk, Destinations destinations)
+      implements Call<RecordSet> {
     /** A device's records up to a time, and up to a seq in each incarnation. */
     record Risk(long cutoff, Map<Long, Long> lastSeqs) {}
 

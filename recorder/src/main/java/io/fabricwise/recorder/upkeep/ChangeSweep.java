@@ -1,8 +1,11 @@
 package io.fabricwise.recorder.upkeep;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.fabricwise.model.Placement;
+import io.fabricwise.model.history.History;
 import io.fabricwise.recorder.upkeep.Call.Causes.Risk;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -12,6 +15,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,17 +41,24 @@ final class ChangeSweep {
   private static final Logger LOG = LoggerFactory.getLogger(ChangeSweep.class);
   private static final int DEVICES_PER_CALL = 64;
 
+  /** At full load one thread on each node would barely keep up, and more would slow questions. */
+  private static final int CALLS_AT_ONCE_ON_A_NODE = 2;
+
   private final Nodes nodes;
+  private final History cluster;
   private final Placement placement;
   private final List<String> sound;
   private final Map<String, Long> cutoffs = new TreeMap<>();
   private final RecordSet doomed = new RecordSet();
+  private Destinations destinations = Destinations.ANY;
+  private long markNanos;
 
   /** Some devices, and a node that holds them. */
   private record Share(String node, List<String> devices) {}
 
-  ChangeSweep(Nodes nodes, Placement placement) {
+  ChangeSweep(Nodes nodes, History cluster, Placement placement) {
     this.nodes = nodes;
+    this.cluster = cluster;
     this.placement = placement;
     sound = nodes.sound();
   }
@@ -48,21 +68,62 @@ final class ChangeSweep {
    * @return a number that says how much was old, and which nodes were there to sweep it
    */
   long run(long lastTime) throws IOException, InterruptedException {
+    long began = System.nanoTime();
     agreeOnCutoffs();
-    RecordSet roots = new RecordSet();
-    for (Share share : shares(cutoffs.keySet(), this::oneReplica)) {
-      Call.Roots.Reply reply = nodes.ask(share.node(), new Call.Roots(cutoffsOf(share)));
-      roots.addAll(reply.roots());
-      doomed.addAll(reply.rest());
+    // A replica that is away may hold an entry and not yet its removal.
+    if (!cutoffs.isEmpty() && nodes.allAreSound()) {
+      destinations = Destinations.read(cluster, List.copyOf(cutoffs.keySet()));
     }
+    RecordSet roots = new RecordSet();
+    askAll(
+        shares(cutoffs.keySet(), this::oneReplica),
+        share -> new Call.Roots(cutoffsOf(share), destinations),
+        reply -> {
+          roots.addAll(reply.roots());
+          doomed.addAll(reply.rest());
+        });
     long thisTime = 31 * doomed.size() + sound.hashCode();
-    if (doomed.size() > 0 && thisTime != lastTime) {
-      for (RecordSet spared = roots; spared.size() > 0; ) {
-        spared = doomed.take(causesOf(spared));
-      }
+    boolean isNew = doomed.size() > 0 && thisTime != lastTime;
+    for (RecordSet spared = roots; isNew && spared.size() > 0; ) {
+      spared = doomed.take(causesOf(spared));
+    }
+    markNanos = System.nanoTime() - began;
+    if (isNew) {
       sweep();
     }
     return thisTime;
+  }
+
+  /** How long the mark took. */
+  long markMicros() {
+    return TimeUnit.NANOSECONDS.toMicros(markNanos);
+  }
+
+  /** All the nodes work at the same time. Their replies are taken on this thread. */
+  private <T> void askAll(List<Share> shares, Function<Share, Call<T>> callFor, Consumer<T> take)
+      throws IOException, InterruptedException {
+    Map<String, ExecutorService> lanes = new HashMap<>();
+    BlockingQueue<Future<T>> done = new LinkedBlockingQueue<>();
+    try {
+      for (Share share : shares) {
+        ExecutorService lane =
+            lanes.computeIfAbsent(
+                share.node(),
+                _ ->
+                    Executors.newFixedThreadPool(
+                        CALLS_AT_ONCE_ON_A_NODE, Thread.ofVirtual().factory()));
+        var _ =
+            new ExecutorCompletionService<>(lane, done)
+                .submit(() -> nodes.ask(share.node(), callFor.apply(share)));
+      }
+      for (int left = shares.size(); left > 0; left--) {
+        take.accept(done.take().get());
+      }
+    } catch (ExecutionException failure) {
+      throw new IOException(requireNonNullElse(failure.getCause(), failure).getMessage(), failure);
+    } finally {
+      lanes.values().forEach(ExecutorService::shutdownNow);
+    }
   }
 
   /**
@@ -103,24 +164,30 @@ final class ChangeSweep {
                     .lastSeqs()
                     .put(stream.incarnation(), seqs.last()));
     RecordSet cited = new RecordSet();
-    for (Share share : shares(records.devices(), this::oneReplica)) {
-      cited.addAll(nodes.ask(share.node(), new Call.Causes(records.of(share.devices()), atRisk)));
-    }
+    askAll(
+        shares(records.devices(), this::oneReplica),
+        share -> new Call.Causes(records.of(share.devices()), atRisk, destinations),
+        cited::addAll);
     return cited;
   }
 
   /** A replica that is away keeps its copy whole until the next sweep. */
   private void sweep() throws IOException, InterruptedException {
-    long removed = 0;
-    for (Share share : shares(doomed.devices(), this::soundReplicas)) {
-      removed +=
-          nodes.ask(share.node(), new Call.Sweep(doomed.of(share.devices()), cutoffsOf(share)));
-    }
-    if (removed > 0) {
+    long began = System.nanoTime();
+    LongAdder removed = new LongAdder();
+    askAll(
+        shares(doomed.devices(), this::soundReplicas),
+        share -> new Call.Sweep(doomed.of(share.devices()), cutoffsOf(share)),
+        removed::add);
+    if (removed.sum() > 0) {
       for (String node : sound) {
         var _ = nodes.ask(node, new Call.Swept());
       }
-      LOG.info("Swept {} copies of old changes", removed);
+      LOG.info(
+          "Swept {} copies of old changes in {} s, after a mark of {} s",
+          removed,
+          TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - began),
+          TimeUnit.NANOSECONDS.toSeconds(markNanos));
     }
   }
 

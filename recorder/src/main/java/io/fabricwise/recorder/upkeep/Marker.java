@@ -1,6 +1,7 @@
 package io.fabricwise.recorder.upkeep;
 
-import com.google.protobuf.ByteString;
+import static java.util.Objects.requireNonNull;
+
 import io.fabricwise.client.Questions;
 import io.fabricwise.diagnosis.proof.Ancestry;
 import io.fabricwise.model.Cause;
@@ -9,13 +10,13 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
-import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Result;
+import io.fabricwise.recorder.store.Expiry;
+import io.fabricwise.recorder.store.StateScan;
 import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.store.StreamLog;
-import io.fabricwise.recorder.store.Stub;
 import io.fabricwise.recorder.streams.Streams;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -24,7 +25,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.roaringbitmap.longlong.LongIterator;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** One node's share of a mark. It throws rather than leave out anything that it cannot read. */
@@ -35,16 +35,14 @@ final class Marker {
   private static final long REFRESH_MICROS = 10 * Times.SECOND;
   private static final int SELECTS_AT_ONCE = 512;
 
-  private interface Visitor {
-    void visit(StateRecord record) throws IOException;
-  }
-
   private final Store store;
+  private final Expiry expiry;
   private final Streams streams;
   private final History cluster;
 
   Marker(Store store, Streams streams, History cluster) {
     this.store = store;
+    expiry = store.expiry();
     this.streams = streams;
     this.cluster = cluster;
   }
@@ -53,7 +51,7 @@ final class Marker {
     catchUpOn(call.cutoffs().keySet());
     Call.Roots.Reply reply = new Call.Roots.Reply(new RecordSet(), new RecordSet());
     for (Map.Entry<String, Long> device : call.cutoffs().entrySet()) {
-      part(device.getKey(), device.getValue() - MARGIN_MICROS, reply);
+      part(device.getKey(), device.getValue() - MARGIN_MICROS, call.destinations(), reply);
     }
     // A shard that moved away meanwhile would have looked empty.
     catchUpOn(call.cutoffs().keySet());
@@ -74,25 +72,28 @@ final class Marker {
     }
   }
 
-  private void part(String device, long before, Call.Roots.Reply reply) throws IOException {
-    Roots roots = new Roots();
+  private void part(String device, long before, Destinations destinations, Call.Roots.Reply reply)
+      throws IOException {
+    Roots roots = new Roots(destinations);
+    RecordSet old = new RecordSet();
     for (StreamLog log : store.streamsOf(device)) {
       if (log.id().kind() == StreamKind.STATE) {
         long length = log.confirmed().length();
-        long firstYoung = addOld(log, length, before, roots);
-        addRange(reply.rest().seqs(log.id()), 1, firstYoung);
+        long firstYoung = expiry.firstSince(log.id(), before, length);
+        addRange(old.seqs(log.id()), 1, firstYoung);
         addRange(reply.roots().seqs(log.id()), firstYoung, length + 1);
       }
     }
+    for (Map.Entry<StreamId, Roaring64NavigableMap> stream : old.streams().entrySet()) {
+      expiry.scan(stream.getKey(), stream.getValue(), roots.readerOf(stream.getKey()));
+    }
     RecordSet kept = roots.finish();
-    forEach(
-        roots.templates(),
-        template -> {
-          if (roots.mayBeInUse(template)) {
-            kept.add(template.id());
-          }
-        });
-    reply.roots().addAll(reply.rest().take(kept));
+    for (Map.Entry<StreamId, Roaring64NavigableMap> stream :
+        roots.templates().streams().entrySet()) {
+      expiry.scan(stream.getKey(), stream.getValue(), roots.templateReaderOf(stream.getKey()));
+    }
+    reply.roots().addAll(old.take(kept));
+    reply.rest().addAll(old);
   }
 
   private static void addRange(Roaring64NavigableMap seqs, long from, long end) {
@@ -101,32 +102,12 @@ final class Marker {
     }
   }
 
-  /** Returns the seq of the first record that is not old. */
-  private static long addOld(StreamLog log, long length, long before, Roots roots)
-      throws IOException {
-    long seq = 1;
-    while (seq <= length) {
-      for (ByteString entry : readFrom(log, seq, length)) {
-        if (!Stub.is(entry)) {
-          StateRecord record = decode(log.id(), seq, entry);
-          if (record.time() >= before) {
-            return seq;
-          }
-          roots.add(record);
-        }
-        seq++;
-      }
-    }
-    return seq;
-  }
-
   RecordSet causes(Call.Causes call) throws IOException {
     RecordSet cited = new RecordSet();
     List<Read.Select> byKey = new ArrayList<>();
-    forEach(
-        call.of(),
-        record -> {
-          for (Cause cause : record.causes()) {
+    StateScan.Visitor reader =
+        (_, row) -> {
+          for (Cause cause : row.causes()) {
             Call.Causes.Risk risk = call.atRisk().get(cause.device());
             if (risk == null) {
               continue;
@@ -134,23 +115,36 @@ final class Marker {
             if (cause instanceof RecordId id
                 && id.seq() <= risk.lastSeqs().getOrDefault(id.incarnation(), 0L)) {
               cited.add(id);
-            } else if (cause instanceof Cause.ByKey key && record.time() < risk.cutoff()) {
-              byKey.add(Ancestry.select(key, record.time()));
+            } else if (cause instanceof Cause.ByKey key
+                && (row.time() < risk.cutoff() || mayBeForgotten(key, call.destinations()))) {
+              byKey.add(Ancestry.select(key, row.time()));
             }
           }
           if (byKey.size() >= SELECTS_AT_ONCE) {
-            resolve(byKey, cited);
+            resolve(byKey, call.atRisk(), cited);
           }
-        });
-    resolve(byKey, cited);
+        };
+    for (Map.Entry<StreamId, Roaring64NavigableMap> stream : call.of().streams().entrySet()) {
+      expiry.scan(stream.getKey(), stream.getValue(), reader);
+    }
+    resolve(byKey, call.atRisk(), cited);
     return cited;
   }
 
-  private void resolve(List<Read.Select> selects, RecordSet cited) throws IOException {
+  /** Any other key's last old version is a root, so a young record that cites it is safe. */
+  private static boolean mayBeForgotten(Cause.ByKey cause, Destinations destinations) {
+    return destinations.excludes(cause.key().fields().get(Destinations.FIELD));
+  }
+
+  private void resolve(
+      List<Read.Select> selects, Map<String, Call.Causes.Risk> atRisk, RecordSet cited)
+      throws IOException {
     List<Result<StateRecord>> results = cluster.read(selects);
     for (int i = 0; i < selects.size(); i++) {
       Read.Select select = selects.get(i);
-      if (results.get(i).coverage().completeThrough() < select.until()) {
+      // A young record may be ahead of the device that it cites, whose old versions are all there.
+      long needed = Math.min(select.until(), requireNonNull(atRisk.get(select.device())).cutoff());
+      if (results.get(i).coverage().completeThrough() < needed) {
         throw new IOException("cannot read what was cited of " + select.device());
       }
       results.get(i).items().forEach(version -> cited.add(version.id()));
@@ -158,45 +152,10 @@ final class Marker {
     selects.clear();
   }
 
-  private void forEach(RecordSet records, Visitor visitor) throws IOException {
-    for (Map.Entry<StreamId, Roaring64NavigableMap> stream : records.streams().entrySet()) {
-      StreamLog log = confirmedThrough(store, stream.getKey(), stream.getValue().last());
-      long firstAtHand = 0;
-      List<ByteString> atHand = List.of();
-      for (LongIterator seqs = stream.getValue().getLongIterator(); seqs.hasNext(); ) {
-        long seq = seqs.next();
-        if (seq >= firstAtHand + atHand.size()) {
-          firstAtHand = seq;
-          atHand = readFrom(log, seq, log.confirmed().length());
-        }
-        visitor.visit(decode(log.id(), seq, atHand.get((int) (seq - firstAtHand))));
-      }
-    }
-  }
-
   static StreamLog confirmedThrough(Store store, StreamId id, long seq) throws IOException {
     return store.streamsOf(id.device()).stream()
         .filter(log -> log.id().equals(id) && log.confirmed().length() >= seq)
         .findFirst()
         .orElseThrow(() -> new IOException("this node does not hold " + id + " through " + seq));
-  }
-
-  /** The rest of one block. */
-  private static List<ByteString> readFrom(StreamLog log, long seq, long lastSeq)
-      throws IOException {
-    if (Thread.currentThread().isInterrupted()) {
-      throw new InterruptedIOException("the node is stopping");
-    }
-    List<ByteString> entries =
-        seq > log.confirmed().length() ? List.of() : log.read(seq, lastSeq, 1).entries();
-    if (entries.isEmpty()) {
-      throw new IOException(log.id() + " has left this node");
-    }
-    return entries;
-  }
-
-  private static StateRecord decode(StreamId stream, long seq, ByteString entry) {
-    return RecordCodec.decode(
-        new RecordId(stream.device(), stream.incarnation(), seq), entry.toByteArray());
   }
 }

@@ -72,12 +72,15 @@ final class RecordSet {
     return taken;
   }
 
-  /** The part that belongs to these devices. It shares its bitmaps with this set. */
-  RecordSet of(Collection<String> devices) {
+  /** A copy of the part that belongs to these devices. Several threads may take one at a time. */
+  synchronized RecordSet of(Collection<String> devices) {
     RecordSet part = new RecordSet();
     for (String device : devices) {
-      part.byDevice.put(
-          device, new TreeMap<>(byDevice.getOrDefault(device, Collections.emptySortedMap())));
+      byDevice
+          .getOrDefault(device, Collections.emptySortedMap())
+          .forEach(
+              (incarnation, seqs) ->
+                  part.seqs(new StreamId(device, incarnation, StreamKind.STATE)).or(seqs));
     }
     return part;
   }

@@ -1,23 +1,20 @@
 package io.fabricwise.recorder.upkeep;
 
-import com.google.common.hash.HashCode;
-import com.google.common.hash.Hashing;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Source;
-import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
-import io.fabricwise.model.Tuple;
-import io.fabricwise.model.codec.Wire;
+import io.fabricwise.recorder.store.StateScan;
+import io.fabricwise.recorder.store.block.Row;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /**
  * Picks the old records of one device that stay for their own sake. It is given them in order.
@@ -25,6 +22,9 @@ import java.util.Set;
  * <ul>
  *   <li>Of each key: its last version, even a removal; the first of the versions before that which
  *       say the same, since issuing an entry again is no change; and the one which that replaced.
+ *   <li>But of a switch's entry that has been removed, and was for no address that a rack's packets
+ *       can have, only the removal. That goes too once nothing precedes it, a sweep later, so no
+ *       copy that is made meanwhile can show the entry as live.
  *   <li>All that can be named as a cause, which is few: lines, deploys, events and rules. Also the
  *       inventory, and gaps.
  *   <li>A template, while all the entries that it matched on this device are among those.
@@ -44,40 +44,54 @@ final class Roots {
   private static final int SLOTS = 5;
   private static final int SEQ_BITS = 44;
 
+  private final Destinations destinations;
   private final Long2IntOpenHashMap slotsOfKey = new Long2IntOpenHashMap();
   private final LongArrayList slots = new LongArrayList();
+
+  /** The keys, by number, whose last version is a removal that no question can need. */
+  private final BitSet goneForGood = new BitSet();
+
   private final List<StreamId> streams = new ArrayList<>();
   private final RecordSet kept = new RecordSet();
   private final RecordSet templates = new RecordSet();
-  private final Wire.Out scratch = new Wire.Out();
+  private boolean isSwitch;
 
-  void add(StateRecord record) {
-    if (record.op() == Op.TEMPLATE) {
-      templates.add(record.id());
-    } else if (record.op() != Op.EXPIRED) {
-      if (!record.op().changesState()
-          || (record.source() != null && !(record.source() instanceof Source.Clock))
-          || DESCRIBE_APPS.contains(record.tuple().relation())) {
-        kept.add(record.id());
-      }
-      if (record.op().changesState()) {
-        addVersion(record);
-      }
-    }
+  Roots(Destinations destinations) {
+    this.destinations = destinations;
   }
 
-  private void addVersion(StateRecord record) {
-    Tuple tuple = record.tuple();
-    ByteBuffer key =
-        ByteBuffer.wrap(hash(Tuple.of(tuple.relation(), tuple.keyFields(), Map.of())).asBytes());
-    long content = record.op().adds() ? hash(tuple).asLong() | 1 : 0;
-    long place = place(record.id());
-    int at = slotsOfKey.computeIfAbsent(key.getLong(), _ -> slots.size());
-    long check = key.getLong();
+  StateScan.Visitor readerOf(StreamId stream) {
+    long firstPlace = (long) streams.size() << SEQ_BITS;
+    streams.add(stream);
+    Roaring64NavigableMap keptHere = kept.seqs(stream);
+    Roaring64NavigableMap templatesHere = templates.seqs(stream);
+    return (seq, row) -> {
+      if (row.op() == Op.TEMPLATE) {
+        templatesHere.addLong(seq);
+      } else if (!row.op().changesState()
+          || !addVersion(firstPlace | seq, row)
+          || mayBeCause(row)) {
+        keptHere.addLong(seq);
+      }
+    };
+  }
+
+  private static boolean mayBeCause(Row row) {
+    Source source = row.source();
+    return (source != null && !(source instanceof Source.Clock))
+        || DESCRIBE_APPS.contains(row.relation());
+  }
+
+  /** False if another key has this one's slots, so that it must keep every version. */
+  private boolean addVersion(long place, Row row) {
+    isSwitch |= row.relation().equals(Relations.LINK);
+    long content = row.op().adds() ? row.tupleFingerprint() | 1 : 0;
+    long check = row.keyCheck();
+    int at = slotsOfKey.computeIfAbsent(row.keyFingerprint(), _ -> slots.size());
     if (at == slots.size()) {
       slots.addElements(at, new long[] {check, content, place, place, 0});
     } else if (slots.getLong(at + KEY_CHECK) != check) {
-      kept.add(record.id()); // Another key has these slots, so this one keeps every version.
+      return false;
     } else {
       if (slots.set(at + CONTENT, content) != content) {
         slots.set(at + REPLACED, slots.getLong(at + LAST));
@@ -85,49 +99,51 @@ final class Roots {
       }
       slots.set(at + LAST, place);
     }
-  }
-
-  private HashCode hash(Tuple tuple) {
-    scratch.clear();
-    scratch.tuple(tuple);
-    return Hashing.murmur3_128().hashBytes(scratch.toBytes());
-  }
-
-  private long place(RecordId id) {
-    if (streams.isEmpty() || streams.getLast().incarnation() != id.incarnation()) {
-      streams.add(id.stream());
-    }
-    return (streams.size() - 1L) << SEQ_BITS | id.seq();
+    goneForGood.set(
+        at / SLOTS, row.op().removes() && destinations.excludes(row.keyField(Destinations.FIELD)));
+    return true;
   }
 
   /** Call once, after the last record. The templates are not among them yet. */
   RecordSet finish() {
+    List<Roaring64NavigableMap> keptOf = streams.stream().map(kept::seqs).toList();
     for (int at = 0; at < slots.size(); at += SLOTS) {
-      for (int slot = LAST; slot <= REPLACED; slot++) {
+      for (int slot = LAST, last = lastSlotToKeep(at); slot <= last; slot++) {
         long place = slots.getLong(at + slot);
         if (place != 0) {
-          kept.seqs(streams.get((int) (place >>> SEQ_BITS)))
-              .addLong(place & ((1L << SEQ_BITS) - 1));
+          keptOf.get((int) (place >>> SEQ_BITS)).addLong(place & ((1L << SEQ_BITS) - 1));
         }
       }
     }
     return kept;
   }
 
+  private int lastSlotToKeep(int at) {
+    if (!isSwitch || !goneForGood.get(at / SLOTS)) {
+      return REPLACED;
+    }
+    boolean followsAnEntry = slots.getLong(at + REPLACED) != 0;
+    return followsAnEntry ? LAST : LAST - 1;
+  }
+
   RecordSet templates() {
     return templates;
   }
 
-  /** Whether a packet of the window may have taken this template. Ask after {@link #finish}. */
-  boolean mayBeInUse(StateRecord template) {
-    for (Cause cause : template.causes()) {
-      if (cause instanceof RecordId id
-          && id.stream().equals(template.id().stream())
-          && id.seq() < template.id().seq()
-          && !kept.seqs(id.stream()).contains(id.seq())) {
-        return false;
+  /** Keeps the templates that a packet of the window may have taken. For after {@link #finish}. */
+  StateScan.Visitor templateReaderOf(StreamId stream) {
+    Roaring64NavigableMap keptHere = kept.seqs(stream);
+    return (seq, template) -> {
+      for (Cause cause : template.causes()) {
+        if (cause instanceof RecordId id
+            && id.seq() < seq
+            && id.incarnation() == stream.incarnation()
+            && id.device().equals(stream.device())
+            && !keptHere.contains(id.seq())) {
+          return;
+        }
       }
-    }
-    return true;
+      keptHere.addLong(seq);
+    };
   }
 }

@@ -132,12 +132,10 @@ public final class Upkeep implements AutoCloseable {
   private void sweep() throws IOException, InterruptedException {
     sweepPauseMicros = soonMicros();
     if (nodes.sound().indexOf(streams.self()) == 0) {
-      long began = System.nanoTime();
-      lastSweep = new ChangeSweep(nodes, streams.placement()).run(lastSweep);
+      ChangeSweep sweep = new ChangeSweep(nodes, cluster, streams.placement());
+      lastSweep = sweep.run(lastSweep);
       // A mark reads the whole window, so it gets a fifth of the time at most.
-      sweepPauseMicros =
-          Math.max(
-              sweepEveryMicros(), 4 * TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - began));
+      sweepPauseMicros = Math.max(sweepEveryMicros(), 4 * sweep.markMicros());
     }
   }
 

@@ -15,6 +15,7 @@ import io.fabricwise.model.Op;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Source;
+import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
@@ -25,6 +26,7 @@ import io.fabricwise.model.answer.Vertex;
 import io.fabricwise.model.api.Status;
 import io.fabricwise.model.codec.CountsBlock;
 import io.fabricwise.model.codec.Json;
+import io.fabricwise.model.history.Lookup;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.packet.Counts;
 import io.fabricwise.recorder.backup.Backup;
@@ -107,6 +109,64 @@ class RetentionTest {
       assertSwept(restored, A);
       assertThat(restored.status(A).retention().counts()).isNotNull();
     }
+  }
+
+  @Test
+  void removedEntriesGoUnlessTheyCouldExplainALoss() throws Exception {
+    try (SupervisedCluster cluster = new SupervisedCluster(directory, "min_stay = 1s")) {
+      String firstState = firstState();
+      Tuple nat = Tuple.of("rewrite", Map.of("name", "n", "dst", rack(1)), Map.of("to", to(9)));
+      lines.derive("tor-1", nat);
+      List<RecordId> ofARack = comeAndGo("tor-0", rack(1));
+      List<RecordId> rewrittenTo = comeAndGo("tor-0", to(9));
+      List<RecordId> ofAnApp = comeAndGo("app", to(200));
+      List<RecordId> citedWhileLive = comeAndGo("tor-0", to(201));
+      List<RecordId> citedAsAbsent = comeAndGo("tor-0", to(202));
+      List<RecordId> ofATenant = comeAndGo("tor-0", to(203));
+      RecordId stillLive = lines.derive("tor-0", entry(to(204)));
+      lines.time = now - DAY;
+      lines.derive(
+          "app",
+          note("late", 0),
+          citedWhileLive.getFirst(),
+          new Cause.ByKey("tor-0", entry(to(202)).key()));
+      cluster.record(A, firstState + lines.take());
+
+      for (String node : List.of(A, B, C)) {
+        eventually().until(() -> held(cluster, node, ofATenant).isEmpty());
+      }
+
+      for (String node : List.of(A, B, C)) {
+        for (List<RecordId> kept :
+            List.of(ofARack, rewrittenTo, ofAnApp, citedWhileLive, List.of(stillLive))) {
+          assertThat(held(cluster, node, kept)).isEqualTo(kept);
+        }
+        assertThat(held(cluster, node, citedAsAbsent)).containsExactly(citedAsAbsent.getLast());
+      }
+    }
+  }
+
+  private List<RecordId> comeAndGo(String device, Prefix dst) {
+    return List.of(
+        lines.derive(device, entry(dst)), lines.add(device, Op.UNDERIVE, entry(dst), null));
+  }
+
+  private static Tuple entry(Prefix dst) {
+    return Tuple.of(
+        "route",
+        Map.of("table", "pinned", "dst", dst, "name", "t"),
+        Map.of("action", "discard", "via", ""));
+  }
+
+  private static Prefix to(int network) {
+    return Prefix.parse("10.0." + network + ".1/32");
+  }
+
+  private static List<RecordId> held(SupervisedCluster cluster, String node, List<RecordId> ids) {
+    Map<RecordId, Lookup<StateRecord>> found = cluster.store(node).history(() -> 0).records(ids);
+    return ids.stream()
+        .filter(id -> !found.get(id).equals(new Lookup.Missing<StateRecord>(Reason.EXPIRED)))
+        .toList();
   }
 
   @Test

@@ -9,8 +9,8 @@ import java.util.function.ObjIntConsumer;
 
 /**
  * The skeletons that a node's blocks keep repeating, numbered so that a block need not spell them
- * out. It only grows, to a bound; after that new skeletons stay in their blocks. One thread at a
- * time adds, and any may read.
+ * out. It only grows, to a bound; after that new skeletons stay in their blocks. Safe for many
+ * threads.
  */
 public final class CommonSkeletons {
   static final int NONE = -1;
@@ -48,7 +48,7 @@ public final class CommonSkeletons {
   }
 
   /** Notes that one more block has this skeleton, and gives its number or {@link #NONE}. */
-  int numberFor(byte[] skeleton, long fingerprint) {
+  synchronized int numberFor(byte[] skeleton, long fingerprint) {
     int number = numberOf.getOrDefault(fingerprint, NONE);
     if (number != NONE) {
       return Arrays.equals(get(number), skeleton) ? number : NONE;

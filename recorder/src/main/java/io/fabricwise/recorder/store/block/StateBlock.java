@@ -117,6 +117,11 @@ public final class StateBlock implements Shelf.Cached {
     }
   }
 
+  /** Whether the row stands for a swept record. A skeleton begins with its op. */
+  public boolean isStub(long seq) {
+    return forms[formOfRow[(int) (seq - firstSeq)]].skeleton[0] == Op.EXPIRED.ordinal();
+  }
+
   /** Whether the row's numbers are the last in their columns, and so may rest on all the others. */
   public boolean isLastOfItsForm(long seq) {
     int row = (int) (seq - firstSeq);

@@ -56,6 +56,15 @@ public final class StateBlockWriter {
     times.add(splitter.time);
   }
 
+  /** Adds the last row once more. */
+  public void repeat() {
+    long ordinal = formOfRow.getLong(formOfRow.size() - 1);
+    IntArrayList rows = forms.get((int) ordinal).rows;
+    rows.add(rows.getInt(rows.size() - 1));
+    formOfRow.add(ordinal);
+    times.add(splitter.time);
+  }
+
   /** The block of the rows added since the last one, not yet compressed. */
   public byte[] finish() {
     try {

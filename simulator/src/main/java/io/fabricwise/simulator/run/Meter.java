@@ -17,7 +17,8 @@ import org.HdrHistogram.Histogram;
 
 /** Reads a run's running totals once a second. */
 final class Meter {
-  private static final int PROGRESS_EVERY = 5;
+  /** From this length on, progress is told less often, and each percentile has more behind it. */
+  private static final int LONG_RUN_SECONDS = 300;
 
   /** Totals since the agents started. */
   record Reading(
@@ -59,26 +60,34 @@ final class Meter {
 
   /** Runs for the scenario's duration. */
   void watch(Consumer<String> progress) throws IOException, InterruptedException {
+    int every = scenario.durationSeconds() < LONG_RUN_SECONDS ? 5 : 30;
     for (int second = 1; second <= scenario.durationSeconds() && playback.until(second); second++) {
       if (read(playback.seconds()).backedUp()
           || growth(Reading::dropped, new Span(second - 1, second)) > 0) {
         tally.overloaded(second);
       }
-      if (second % PROGRESS_EVERY == 0) {
-        var lately = new Span(second - PROGRESS_EVERY, second);
-        progress.accept(
-            String.format(
-                Locale.ROOT,
-                "%d s: %,.0f changes/s, %,.0f packets/s; cores: recorders %.1f, simulator %.1f; ack p99 %,.0f ms",
-                second,
-                rate(Reading::changes, lately),
-                rate(Reading::packets, lately),
-                rate(Reading::recorderCpuSeconds, lately),
-                rate(Reading::simulatorCpuSeconds, lately),
-                latestAckMicros.getValueAtPercentile(99) / 1e3));
-        latestAckMicros.reset();
+      if (second % every == 0) {
+        progress.accept(describe(second, new Span(second - every, second)));
       }
     }
+  }
+
+  private String describe(int second, Span lately) {
+    Histogram waits = tally.takeWaitMicros();
+    String line =
+        String.format(
+            Locale.ROOT,
+            "%d s: %,.0f changes/s, %,.0f packets/s; cores: recorders %.1f, simulator %.1f; ack p99 %,.0f ms; wait p50 %,.0f, p99 %,.0f ms",
+            second,
+            rate(Reading::changes, lately),
+            rate(Reading::packets, lately),
+            rate(Reading::recorderCpuSeconds, lately),
+            rate(Reading::simulatorCpuSeconds, lately),
+            latestAckMicros.getValueAtPercentile(99) / 1e3,
+            waits.getValueAtPercentile(50) / 1e3,
+            waits.getValueAtPercentile(99) / 1e3);
+    latestAckMicros.reset();
+    return line;
   }
 
   synchronized Gauges.Sum read(double at) throws IOException {

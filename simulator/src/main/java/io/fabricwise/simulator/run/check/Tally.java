@@ -35,6 +35,7 @@ public final class Tally {
   private final List<Asked> asked = new ArrayList<>();
   private final Histogram proofVertices = new Histogram(4);
   private final Histogram proofDevices = new Histogram(4);
+  private final Histogram latestWaitMicros = new Histogram(3);
   private final NavigableSet<Double> overloadedAt = new ConcurrentSkipListSet<>();
   private final Map<RecorderFault, Double> servingAt = new ConcurrentHashMap<>();
   private final Map<RecorderFault, Span> observed = new ConcurrentHashMap<>();
@@ -64,6 +65,7 @@ public final class Tally {
         Proofs.hole(answer).map(why -> "the answer to " + question.id() + " " + why).orElse("");
     long devices = Proofs.devices(answer);
     synchronized (this) {
+      latestWaitMicros.recordValue(Math.max(0, Math.round(waitMillis * 1000)));
       if (devices > 0) {
         proofVertices.recordValue(answer.path("vertices").size());
         proofDevices.recordValue(devices);
@@ -157,6 +159,13 @@ public final class Tally {
     return asked.stream()
         .sorted(Comparator.comparingDouble(one -> one.asking().question().at()))
         .toList();
+  }
+
+  /** The waits of the answers that have come since the last call, right or not. */
+  public synchronized Histogram takeWaitMicros() {
+    Histogram waits = latestWaitMicros.copy();
+    latestWaitMicros.reset();
+    return waits;
   }
 
   public synchronized Histogram proofVertices() {

@@ -3,7 +3,6 @@ package io.fabricwise.diagnosis;
 import static io.fabricwise.diagnosis.TinyFabric.PAIR;
 import static io.fabricwise.diagnosis.TinyFabric.deny;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
-import static io.fabricwise.diagnosis.TinyFabric.member;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -84,15 +83,7 @@ class LossSearchTest {
     growPastTracingEveryPair();
     fabric.traffic(5, 100, 95);
     fabric.count("agg-0-1", 5, Outcome.DEAD_NEXT_HOP, 5);
-    fabric.at(4.8).silence("spine-1-1");
-    RecordId down =
-        fabric
-            .at(5)
-            .insert(
-                "monitor",
-                Tuple.of("switch_down", Map.of("device", "spine-1-1"), Map.of()),
-                new Source.Event("switch_down", List.of("spine-1-1"), ""));
-    fabric.at(5.2).underive("agg-0-1", member(2, "spine-1-1"), down);
+    fabric.loseSpineAtFiveSeconds();
 
     LossList list = search().losses(null, null, 100);
 

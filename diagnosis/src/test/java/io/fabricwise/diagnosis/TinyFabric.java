@@ -235,6 +235,18 @@ final class TinyFabric {
     silenced.add(device);
   }
 
+  /** Spine-1-1 dies, the monitor says so, and routing steers rack 2's packets round it. */
+  void loseSpineAtFiveSeconds() {
+    at(4.8).silence("spine-1-1");
+    RecordId down =
+        at(5)
+            .insert(
+                "monitor",
+                Tuple.of("switch_down", Map.of("device", "spine-1-1"), Map.of()),
+                new Source.Event("switch_down", List.of("spine-1-1"), ""));
+    at(5.2).underive("agg-0-1", member(2, "spine-1-1"), down);
+  }
+
   /** Starts the device's next incarnation, with nothing in its tables. */
   void restart(String device, double unknownSince) {
     silenced.remove(device);

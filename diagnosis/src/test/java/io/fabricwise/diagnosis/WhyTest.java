@@ -430,15 +430,7 @@ class WhyTest {
 
   @Test
   void aDeadSwitchIsLaggingButNotMissing() {
-    fabric.at(4.8).silence("spine-1-1");
-    RecordId down =
-        fabric
-            .at(5)
-            .insert(
-                "monitor",
-                Tuple.of("switch_down", Map.of("device", "spine-1-1"), Map.of()),
-                new Source.Event("switch_down", List.of("spine-1-1"), ""));
-    fabric.at(5.2).underive("agg-0-1", member(2, "spine-1-1"), down);
+    fabric.loseSpineAtFiveSeconds();
 
     Answer answer = askAt(20);
 

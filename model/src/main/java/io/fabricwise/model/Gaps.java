@@ -3,7 +3,6 @@ package io.fabricwise.model;
 import static io.fabricwise.model.Checks.require;
 
 import java.util.Arrays;
-import java.util.Locale;
 import java.util.Map;
 
 /**
@@ -29,7 +28,7 @@ public final class Gaps {
         Map.of(),
         Map.of(
             "stream",
-            stream.name().toLowerCase(Locale.ROOT),
+            stream.word(),
             "from",
             Times.format(from),
             "to",

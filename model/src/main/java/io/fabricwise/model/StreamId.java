@@ -3,7 +3,6 @@ package io.fabricwise.model;
 import static io.fabricwise.model.Checks.require;
 
 import java.util.Comparator;
-import java.util.Locale;
 
 /** One numbered sequence of entries, with one writer and no holes. */
 public record StreamId(String device, long incarnation, StreamKind kind)
@@ -30,6 +29,6 @@ public record StreamId(String device, long incarnation, StreamKind kind)
 
   @Override
   public String toString() {
-    return device + "/" + incarnation + " " + kind.name().toLowerCase(Locale.ROOT);
+    return device + "/" + incarnation + " " + kind.word();
   }
 }

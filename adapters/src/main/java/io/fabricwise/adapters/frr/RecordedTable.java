@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,10 +28,6 @@ final class RecordedTable {
 
   RecordedTable(Device device) {
     this.device = device;
-  }
-
-  Set<Prefix> prefixes() {
-    return Set.copyOf(written.keySet());
   }
 
   /** Additions come first, so that no moment without a route is recorded that never was. */

@@ -170,16 +170,6 @@ public final class Bench implements AutoCloseable {
         .toArray(String[]::new);
   }
 
-  /** Whether a ping is answered within a second. The arguments end with the address. */
-  public boolean pings(String namespace, String... arguments)
-      throws IOException, InterruptedException {
-    List<String> command = new ArrayList<>(List.of("ping", "-n", "-c", "1", "-W", "1"));
-    command.addAll(List.of(arguments));
-    Process process = builder(inside(namespace, command.toArray(String[]::new))).start();
-    finish(process);
-    return process.exitValue() == 0;
-  }
-
   public static void await(String what, Condition condition)
       throws IOException, InterruptedException {
     long deadline = System.nanoTime() + PATIENCE.toNanos();

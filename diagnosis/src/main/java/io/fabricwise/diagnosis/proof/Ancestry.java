@@ -50,7 +50,7 @@ public final class Ancestry {
   }
 
   /** Saves reading a record that is at hand. */
-  public void remember(StateRecord record) {
+  private void remember(StateRecord record) {
     byId.put(record.id(), new Link.To(record));
   }
 
@@ -69,13 +69,6 @@ public final class Ancestry {
       case Lookup.Missing<StateRecord>(Reason reason) ->
           new Link.Broken(new Missing(id.device(), reason));
     };
-  }
-
-  /** The version of a key, which may be its removal, that was current at a time. */
-  public Link version(Cause.ByKey key, long time) {
-    Citation citation = new Citation(key, time, false);
-    resolve(List.of(citation));
-    return requireNonNull(byKey.get(citation));
   }
 
   /** For each record, its causes, the trigger first. The whole level is read at once. */

@@ -42,10 +42,6 @@ public record BlockHeader(StreamKind kind, long from, long to, int count, long[]
     return pairOf(pairs[index]);
   }
 
-  public boolean contains(RackPair pair) {
-    return indexOf(pair) >= 0;
-  }
-
   int indexOf(RackPair pair) {
     return Arrays.binarySearch(pairs, (long) pair.src() << 32 | pair.dst());
   }

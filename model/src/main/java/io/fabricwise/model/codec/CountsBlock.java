@@ -182,17 +182,10 @@ public record CountsBlock(List<Counts.PairRow> pairs, List<Counts.TransitRow> tr
     Bits.In in = BlockHeader.body(block);
     BlockHeader header = BlockHeader.read(block, in).of(StreamKind.COUNTS);
     List<Counts.TransitRow> transit = readTransit(in, header);
-    return new CountsBlock(readPairs(in, header, transit.size(), -1), transit);
+    return new CountsBlock(readPairs(in, header, transit.size()), transit);
   }
 
-  public static List<Counts.PairRow> pairRows(byte[] block, RackPair pair) {
-    Bits.In in = BlockHeader.body(block);
-    BlockHeader header = BlockHeader.read(block, in).of(StreamKind.COUNTS);
-    int wanted = header.indexOf(pair);
-    return wanted < 0 ? List.of() : readPairs(in, header, readTransit(in, header).size(), wanted);
-  }
-
-  /** Like {@link #pairRows}, but without the witnesses, which take longest to decode. */
+  /** One pair's rows, without the witnesses, which take longest to decode. */
   public static List<Counts.PairRow> barePairRows(byte[] block, RackPair pair) {
     Bits.In in = BlockHeader.body(block);
     BlockHeader header = BlockHeader.read(block, in).of(StreamKind.COUNTS);
@@ -283,9 +276,7 @@ public record CountsBlock(List<Counts.PairRow> pairs, List<Counts.TransitRow> tr
     return rows;
   }
 
-  /** The rows of the pair at this place in the directory, or of all if it is negative. */
-  private static List<Counts.PairRow> readPairs(
-      Bits.In in, BlockHeader header, int transitRows, int wanted) {
+  private static List<Counts.PairRow> readPairs(Bits.In in, BlockHeader header, int transitRows) {
     PairColumns columns = new PairColumns(in, header, transitRows);
     long[] pairs = columns.pairs;
     int count = pairs.length;
@@ -300,9 +291,6 @@ public record CountsBlock(List<Counts.PairRow> pairs, List<Counts.TransitRow> tr
     FlowColumns.Reader flows = null;
     List<Counts.PairRow> rows = new ArrayList<>();
     for (int i = 0, next = 0; i < count; next += (int) hasWitness[i++]) {
-      if (wanted >= 0 && pairs[i] != wanted) {
-        continue;
-      }
       Counts.Witness witness = null;
       if (hasWitness[i] == 1) {
         if (flows == null) {

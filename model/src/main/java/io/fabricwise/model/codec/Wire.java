@@ -149,7 +149,7 @@ public final class Wire {
       }
     }
 
-    public void shape(Shape shape) {
+    private void shape(Shape shape) {
       int slot = shape.hashCode() & (SLOTS - 1);
       Encoded known = BY_SHAPE[slot];
       if (known == null || !known.shape().equals(shape)) {

@@ -80,7 +80,10 @@ class BlockCodecTest {
         .containsExactlyInAnyOrderElementsOf(counts.pairs());
     assertThat(CountsBlock.decode(block).transit()).isEqualTo(counts.transit());
     RackPair pair = counts.pairs().get(0).pair();
-    assertThat(CountsBlock.pairRows(block, pair))
+    assertThat(CountsBlock.barePairRows(block, pair))
+        .allMatch(row -> row.witness() == null)
+        .usingRecursiveComparison()
+        .ignoringFields("witness")
         .isEqualTo(counts.pairs().stream().filter(row -> row.pair().equals(pair)).toList());
     assertThat(CountsBlock.transitRows(block, 5))
         .isEqualTo(counts.transit().stream().filter(row -> row.bucket() == 5).toList());

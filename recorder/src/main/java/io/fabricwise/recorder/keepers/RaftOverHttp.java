@@ -26,7 +26,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
  * Carries Ratis's four calls over the node's own port, so that they pass the same TLS, roles and
  * revocations as everything else. Ratis makes it by its class name.
  */
-public final class RaftOverHttp implements RpcType {
+final class RaftOverHttp implements RpcType {
   private static final String POST = "fabricwise.post";
 
   enum Call {

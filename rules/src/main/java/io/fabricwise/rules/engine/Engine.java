@@ -46,7 +46,7 @@ public final class Engine<H> {
     this(listener, Limits.DEFAULT);
   }
 
-  public Engine(Listener<H> listener, Limits limits) {
+  Engine(Listener<H> listener, Limits limits) {
     reporter = new Reporter<>(listener);
     work = new Work(limits);
   }

@@ -6,6 +6,6 @@ package io.fabricwise.rules.engine;
  * @param steps rows and list elements that joins may look at
  * @param recursiveTuples tuples that recursive rules may derive
  */
-public record Limits(long steps, long recursiveTuples) {
-  public static final Limits DEFAULT = new Limits(5_000_000_000L, 1_000_000);
+record Limits(long steps, long recursiveTuples) {
+  static final Limits DEFAULT = new Limits(5_000_000_000L, 1_000_000);
 }

@@ -50,7 +50,7 @@ public final class Printer {
     };
   }
 
-  public static String atom(Atom atom) {
+  private static String atom(Atom atom) {
     return atom.relation() + "(@" + listed(atom.terms(), Printer::expr) + ")";
   }
 

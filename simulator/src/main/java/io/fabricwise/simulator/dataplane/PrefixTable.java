@@ -35,10 +35,6 @@ final class PrefixTable {
     return tuple.find("dst") instanceof Prefix dst && dst.overlaps(RACKS) ? dst : null;
   }
 
-  int size() {
-    return size;
-  }
-
   void put(Tuple tuple, long seq) {
     if (size >= marks.length * 0.8) {
       grow();

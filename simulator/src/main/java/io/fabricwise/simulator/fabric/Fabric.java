@@ -143,10 +143,6 @@ public final class Fabric {
     return nodes.get(device).pod();
   }
 
-  public int plane(int device) {
-    return nodes.get(device).plane();
-  }
-
   public int zone(int device) {
     return nodes.get(device).zone();
   }

@@ -12,10 +12,6 @@ public sealed interface Statement {
   /** {@code via} is a neighbour's name, or {@code discard}. */
   record Route(Names devices, Match dst, String via) implements Statement {
     public static final String DISCARD = "discard";
-
-    public boolean discards() {
-      return via.equals(DISCARD);
-    }
   }
 
   record SetMember(String set, Match member) implements Statement {}

@@ -11,9 +11,9 @@ import java.nio.ByteOrder;
  * bit-packed steps from one value to the next, or steps as varints, which suit a few large jumps.
  * Low bits that never vary, as in a column of /24s, are left out. The reader knows the count.
  */
-public final class NumberColumn {
+final class NumberColumn {
   /** Readers load whole words, so this many bytes must follow the last column. */
-  public static final int PADDING = 8;
+  static final int PADDING = 8;
 
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -26,7 +26,7 @@ public final class NumberColumn {
   private NumberColumn() {}
 
   /** Writes {@code values[0, count)}, of which there is at least one, and overwrites them. */
-  public static void write(Wire.Out out, long[] values, int count) {
+  static void write(Wire.Out out, long[] values, int count) {
     long first = values[0];
     long varying = 0;
     long least = first;
@@ -113,7 +113,7 @@ public final class NumberColumn {
   }
 
   /** Reads a whole column from {@code in}, which is a cursor on {@code bytes}. */
-  public static long[] read(Wire.In in, byte[] bytes, int count) {
+  static long[] read(Wire.In in, byte[] bytes, int count) {
     long[] values = new long[count];
     int form = (int) in.unsigned();
     long base = in.unsigned();
@@ -141,7 +141,7 @@ public final class NumberColumn {
   }
 
   /** Reads one value, and moves past the column. */
-  public static long readOne(Wire.In in, byte[] bytes, int count, int index) {
+  static long readOne(Wire.In in, byte[] bytes, int count, int index) {
     int form = (int) in.unsigned();
     long base = in.unsigned();
     if (form == OFFSETS) {

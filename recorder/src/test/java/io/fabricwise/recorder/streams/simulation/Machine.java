@@ -110,11 +110,6 @@ final class Machine {
     }
   }
 
-  /** Tells one run of the process from the next. */
-  Object runIdentity() {
-    return run;
-  }
-
   private void stop(boolean powerLost) {
     if (run != null) {
       run.store.crash(powerLost);

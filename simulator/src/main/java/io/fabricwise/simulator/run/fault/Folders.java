@@ -10,13 +10,13 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /** Whole-folder operations on a node's data. */
-public final class Folders {
+final class Folders {
   private Folders() {}
 
   /**
    * The bytes in a folder's files. Files that vanish meanwhile, or the folder, count for nothing.
    */
-  public static long bytes(Path folder) throws IOException {
+  static long bytes(Path folder) throws IOException {
     var total = new AtomicLong();
     Files.walkFileTree(
         folder,

@@ -25,7 +25,7 @@ import java.util.function.Predicate;
  * Which rack pairs each change may hurt, judged from the scenario alone. It errs toward "may", so a
  * pair outside every footprint is healthy, unless a rewritten rule is in force.
  */
-public final class Footprints {
+final class Footprints {
   /** Packets from {@code src} to {@code dst} racks may suffer at {@code devices}. */
   private record Footprint(String change, BitSet src, BitSet dst, BitSet devices, BitSet under) {
     boolean covers(int from, int to) {
@@ -43,7 +43,7 @@ public final class Footprints {
   private final Set<List<Integer>> failedLinks = new HashSet<>();
   private final List<Span> rewrites = new ArrayList<>();
 
-  public Footprints(Scenario scenario, Fabric fabric) {
+  Footprints(Scenario scenario, Fabric fabric) {
     this.scenario = scenario;
     this.fabric = fabric;
     this.changes = scenario.changes();
@@ -57,7 +57,7 @@ public final class Footprints {
   }
 
   /** Whether no change touches the pair, and a path is left whatever fails. */
-  public boolean healthy(int src, int dst) {
+  boolean healthy(int src, int dst) {
     return healthyApartFrom(src, dst, _ -> false);
   }
 

@@ -60,13 +60,12 @@
               <goal>jar</goal>
             </goals>
             <configuration>
-              <!-- With the types of the other two modules that a controller meets. -->
-              <sourcepath>src/main/java:../model/src/main/java:../client/src/main/java</sourcepath>
+              <!-- The Javadoc is what a release promises: these types, less the members tagged @hidden. -->
+              <sourcepath>src/main/java:../model/src/main/java</sourcepath>
               <sourceFileIncludes>
-                <include>io/fabricwise/agent/*.java</include>
-                <include>io/fabricwise/model/*.java</include>
-                <include>io/fabricwise/model/packet/*.java</include>
-                <include>io/fabricwise/client/ClusterFolder.java</include>
+                <include>%regex[.*/agent/(package-info|Agent|AgentOptions|AgentStats|Device|Readout|RefusedException|WhenFull).java]</include>
+                <include>%regex[.*/model/(package-info|BadInputException|Cause|Checks|Prefix|RecordId|Relations|Shape|Source|Times|Tuple|Value).java]</include>
+                <include>%regex[.*/packet/(package-info|Counts|Flow|FlowView|Header|Hop|NumberedName|Outcome|RackPair|Train).java]</include>
               </sourceFileIncludes>
               <detectOfflineLinks>false</detectOfflineLinks>
               <quiet>true</quiet>

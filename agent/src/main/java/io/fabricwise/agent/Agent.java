@@ -9,6 +9,7 @@ import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.history.MemoryHistory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * Records for all the devices of one process, which share its connections, clock and memory.
  *
  * <pre>{@code
- * try (Agent agent = Agent.connect(ClusterFolder.read(folder), new AgentOptions())) {
+ * try (Agent agent = Agent.connect(folder, new AgentOptions())) {
  *   RecordId line = agent.device("config").insert(deny, source);
  *   agent.device("tor-903").derive(acl, "place_acl", List.of(line));
  * }
@@ -84,11 +85,24 @@ public final class Agent implements AutoCloseable {
   }
 
   /** Starts recording to a cluster. It returns at once; opening a device waits for the cluster. */
+  public static Agent connect(Path clusterFolder, AgentOptions options) {
+    return connect(ClusterFolder.read(clusterFolder), options);
+  }
+
+  /**
+   * Likewise, for a folder that has been read.
+   *
+   * @hidden
+   */
   public static Agent connect(ClusterFolder cluster, AgentOptions options) {
     return start(new GrpcTransport(cluster), cluster.placement(), options);
   }
 
-  /** An agent with three threads of its own, named {@code agent-*}, over any transport. */
+  /**
+   * An agent with three threads of its own, named {@code agent-*}, over any transport.
+   *
+   * @hidden
+   */
   public static Agent start(Transport transport, Placement placement, AgentOptions options) {
     Agent agent = polled(transport, placement, options);
     Runner runner = agent.shared.runner();
@@ -101,6 +115,8 @@ public final class Agent implements AutoCloseable {
   /**
    * An agent without threads, which works only inside {@link #poll}. A call that would wait polls
    * instead, and gives up when polling moves nothing.
+   *
+   * @hidden
    */
   public static Agent polled(Transport transport, Placement placement, AgentOptions options) {
     try {
@@ -111,19 +127,31 @@ public final class Agent implements AutoCloseable {
     }
   }
 
-  /** An agent in virtual time, without threads or sockets. {@link #flush} it before each read. */
+  /**
+   * An agent in virtual time, without threads or sockets. {@link #flush} it before each read.
+   *
+   * @hidden
+   */
   public static Agent into(MemoryHistory history, long startTime) {
     return into(history, new AgentOptions().startAt(startTime).memoryBytes(32 << 20));
   }
 
-  /** Likewise, with options that include {@link AgentOptions#startAt}. */
+  /**
+   * Likewise, with options that include {@link AgentOptions#startAt}.
+   *
+   * @hidden
+   */
   public static Agent into(MemoryHistory history, AgentOptions options) {
     require(options.startAt > 0, "an agent in virtual time needs a time to start at");
     Placement oneNode = new Placement(1, List.of(List.of("memory")));
     return polled(new MemoryTransport(history), oneNode, options.ticker(() -> 0));
   }
 
-  /** Does whatever is due, and says whether a frame was sent or a reply received. */
+  /**
+   * Does whatever is due, and says whether a frame was sent or a reply received.
+   *
+   * @hidden
+   */
   public boolean poll() {
     tendDevices();
     boolean moved = lanes.get(0).poll();
@@ -233,7 +261,11 @@ public final class Agent implements AutoCloseable {
     return clock.now();
   }
 
-  /** No earlier than any stamp so far, and cheaper than {@link #now}, which it may lag. */
+  /**
+   * No earlier than any stamp so far, and cheaper than {@link #now}, which it may lag.
+   *
+   * @hidden
+   */
   public long lastStamp() {
     return clock.latest();
   }
@@ -242,8 +274,8 @@ public final class Agent implements AutoCloseable {
    * Takes in the {@link #now} that came with a message from another process, so that nothing it
    * causes is stamped earlier. A time more than a second ahead is not adopted, and gives false.
    */
-  public boolean witness(long time) {
-    return clock.witness(time);
+  public boolean observe(long time) {
+    return clock.observe(time);
   }
 
   /** Moves on the clock of an agent that {@link AgentOptions#startAt started at} a set time. */
@@ -323,6 +355,8 @@ public final class Agent implements AutoCloseable {
   /**
    * For each state record acknowledged since the last call, the microseconds that it waited. All of
    * a batch count as having waited as long as its first.
+   *
+   * @hidden
    */
   public Histogram takeAckMicros() {
     return shared.tally().ackMicros.getIntervalHistogram();

@@ -40,7 +40,11 @@ public final class AgentOptions {
     return this;
   }
 
-  /** A monotonic clock in microseconds, with any origin. The agent never reads the wall clock. */
+  /**
+   * A monotonic clock in microseconds, with any origin. The agent never reads the wall clock.
+   *
+   * @hidden
+   */
   public AgentOptions ticker(LongSupplier micros) {
     ticker = micros;
     return this;
@@ -62,7 +66,11 @@ public final class AgentOptions {
     return this;
   }
 
-  /** Seeds the jitter of retries. */
+  /**
+   * Seeds the jitter of retries.
+   *
+   * @hidden
+   */
   public AgentOptions seed(long value) {
     seed = value;
     return this;

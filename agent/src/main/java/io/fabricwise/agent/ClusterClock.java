@@ -85,7 +85,7 @@ final class ClusterClock {
     return latest.get();
   }
 
-  boolean witness(long time) {
+  boolean observe(long time) {
     if (time <= latest.get()) {
       return true;
     }

@@ -105,8 +105,8 @@ public final class Device {
    * Tells the device the real id of each tuple that is restated after being dropped, so that it can
    * cite that in place of the gap, if the tuple is still current. Called on the agent's thread.
    */
-  public void onRestate(BiConsumer<Tuple, RecordId> listener) {
-    current.state.onRestate(listener);
+  public void onDropRestated(BiConsumer<Tuple, RecordId> listener) {
+    current.state.onDropRestated(listener);
   }
 
   /**
@@ -216,7 +216,11 @@ public final class Device {
     outboxes().get(0).limitMarks(time);
   }
 
-  /** Stops or resumes sending, marks included, as if cut off. Recording goes on meanwhile. */
+  /**
+   * Stops or resumes sending, marks included, as if cut off. Recording goes on meanwhile.
+   *
+   * @hidden
+   */
   public synchronized void holdBack(boolean hold) {
     held = hold;
     outboxes().forEach(outbox -> outbox.holdBack(hold));

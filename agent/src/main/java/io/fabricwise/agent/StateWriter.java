@@ -51,7 +51,7 @@ final class StateWriter {
   private long unknownSince;
   private boolean restarted;
   private boolean lostTrack;
-  private BiConsumer<Tuple, RecordId> onRestate = (tuple, id) -> {};
+  private BiConsumer<Tuple, RecordId> onDropRestated = (tuple, id) -> {};
 
   private record Change(
       Op op, Tuple tuple, String rule, List<? extends Cause> causes, @Nullable Source source) {}
@@ -79,10 +79,10 @@ final class StateWriter {
     lost.forgetMissed();
     BiConsumer<Tuple, RecordId> listener;
     synchronized (lost.outbox) {
-      listener = lost.onRestate;
+      listener = lost.onDropRestated;
     }
     synchronized (outbox) {
-      onRestate = listener;
+      onDropRestated = listener;
       restartGap = id(1);
     }
   }
@@ -191,7 +191,7 @@ final class StateWriter {
     List<Map.Entry<Tuple, RecordId>> restated = new ArrayList<>();
     BiConsumer<Tuple, RecordId> listener;
     synchronized (outbox) {
-      listener = onRestate;
+      listener = onDropRestated;
       if (now - templatesSince >= TEMPLATE_LIFE) {
         retireTemplates(now);
       }
@@ -293,9 +293,9 @@ final class StateWriter {
     }
   }
 
-  void onRestate(BiConsumer<Tuple, RecordId> listener) {
+  void onDropRestated(BiConsumer<Tuple, RecordId> listener) {
     synchronized (outbox) {
-      onRestate = listener;
+      onDropRestated = listener;
     }
   }
 

@@ -74,7 +74,7 @@ class OverloadTest {
   void droppedChangesLieInAGapAndAreRestatedWithTheirCauses() {
     openCutOff(new AgentOptions().whenFull(WhenFull.DROP));
     Map<Tuple, RecordId> told = new HashMap<>();
-    device.onRestate(told::put);
+    device.onDropRestated(told::put);
     RecordId cause = new RecordId("config", 1, 1);
     long epoch = device.templateEpoch();
     RecordId lastDropped = null;

@@ -50,8 +50,8 @@ class TimeAndIncarnationTest {
     Device device = cluster.open(agent, "tor-1");
     long causeTime = agent.now() + 200 * Times.MILLISECOND;
 
-    assertThat(agent.witness(causeTime)).isTrue();
-    assertThat(agent.witness(causeTime + Times.HOUR)).isFalse();
+    assertThat(agent.observe(causeTime)).isTrue();
+    assertThat(agent.observe(causeTime + Times.HOUR)).isFalse();
     device.insert(entry(1, 1), null);
     cluster.runUntil(() -> device.acknowledgedSeq() == 1);
 

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.AgentOptions;
-import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.model.BadInputException;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -33,14 +32,14 @@ public final class Main {
       System.exit(2);
     }
     try {
-      new Main(Path.of(args[1])).run(ClusterFolder.read(Path.of(args[0])));
+      new Main(Path.of(args[1])).run(Path.of(args[0]));
     } catch (BadInputException | IOException e) {
       System.err.println(e.getMessage());
       System.exit(e instanceof BadInputException ? 2 : 1);
     }
   }
 
-  private void run(ClusterFolder cluster) throws IOException {
+  private void run(Path cluster) throws IOException {
     Controller.Commit first = readPolicy();
     try (Agent agent = Agent.connect(cluster, new AgentOptions())) {
       Controller controller = new Controller(agent, FABRIC, Release.V1_0, first);

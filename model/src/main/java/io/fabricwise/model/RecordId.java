@@ -36,6 +36,11 @@ public record RecordId(String device, long incarnation, long seq)
     return new RecordId(device, incarnation, otherSeq);
   }
 
+  /**
+   * The stream that holds the record.
+   *
+   * @hidden
+   */
   public StreamId stream() {
     return new StreamId(device, incarnation, StreamKind.STATE);
   }

@@ -28,6 +28,8 @@ public final class Counts {
   /**
    * One row for each pair and outcome, which spans and sums those that overlap {@code [since,
    * until]}.
+   *
+   * @hidden
    */
   public static List<PairRow> totals(Stream<PairRow> rows, long since, long until) {
     record Kind(RackPair pair, @Nullable Outcome outcome) {}

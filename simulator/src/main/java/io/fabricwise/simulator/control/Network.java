@@ -16,5 +16,5 @@ public interface Network {
   /**
    * Takes in the time of another share's message, so that no effect is stamped before its cause.
    */
-  default void witness(long time) {}
+  default void observe(long time) {}
 }

@@ -57,14 +57,14 @@ final class Switches {
     hosts.obey(
         CHANGES,
         messages -> {
-          network.witness(messages.stream().mapToLong(Message::time).max().orElse(0));
+          network.observe(messages.stream().mapToLong(Message::time).max().orElse(0));
           messages.forEach(message -> make(message.change(), message.first()));
         });
     hosts.obey(POWER, power -> network.tables(power.device()).power(power.on()));
     hosts.obey(
         REISSUE,
         reissue -> {
-          network.witness(reissue.time());
+          network.observe(reissue.time());
           writer.reissue(reissue.app(), reissue.deploy());
         });
   }

@@ -80,7 +80,7 @@ final class Workers {
     hosts.serve(
         STEP,
         step -> {
-          network.witness(step.time());
+          network.observe(step.time());
           return worker(step.worker()).take(step);
         });
     hosts.obey(RELEASE, release -> worker(release.worker()).release(release.phase()));

@@ -82,8 +82,8 @@ public final class DataPlane implements Network {
   }
 
   @Override
-  public void witness(long time) {
-    agents.controllers().witness(time);
+  public void observe(long time) {
+    agents.controllers().observe(time);
   }
 
   @Override

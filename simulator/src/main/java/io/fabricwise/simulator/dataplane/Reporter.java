@@ -89,7 +89,7 @@ public final class Reporter implements DeviceLog {
       Tuple tuple, boolean adds, Function<Device, RecordId> record) {
     if (agent != controllers) {
       // A controller's message carries its time, which keeps a cause no later than its effect.
-      agent.witness(controllers.lastStamp());
+      agent.observe(controllers.lastStamp());
     }
     RecordId id = record.apply(device);
     if (origins != null) {

@@ -17,7 +17,12 @@ final class Simulation {
   /** The most by which a sound wall clock is off. */
   private static final long SKEW = 100 * MILLISECOND;
 
-  record Outcome(long events, long acknowledgedBatches, int faults, int shardsMoved) {}
+  record Outcome(
+      long events,
+      long acknowledgedBatches,
+      int faults,
+      int shardsMoved,
+      boolean awaitsAnOperator) {}
 
   final SimulatedCluster cluster;
   final AgentWorkload agent;
@@ -25,6 +30,7 @@ final class Simulation {
   private final Timeline time;
   private final boolean changing;
   private Faults faults;
+  private boolean clones;
 
   Simulation(long seed) {
     this(seed, UnaryOperator.identity());
@@ -45,6 +51,12 @@ final class Simulation {
     agent = new AgentWorkload(cluster);
   }
 
+  /** Has rival writers share one claim, so that each takes the one-round path. */
+  Simulation withClones() {
+    clones = true;
+    return this;
+  }
+
   /** Throws an error that says how to replay the run, with any {@link Violation} as its cause. */
   Outcome run() {
     try {
@@ -54,12 +66,13 @@ final class Simulation {
           String.format(
               Locale.ROOT,
               "seed %d, %d nodes, at %.6f s: %s%n  %s%nReplay: ./mvnw -Dquick -pl recorder -am test"
-                  + " -Dtest=SimulationTest#promisesHold -Dsimulation.first=%d -Dsimulation.seeds=1",
+                  + " -Dtest=SimulationTest#%s -Dsimulation.first=%d -Dsimulation.seeds=1",
               seed,
               cluster.machines.size(),
               (time.now() - Timeline.START) / 1e6,
               e.getMessage(),
               String.join("\n  ", faults == null ? List.of() : faults.story()),
+              clones ? "clonedWritersBreakNoPromise" : "promisesHold",
               seed);
       throw new AssertionError(message, e);
     }
@@ -67,7 +80,7 @@ final class Simulation {
 
   private Outcome play() {
     boolean overlapping = time.chance(0.5);
-    boolean rivalry = time.chance(0.5);
+    boolean rivalry = time.chance(0.5) || clones;
     boolean losingDisks = cluster.machines.size() > 1 && time.chance(0.7);
     cluster.network.latency = time.anyOf(List.of(200L, 1_000L, 5_000L, 20_000L));
     cluster.network.loss = time.anyOf(List.of(0.0, 0.0, 0.001, 0.02));
@@ -76,7 +89,7 @@ final class Simulation {
       machine.wallError = time.between(-SKEW, SKEW);
       time.after(time.between(0, 300 * MILLISECOND), machine::start);
     }
-    Workload workload = new Workload(cluster, rivalry);
+    Workload workload = new Workload(cluster, rivalry, clones);
     faults = new Faults(cluster, overlapping, losingDisks);
     time.every(200 * MILLISECOND, this::checkClusterTime);
     if (changing) {
@@ -99,7 +112,9 @@ final class Simulation {
         saved
             && time.runUntil(
                 () -> cluster.isSettled() && cluster.changes.isAtRest(), RECOVERY, SECOND / 10);
-    if (!saved) {
+    if (!settled && awaitsAnOperator()) {
+      return outcome(true);
+    } else if (!saved) {
       throw new Violation(
           Promise.NO_SILENT_LOSS, "records are neither acknowledged nor refused: " + stuck());
     } else if (!settled) {
@@ -107,11 +122,26 @@ final class Simulation {
     }
     cluster.checkers.checkNothingIsLost();
     agent.checkEveryChangeIsRecordedOrInAGap();
+    return outcome(false);
+  }
+
+  /**
+   * Nothing can say which of two clones the lost disk voted for, so a node says that it abstains.
+   */
+  private boolean awaitsAnOperator() {
+    return clones
+        && cluster.lostADisk
+        && cluster.members().stream()
+            .anyMatch(each -> each.isAwake() && !each.node().gauges().disputed().isEmpty());
+  }
+
+  private Outcome outcome(boolean awaitsAnOperator) {
     return new Outcome(
         time.eventsScheduled(),
         cluster.checkers.acknowledgedBatches(),
         faults.story().size(),
-        cluster.changes.switches());
+        cluster.changes.switches(),
+        awaitsAnOperator);
   }
 
   private String stuck() {

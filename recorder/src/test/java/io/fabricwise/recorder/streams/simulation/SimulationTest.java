@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -14,15 +15,24 @@ class SimulationTest {
 
   @Test
   void promisesHold() {
+    run(SEEDS, Simulation::new);
+  }
+
+  @Test
+  void clonedWritersBreakNoPromise() {
+    run(Long.getLong("simulation.seeds", 40), seed -> new Simulation(seed).withClones());
+  }
+
+  private static void run(long seeds, LongFunction<Simulation> simulation) {
     List<AssertionError> failures = Collections.synchronizedList(new ArrayList<>());
     List<Simulation.Outcome> outcomes =
-        LongStream.range(FIRST, FIRST + SEEDS)
+        LongStream.range(FIRST, FIRST + seeds)
             .parallel()
             .boxed()
             .<Simulation.Outcome>mapMulti(
                 (seed, outcome) -> {
                   try {
-                    outcome.accept(new Simulation(seed).run());
+                    outcome.accept(simulation.apply(seed).run());
                   } catch (AssertionError failure) {
                     System.err.println(failure.getMessage());
                     failures.add(failure);
@@ -31,12 +41,13 @@ class SimulationTest {
             .toList();
     long batches = outcomes.stream().mapToLong(Simulation.Outcome::acknowledgedBatches).sum();
     System.out.printf(
-        "%d of %d seeds passed, with %d faults, %d shards moved and %d acknowledged batches%n",
+        "%d of %d seeds passed, with %d faults, %d shards moved and %d acknowledged batches; %d await an operator%n",
         outcomes.size(),
-        SEEDS,
+        seeds,
         outcomes.stream().mapToInt(Simulation.Outcome::faults).sum(),
         outcomes.stream().mapToInt(Simulation.Outcome::shardsMoved).sum(),
-        batches);
+        batches,
+        outcomes.stream().filter(Simulation.Outcome::awaitsAnOperator).count());
     if (!failures.isEmpty()) {
       throw failures.getFirst();
     }

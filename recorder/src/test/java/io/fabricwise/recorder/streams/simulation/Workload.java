@@ -17,16 +17,21 @@ final class Workload {
   private final Timeline time;
   private final List<Writer> writers = new ArrayList<>();
   private final List<String> devices = new ArrayList<>();
+  private final boolean clones;
   private boolean writing = true;
 
-  /** Without {@code rivalry}, no two writers ever contradict each other. */
-  Workload(SimulatedCluster cluster, boolean rivalry) {
+  /**
+   * @param rivalry without it, no two writers ever contradict each other
+   * @param clones whether all writers claim, and rivals share their claims
+   */
+  Workload(SimulatedCluster cluster, boolean rivalry, boolean clones) {
+    this.clones = clones;
     this.cluster = cluster;
     this.time = cluster.time;
     for (long i = time.between(1, 6); i > 0; i--) {
       devices.add("tor-" + i + "-" + time.between(0, 1_000_000));
       writers.add(new Writer(time, devices.getLast(), 1));
-      writers.getLast().claims = time.chance(0.5);
+      writers.getLast().claims = time.chance(0.5) || clones;
     }
     time.every(60 * MILLISECOND, this::write);
     time.every(60 * MILLISECOND, this::send);
@@ -89,13 +94,13 @@ final class Workload {
     if (!writing) {
       return;
     } else if (rivalry && time.chance(0.5) && !latest.stopped) {
-      writers.add(latest.fork());
-      writers.add(latest.fork());
+      writers.add(latest.fork(clones));
+      writers.add(latest.fork(clones));
       return;
     }
     Writer next = new Writer(time, device, latest.incarnation + 1);
     next.contested = rivalry;
-    next.claims = time.chance(0.5);
+    next.claims = time.chance(0.5) || clones;
     for (Writer old : earlier) {
       old.contested |= rivalry;
       old.stopped |= !rivalry || time.chance(0.3);

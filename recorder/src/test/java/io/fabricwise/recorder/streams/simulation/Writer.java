@@ -47,13 +47,19 @@ final class Writer {
     this.clock = began;
   }
 
-  /** A second writer of the same stream, which goes on from here with other content. */
-  Writer fork() {
+  /**
+   * A second writer of the same stream, which goes on from here with other content.
+   *
+   * @param cloned whether it says that it holds this one's claim, as a cloned machine would
+   */
+  Writer fork(boolean cloned) {
     Writer rival = new Writer(time, device, incarnation, began, "rival at " + time.now());
     rival.entries.addAll(entries);
     rival.acknowledged = acknowledged;
     rival.sent = sent;
     rival.clock = clock;
+    rival.claims = cloned && claims;
+    rival.claimed = cloned && claimed;
     rival.contested = true;
     contested = true;
     return rival;

@@ -16,6 +16,7 @@ import io.fabricwise.client.access.Credential;
 import io.fabricwise.client.access.Grant;
 import io.fabricwise.client.access.Role;
 import io.fabricwise.client.access.Tls;
+import io.fabricwise.model.BadInputException;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSslSessionContext;
@@ -30,6 +31,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
@@ -90,9 +92,15 @@ public final class Gate implements DecoratingHttpServiceFunction {
   private final Credential first;
   private final Revocations revocations;
   private final SignIn signIn;
+  private final Connections connections;
 
   /** The folder's credential is the node's. */
   public Gate(ClusterFolder folder, Revocations revocations) throws IOException {
+    this(folder, revocations, Connections.forThisProcess());
+  }
+
+  Gate(ClusterFolder folder, Revocations revocations, Connections connections) throws IOException {
+    this.connections = connections;
     this.clusterId = folder.id();
     this.tls = folder.tls();
     this.first = Credential.read(folder.credential());
@@ -112,6 +120,7 @@ public final class Gate implements DecoratingHttpServiceFunction {
                     .clientAuth(ClientAuth.OPTIONAL)
                     .protocols("TLSv1.3"))
         .decorator(this);
+    connections.limit(server);
     signIn.addTo(server);
   }
 
@@ -137,7 +146,15 @@ public final class Gate implements DecoratingHttpServiceFunction {
       return SignIn.preflight();
     }
     boolean fromPage = SignIn.isFromPage(request);
-    Caller caller = fromPage ? signIn.reader(context, request).orElse(null) : identify(context);
+    Caller caller;
+    try {
+      caller = fromPage ? signIn.reader(context, request).orElse(null) : identify(context);
+    } catch (BadInputException unreadable) {
+      return Replies.problem(HttpStatus.UNAUTHORIZED, String.valueOf(unreadable.getMessage()));
+    } catch (RejectedExecutionException tooMany) {
+      var _ = context.initiateConnectionShutdown();
+      return Replies.problem(HttpStatus.SERVICE_UNAVAILABLE, String.valueOf(tooMany.getMessage()));
+    }
     if (caller == null) {
       return Replies.problem(
           HttpStatus.UNAUTHORIZED,
@@ -188,6 +205,11 @@ public final class Gate implements DecoratingHttpServiceFunction {
                         certificate.getNotAfter().toInstant()))
             .orElse(null);
     if (caller != null) {
+      if (!connections.admit(caller.serial(), connection)) {
+        throw new RejectedExecutionException(
+            "the credential '%s' already has %d connections to this node"
+                .formatted(caller.grant().name(), connections.mostForOneCredential()));
+      }
       connection.attr(CALLER).set(caller);
       Future<?> watch =
           connection

@@ -1,0 +1,63 @@
+package io.fabricwise.recorder.access;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.linecorp.armeria.server.ServerBuilder;
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.netty.channel.Channel;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+
+/**
+ * Bounds a node's connections. A program that leaks them would otherwise take the files and the
+ * heap that the store needs, on every node at once.
+ */
+final class Connections {
+  /** RocksDB keeps up to 4,096 open. */
+  private static final long FILES_KEPT_BACK = 8_192;
+
+  private static final long HEAP_BYTES_FOR_EACH = 64 << 10;
+
+  private final int most;
+  private final Duration pingEvery;
+  private final Multiset<String> bySerial = HashMultiset.create();
+
+  /** {@code pingEvery} must be under Armeria's idle timeout of 15 s, or it sends no pings. */
+  Connections(int most, Duration pingEvery) {
+    this.most = most;
+    this.pingEvery = pingEvery;
+  }
+
+  static Connections forThisProcess() {
+    long files =
+        ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+            .getMaxFileDescriptorCount();
+    long byFiles = Math.max(files / 2, files - FILES_KEPT_BACK);
+    long byHeap = Runtime.getRuntime().maxMemory() / HEAP_BYTES_FOR_EACH;
+    return new Connections((int) Math.min(byFiles, byHeap), Duration.ofSeconds(10));
+  }
+
+  void limit(ServerBuilder server) {
+    // A connection with a call open is never idle, and a machine that lost power never closes it.
+    server.maxNumConnections(most).pingInterval(pingEvery);
+  }
+
+  /** A whole fabric's agents may share one credential. */
+  int mostForOneCredential() {
+    return most / 2;
+  }
+
+  /** Counts a connection until it closes, unless its credential has too many. */
+  synchronized boolean admit(String serial, Channel connection) {
+    if (bySerial.count(serial) >= mostForOneCredential()) {
+      return false;
+    }
+    bySerial.add(serial);
+    var _ = connection.closeFuture().addListener(_ -> release(serial));
+    return true;
+  }
+
+  private synchronized void release(String serial) {
+    bySerial.remove(serial);
+  }
+}

@@ -141,7 +141,7 @@ final class Lane {
   }
 
   private void learn(ByteString json) {
-    ClusterMap map = Json.read(json.toByteArray(), ClusterMap.class);
+    ClusterMap map = Json.readReply(json.toByteArray(), ClusterMap.class);
     if (map.version() > requireNonNull(newest.get()).version()) {
       transport.follow(map);
       newest.set(map.placement());

@@ -1,6 +1,9 @@
 package io.fabricwise.agent;
 
+import static io.fabricwise.model.Checks.require;
+
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.fabricwise.client.access.PrivateFiles;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
@@ -35,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  * leaving a hole.
  */
 final class Spool implements AutoCloseable {
-  private static final Pattern FILE_NAME = Pattern.compile("(\\d{12})\\.spool1");
+  private static final String FORMAT = "1";
+  private static final Pattern FILE_NAME = Pattern.compile("(\\d{12})\\.spool(\\d+)");
   private static final int FRONT_BYTES = 8;
 
   /** A run costs at least this much of the budget, which so bounds the runs held in memory too. */
@@ -90,7 +94,14 @@ final class Spool implements AutoCloseable {
   record Leftover(StreamId stream, long began, List<Run> runs) {}
 
   Spool(Path folder, long limitBytes) throws IOException {
-    this.folder = Files.createDirectories(folder);
+    this.folder = PrivateFiles.createFolders(folder);
+    for (Path path : list()) {
+      Matcher name = FILE_NAME.matcher(path.getFileName().toString());
+      require(
+          !name.matches() || name.group(2).equals(FORMAT),
+          "%s has another format than this release reads. Let the release that wrote it send it",
+          path);
+    }
     this.budget = new Budget(limitBytes);
     this.segmentBytes = limitBytes / 32;
     this.lock =
@@ -99,6 +110,12 @@ final class Spool implements AutoCloseable {
     if (!tryLock()) {
       lock.close();
       throw new BadInputException(folder + " is another agent's spool. Give each its own folder");
+    }
+  }
+
+  private List<Path> list() throws IOException {
+    try (Stream<Path> listing = Files.list(folder)) {
+      return listing.sorted().toList();
     }
   }
 
@@ -112,12 +129,8 @@ final class Spool implements AutoCloseable {
 
   /** Reads the folder. Call it once, before anything is written. */
   synchronized Collection<Leftover> recover() throws IOException {
-    List<Path> paths;
-    try (Stream<Path> listing = Files.list(folder)) {
-      paths = listing.sorted().toList();
-    }
     Map<StreamId, Leftover> found = new TreeMap<>();
-    for (Path path : paths) {
+    for (Path path : list()) {
       Matcher name = FILE_NAME.matcher(path.getFileName().toString());
       if (name.matches()) {
         lastNumber = Long.parseLong(name.group(1));
@@ -194,7 +207,8 @@ final class Spool implements AutoCloseable {
       Segment segment = current;
       if (segment == null || segment.charged >= segmentBytes) {
         finishCurrent();
-        segment = open(folder.resolve(String.format(Locale.ROOT, "%012d.spool1", ++lastNumber)));
+        segment =
+            open(folder.resolve(String.format(Locale.ROOT, "%012d.spool%s", ++lastNumber, FORMAT)));
         current = segment;
       }
       segment.file.seek(segment.size);

@@ -171,7 +171,7 @@ final class CredentialCommand {
   static Revoked revoke(ClusterFolder cluster, List<String> serials)
       throws IOException, InterruptedException {
     byte[] request = Json.write(new Revoked(new TreeSet<>(serials))).getBytes(UTF_8);
-    return Json.read(
+    return Json.readReply(
         Questions.await(Questions.to(cluster).post("revocations", request)), Revoked.class);
   }
 

@@ -30,7 +30,7 @@ final class ListOptions {
     Map<String, String> given =
         Map.of("since", since, "until", until, "limit", limit, "change", change);
     Questions patient = target.questions().hedgingAfter(Duration.ofSeconds(20));
-    return Json.read(
+    return Json.readReply(
         Questions.await(patient.get(path, Maps.filterValues(given, text -> !text.isEmpty()))),
         type);
   }

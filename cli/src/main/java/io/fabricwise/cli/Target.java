@@ -38,6 +38,6 @@ final class Target {
 
   <T> T get(String path, Map<String, String> parameters, Class<T> type)
       throws IOException, InterruptedException {
-    return Json.read(Questions.await(questions().get(path, parameters)), type);
+    return Json.readReply(Questions.await(questions().get(path, parameters)), type);
   }
 }

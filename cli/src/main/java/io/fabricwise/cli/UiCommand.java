@@ -30,7 +30,7 @@ final class UiCommand implements Callable<Integer> {
     } else {
       reply = link(any);
     }
-    Link link = Json.read(Questions.await(reply), Link.class);
+    Link link = Json.readReply(Questions.await(reply), Link.class);
     output.print(link, () -> List.of(link.url()));
     if (!output.json) {
       Output.note("Open it within 5 minutes. It works once, so do not share it.");

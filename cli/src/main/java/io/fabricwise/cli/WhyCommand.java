@@ -3,7 +3,6 @@ package io.fabricwise.cli;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.client.Questions;
-import io.fabricwise.diagnosis.Diagnoser;
 import io.fabricwise.diagnosis.Evidence;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Question;
@@ -74,7 +73,7 @@ final class WhyCommand implements Callable<Integer> {
   }
 
   private Answer diagnose(byte[] evidence) {
-    Evidence.Saved saved = Evidence.load(evidence);
+    Evidence.Outcome saved = Evidence.repeat(evidence);
     Question question = saved.question();
     require(
         pair.parameters.isEmpty()
@@ -83,6 +82,9 @@ final class WhyCommand implements Callable<Integer> {
         "the evidence is about %s to %s",
         question.src(),
         question.dst());
-    return new Diagnoser().why(saved.history(), question);
+    if (!saved.repeated()) {
+      Output.note("This is the answer as it was saved: this release needs more to repeat it.");
+    }
+    return saved.answer();
   }
 }

@@ -36,6 +36,7 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
   public static final String FIRST_ADMIN = "admin";
 
   private static final int VERSION = 1;
+  private static final int MAP_FORMAT = 1;
   private static final String FILE = "cluster.json";
   private static final String MAP_FILE = "map.json";
   private static final String HOSTS_FOLDER = "hosts";
@@ -52,6 +53,8 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
   /** The cluster as it was founded. Later maps are in a file beside it. */
   private record Contents(
       int version, String id, List<Founder> nodes, @Nullable Integer replaceAfterSeconds) {}
+
+  private record SavedMap(int format, ClusterMap map) {}
 
   private record Founder(
       String name,
@@ -114,12 +117,8 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
         path,
         path);
     try {
-      Contents contents = Json.read(Files.readAllBytes(file), Contents.class);
-      require(
-          contents.version() == VERSION,
-          "it has format %s, and this release reads %s",
-          contents.version(),
-          VERSION);
+      Contents contents =
+          Json.readStored(Files.readAllBytes(file), "version", VERSION, Contents.class);
       require(contents.id() != null && contents.nodes() != null, "it needs an id and nodes");
       ClusterMap first =
           ClusterMap.first(
@@ -143,18 +142,23 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
   /** The map that was saved in a folder, unless there is none or the given one is as new. */
   public static ClusterMap newerOf(ClusterMap map, Path folder) throws IOException {
     Path file = folder.resolve(MAP_FILE);
+    if (!Files.exists(file)) {
+      return map;
+    }
     try {
       ClusterMap saved =
-          Files.exists(file) ? Json.read(Files.readAllBytes(file), ClusterMap.class) : map;
+          Json.readStored(Files.readAllBytes(file), "format", MAP_FORMAT, SavedMap.class).map();
+      require(saved != null, "it holds no map");
       return saved.version() > map.version() ? saved : map;
     } catch (BadInputException e) {
-      throw new BadInputException(file + " is damaged: " + e.getMessage(), e);
+      throw new BadInputException(file + " cannot be read: " + e.getMessage(), e);
     }
   }
 
   /** Returns once the map is synced. */
   public static void save(ClusterMap map, Path folder) throws IOException {
-    PrivateFiles.replace(folder.resolve(MAP_FILE), Json.write(map) + "\n");
+    PrivateFiles.replace(
+        folder.resolve(MAP_FILE), Json.write(new SavedMap(MAP_FORMAT, map)) + "\n");
   }
 
   public ClusterFolder with(ClusterMap other) {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Resources;
 import com.google.common.net.InetAddresses;
+import io.fabricwise.client.access.PrivateFiles;
 import io.fabricwise.model.BadInputException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -106,7 +107,7 @@ public final class Config {
       text.append(settings.containsKey(name) ? (name + " = " + setting(name)).strip() : line)
           .append('\n');
     }
-    Files.writeString(folder.resolve(FILE), text);
+    PrivateFiles.replace(folder.resolve(FILE), text.toString());
   }
 
   public Optional<String> listen() {

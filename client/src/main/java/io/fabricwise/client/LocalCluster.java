@@ -1,5 +1,6 @@
 package io.fabricwise.client;
 
+import io.fabricwise.client.access.PrivateFiles;
 import io.fabricwise.model.ClusterMap;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -94,7 +95,7 @@ public final class LocalCluster {
     if (process(name).isPresent()) {
       return;
     }
-    Files.createDirectories(folder.dataDir(name));
+    PrivateFiles.createFolders(folder.dataDir(name));
     List<String> arguments = new ArrayList<>(jvmOptions);
     arguments.addAll(List.of(NODE_MAIN, folder.path().toString(), name));
     ChildJvm.start(arguments, folder.logFile(name), pidFile(name));

@@ -124,7 +124,7 @@ public final class Members {
   }
 
   private static NodeList list(Questions from) throws IOException, InterruptedException {
-    return Json.read(Questions.await(from.get("nodes", Map.of())), NodeList.class);
+    return Json.readReply(Questions.await(from.get("nodes", Map.of())), NodeList.class);
   }
 
   private void change(String verb, Object body) throws IOException, InterruptedException {
@@ -145,7 +145,7 @@ public final class Members {
   }
 
   private ClusterFolder learn(byte[] map) {
-    folder = folder.remember(Json.read(map, ClusterMap.class));
+    folder = folder.remember(Json.readReply(map, ClusterMap.class));
     return folder;
   }
 

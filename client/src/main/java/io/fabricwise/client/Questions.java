@@ -167,16 +167,17 @@ public final class Questions {
   }
 
   public CompletableFuture<Explanation> explain(String id) {
-    return get("explain", Map.of("id", id)).thenApply(json -> Json.read(json, Explanation.class));
+    return get("explain", Map.of("id", id))
+        .thenApply(json -> Json.readReply(json, Explanation.class));
   }
 
   public CompletableFuture<Status> status() {
-    return get("status", Map.of()).thenApply(json -> Json.read(json, Status.class));
+    return get("status", Map.of()).thenApply(json -> Json.readReply(json, Status.class));
   }
 
   /** Sends whole JSON lines. Sending them again is harmless. */
   public CompletableFuture<Recorded> record(byte[] lines) {
-    return post("records", lines).thenApply(json -> Json.read(json, Recorded.class));
+    return post("records", lines).thenApply(json -> Json.readReply(json, Recorded.class));
   }
 
   /** The request must be one that can be repeated. */
@@ -333,7 +334,7 @@ public final class Questions {
       return http.sendAsync(
               request(server.url, "map", Map.of()).timeout(AVOID_FOR).build(),
               HttpResponse.BodyHandlers.ofByteArray())
-          .thenAccept(map -> servers.follow(Json.read(map.body(), ClusterMap.class)))
+          .thenAccept(map -> servers.follow(Json.readReply(map.body(), ClusterMap.class)))
           // The next reply will bring it up again.
           .exceptionally(failure -> null);
     }
@@ -353,7 +354,7 @@ public final class Questions {
         return;
       }
       String problem =
-          json ? Json.read(reply.body(), Problem.class).error() : "HTTP status " + status;
+          json ? Json.readReply(reply.body(), Problem.class).error() : "HTTP status " + status;
       if (status != 400) {
         throw new CompletionException(new IOException(problem));
       }

@@ -4,9 +4,9 @@ import static io.fabricwise.model.Checks.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.history.History;
@@ -29,20 +29,23 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * All that one question read, so that the same diagnosis can be repeated with no cluster. Ask a new
- * {@link Diagnoser}: what an old one has cached is not read, and so would not be noted.
- */
+/** All that one question read, so that the same diagnosis can be repeated with no cluster. */
 public final class Evidence implements History {
   private static final int FORMAT = 1;
 
-  /** A question, and as much of a history as it needs. Any other read is unreachable. */
-  public record Saved(Question question, History history) {}
+  /**
+   * A saved question's answer.
+   *
+   * @param repeated false if it is the answer that was saved, because this release's diagnosis
+   *     reads something that the saving one did not
+   */
+  public record Outcome(Question question, Answer answer, boolean repeated) {}
 
   /** The file. Reads are keyed by their text, which names every one of their fields. */
   record Contents(
       int evidenceFormat,
       @Nullable Question question,
+      @Nullable Answer answer,
       long now,
       SortedMap<RecordId, StateRecord> records,
       SortedMap<RecordId, Reason> missing,
@@ -52,18 +55,41 @@ public final class Evidence implements History {
 
   private final @Nullable History source;
   private final Contents contents;
+  private boolean fellShort;
 
   private Evidence(@Nullable History source, Contents contents) {
     this.source = source;
     this.contents = contents;
   }
 
+  /** Answers the question, and returns a file with the answer and all that was read for it. */
+  public static byte[] gather(History history, Question question) {
+    Evidence evidence = noting(history);
+    // A new one, since reads that a cache saves would not be noted.
+    return evidence.save(question, new Diagnoser().why(evidence, question));
+  }
+
+  /** Repeats the diagnosis in a file that {@link #gather} made. */
+  public static Outcome repeat(byte[] file) {
+    Evidence evidence = load(file);
+    Question question = requireNonNull(evidence.contents.question());
+    Answer again = new Diagnoser().why(evidence, question);
+    return evidence.fellShort()
+        ? new Outcome(question, requireNonNull(evidence.contents.answer()), false)
+        : new Outcome(question, again, true);
+  }
+
+  private synchronized boolean fellShort() {
+    return fellShort;
+  }
+
   /** A history that notes what is read through it. A repeated read gets its first result. */
-  public static Evidence noting(History history) {
+  private static Evidence noting(History history) {
     return new Evidence(
         history,
         new Contents(
             FORMAT,
+            null,
             null,
             history.now(),
             new TreeMap<>(),
@@ -73,11 +99,12 @@ public final class Evidence implements History {
             new TreeMap<>()));
   }
 
-  public synchronized byte[] save(Question question) {
+  private synchronized byte[] save(Question question, Answer answer) {
     return Json.write(
             new Contents(
                 FORMAT,
                 question,
+                answer,
                 contents.now(),
                 contents.records(),
                 contents.missing(),
@@ -87,18 +114,12 @@ public final class Evidence implements History {
         .getBytes(UTF_8);
   }
 
-  public static Saved load(byte[] file) {
-    JsonNode format = Json.read(file, JsonNode.class).path("evidence_format");
-    require(format.isInt(), "this is not a file that 'why --save' wrote");
-    require(
-        format.intValue() == FORMAT,
-        "this evidence has format %s, and only %s can be read",
-        format,
-        FORMAT);
-    Contents contents = Json.read(file, Contents.class);
+  private static Evidence load(byte[] file) {
+    Contents contents = Json.readStored(file, "evidence_format", FORMAT, Contents.class);
     require(
         Stream.of(
                 contents.question(),
+                contents.answer(),
                 contents.records(),
                 contents.missing(),
                 contents.state(),
@@ -114,7 +135,7 @@ public final class Evidence implements History {
                     record != null && record.id().equals(id),
                     "the evidence holds another record as %s",
                     id));
-    return new Saved(requireNonNull(contents.question()), new Evidence(null, contents));
+    return new Evidence(null, contents);
   }
 
   @Override
@@ -129,6 +150,7 @@ public final class Evidence implements History {
             .filter(
                 id -> !contents.records().containsKey(id) && !contents.missing().containsKey(id))
             .toList();
+    fellShort |= source == null && !unread.isEmpty();
     if (source != null && !unread.isEmpty()) {
       Map<RecordId, Lookup<StateRecord>> found = source.records(unread);
       for (RecordId id : unread) {
@@ -154,6 +176,7 @@ public final class Evidence implements History {
   public synchronized <T> List<Result<T>> read(List<? extends Read<? extends T>> reads) {
     List<Read<? extends T>> unread = new ArrayList<>(reads);
     unread.removeIf(read -> shelf(read).containsKey(read.toString()));
+    fellShort |= source == null && !unread.isEmpty();
     if (source != null && !unread.isEmpty()) {
       Iterator<Result<T>> results = source.<T>read(unread).iterator();
       unread.forEach(read -> this.<T>shelf(read).putIfAbsent(read.toString(), results.next()));

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fabricwise.diagnosis.trace.Findings;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Gaps;
@@ -113,19 +114,23 @@ class WhyTest {
     fabric.derive("tor-2", deny(rack(2), 0), fabric.at(5).addLine(12));
     fabric.traffic(6, 100, 0);
     fabric.count("tor-2", 6, Outcome.ACL_DENY, 100);
-    Evidence evidence = Evidence.noting(fabric.through(10));
-    Answer answer = new Diagnoser().why(evidence, WHY);
+    Answer answer = new Diagnoser().why(fabric.through(10), WHY);
 
-    Evidence.Saved saved = Evidence.load(evidence.save(WHY));
+    byte[] evidence = Evidence.gather(fabric.through(10), WHY);
 
-    assertThat(new Diagnoser().why(saved.history(), saved.question())).isEqualTo(answer);
+    assertThat(Evidence.repeat(evidence)).isEqualTo(new Evidence.Outcome(WHY, answer, true));
+    // As if an earlier release had saved it, whose diagnosis made other reads.
+    ObjectNode earlier = (ObjectNode) Json.tree(evidence);
+    earlier.putObject("traffic");
+    assertThat(Evidence.repeat(Json.write(earlier).getBytes(UTF_8)))
+        .isEqualTo(new Evidence.Outcome(WHY, answer, false));
     assertThat(Json.read(Json.write(answer).getBytes(UTF_8), Answer.class)).isEqualTo(answer);
     JsonNode json = Json.parse(Json.write(answer));
     assertThat(json.path("complete").booleanValue()).isTrue();
     assertThat(json.at("/causes/0/kind").asText()).isEqualTo("config");
     assertThat(json.at("/loss/evidence").asText()).isEqualTo("observed");
     assertThat(json.at("/loss/ended").isNull()).isTrue();
-    assertThatThrownBy(() -> Evidence.load("{}".getBytes(UTF_8)))
+    assertThatThrownBy(() -> Evidence.repeat("{}".getBytes(UTF_8)))
         .isInstanceOf(BadInputException.class);
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Throwables;
+import io.fabricwise.cli.text.AnswerText;
 import io.fabricwise.diagnosis.Diagnoser;
 import io.fabricwise.diagnosis.Evidence;
 import io.fabricwise.fuzz.FuzzSuite;
@@ -213,14 +214,11 @@ class FuzzTest extends FuzzSuite {
   }
 
   private static void evidence(byte[] input) {
-    Evidence.Saved saved = Evidence.load(input);
-    new Diagnoser().why(saved.history(), saved.question());
+    AnswerText.of(Evidence.repeat(input).answer(), true);
   }
 
   private static List<byte[]> evidenceSeeds() {
-    Evidence evidence = Evidence.noting(Histories.WHOLE);
-    new Diagnoser().why(evidence, Question.of("0", "2"));
-    return Stream.of(evidence.save(Question.of("0", "2"))).toList();
+    return Stream.of(Evidence.gather(Histories.WHOLE, Question.of("0", "2"))).toList();
   }
 
   /** Records that are each well formed, but make no sense together. */

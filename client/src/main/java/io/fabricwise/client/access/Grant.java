@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  */
 public record Grant(String name, Role role, List<String> devices) {
   private static final int URI_NAME = 6;
+  private static final List<String> CLAIMS = List.of("name:", "role:", "device:");
 
   public Grant {
     require(
@@ -60,6 +61,13 @@ public record Grant(String name, Role role, List<String> devices) {
 
   /** Empty for a certificate that was not issued for this cluster. Does not check the signature. */
   public static Optional<Grant> of(X509Certificate certificate, String clusterId) {
+    // A later format says so in a claim. That, like any new claim, may narrow the others.
+    for (String claim : claims(certificate, prefix(clusterId))) {
+      require(
+          CLAIMS.stream().anyMatch(claim::startsWith),
+          "a later release issued this credential: this one does not know its '%s'",
+          claim);
+    }
     List<String> names = claims(certificate, prefix(clusterId) + "name:");
     List<String> roles = claims(certificate, prefix(clusterId) + "role:");
     return names.size() == 1 && roles.size() == 1

@@ -23,8 +23,13 @@ public final class PrivateFiles {
     Path folder = createFolders(requireNonNull(file.toAbsolutePath().getParent()));
     // A temporary file is private from the moment that it exists.
     Path next = Files.createTempFile(folder, ".", ".new");
-    Files.writeString(next, text, StandardOpenOption.SYNC);
-    Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+    try {
+      Files.writeString(next, text, StandardOpenOption.SYNC);
+      Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      // Callers try again for as long as a disk is full.
+      Files.deleteIfExists(next);
+    }
     try (FileChannel names = FileChannel.open(folder)) {
       names.force(true);
     }

@@ -65,8 +65,36 @@ public final class Json {
   }
 
   public static <T> T read(byte[] json, Class<T> type) {
-    T value = refusingBadInput(() -> MAPPER.readValue(json, type));
-    require(value != null, "expected a JSON object, not null");
+    return present(refusingBadInput(() -> MAPPER.readValue(json, type)));
+  }
+
+  /** For what a node sends to a client, to which a later release may have added fields. */
+  public static <T> T readReply(byte[] json, Class<T> type) {
+    return present(
+        refusingBadInput(
+            () ->
+                MAPPER
+                    .readerFor(type)
+                    .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+                    .readValue(json)));
+  }
+
+  /** For a stored file. Its format comes first, since a later one would otherwise look damaged. */
+  public static <T> T readStored(byte[] json, String formatField, Object format, Class<T> type) {
+    JsonNode found = tree(json).path(formatField);
+    require(found.isValueNode(), "it has no '%s', so Fabricwise did not write it", formatField);
+    require(
+        found.asText().equals(format.toString()),
+        "it has format '%s', and this release reads '%s'. Use the release that wrote it",
+        found.asText(),
+        format);
+    return read(json, type);
+  }
+
+  private static <T> T present(@Nullable T value) {
+    if (value == null) {
+      throw new BadInputException("expected a JSON object, not null");
+    }
     return value;
   }
 

@@ -9,7 +9,6 @@ import io.fabricwise.diagnosis.TrafficSearch;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Explanation;
-import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.api.QuestionParameters;
 import io.fabricwise.recorder.query.ClusterHistory;
 import java.util.Set;
@@ -54,11 +53,7 @@ final class QuestionsApi implements AutoCloseable {
   }
 
   private byte[] evidence(Parameters given) {
-    Question question = given.question();
-    Evidence evidence = Evidence.noting(history);
-    // A new one, since reads that a cache saves would not be noted.
-    new Diagnoser().why(evidence, question);
-    return evidence.save(question);
+    return Evidence.gather(history, given.question());
   }
 
   private Explanation explain(Parameters given) {

@@ -2,7 +2,6 @@ package io.fabricwise.recorder.backup;
 
 import static io.fabricwise.model.Checks.require;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
@@ -62,13 +61,7 @@ record Manifest(String cluster, Instant takenAt, List<Device> devices) {
   }
 
   static Manifest parse(byte[] json) {
-    JsonNode format = Json.tree(json).path("format");
-    require(
-        format.asText().equals(FORMAT),
-        "it has format '%s', and this release reads '%s'",
-        format.asText(),
-        FORMAT);
-    Saved saved = Json.read(json, Saved.class);
+    Saved saved = Json.readStored(json, "format", FORMAT, Saved.class);
     require(
         saved.contents() != null && saved.contents().checksum().equals(saved.sha256()),
         "it is damaged");

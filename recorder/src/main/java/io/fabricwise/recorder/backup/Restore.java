@@ -94,7 +94,7 @@ public final class Restore {
         FileLock lock = marker.tryLock()) {
       require(lock != null, "another restore into %s is running", cluster.path());
       for (String node : nodes) {
-        Path data = Files.createDirectories(cluster.dataDir(node));
+        Path data = PrivateFiles.createFolders(cluster.dataDir(node));
         empty(data);
         StoreOptions options = StoreOptions.DEFAULTS.within(cluster.config().retention(), data);
         cut.addAll(fill(data, options, share(cluster, node)));

@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.node;
 
+import io.fabricwise.client.access.PrivateFiles;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.recorder.store.DamagedStoreException;
 import io.fabricwise.recorder.store.StoreFolder;
@@ -46,7 +47,7 @@ final class Supervisor implements AutoCloseable {
   }
 
   synchronized void start() throws IOException, InterruptedException {
-    Files.createDirectories(data);
+    PrivateFiles.createFolders(data);
     for (int waits = 0; !closed && Disk.LOCAL.freeBytes(data) < ROOM_TO_START_BYTES; waits++) {
       if (waits == 0) {
         LOG.error("The disk of {} is full. Free some of it; the node then starts by itself", data);

@@ -58,9 +58,10 @@ public final class Store implements StreamStore, AutoCloseable {
    */
   public static Store open(Path directory, StoreOptions options, Consumer<Throwable> onFailure)
       throws IOException {
+    StoreFolder folder = StoreFolder.prepare(directory, options.disk());
     Closer resources = Closer.create();
     try {
-      return new Store(directory, options, onFailure, resources);
+      return new Store(directory, folder, options, onFailure, resources);
     } catch (IOException | RuntimeException failure) {
       resources.close();
       if (isDamage(failure)) {
@@ -77,12 +78,15 @@ public final class Store implements StreamStore, AutoCloseable {
   }
 
   private Store(
-      Path directory, StoreOptions options, Consumer<Throwable> onFailure, Closer resources)
+      Path directory,
+      StoreFolder folder,
+      StoreOptions options,
+      Consumer<Throwable> onFailure,
+      Closer resources)
       throws IOException {
     this.options = options;
     this.onFailure = onFailure;
     this.resources = resources;
-    StoreFolder folder = StoreFolder.prepare(directory, options.disk());
     Shelf shelf = new Shelf(folder.state(), folder.counts(), options.cacheBytes());
     resources.register(shelf::close);
     registry = new Registry(shelf);
@@ -90,6 +94,10 @@ public final class Store implements StreamStore, AutoCloseable {
     openLane(Lane.STATE, folder.journal(), Duration.ofMillis(2), replay);
     openLane(Lane.PACKETS, folder.packets(), Duration.ofMillis(10), replay);
     note = replay.note();
+    if (damagedBytes() > 0) {
+      // The note would tell the peers that this disk still holds all that it voted for.
+      writeNote(new byte[0]);
+    }
     registry.all().forEach(StoredStream::settle);
     housekeeper = new Housekeeper(directory, registry, options, this::rewriteNote, this::fail);
     resources.register(housekeeper::stop);
@@ -212,7 +220,12 @@ public final class Store implements StreamStore, AutoCloseable {
         shelf.diskBytes(Section.COUNTS),
         packets.synced() - packets.firstPosition(),
         registry.lane(Lane.STATE).tailBytes.get() + registry.lane(Lane.PACKETS).tailBytes.get(),
-        journal.damagedBytes() + packets.damagedBytes());
+        damagedBytes());
+  }
+
+  private long damagedBytes() {
+    return registry.lane(Lane.STATE).journal().damagedBytes()
+        + registry.lane(Lane.PACKETS).journal().damagedBytes();
   }
 
   /** Seals every confirmed entry and trims the journal. From any thread; it takes a while. */

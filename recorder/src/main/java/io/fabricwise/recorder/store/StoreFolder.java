@@ -1,7 +1,9 @@
 package io.fabricwise.recorder.store;
 
+import static io.fabricwise.model.Checks.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fabricwise.client.access.PrivateFiles;
 import io.fabricwise.recorder.store.journal.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -48,29 +50,29 @@ public record StoreFolder(Path journal, Path state, Path counts, Path packets) {
 
   /** Makes a new folder, or checks that this release can read an old one. */
   static StoreFolder prepare(Path directory, Disk disk) throws IOException {
-    Path root = Files.createDirectories(directory).toAbsolutePath();
-    if (Files.exists(root.resolve(MOVING_ASIDE))) {
-      setAside(root, disk);
-    }
+    Path root = PrivateFiles.createFolders(directory).toAbsolutePath();
     StoreFolder folder = in(root);
     Path formatFile = root.resolve("FORMAT");
-    // The version is synced before anything else exists, so data always has a whole one.
-    if (Files.exists(folder.state())) {
-      String found =
-          Files.exists(formatFile)
-              ? new String(Files.readAllBytes(formatFile), UTF_8).strip()
-              : "none";
-      if (!found.equals(FORMAT)) {
-        throw new IOException(
-            "%s has format '%s', and this release reads '%s'. Run the release that wrote it, or empty the folder and let the other nodes refill it."
-                .formatted(root, found, FORMAT));
-      }
+    String found =
+        Files.exists(formatFile) ? new String(Files.readAllBytes(formatFile), UTF_8) : "";
+    // The version is synced before anything else exists, so data always has a whole one. A later
+    // format may have other folders.
+    if (found.endsWith("\n") || Files.exists(folder.state())) {
+      require(
+          found.strip().equals(FORMAT),
+          "%s has format '%s', and this release reads '%s'. Run the release that wrote it, or empty the folder and let the other nodes refill it.",
+          root,
+          found.strip(),
+          FORMAT);
     } else {
       try (Disk.WritableFile file = disk.open(formatFile)) {
         file.writeFully(ByteBuffer.wrap((FORMAT + "\n").getBytes(UTF_8)), 0);
         file.sync();
       }
       disk.syncDirectory(root);
+    }
+    if (Files.exists(root.resolve(MOVING_ASIDE))) {
+      setAside(root, disk);
     }
     for (Path child : folder.parts()) {
       Files.createDirectories(child);

@@ -3,6 +3,7 @@ package io.fabricwise.recorder.store;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.client.Retention;
+import io.fabricwise.client.access.PrivateFiles;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.recorder.store.journal.Disk;
 import java.io.IOException;
@@ -49,7 +50,7 @@ public record StoreOptions(
 
   /** These options with a cluster's budgets, for the disk that holds a folder. */
   public StoreOptions within(Retention retention, Path directory) throws IOException {
-    long total = Files.getFileStore(Files.createDirectories(directory)).getTotalSpace();
+    long total = Files.getFileStore(PrivateFiles.createFolders(directory)).getTotalSpace();
     return withBudgets(
         retention.budgetBytes(StreamKind.PACKETS, total),
         retention.budgetBytes(StreamKind.COUNTS, total),

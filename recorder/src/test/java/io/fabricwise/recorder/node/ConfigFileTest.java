@@ -14,6 +14,7 @@ import io.fabricwise.model.Times;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -79,5 +80,16 @@ class ConfigFileTest {
     assertThatThrownBy(() -> Config.read(folder))
         .hasMessageContaining("fabricwise.conf")
         .hasMessageContaining(message);
+  }
+
+  @Test
+  void aDataFolderOnAnotherDiskIsPrivateToo() throws Exception {
+    ClusterFolder cluster = LocalCluster.create(folder.resolve("cluster"), 1);
+    Config.DEFAULTS.overlaid("data_dir = " + folder.resolve("disk")).write(cluster.path());
+
+    new SupervisedCluster(cluster).close();
+
+    assertThat(Files.getPosixFilePermissions(cluster.dataDir("recorder-0")))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
   }
 }

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
+import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Source;
@@ -223,6 +225,26 @@ class DiskFaultTest {
   }
 
   @Test
+  void aDeletedJournalFileIsDamageAndTheDiskNoLongerPassesForWhole() throws IOException {
+    for (int run = 0; run < 3; run++) {
+      write(10);
+      rig.store.writeNote(new byte[] {4, 2});
+      rig.sync();
+      rig.killAndRestart();
+    }
+    assertThat(rig.store.note()).containsExactly(4, 2);
+    rig.store.abandon();
+    Files.delete(
+        MoreFiles.listFiles(rig.directory.resolve("journal")).stream().sorted().toList().get(1));
+
+    rig.open();
+
+    assertThat(rig.store.usage().damaged()).isPositive();
+    assertThat(held()).isEqualTo(written.subList(0, 10));
+    assertThat(rig.store.note()).isEmpty();
+  }
+
+  @Test
   void damageInTheJournalIsReportedAndLeavesAPrefix() throws IOException {
     for (int batch = 0; batch < 9; batch++) {
       write(10);
@@ -353,6 +375,9 @@ class DiskFaultTest {
         .hasMessageContaining("lock");
     rig.store.close();
     Files.writeString(rig.directory.resolve("FORMAT"), "fabricwise store 99\n");
-    assertThatThrownBy(rig::open).hasMessageContaining("has format 'fabricwise store 99'");
+    MoreFiles.deleteRecursively(rig.directory.resolve("state"));
+    assertThatThrownBy(rig::open)
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("has format 'fabricwise store 99'");
   }
 }

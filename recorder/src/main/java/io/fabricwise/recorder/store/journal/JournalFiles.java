@@ -63,10 +63,13 @@ final class JournalFiles {
   Recovered recover(long from, Journal.Replay replay) throws IOException {
     long end = from;
     long torn = 0;
-    long damaged = 0;
+    // The file that holds the start of replay is never deleted, and has a frame at least.
+    long damaged = from > 0 && files.isEmpty() ? HEADER_BYTES : 0;
     Long first = files.floorKey(from);
     for (Map.Entry<Long, Path> file : files.tailMap(first == null ? from : first).entrySet()) {
       long start = file.getKey();
+      // Each file begins where the last one ends, unless one has been deleted or cut short.
+      damaged += Math.max(0, start - end);
       byte[] bytes = Files.readAllBytes(file.getValue());
       int lastFrame = 0;
       int soundEnd = 0;
@@ -91,7 +94,7 @@ final class JournalFiles {
       } else {
         damaged += bytes.length - soundEnd;
       }
-      end = Math.max(end, start + bytes.length);
+      end = Math.max(end, start + bytes.length - torn);
     }
     disk.syncDirectory(directory);
     return new Recovered(end, torn, damaged);

@@ -134,8 +134,8 @@ public final class Upkeep implements AutoCloseable {
     if (nodes.sound().indexOf(streams.self()) == 0) {
       ChangeSweep sweep = new ChangeSweep(nodes, cluster, streams.placement());
       lastSweep = sweep.run(lastSweep);
-      // A mark reads the whole window, so it gets a fifth of the time at most.
-      sweepPauseMicros = Math.max(sweepEveryMicros(), 4 * sweep.markMicros());
+      // A mark reads the whole window, so it gets a third of the time at most.
+      sweepPauseMicros = Math.max(sweepEveryMicros(), 2 * sweep.markMicros());
     }
   }
 

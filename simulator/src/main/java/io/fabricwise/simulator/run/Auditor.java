@@ -10,6 +10,7 @@ import io.fabricwise.simulator.run.check.Promises;
 import io.fabricwise.simulator.run.check.Score;
 import io.fabricwise.simulator.run.check.Tally;
 import io.fabricwise.simulator.scenario.MustHold.Promise;
+import io.fabricwise.simulator.scenario.Question;
 import io.fabricwise.simulator.scenario.Scenario;
 import io.fabricwise.simulator.scenario.Span;
 import java.util.ArrayDeque;
@@ -38,7 +39,7 @@ final class Auditor {
   private final SplittableRandom random;
   private final List<Unacknowledged> pending = new ArrayList<>();
   private final Deque<Acknowledged> ripening = new ArrayDeque<>();
-  private final List<Written> records = new ArrayList<>();
+  private final List<Acknowledged> records = new ArrayList<>();
   private final List<Sender.Sample> packets = new ArrayList<>();
   private final List<PacketId> found = new ArrayList<>();
 
@@ -81,13 +82,18 @@ final class Auditor {
   }
 
   private void checkRecords(double now) throws InterruptedException {
+    records.removeIf(sample -> !isKept(sample.at()));
     if (!records.isEmpty()) {
-      promises.checkVisible(Promise.DURABLE, records.get(random.nextInt(records.size())));
+      promises.checkVisible(Promise.DURABLE, records.get(random.nextInt(records.size())).written());
     }
     while (!ripening.isEmpty() && ripening.getFirst().at() + Promises.FRESH_SECONDS <= now) {
-      records.add(ripening.removeFirst().written());
-      promises.checkVisible(Promise.FRESH, records.getLast());
+      records.add(ripening.removeFirst());
+      promises.checkVisible(Promise.FRESH, records.getLast().written());
     }
+  }
+
+  private boolean isKept(double moment) {
+    return scenario.keeps(moment, playback.seconds());
   }
 
   /** The sampled packets that the recorders listed. */
@@ -100,8 +106,14 @@ final class Auditor {
     promises.findLiveNodes();
     promises.checkCounts(playback.samples.acknowledged());
     checkNothingVanished();
-    ripening.forEach(sample -> records.add(sample.written()));
-    checkEach(records, promises::checkEverywhere);
+    records.addAll(ripening);
+    checkEach(
+        records,
+        sample -> {
+          if (isKept(sample.at())) {
+            promises.checkEverywhere(sample.written());
+          }
+        });
     for (Sender.Sample packet : packets) {
       promises.checkPacket(packet).ifPresent(found::add);
     }
@@ -112,7 +124,16 @@ final class Auditor {
       promises.note(Promise.RIGHT_ANSWERS, asked.score().right() ? "" : asked.describe());
       promises.note(Promise.CLOSED, asked.hole());
     }
-    checkEach(tally.asked(), promises::checkRepeats);
+    checkEach(
+        tally.asked(),
+        asked -> {
+          // A window that was too old from the start must still be answered alike.
+          Question question = asked.asking().question();
+          double since = question.about().from();
+          if (isKept(since) || !scenario.keeps(since, question.at())) {
+            promises.checkRepeats(asked);
+          }
+        });
   }
 
   private interface Check<T> {

@@ -44,6 +44,11 @@ public record Scenario(
     return incidents.stream().flatMap(incident -> incident.questions().stream()).toList();
   }
 
+  /** Whether the recorders must still hold one moment at another, with a little time to ask. */
+  public boolean keeps(double moment, double at) {
+    return at - moment < 0.95 * retentionSeconds.orElse(Double.POSITIVE_INFINITY);
+  }
+
   /** The change with this id. */
   public Change change(String id) {
     return changes().stream()

@@ -61,8 +61,7 @@ final class QuestionSchedule {
     double at = Math.max(0, load.between().from());
     double end = Math.min(load.between().to(), scenario.durationSeconds());
     while (load.perSecond() > 0 && (at += random.nextExponential() / load.perSecond()) < end) {
-      double latest = at - FAULT_AGE_SECONDS;
-      List<Extra> old = extras.stream().filter(extra -> extra.at() <= latest).toList();
+      List<Extra> old = askableAt(at, extras);
       if (random.nextDouble() < load.faultyShare() && !old.isEmpty()) {
         Extra extra = old.get(random.nextInt(old.size()));
         // Windows differ a little, so that no answer can be served from a cache of answers.
@@ -76,6 +75,13 @@ final class QuestionSchedule {
     load.storms().forEach(this::addStorm);
     schedule.sort(Comparator.comparingDouble(asking -> asking.question().at()));
     return List.copyOf(schedule);
+  }
+
+  private List<Extra> askableAt(double at, List<Extra> extras) {
+    return extras.stream()
+        .filter(extra -> extra.at() <= at - FAULT_AGE_SECONDS)
+        .filter(extra -> scenario.keeps(extra.at() - FAULT_AGE_SECONDS, at))
+        .toList();
   }
 
   private void addHealthy(double at, ActivePairs pairs) {

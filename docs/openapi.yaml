@@ -533,7 +533,7 @@ components:
         next: {type: string}
     Context:
       type: object
-      required: [earlier, transients, unused, way_back, traffic, sampled]
+      required: [earlier, transients, unused, way_back, traffic, sampled, untried]
       properties:
         earlier: {type: array, items: {$ref: '#/components/schemas/Loss'}}
         transients: {type: array, items: {$ref: '#/components/schemas/Loss'}}
@@ -541,6 +541,14 @@ components:
         way_back: {oneOf: [{$ref: '#/components/schemas/Loss'}, {type: 'null'}]}
         traffic: {oneOf: [{$ref: '#/components/schemas/Totals'}, {type: 'null'}]}
         sampled: {type: array, items: {$ref: '#/components/schemas/Sampled'}}
+        untried: {type: array, items: {$ref: '#/components/schemas/Untried'}}
+    Untried:
+      type: object
+      required: [app, version, time]
+      properties:
+        app: {type: string}
+        version: {type: string}
+        time: {type: string, format: date-time}
     Sampled:
       type: object
       required: [device, samples, dropped, estimate, last]

@@ -121,6 +121,7 @@ export interface Answer extends Limited {
     way_back: Loss | null;
     traffic: { sent: number; stopped_sending: string | null } | null;
     sampled: { device: string; samples: number; dropped: number; estimate: number; last: string }[];
+    untried: { app: string; version: string; time: string }[];
   };
   failing: string[];
   working: string[];

@@ -166,6 +166,12 @@ function Facts({ answer }: { answer: Answer }) {
       {loss && fact("When", lasted(loss))}
       {answer.restores !== null &&
         fact("Undoing", `restores ${share(answer.restores)} of the packets (confirmed by replay)`)}
+      {context.untried.map((each) =>
+        fact(
+          "Assumes",
+          `that version ${each.version} of ${each.app} (deployed ${time(each.time)}) keeps to its rules. If the loss outlasts the undoing, ask again.`,
+        ),
+      )}
       {context.way_back &&
         fact(
           "Way back",

@@ -9,6 +9,8 @@ import io.fabricwise.simulator.generator.Survey;
 import java.util.EnumSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A quick share of {@code fabricwise sim generate --lists}. */
 class LossListsTest {
@@ -24,6 +26,17 @@ class LossListsTest {
             Kind.HEALTHY);
 
     assertThat(Survey.ofLists(0, kinds.size(), kinds, GenerateCommand::list).misses()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "{1}")
+  @CsvSource({
+    "41000038, a bug matters only between two failures 91 ms apart",
+    "61000211, a shutdown matters only for the millisecond before its link fails"
+  })
+  void aChangeThatMatteredBrieflyHasItsImpact(long seed, String story) {
+    assertThat(Survey.ofLists(seed, 1, EnumSet.allOf(Kind.class), GenerateCommand::list).misses())
+        .as(story)
+        .isEmpty();
   }
 
   @Test

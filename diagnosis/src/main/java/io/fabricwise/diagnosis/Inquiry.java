@@ -6,6 +6,7 @@ import io.fabricwise.diagnosis.spell.Convergence;
 import io.fabricwise.diagnosis.spell.Leak;
 import io.fabricwise.diagnosis.spell.Marks;
 import io.fabricwise.diagnosis.spell.Needs;
+import io.fabricwise.diagnosis.spell.Reaction;
 import io.fabricwise.diagnosis.spell.Route;
 import io.fabricwise.diagnosis.spell.Spell;
 import io.fabricwise.diagnosis.spell.Sweep;
@@ -58,6 +59,9 @@ final class Inquiry {
   private static final long WAY_BACK_SPAN = 2 * Times.SECOND;
 
   private static final long REROUTING = 250 * Times.MILLISECOND;
+
+  /** How long a change may take from one controller to the next. */
+  private static final long ONE_STEP = 20 * Times.MILLISECOND;
 
   private final Marks history;
   private final CauseFinder finder;
@@ -134,7 +138,7 @@ final class Inquiry {
         Window.of(sweep.since(), sweep.until()),
         scope.ends().pair(),
         loss,
-        losses.context(verdict == Verdict.NO_FAULT ? wayBack(sweep.until()) : null));
+        losses.context(verdict == Verdict.NO_FAULT ? wayBack(sweep.until()) : null, List.of()));
   }
 
   /** Lets the window end earlier for those of the missing devices that are only a little behind. */
@@ -193,6 +197,11 @@ final class Inquiry {
                 scope.inventory().controllers(),
                 retracer));
 
+    Optional<Spell> remainder =
+        Repairs.afterEarlierOne(history, ancestry, spell, moment, findings.causes());
+    if (remainder.isPresent() && remainder.get().moment(sweep.until()) > moment) {
+      return diagnose(sweep, losses, remainder.get(), needs);
+    }
     List<RootCause> causes = findings.causes().stream().sorted(RootCause.ORDER).toList();
     List<Branch> shown =
         findings.branches().isEmpty() ? trace.failing().subList(0, 1) : findings.branches();
@@ -239,7 +248,7 @@ final class Inquiry {
             ? List.of()
             : chain(proof, causes.getFirst().vertex(), shown, findings.proof()),
         paths(shown.getFirst(), moment, working.orElse(null)),
-        losses.context(null),
+        losses.context(null, findings.untried()),
         failingRoots,
         workingRoots,
         proof.vertices());
@@ -253,7 +262,8 @@ final class Inquiry {
         Trace trace = scope.route().tracer(tables).trace().ignoring(harmless);
         return trace.ignoring(
             trace.failing().stream()
-                .filter(branch -> !faulty.contains(branch.site()) && justDied(branch, moment))
+                .filter(
+                    branch -> !faulty.contains(branch.site()) && justDied(sweep, branch, moment))
                 .map(Branch::site)
                 .collect(Collectors.toSet()));
       }
@@ -269,14 +279,25 @@ final class Inquiry {
    * Whether a branch ends at a member that routing has had no time to remove. A fault further up
    * hides such a transient, and a replay that ends the fault uncovers it.
    */
-  private boolean justDied(Branch branch, long moment) {
+  private boolean justDied(Sweep sweep, Branch branch, long moment) {
     List<Entry> choices = branch.last().choices();
     RecordId death = choices.size() < 2 ? null : choices.getLast().id();
     return branch.outcome() == Outcome.DEAD_NEXT_HOP
         && death != null
         && choices.getFirst().tuple().relation().equals(Relations.MEMBER)
         && ancestry.records(List.of(death)).getFirst() instanceof Ancestry.Link.To(StateRecord down)
-        && moment - down.time() < REROUTING;
+        && moment - down.time() < REROUTING
+        && !isKeptByTheRules(sweep, branch.last(), down, moment);
+  }
+
+  /**
+   * A member that replay derives has no update on its way to it. If the controllers have acted on
+   * its death, they have left it there.
+   */
+  private boolean isKeptByTheRules(Sweep sweep, Decision hop, StateRecord death, long moment) {
+    return (hop.choices().getFirst().id() == null || sweep.silence(hop.device()).contains(moment))
+        && new Reaction(history, ancestry, scope.inventory().controlPlane())
+            .hadBegun(death, moment - ONE_STEP);
   }
 
   private static Verdict verdict(Findings findings, List<Missing> missing) {

@@ -31,6 +31,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -209,41 +210,58 @@ public final class LossSearch {
   /** An answer is about one moment, so each takes a question, until all that is wanted is found. */
   private List<RootCause> causes(Traced traced, Plan plan, List<Predicate<RootCause>> wanted) {
     List<RootCause> causes = new ArrayList<>();
-    Window window = plan.window();
-    for (long moment : converged(traced.moments(), plan)) {
+    List<StateRecord> failures = failures(plan);
+    for (long moment : aroundFailures(traced.moments(), failures, plan)) {
       if (wanted.stream().allMatch(change -> causes.stream().anyMatch(change))) {
         break;
       }
       diagnoses++;
-      Instant since = Times.instant(Math.min(moment, Times.of(window.since())));
+      Instant since = Times.instant(Math.min(moment, Times.of(plan.window().since())));
       Answer answer =
           diagnoser.why(
               history, question(traced.pair().racks()).during(since, Times.instant(moment)));
       missing.addAll(answer.missing());
-      causes.addAll(answer.causes());
+      // So soon after a failure, a replay may blame it for its transient.
+      List<RecordId> young =
+          failures.stream()
+              .filter(failure -> rerouting(failure).contains(moment))
+              .map(StateRecord::id)
+              .toList();
+      answer.causes().stream()
+          .filter(
+              cause -> !young.contains(cause.vertex()) || moment == Times.of(plan.window().until()))
+          .forEach(causes::add);
     }
     return causes;
   }
 
-  /**
-   * Moves the moments that closely follow a failure. A replay there would blame it for its
-   * transient.
-   */
-  private List<Long> converged(List<Long> moments, Plan plan) {
-    long since = Times.of(plan.window().since());
+  /** A moment that closely follows a failure is asked again once routing has acted. */
+  private static List<Long> aroundFailures(
+      List<Long> moments, List<StateRecord> failures, Plan plan) {
     long until = Times.of(plan.window().until());
     RangeSet<Long> converging = TreeRangeSet.create();
-    Stream.of(Relations.LINK_DOWN, Relations.SWITCH_DOWN)
+    failures.forEach(failure -> converging.add(rerouting(failure)));
+    Set<Long> all = new LinkedHashSet<>();
+    for (long moment : moments) {
+      Range<Long> busy = converging.rangeContaining(moment);
+      if (busy != null) {
+        all.add(Math.min(until, busy.upperEndpoint()));
+      }
+      all.add(moment);
+    }
+    return List.copyOf(all);
+  }
+
+  private static Range<Long> rerouting(StateRecord failure) {
+    return Range.closedOpen(failure.time(), failure.time() + REROUTED);
+  }
+
+  private List<StateRecord> failures(Plan plan) {
+    long since = Times.of(plan.window().since());
+    long until = Times.of(plan.window().until());
+    return Stream.of(Relations.LINK_DOWN, Relations.SWITCH_DOWN)
         .flatMap(relation -> events(plan.monitors(), relation, since, until))
         .filter(event -> event.op().adds())
-        .forEach(event -> converging.add(Range.closedOpen(event.time(), event.time() + REROUTED)));
-    return moments.stream()
-        .map(
-            moment -> {
-              Range<Long> busy = converging.rangeContaining(moment);
-              return busy == null ? moment : Math.min(until, busy.upperEndpoint());
-            })
-        .distinct()
         .toList();
   }
 

@@ -223,7 +223,7 @@ final class Losses {
             : parts.stream().limit(MAX_HEADER_PARTS).map(HeaderSpace::toString).toList());
   }
 
-  Answer.Context context(@Nullable Loss wayBack) {
+  Answer.Context context(@Nullable Loss wayBack, List<Answer.Untried> untried) {
     List<Spell> earlierFaults =
         latestFault().isPresent() ? faults.subList(0, faults.size() - 1) : faults;
     List<UnexplainedLoss.Run> runs = unexplained.runs();
@@ -243,7 +243,13 @@ final class Losses {
             ? List.of()
             : Samples.of(history, scope.ends().pair(), sweep.since(), sweep.until());
     return new Answer.Context(
-        latest(earlier), listed(transients), listed(Spell.of(unused)), wayBack, totals, sampled);
+        latest(earlier),
+        listed(transients),
+        listed(Spell.of(unused)),
+        wayBack,
+        totals,
+        sampled,
+        untried);
   }
 
   private List<Loss> listed(List<Spell> spells) {

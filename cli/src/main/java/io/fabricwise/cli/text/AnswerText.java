@@ -193,6 +193,17 @@ public final class AnswerText {
 
   private void context() {
     Answer.Context context = answer.context();
+    for (Answer.Untried deploy : context.untried()) {
+      row(
+          "Assumes",
+          "that version "
+              + deploy.version()
+              + " of "
+              + deploy.app()
+              + " (deployed "
+              + Words.time(deploy.time())
+              + ") keeps to its rules. If the loss outlasts the undoing, ask again.");
+    }
     if (context.wayBack() != null) {
       row(
           "Way back",

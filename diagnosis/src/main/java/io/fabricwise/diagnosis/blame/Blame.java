@@ -24,7 +24,7 @@ public final class Blame implements CauseFinder {
     try {
       Past past =
           Past.of(history, moment, incident.retracer().recordedAt(moment), controllers, rulebooks);
-      return new Case(past, incident).findings();
+      return new Case(past, incident, history.now()).findings();
     } catch (Reads.TooLarge | RuleException _) {
       // A rule that is being evaluated throws only for a value that has grown too large.
       String device = incident.trace().failing().getFirst().last().device();

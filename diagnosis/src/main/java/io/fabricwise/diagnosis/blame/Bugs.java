@@ -135,16 +135,30 @@ final class Bugs {
   }
 
   /**
-   * Whether a bug first showed, on new input, under a version that did declare its changes, when an
-   * earlier version had declared none. It may have lain dormant since that one.
+   * Whether a bug first showed on new input, when an earlier version had declared no change. It may
+   * have lain dormant since that one.
    */
   boolean mayBeOlder(Bug bug) {
     App app = bug.rule().app();
     return !witnessed.contains(bug)
-        && !past.rulebook().changedBy(bug.since()).isEmpty()
         && app.deploys().stream()
             .filter(deploy -> !app.isFirst(deploy) && deploy.time() < bug.since().time())
-            .anyMatch(deploy -> past.rulebook().changedBy(deploy).isEmpty());
+            .filter(deploy -> deploy.earlier() == 0 && app.stillRuns(deploy))
+            .anyMatch(deploy -> past.rulebook().changedBy(deploy).isEmpty())
+        && judged.entrySet().stream()
+            .filter(each -> each.getValue().equals(Optional.of(bug)))
+            .map(Map.Entry::getKey)
+            .sorted()
+            .noneMatch(place -> reads.complete(() -> hadTheSameInputs(place, bug.since())));
+  }
+
+  /** Whether the version before a deploy had what the app now gets wrong, and got it right. */
+  private boolean hadTheSameInputs(Place place, Change.Deploy deploy) {
+    StateRecord record = past.recordOf(past.moment().at(place));
+    return record == null
+        ? moment(deploy.time() - 1).at(place) != null
+        : reads.causes(past.restatements(record).getFirst()).stream()
+            .allMatch(cause -> past.describesApp(cause) || cause.time() < deploy.time());
   }
 
   boolean isRolledBack(Rulebook.Named rule, Change.Deploy deploy) {

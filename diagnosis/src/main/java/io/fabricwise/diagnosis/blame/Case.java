@@ -2,11 +2,13 @@ package io.fabricwise.diagnosis.blame;
 
 import io.fabricwise.diagnosis.replay.Change;
 import io.fabricwise.diagnosis.replay.Fact;
+import io.fabricwise.diagnosis.replay.Moment;
 import io.fabricwise.diagnosis.replay.Past;
 import io.fabricwise.diagnosis.replay.Place;
 import io.fabricwise.diagnosis.replay.Query;
 import io.fabricwise.diagnosis.replay.Reads;
 import io.fabricwise.diagnosis.replay.World;
+import io.fabricwise.diagnosis.spell.Sweep;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Findings;
 import io.fabricwise.diagnosis.trace.Incident;
@@ -16,6 +18,7 @@ import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Value;
 import io.fabricwise.model.answer.CauseRelation;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.RootCause;
@@ -41,13 +44,15 @@ final class Case {
   private final Past past;
   private final Reads reads;
   private final Incident incident;
+  private final long now;
   private final Set<String> dead;
   private final Bugs bugs;
   private final Trials trials;
   private final CauseSearch search;
   private final Doubts doubts;
 
-  Case(Past past, Incident incident) {
+  Case(Past past, Incident incident, long now) {
+    this.now = now;
     this.past = past;
     this.reads = past.reads();
     this.incident = incident;
@@ -89,6 +94,7 @@ final class Case {
         found.neverWorked(),
         found.branches(),
         found.proof(),
+        found.untried(),
         Stream.concat(
                 found.missing().stream(),
                 apps.stream().map(app -> new Missing(app, Reason.UNRECORDED)))
@@ -104,7 +110,8 @@ final class Case {
       solution = search.solve();
     } catch (Reads.TooLarge e) {
       // A search over stale state can wander. What it lacked says more than where it stopped.
-      List<Missing> lacking = unknown(past.moment().devicesRead(), past.time());
+      List<Missing> lacking =
+          reads.complete(() -> unknown(past.moment().devicesRead(), past.time()));
       if (lacking.isEmpty()) {
         throw e;
       }
@@ -129,9 +136,7 @@ final class Case {
   private Findings withoutCause(Solution solution) {
     Findings none = Findings.none(List.copyOf(reads.complete(() -> missing(solution))));
     Set<String> doubted = doubts.brokenApps();
-    for (Trial step : solution.steps()) {
-      doubted.addAll(past.rulebook().appsReading(trials.candidates(step).unlocated()));
-    }
+    doubted.addAll(doubts.unsearched(solution));
     if (!none.missing().isEmpty() || doubted.isEmpty()) {
       return none;
     }
@@ -171,6 +176,7 @@ final class Case {
         neverWorked,
         List.copyOf(branches),
         List.copyOf(proof),
+        doubts.untried(solution),
         List.copyOf(missing));
   }
 
@@ -327,8 +333,25 @@ final class Case {
   /** A dead switch is silent. A replay that revives it still needs what it said while alive. */
   private List<Missing> unknown(Collection<String> devices, long since) {
     return past.moment().unknown(devices, since).stream()
-        .filter(missing -> !dead.contains(missing.device()) || missing.reason() != Reason.LAGGING)
+        .filter(
+            missing ->
+                missing.reason() != Reason.LAGGING
+                    || !(dead.contains(missing.device()) || wasDying(missing.device())))
         .toList();
+  }
+
+  /** Whether a switch went down just after the moment. Its last mark comes a little before that. */
+  private boolean wasDying(String device) {
+    long by = past.time() + Sweep.DEAD_SWITCH_MARGIN;
+    if (by > now) {
+      return false;
+    }
+    Moment later = new Moment(reads, by, null);
+    KeyFilter it = KeyFilter.ALL.where("device", Value.of(device));
+    return incident.trace().monitorProbes().stream()
+        .map(probe -> new Query(probe.device(), Relations.SWITCH_DOWN, it))
+        .flatMap(query -> later.versions(query, past.time(), false).stream())
+        .anyMatch(event -> event.op().adds());
   }
 
   private Set<String> deadSwitches() {

@@ -17,20 +17,26 @@ import io.fabricwise.diagnosis.replay.World;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.rules.forwarding.Entry;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Finds the apps whose real rules could change a solution in a way that no record decides: two
  * networks with other causes would have recorded the very same.
  */
 final class Doubts {
+  private static final int MAX_UNTRIED = 5;
+
   private final Past past;
   private final Trials trials;
   private final Bugs bugs;
@@ -51,7 +57,7 @@ final class Doubts {
    * @param named those of the solution's causes that the answer names
    */
   SortedSet<String> about(Solution solution, List<Trial.Undo> named) {
-    SortedSet<String> apps = new TreeSet<>();
+    SortedSet<String> apps = unsearched(solution);
     for (Bug bug : past.distrust().bugs()) {
       boolean blamed = named.stream().anyMatch(undo -> undo.change().equals(bug.since()));
       if ((blamed ? bugs.mayBeOlder(bug) : getsNewInputs(bug, solution))
@@ -98,6 +104,44 @@ final class Doubts {
         .filter(rule -> audit.hasNeverRun(rule, world))
         .map(rule -> rule.app().device())
         .toList();
+  }
+
+  /**
+   * The versions that declared no change and that a replay counts on, to make a tuple or to leave a
+   * freed key alone. Harmless deploys are too common to doubt, so these are only named.
+   */
+  List<Answer.Untried> untried(Solution solution) {
+    NavigableSet<Change.Deploy> deploys = new TreeSet<>(Change.ORDER);
+    for (Trial proof : solution.proofs()) {
+      World world = proof.world();
+      Stream.concat(
+              world.countedOn().keySet().stream()
+                  .flatMap(
+                      rule -> audit.untried(rule, world).stream().filter(rule.app()::stillRuns)),
+              world.rivals().keySet().stream()
+                  .map(Rulebook.Named::app)
+                  .flatMap(
+                      app ->
+                          app.deploys().stream()
+                              .filter(deploy -> !app.isFirst(deploy) && app.stillRuns(deploy))))
+          .filter(deploy -> deploy.earlier() == 0 && past.rulebook().changedBy(deploy).isEmpty())
+          .forEach(deploys::add);
+    }
+    solution.causes().forEach(undo -> deploys.removeIf(undo.change()::equals));
+    return deploys.reversed().stream()
+        .limit(MAX_UNTRIED)
+        .map(each -> new Answer.Untried(each.app(), each.version(), Times.instant(each.time())))
+        .toList()
+        .reversed();
+  }
+
+  /** The apps with a premise that could not be looked for. Its removal may be a cause. */
+  SortedSet<String> unsearched(Solution solution) {
+    SortedSet<String> apps = new TreeSet<>();
+    for (Trial step : solution.steps()) {
+      apps.addAll(past.rulebook().appsReading(trials.candidates(step).unlocated()));
+    }
+    return apps;
   }
 
   SortedSet<String> brokenApps() {

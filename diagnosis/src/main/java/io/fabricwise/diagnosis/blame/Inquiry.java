@@ -56,6 +56,7 @@ final class Inquiry implements Join.Observer {
   private final Bugs bugs;
   private final long recent;
   private boolean deep;
+  private boolean needsRemovals;
 
   /** A change, and the rule through which it was reached if it is a deploy. */
   record Reached(Change change, String rule) {}
@@ -80,7 +81,7 @@ final class Inquiry implements Join.Observer {
       }
       case Lead.Absent absent -> {
         deep = absent.deep();
-        past.reads().both(() -> removed(absent.query()), () -> whyNot(absent.query()));
+        past.reads().both(() -> whyNot(absent.query()), () -> removed(absent.query()));
       }
     }
   }
@@ -213,10 +214,10 @@ final class Inquiry implements Join.Observer {
     }
   }
 
-  /** Among an app's derived tuples the rules find whatever a removal would, and more. */
+  /** Among an app's derived tuples, rules that can be run find all that a removal would. */
   private void removed(Query query) {
     boolean onSwitch = Forwarding.RELATIONS.contains(query.relation());
-    if (!onSwitch && !world.rules(query.relation()).isEmpty()) {
+    if (!onSwitch && !needsRemovals && !world.rules(query.relation()).isEmpty()) {
       return;
     }
     Map<Tuple.Key, StateRecord> latest = new LinkedHashMap<>();
@@ -258,7 +259,11 @@ final class Inquiry implements Join.Observer {
     past.reads()
         .both(
             () -> derived.putAll(Derivation.all(past.reads(), rules, query, world, this)),
-            () -> world.select(query).forEach(fact -> held.put(fact.place(), fact)));
+            () -> {
+              if (!needsRemovals || !derived.isEmpty()) {
+                world.select(query).forEach(fact -> held.put(fact.place(), fact));
+              }
+            });
     past.reads()
         .<Place>each(
             derived.keySet(),
@@ -313,9 +318,6 @@ final class Inquiry implements Join.Observer {
 
   @Override
   public void lookedUp(Query query, List<Fact> found, boolean unique) {
-    if (query.device() == null) {
-      unlocated.add(query.relation());
-    }
     // With another value, a premise that is there might have given another result.
     List<Fact> valued =
         found.stream().filter(fact -> !fact.tuple().shape().valueNames().isEmpty()).toList();
@@ -328,6 +330,16 @@ final class Inquiry implements Join.Observer {
           .map(Fact::id)
           .filter(Objects::nonNull)
           .forEach(id -> next.add(new Lead.Edited(id)));
+    }
+  }
+
+  /** A sole premise that went took the rule's own tuple with it, and that can be looked for. */
+  @Override
+  public void unlocated(DeclaredRule rule, Query premise) {
+    if (rule.hasOnePremise()) {
+      needsRemovals = true;
+    } else {
+      unlocated.add(premise.relation());
     }
   }
 

@@ -22,7 +22,7 @@ final class Admission {
     this.past = past;
     this.world = world;
     this.lineage = lineage;
-    this.slots = new Slots(past, world.undone());
+    this.slots = new Slots(past, world.undone(), world::revives);
   }
 
   /** Whether the route's fate follows from replaying its history. */

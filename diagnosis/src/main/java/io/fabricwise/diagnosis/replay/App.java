@@ -152,11 +152,15 @@ public final class App {
     return rules;
   }
 
-  /** Whether the app has been rolled back to a version that it ran before this deploy. */
-  boolean runsOlderThan(Change.Deploy deploy) {
-    String running = deploys().getLast().version();
-    return deploys().stream()
-        .takeWhile(earlier -> !earlier.version().equals(deploy.version()))
-        .anyMatch(earlier -> earlier.version().equals(running));
+  /** Whether what a deploy brought is still there, since the app has never gone back behind it. */
+  public boolean stillRuns(Change.Deploy deploy) {
+    List<String> older =
+        deploys.stream()
+            .takeWhile(each -> !each.equals(deploy))
+            .map(Change.Deploy::version)
+            .toList();
+    return deploys.stream()
+        .skip(older.size() + 1L)
+        .noneMatch(later -> older.contains(later.version()));
   }
 }

@@ -200,7 +200,7 @@ final class Arbiter {
     boolean stands =
         rule != null
             && others.contains(rule)
-            && !past.distrust().breakersOf(rule).stream().allMatch(rule.app()::runsOlderThan)
+            && past.distrust().breakersOf(rule).stream().anyMatch(rule.app()::stillRuns)
             && Collections.disjoint(past.distrust().breakersOf(rule), undone);
     return stands ? Fact.of(displaced) : null;
   }

@@ -86,6 +86,11 @@ public final class DeclaredRule {
     return compiled.rule().aggregates();
   }
 
+  /** Whether each of its tuples comes and goes with a single other one. */
+  public boolean hasOnePremise() {
+    return compiled().atoms().size() == 1 && !aggregates();
+  }
+
   public boolean reads(String relation) {
     return compiled.rule().reads().stream()
         .anyMatch(read -> read.atom().relation().equals(relation));

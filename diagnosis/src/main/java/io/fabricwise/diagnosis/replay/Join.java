@@ -44,6 +44,9 @@ public final class Join {
     /** A premise was looked up; {@code unique} if one tuple can match at most. */
     default void lookedUp(Query query, List<Fact> found, boolean unique) {}
 
+    /** A premise could not be looked up, since nothing that is known names its device. */
+    default void unlocated(DeclaredRule rule, Query premise) {}
+
     /** A tuple that had to be absent is there. */
     default void blocked(Fact by) {}
   }
@@ -247,6 +250,9 @@ public final class Join {
     private void match(Step.Lookup step, int index, Value[] frame, @Nullable Used used) {
       Query query = query(step.matcher().pattern(), frame, null);
       List<Fact> found = state.select(query);
+      if (query.device() == null) {
+        observer.unlocated(rule, query);
+      }
       observer.lookedUp(query, found, step.matcher().isUnique());
       if (found.size() > FEW_ROWS
           && observer.equals(Observer.NONE)

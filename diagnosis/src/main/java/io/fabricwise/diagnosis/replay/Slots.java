@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,11 +41,13 @@ final class Slots {
 
   private final Past past;
   private final Set<Change> undone;
+  private final Predicate<String> revived;
   private final Map<Long, World> recorded = new HashMap<>();
   private final Map<Long, World> replayed = new HashMap<>();
 
-  Slots(Past past, Set<Change> undone) {
+  Slots(Past past, Set<Change> undone, Predicate<String> revived) {
     this.past = past;
+    this.revived = revived;
     this.undone = undone;
   }
 
@@ -66,7 +69,10 @@ final class Slots {
       moments.addAll(more);
     }
     List<Step> steps = steps(moments);
-    boolean faithful = play(route, steps, false) == (past.rejection(route) != null);
+    // A dead switch has recorded no fate to reproduce.
+    boolean faithful =
+        revived.test(route.device())
+            || play(route, steps, false) == (past.rejection(route) != null);
     return faithful ? Optional.of(play(route, steps, true)) : Optional.empty();
   }
 

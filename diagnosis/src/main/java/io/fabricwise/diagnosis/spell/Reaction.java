@@ -23,12 +23,12 @@ import java.util.stream.Stream;
  * What the controllers did about one change. Records point only to their causes, so the declared
  * rules say where to look for the effects, and their triggers say which are this change's.
  */
-final class Reaction {
+public final class Reaction {
   private final History history;
   private final Ancestry ancestry;
   private final List<String> controllers;
 
-  Reaction(History history, Ancestry ancestry, List<String> controllers) {
+  public Reaction(History history, Ancestry ancestry, List<String> controllers) {
     this.history = history;
     this.ancestry = ancestry;
     this.controllers = controllers;
@@ -49,6 +49,14 @@ final class Reaction {
       last = acts.stream().mapToLong(StateRecord::time).reduce(last, Math::max);
     }
     return last == Long.MIN_VALUE ? OptionalLong.empty() : OptionalLong.of(last);
+  }
+
+  /** Whether by some time the controllers had acted on the failure behind a record. */
+  public boolean hadBegun(StateRecord effect, long time) {
+    return Origins.of(ancestry, List.of(effect)).get(effect.id())
+            instanceof Link.To(StateRecord failure)
+        && failure.time() <= time
+        && lastAct(failure, Long.MIN_VALUE, time).isPresent();
   }
 
   private List<App.Text> rules(long time) {

@@ -8,6 +8,7 @@ import io.fabricwise.model.Times;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -74,6 +75,27 @@ public record Spell(List<Judged> leaks) {
             .orElseThrow());
   }
 
+  /** When the change was made that ended the fault. */
+  public long repairBegan() {
+    return defining().mapToLong(Judged::repairBegan).max().orElseThrow();
+  }
+
+  /**
+   * This fault, with nothing that came before its repair taken as part of that. Empty if an earlier
+   * repair was then still on its way to the switches.
+   */
+  public Optional<Spell> upToItsRepair() {
+    long repair = repairBegan();
+    if (defining().anyMatch(each -> each.repairBegan() < repair && each.leak().to() >= repair)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Spell(
+            leaks.stream()
+                .map(each -> new Judged(each.leak(), each.kind(), each.repairBegan(), each.doubt()))
+                .toList()));
+  }
+
   private long beforeRepair(Judged repaired) {
     long before = repaired.repairBegan() - 1;
     long steadyFrom =
@@ -117,6 +139,13 @@ public record Spell(List<Judged> leaks) {
           || moments.getLast() - time > ESTABLISHED) {
         moments.add(time);
       }
+    }
+    // A second fault may follow at once, and hide the change that began the loss.
+    long first = defining().findFirst().orElseThrow().leak().from();
+    if (sweep.timelines().changes(first + 1, moments.getLast()).findAny().isPresent()) {
+      moments.add(first);
+    } else if (moments.size() > 1) {
+      moments.set(moments.size() - 1, first);
     }
     return moments;
   }

@@ -1,6 +1,7 @@
 package io.fabricwise.diagnosis.trace;
 
 import io.fabricwise.model.RecordId;
+import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.CauseRelation;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.RootCause;
@@ -23,17 +24,19 @@ public record Findings(
     boolean neverWorked,
     List<Branch> branches,
     List<RecordId> proof,
+    List<Answer.Untried> untried,
     List<Missing> missing) {
 
   public Findings {
     causes = List.copyOf(causes);
     branches = List.copyOf(branches);
     proof = List.copyOf(proof);
+    untried = List.copyOf(untried);
     missing = List.copyOf(missing);
   }
 
   public static Findings none(List<Missing> missing) {
     return new Findings(
-        List.of(), CauseRelation.SINGLE, false, false, List.of(), List.of(), missing);
+        List.of(), CauseRelation.SINGLE, false, false, List.of(), List.of(), List.of(), missing);
   }
 }

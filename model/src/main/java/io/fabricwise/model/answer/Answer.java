@@ -72,6 +72,7 @@ public record Answer(
    * @param wayBack set when the way there is whole and the way back is not
    * @param traffic null if the counts are not known
    * @param sampled where no packet was counted, what the switches sampled
+   * @param untried versions of apps that the causes take on trust
    */
   public record Context(
       List<Loss> earlier,
@@ -79,17 +80,25 @@ public record Answer(
       List<Loss> unused,
       @Nullable Loss wayBack,
       @Nullable Traffic traffic,
-      List<Sampled> sampled) {
+      List<Sampled> sampled,
+      List<Untried> untried) {
     public static final Context NONE =
-        new Context(List.of(), List.of(), List.of(), null, null, List.of());
+        new Context(List.of(), List.of(), List.of(), null, null, List.of(), List.of());
 
     public Context {
       earlier = List.copyOf(earlier);
       transients = List.copyOf(transients);
       unused = List.copyOf(unused);
       sampled = List.copyOf(sampled);
+      untried = List.copyOf(untried);
     }
   }
+
+  /**
+   * A version that declared no change of rule, and has never had to do what undoing the causes asks
+   * of it. Replay takes it at its word, since a bug there would have left the same records.
+   */
+  public record Untried(String app, String version, Instant time) {}
 
   /**
    * The pair's packets in the window's closed intervals.

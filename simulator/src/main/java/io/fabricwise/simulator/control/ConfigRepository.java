@@ -28,6 +28,7 @@ final class ConfigRepository {
   private final String fileSuffix;
   private final Map<String, Map<Integer, String>> files = new HashMap<>();
   private final AtomicLong revisions = new AtomicLong();
+  private final Map<Double, Long> scripted = new ConcurrentHashMap<>();
 
   ConfigRepository(Network network) {
     this(network, Schema.CONFIG, "");
@@ -59,6 +60,12 @@ final class ConfigRepository {
     return commit(app, Map.of(line, text), _ -> {});
   }
 
+  /** Lines that a scenario edits at the same second are one revision, as one commit's would be. */
+  List<Fact> writeAt(double seconds, String app, int line, String text) {
+    long next = revisions.incrementAndGet();
+    return commit(app, Map.of(line, text), _ -> {}, scripted.computeIfAbsent(seconds, _ -> next));
+  }
+
   /** Replaces a whole file. Only the lines that differ are recorded. */
   List<Fact> replace(String app, String text, Consumer<Tuple> check) {
     Map<Integer, String> edits = new TreeMap<>();
@@ -72,6 +79,11 @@ final class ConfigRepository {
 
   /** Makes all the edits, or none if a line cannot be parsed or fails the check. */
   List<Fact> commit(String app, Map<Integer, String> edits, Consumer<Tuple> check) {
+    return commit(app, edits, check, revisions.incrementAndGet());
+  }
+
+  private List<Fact> commit(
+      String app, Map<Integer, String> edits, Consumer<Tuple> check, long number) {
     record Edit(int line, String before, String after, @Nullable Tuple tuple) {}
     Map<Integer, String> lines = lines(app);
     String file = Schema.file(app + fileSuffix);
@@ -88,7 +100,6 @@ final class ConfigRepository {
           }
         });
 
-    long number = revisions.incrementAndGet();
     String revision = "r" + number;
     String author = AUTHORS.get((int) (number % AUTHORS.size()));
 

@@ -193,7 +193,8 @@ public final class Controllers implements ControlPlane {
 
   private void edit(Change change, boolean made) {
     LineEdits.Place place = edits.place(change.id());
-    engines.apply(config.write(place.app(), place.line(), edits.set(change, made)));
+    double seconds = made ? change.at() : change.until();
+    engines.apply(config.writeAt(seconds, place.app(), place.line(), edits.set(change, made)));
   }
 
   private App app(String name) {

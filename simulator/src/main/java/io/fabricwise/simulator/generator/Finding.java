@@ -14,9 +14,9 @@ import java.util.stream.Stream;
  *
  * @param spell open-ended if the loss outlasts the window
  * @param cures the smallest sets of changes whose undoing ends the loss
- * @param steering lines, taken out before the loss began, that had kept the packets off the faulty
- *     path. Each is a repair if the line was a workaround and a cause if it was not, and nothing
- *     recorded tells which, so an answer may name them or not.
+ * @param steering lines, taken out just before the loss began, that had kept the packets off the
+ *     faulty path. Each is a repair if the line was a workaround and a cause if it was not, and
+ *     nothing recorded tells which, so an answer may name them or not.
  */
 public record Finding(
     String verdict,

@@ -31,6 +31,9 @@ import java.util.stream.Collectors;
 public final class Oracle {
   private static final int LARGEST_CURE = 3;
 
+  /** How long before a loss a change can have begun it. */
+  private static final double ONSET_SECONDS = 1;
+
   private final Reruns reruns;
   private final Scenario scenario;
   private final int src;
@@ -103,7 +106,8 @@ public final class Oracle {
         return Optional.empty();
       }
       for (Undo undo : steered) {
-        if (cures(Set.of(undo), moment) || standsIn(undo, cures, moment)) {
+        if (mayBeNamed(undo, spell, losses)
+            && (cures(Set.of(undo), moment) || standsIn(undo, cures, moment))) {
           steering.add(undo.change().id());
         }
       }
@@ -181,18 +185,36 @@ public final class Oracle {
   }
 
   private boolean onlySteered(Undo undo, Span spell) {
+    return undo.at() < spell.from()
+        && removedBy(undo)
+            .filter(
+                statement ->
+                    statement instanceof Statement.Drain
+                        || statement instanceof Statement.Shutdown
+                        || statement instanceof Statement.Route)
+            .isPresent();
+  }
+
+  /** An older removal was a repair, unless its route would cover the fault on the same switch. */
+  private boolean mayBeNamed(Undo steered, Span spell, List<Way> losses) {
+    return spell.from() - steered.at() <= ONSET_SECONDS
+        || (removedBy(steered).orElseThrow() instanceof Statement.Route route
+            && losses.stream()
+                .flatMap(way -> way.places().stream())
+                .anyMatch(route.devices()::matches));
+  }
+
+  /** The statement that an undo puts back. */
+  private Optional<Statement> removedBy(Undo undo) {
     Change change = undo.change();
     Change written =
         change.action() instanceof Change.RemoveLine removal
             ? scenario.change(removal.of())
             : change;
-    boolean removes = undo.ofRemoval() || !written.equals(change);
-    return removes
-        && (undo.ofRemoval() ? change.until() : change.at()) < spell.from()
-        && written.action() instanceof Change.WriteLine(_, _, Statement statement)
-        && (statement instanceof Statement.Drain
-            || statement instanceof Statement.Shutdown
-            || statement instanceof Statement.Route);
+    return (undo.ofRemoval() || !written.equals(change))
+            && written.action() instanceof Change.WriteLine(_, _, Statement statement)
+        ? Optional.of(statement)
+        : Optional.empty();
   }
 
   private boolean cures(Set<Undo> undone, double moment) {

@@ -29,7 +29,12 @@ import java.util.stream.Stream;
  */
 final class Reruns {
   /** Leaving out a change, or only the removal of its line at {@code until}. */
-  record Undo(Change change, boolean ofRemoval) {}
+  record Undo(Change change, boolean ofRemoval) {
+    /** When what is undone happened. */
+    double at() {
+      return ofRemoval ? change.until() : change.at();
+    }
+  }
 
   private record Rerun(Set<Undo> undone, double seconds) {}
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Sets;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.CauseRelation;
+import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.history.Reason;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -14,6 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -69,6 +72,16 @@ class RandomCausesTest {
       assertThat(smallest).as(story).anyMatch(set -> named.containsAll(recorded.blameOf(set)));
       assertThat(answer.relation()).as(story).isEqualTo(CauseRelation.EACH_SUFFICIENT);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200870, app-mitigation", "302730, app-ecmp"})
+  void aDormantBugThatEitherOfTwoVersionsMayHaveBroughtIsInDoubt(long seed, String app) {
+    RandomIncident incident = new RandomIncident(seed);
+
+    Answer answer = ask(incident, new RecordedRehearsal(incident.without(Set.of())));
+
+    assertThat(answer.missing()).containsExactly(new Missing(app, Reason.UNRECORDED));
   }
 
   @ParameterizedTest

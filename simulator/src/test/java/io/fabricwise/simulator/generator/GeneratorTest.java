@@ -8,6 +8,8 @@ import io.fabricwise.model.answer.CauseRelation;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.history.History;
 import io.fabricwise.simulator.generator.Judge.Grade;
+import io.fabricwise.simulator.scenario.Scenario;
+import io.fabricwise.simulator.scenario.ScenarioReader;
 import io.fabricwise.simulator.scenario.Span;
 import java.util.EnumSet;
 import java.util.List;
@@ -51,6 +53,28 @@ class GeneratorTest {
 
     assertThat(reruns.isWithinConvergence(new Span(2.513, 2.6), List.of("c9"))).isTrue();
     assertThat(reruns.isWithinConvergence(new Span(1, 2.6), List.of("c9"))).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4.5, true", "3.5, false"})
+  void aLiftedDrainMayBeNamedOnlyIfItCameInTheSecondBeforeTheLoss(double lifted, boolean allowed) {
+    Scenario scenario =
+        ScenarioReader.parse(
+            "undrained",
+            """
+            duration_s: 10
+            fabric: {pod_groups: [{pods: 2, tors_per_pod: 1, planes: [0, 1]}], spines_per_plane: [1, 1]}
+            incidents:
+            - changes:
+              - {id: drain, at: 1, until: %s, kind: config, file: drain.conf, line: 1, stmt: {type: drain, device: agg-0-0}}
+              - {id: discard, at: 5, kind: config, file: te.conf, line: 1, stmt: {type: route, devices: agg-0-0, dst: 'rack:1', via: discard}}
+            """
+                .formatted(lifted));
+
+    Finding finding = new Oracle(scenario, 0, 1).find(new Span(0, 10)).orElseThrow();
+
+    assertThat(finding.causes()).containsExactly("discard");
+    assertThat(finding.allowed().contains("drain")).isEqualTo(allowed);
   }
 
   @Test

@@ -6,6 +6,8 @@ import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.simulator.generator.Judge.Grade;
 import io.fabricwise.simulator.run.VirtualRun;
+import io.fabricwise.simulator.scenario.Scenario;
+import io.fabricwise.simulator.scenario.ScenarioReader;
 import io.fabricwise.simulator.scenario.Span;
 import java.io.IOException;
 import java.util.EnumSet;
@@ -30,7 +32,9 @@ class HardSeedsTest {
     "13003001, a dead switch's link fails just before the repair",
     "13004593, a shutdown and a drain are both lifted during the loss",
     "20002567, an undo gives the same route but has moved it through a full table",
-    "16009969, a removed route can stand in for one undo of three"
+    "16009969, a removed route can stand in for one undo of three",
+    "10008444, another revision removes one of two faults 4 ms before the other",
+    "60001393, a dead switch's full table would have refused the route"
   })
   void theAnswerIsRight(long seed, String story) {
     assertThat(survey(seed).misses()).as(story).isEmpty();
@@ -42,6 +46,25 @@ class HardSeedsTest {
         .singleElement()
         .satisfies(miss -> assertThat(miss.grade()).isEqualTo(Grade.INCOMPLETE))
         .satisfies(miss -> assertThat(miss.reason()).contains("app-te", "unrecorded"));
+  }
+
+  @Test
+  void linesThatAreRemovedTogetherAreOneRepair() throws IOException {
+    String together = Generated.of(10008444).text().replace("until: 6.459", "until: 6.463");
+    Scenario scenario = ScenarioReader.parse("together", together);
+    VirtualRun run = new VirtualRun(scenario);
+    run.playUntil(12);
+
+    Answer answer = GeneratorTest.why(run.history(), run.question(5, 1, new Span(0, 12)));
+
+    assertThat(answer.causes()).extracting("line").containsOnly(867, 880);
+  }
+
+  @Test
+  void aRevivedSwitchKeepsTheDeadMemberThatABugHasLeftIt() throws IOException {
+    assertThat(why(61000397, 7, 0, 3.83).causes())
+        .singleElement()
+        .isInstanceOf(RootCause.Controller.class);
   }
 
   @Test

@@ -68,9 +68,9 @@ launch() {
   sim | bench)
     jvm_options="$jvm_options -XX:-G1UseAdaptiveIHOP -XX:InitiatingHeapOccupancyPercent=75"
     ;;
-  # These end before the optimising compiler would pay for its work.
+  # These end before most compiling would pay for itself.
   why | explain | packets | changes | losses | impact | status | ui | device | node | credential | --*)
-    jvm_options="$jvm_options -XX:TieredStopAtLevel=1"
+    jvm_options="$jvm_options -XX:TieredStopAtLevel=1 -XX:CompileThresholdScaling=10"
     ;;
   esac
   # Its service manager starts a node again, which is better than one that limps on.

@@ -26,7 +26,10 @@ final class ExportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Questions questions = target.questions().hedgingAfter(Duration.ofSeconds(2));
+    return target.talk(questions -> export(questions.hedgingAfter(Duration.ofSeconds(2))));
+  }
+
+  private int export(Questions questions) throws IOException, InterruptedException {
     ProgressNotes progress = new ProgressNotes();
     Reason incomplete = null;
     ExportPages pages =

@@ -29,9 +29,10 @@ final class ListOptions {
   <T> T get(String path, String change, Class<T> type) throws IOException, InterruptedException {
     Map<String, String> given =
         Map.of("since", since, "until", until, "limit", limit, "change", change);
-    Questions patient = target.questions().hedgingAfter(Duration.ofSeconds(20));
+    Map<String, String> parameters = Maps.filterValues(given, text -> !text.isEmpty());
+    Duration patience = Duration.ofSeconds(20);
     return Json.readReply(
-        Questions.await(patient.get(path, Maps.filterValues(given, text -> !text.isEmpty()))),
+        target.talk(any -> Questions.await(any.hedgingAfter(patience).get(path, parameters))),
         type);
   }
 }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -19,44 +20,60 @@ import picocli.CommandLine.IVersionProvider;
     footer = "%nExit codes: 0 done; 3 an answer, but incomplete; 2 bad input; 1 anything else.",
     scope = CommandLine.ScopeType.INHERIT,
     mixinStandardHelpOptions = true,
-    versionProvider = Main.Version.class,
-    subcommands = {
-      DemoCommand.class,
-      LabCommand.class,
-      WhyCommand.class,
-      ExplainCommand.class,
-      PacketsCommand.class,
-      LossesCommand.class,
-      ChangesCommand.class,
-      ImpactCommand.class,
-      UiCommand.class,
-      StatusCommand.class,
-      RecordCommand.class,
-      AdapterCommand.class,
-      ExportCommand.class,
-      DeviceCommand.class,
-      ClusterCommand.class,
-      InitCommand.class,
-      ServeCommand.class,
-      NodeCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      SimCommand.class,
-      CredentialCommand.class,
-      BenchCommand.class
-    })
+    versionProvider = Main.Version.class)
 public final class Main {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          LabCommand.class,
+          WhyCommand.class,
+          ExplainCommand.class,
+          PacketsCommand.class,
+          LossesCommand.class,
+          ChangesCommand.class,
+          ImpactCommand.class,
+          UiCommand.class,
+          StatusCommand.class,
+          RecordCommand.class,
+          AdapterCommand.class,
+          ExportCommand.class,
+          DeviceCommand.class,
+          ClusterCommand.class,
+          InitCommand.class,
+          ServeCommand.class,
+          NodeCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          SimCommand.class,
+          CredentialCommand.class,
+          BenchCommand.class);
+
   private Main() {}
 
   public static void main(String[] args) {
+    WarmUp.start();
     System.exit(run(args));
   }
 
   static int run(String... args) {
-    return new CommandLine(new Main())
+    return parser(args.length == 0 ? "" : args[0])
         .setExpandAtFiles(false)
         .setExecutionExceptionHandler((error, _, _) -> report(error))
         .execute(args.length == 0 ? new String[] {"--help"} : args);
+  }
+
+  /**
+   * Knows only the command of this name, if there is one: reading all their options takes longer
+   * than a question.
+   */
+  static CommandLine parser(String name) {
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(command -> command.getAnnotation(Command.class).name().equals(name))
+            .toList();
+    CommandLine parser = new CommandLine(new Main());
+    (named.isEmpty() ? COMMANDS : named).forEach(parser::addSubcommand);
+    return parser;
   }
 
   private static int report(Exception error) throws Exception {

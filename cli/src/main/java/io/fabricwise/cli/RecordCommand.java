@@ -34,7 +34,10 @@ final class RecordCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Questions questions = target.questions();
+    return target.talk(this::record);
+  }
+
+  private int record(Questions questions) throws IOException, InterruptedException {
     Recorded.Refusal refusal;
     try (InputStream in = file.equals("-") ? System.in : Files.newInputStream(Path.of(file))) {
       refusal = sendAll(in, questions);

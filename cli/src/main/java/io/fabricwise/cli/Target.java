@@ -2,13 +2,16 @@ package io.fabricwise.cli;
 
 import static io.fabricwise.model.Checks.require;
 
+import io.fabricwise.client.Channels;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.Questions;
 import io.fabricwise.model.codec.Json;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,21 +26,40 @@ final class Target {
   @Option(names = "--node", paramLabel = "NAME", description = "Ask this node and no other.")
   @Nullable String node;
 
-  Questions questions() {
+  interface Talk<T> {
+    T with(Questions questions) throws IOException, InterruptedException;
+  }
+
+  <T> T talk(Talk<T> talk) throws IOException, InterruptedException {
     ClusterFolder cluster = ClusterFolder.read(folder.path());
+    HttpClient http = Channels.http(cluster);
+    try {
+      return talk.with(narrow(Questions.over(http, cluster), cluster));
+    } finally {
+      // Otherwise the JVM waits 0.3 s for the client's thread before it exits.
+      http.shutdownNow();
+    }
+  }
+
+  private Questions narrow(Questions any, ClusterFolder cluster) {
     if (server != null) {
       require(node == null, "give --server or --node, not both");
       require(
           server.getHost() != null && "https".equals(server.getScheme()),
           "--server takes a URL such as https://127.0.0.1:7170, not '%s'",
           server);
-      return Questions.to(cluster, List.of(server));
+      return any.at(List.of(server));
     }
-    return node == null ? Questions.to(cluster) : Questions.to(cluster).only(cluster.node(node));
+    return node == null ? any : any.only(cluster.node(node));
   }
 
   <T> T get(String path, Map<String, String> parameters, Class<T> type)
       throws IOException, InterruptedException {
-    return Json.readReply(Questions.await(questions().get(path, parameters)), type);
+    return talk(
+        questions -> {
+          Future<byte[]> reply = questions.get(path, parameters);
+          Json.prepare(type);
+          return Json.readReply(Questions.await(reply), type);
+        });
   }
 }

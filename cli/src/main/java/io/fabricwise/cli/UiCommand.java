@@ -19,23 +19,22 @@ final class UiCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Questions any = target.questions();
-    CompletableFuture<byte[]> reply;
-    if (target.node == null && target.server == null) {
-      // A browser is signed in at one address. If everyone gets the same, shared links just open.
-      reply =
-          link(any.only(ClusterFolder.read(target.folder.path()).nodes().getFirst()))
-              .orTimeout(3, TimeUnit.SECONDS)
-              .exceptionallyCompose(_ -> link(any));
-    } else {
-      reply = link(any);
-    }
-    Link link = Json.readReply(Questions.await(reply), Link.class);
+    boolean nodeGiven = target.node != null || target.server != null;
+    byte[] reply =
+        target.talk(any -> Questions.await(nodeGiven ? link(any) : linkAtFirstNode(any)));
+    Link link = Json.readReply(reply, Link.class);
     output.print(link, () -> List.of(link.url()));
     if (!output.json) {
       Output.note("Open it within 5 minutes. It works once, so do not share it.");
     }
     return Output.DONE;
+  }
+
+  /** A browser is signed in at one address. If everyone gets the same, shared links just open. */
+  private CompletableFuture<byte[]> linkAtFirstNode(Questions any) {
+    return link(any.only(ClusterFolder.read(target.folder.path()).nodes().getFirst()))
+        .orTimeout(3, TimeUnit.SECONDS)
+        .exceptionallyCompose(_ -> link(any));
   }
 
   private static CompletableFuture<byte[]> link(Questions node) {

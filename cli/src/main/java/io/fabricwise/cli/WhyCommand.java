@@ -65,7 +65,7 @@ final class WhyCommand implements Callable<Integer> {
           "saved evidence holds its own question: give --from without other options");
       return output.answer(diagnose(Files.readAllBytes(from)), proof);
     } else if (save != null) {
-      byte[] evidence = Questions.await(target.questions().get("evidence", pair.checked()));
+      byte[] evidence = target.talk(any -> Questions.await(any.get("evidence", pair.checked())));
       Files.write(save, evidence);
       return output.answer(diagnose(evidence), proof);
     }

@@ -30,7 +30,7 @@ class DocumentedCommandsTest {
         BLOCK.matcher(Files.readString(page)).results().forEach(block -> texts.add(block.group()));
       }
     }
-    addFooters(new CommandLine(Main.class), texts);
+    addFooters(Main.parser(""), texts);
     List<String> commands =
         COMMAND
             .matcher(String.join("\n", texts).replace("\\\n", " ").replace("%n", "\n"))
@@ -40,7 +40,7 @@ class DocumentedCommandsTest {
 
     assertThat(commands)
         .hasSizeGreaterThan(30)
-        .allSatisfy(command -> new CommandLine(Main.class).parseArgs(words(command)));
+        .allSatisfy(command -> Main.parser("").parseArgs(words(command)));
   }
 
   private static void addFooters(CommandLine command, List<String> texts) {

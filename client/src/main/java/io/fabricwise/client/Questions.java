@@ -134,12 +134,17 @@ public final class Questions {
 
   /** Any one node that the folder knows is enough: the folder then learns of the others. */
   public static Questions to(ClusterFolder cluster) {
-    return new Questions(Channels.http(cluster), new Servers(urls(cluster), cluster), HEDGE_AFTER);
+    return over(Channels.http(cluster), cluster);
+  }
+
+  /** The same, with a client from {@link Channels#http} that the caller can shut down. */
+  public static Questions over(HttpClient http, ClusterFolder cluster) {
+    return new Questions(http, new Servers(urls(cluster), cluster), HEDGE_AFTER);
   }
 
   /** Uses the folder's credential at these addresses. */
-  public static Questions to(ClusterFolder cluster, List<URI> urls) {
-    return new Questions(Channels.http(cluster), new Servers(urls, null), HEDGE_AFTER);
+  public Questions at(List<URI> urls) {
+    return new Questions(http, new Servers(urls, null), hedgeAfter);
   }
 
   private static List<URI> urls(ClusterFolder cluster) {
@@ -152,8 +157,7 @@ public final class Questions {
   }
 
   public Questions only(List<ClusterFolder.Node> nodes) {
-    return new Questions(
-        http, new Servers(nodes.stream().map(ClusterFolder.Node::url).toList(), null), hedgeAfter);
+    return at(nodes.stream().map(ClusterFolder.Node::url).toList());
   }
 
   /** Waits this long for a node before also asking another. */

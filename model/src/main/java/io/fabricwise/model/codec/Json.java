@@ -98,6 +98,11 @@ public final class Json {
     return value;
   }
 
+  /** Does the reflection that a first {@link #read} of the type would, which can take 0.1 s. */
+  public static void prepare(Class<?> type) {
+    MAPPER.readerFor(type);
+  }
+
   private interface Parse<T> {
     T run() throws IOException;
   }

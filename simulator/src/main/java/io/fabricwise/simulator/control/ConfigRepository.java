@@ -6,8 +6,10 @@ import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -28,7 +30,9 @@ final class ConfigRepository {
   private final String fileSuffix;
   private final Map<String, Map<Integer, String>> files = new HashMap<>();
   private final AtomicLong revisions = new AtomicLong();
-  private final Map<Double, Long> scripted = new ConcurrentHashMap<>();
+  private @Nullable Revision scripted;
+
+  private record Revision(double seconds, long number, Set<String> lines) {}
 
   ConfigRepository(Network network) {
     this(network, Schema.CONFIG, "");
@@ -60,10 +64,15 @@ final class ConfigRepository {
     return commit(app, Map.of(line, text), _ -> {});
   }
 
-  /** Lines that a scenario edits at the same second are one revision, as one commit's would be. */
-  List<Fact> writeAt(double seconds, String app, int line, String text) {
+  /** Lines that a scenario edits at one second share a revision, unless it edits one twice. */
+  synchronized List<Fact> writeAt(double seconds, String app, int line, String text) {
     long next = revisions.incrementAndGet();
-    return commit(app, Map.of(line, text), _ -> {}, scripted.computeIfAbsent(seconds, _ -> next));
+    String place = app + ":" + line;
+    if (scripted == null || scripted.seconds() != seconds || scripted.lines().contains(place)) {
+      scripted = new Revision(seconds, next, new HashSet<>());
+    }
+    scripted.lines().add(place);
+    return commit(app, Map.of(line, text), _ -> {}, scripted.number());
   }
 
   /** Replaces a whole file. Only the lines that differ are recorded. */

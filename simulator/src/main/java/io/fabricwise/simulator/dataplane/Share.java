@@ -23,15 +23,18 @@ final class Share {
   private final Zipf draws;
   private final double ofAllPackets;
 
-  private Share(int[] ranks, IntToDoubleFunction all, double exponent) {
+  private Share(int[] ranks, IntToDoubleFunction part) {
+    IntArrays.stableSort(
+        ranks, (one, other) -> Double.compare(part.applyAsDouble(other), part.applyAsDouble(one)));
+    double[] weights = Arrays.stream(ranks).mapToDouble(part).toArray();
     this.ranks = ranks;
-    this.draws = new Zipf(ranks.length == 0 ? new int[1] : ranks, exponent);
-    this.ofAllPackets = Arrays.stream(ranks).mapToDouble(all).sum();
+    this.draws = new Zipf(ranks.length == 0 ? new double[] {1} : weights);
+    this.ofAllPackets = Arrays.stream(weights).sum();
   }
 
   /**
    * One share for each thread, of about equal weight. Together they have every rank of these
-   * sources once.
+   * sources. A rank that would take over half a thread is sent by all of them, a part each.
    */
   static List<Share> deal(
       ActivePairs pairs, int racks, IntPredicate sources, double exponent, int threads) {
@@ -41,17 +44,22 @@ final class Share {
         IntStream.range(0, pairs.size())
             .filter(rank -> sources.test(pairs.at(rank, 0).src()))
             .toArray();
+    double most = Arrays.stream(own).mapToDouble(all).sum() / threads / 2;
+    int[] common = Arrays.stream(own).takeWhile(rank -> all.applyAsDouble(rank) > most).toArray();
+    int lastCommon = Arrays.stream(common).max().orElse(-1);
     int[] lots = Arrays.stream(own).map(rank -> pairs.at(rank, 0).dst() / width).toArray();
     double[] weights = new double[racks / width + 1];
-    for (int i = 0; i < own.length; i++) {
+    for (int i = common.length; i < own.length; i++) {
       weights[lots[i]] += all.applyAsDouble(own[i]);
     }
     int[] threadOfLot = balance(weights, threads);
-    List<IntArrayList> dealt = Stream.generate(IntArrayList::new).limit(threads).toList();
-    for (int i = 0; i < own.length; i++) {
+    List<IntArrayList> dealt =
+        Stream.generate(() -> new IntArrayList(common)).limit(threads).toList();
+    for (int i = common.length; i < own.length; i++) {
       dealt.get(threadOfLot[lots[i]]).add(own[i]);
     }
-    return dealt.stream().map(ranks -> new Share(ranks.toIntArray(), all, exponent)).toList();
+    IntToDoubleFunction part = rank -> all.applyAsDouble(rank) / (rank <= lastCommon ? threads : 1);
+    return dealt.stream().map(ranks -> new Share(ranks.toIntArray(), part)).toList();
   }
 
   /** Gives each lot, heaviest first, to the thread that has least so far. */

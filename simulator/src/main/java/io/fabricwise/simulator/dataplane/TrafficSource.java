@@ -67,6 +67,15 @@ public final class TrafficSource {
     }
   }
 
+  /**
+   * The packets a second that one of several shares must be ready for. The busiest pair has one
+   * source and one destination, and in a large fabric outweighs a share's even part.
+   */
+  public static double peakOfShare(Traffic spec, int shares) {
+    double busiest = Zipf.shares(Math.max(1, spec.activePairs()), spec.zipf()).applyAsDouble(0);
+    return spec.packetsPerSecond() * Math.min(1, 1.0 / shares + busiest);
+  }
+
   private boolean isOwn(int rack) {
     return network.find(rack) != null;
   }

@@ -1,5 +1,6 @@
 package io.fabricwise.simulator.dataplane;
 
+import java.util.Arrays;
 import java.util.function.IntToDoubleFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -13,20 +14,11 @@ final class Zipf {
    */
   private final long[] slots;
 
-  Zipf(int size, double exponent) {
-    this(IntStream.range(0, size).toArray(), exponent);
-  }
-
-  /** Draws places in an ascending list of ranks, each by its rank's weight. */
-  Zipf(int[] ranks, double exponent) {
-    this.size = ranks.length;
-
-    double[] scaled = new double[size];
-    double sum = 0;
-    for (int rank = 0; rank < size; rank++) {
-      scaled[rank] = weight(ranks[rank], exponent);
-      sum += scaled[rank];
-    }
+  /** Draws places in a descending list of weights. */
+  Zipf(double[] weights) {
+    this.size = weights.length;
+    double[] scaled = weights.clone();
+    double sum = Arrays.stream(weights).reduce(0, Double::sum);
 
     slots = new long[size];
     // Weights fall with the rank, so the donors are a prefix. A spent donor is the next to be

@@ -7,6 +7,7 @@ import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.model.Times;
 import io.fabricwise.simulator.dataplane.Agents;
 import io.fabricwise.simulator.dataplane.Sender;
+import io.fabricwise.simulator.dataplane.TrafficSource;
 import io.fabricwise.simulator.hosts.Call;
 import io.fabricwise.simulator.hosts.Call.Nothing;
 import io.fabricwise.simulator.hosts.Codec;
@@ -84,12 +85,8 @@ final class Playback implements AutoCloseable {
     this.hosts = hosts;
     boolean alone = hosts.count() == 1;
     // A train that crosses shares costs about twice as much.
-    int senders =
-        threadsFor(
-            scenario.traffic().packetsPerSecond()
-                / PACKETS_PER_THREAD
-                / hosts.count()
-                * (alone ? 1 : 2));
+    double packets = TrafficSource.peakOfShare(scenario.traffic(), hosts.count()) * (alone ? 1 : 2);
+    int senders = threadsFor(packets / PACKETS_PER_THREAD);
     tide = new Tide(senders);
     // Alone, it takes a second agent to have two clocks.
     int machines =
@@ -254,7 +251,7 @@ final class Playback implements AutoCloseable {
     }
     double due = Math.min(seconds, scenario.durationSeconds());
     double behind = sender.send(due, now);
-    // A turn of other shares' trains is long, and would starve the thread with the busiest pair.
+    // A turn of other shares' trains is long, and would starve this one's own.
     for (int i = 1; i < BATCHES_IN_A_TURN && behind > 0 && hosts.count() > 1; i++) {
       behind = sender.send(due, now);
     }

@@ -12,25 +12,29 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TrafficShapeTest {
   private final SplittableRandom random = new SplittableRandom(1);
 
-  @Test
-  void theThreadsSharesAddUpToTheWholeAndKeepEachRanksWeight() {
-    var traffic = new Traffic(1, 1000, 0.9, 0.1, 0, 0, 0, 60, Optional.empty());
+  /** With the higher exponent, the busiest pair alone is more than a thread's part. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.9, 1.3})
+  void theThreadsSharesAddUpToTheWholeAndKeepEachRanksWeight(double zipf) {
+    var traffic = new Traffic(1, 1000, zipf, 0.1, 0, 0, 0, 60, Optional.empty());
     List<Share> shares =
-        Share.deal(new ActivePairs(traffic, 200, List.of(), 1), 200, _ -> true, 0.9, 4);
+        Share.deal(new ActivePairs(traffic, 200, List.of(), 1), 200, _ -> true, zipf, 4);
     var random = new SplittableRandom(1);
     double[] seen = new double[1000];
     for (Share share : shares) {
       assertThat(share.ofAllPackets()).isBetween(0.24, 0.26);
-      for (int i = 0; i < 200_000; i++) {
-        seen[share.nextRank(random)] += share.ofAllPackets() / 200_000;
+      for (int i = 0; i < 2_000_000; i++) {
+        seen[share.nextRank(random)] += share.ofAllPackets() / 2_000_000;
       }
     }
 
-    var shareOfRank = Zipf.shares(1000, 0.9);
+    var shareOfRank = Zipf.shares(1000, zipf);
     for (int rank = 0; rank < 1000; rank++) {
       assertThat(seen[rank] / shareOfRank.applyAsDouble(rank)).isBetween(0.6, 1.4);
     }
@@ -68,7 +72,7 @@ class TrafficShapeTest {
 
   @Test
   void ranksFollowZipf() {
-    var zipf = new Zipf(1000, 0.9);
+    var zipf = new Zipf(IntStream.range(0, 1000).mapToDouble(Zipf.shares(1000, 0.9)).toArray());
     int draws = 4_000_000;
     double[] seen = new double[1000];
     IntStream.range(0, draws).forEach(_ -> seen[zipf.next(random)]++);

@@ -139,10 +139,11 @@ public final class Planner {
       return;
     }
     spreadOverZones();
-    // From nodes above the mean to nodes below it first, so that no shard moves twice.
+    // First the moves that take neither node past the mean, so that none has to be made up for.
     evenOut(
         serving,
-        (from, to) -> load(from) * serving.size() > total && load(to) * serving.size() < total);
+        (from, to) ->
+            (load(from) - 1) * serving.size() >= total && (load(to) + 1) * serving.size() <= total);
     if (isStill()) {
       // Unequal zones keep some nodes from the mean, and those must still be equal among
       // themselves.

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -176,6 +177,21 @@ public record ClusterMap(
 
   public Optional<Member> member(String name) {
     return members.stream().filter(member -> member.name().equals(name)).findFirst();
+  }
+
+  /** The other nodes that hold or are copying a shard that this one holds or is copying. */
+  public Set<String> neighboursOf(String name) {
+    Set<String> found = new TreeSet<>();
+    for (Shard shard : shards) {
+      if (shard.involves(name)) {
+        found.addAll(shard.holders());
+        if (shard.move() != null) {
+          found.add(shard.move().to());
+        }
+      }
+    }
+    found.remove(name);
+    return found;
   }
 
   public int numberOf(String device) {

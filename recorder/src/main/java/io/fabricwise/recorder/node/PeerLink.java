@@ -69,8 +69,12 @@ final class PeerLink implements AutoCloseable {
     return message.hasVotes() ? 1 : 0;
   }
 
-  /** Keeps the connection open, so that the first message finds it ready. */
-  void tick(long now) {
+  boolean isEmpty() {
+    return queue.isEmpty();
+  }
+
+  /** Opens the connection, unless it is open or has just failed. */
+  void connect(long now) {
     if (call == null && now >= retryAt) {
       retryAt = now + RETRY;
       channel.resetConnectBackoff();

@@ -14,6 +14,7 @@ import io.fabricwise.recorder.streams.Streams;
 import io.fabricwise.wire.peer.PeerMessage;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,7 +27,11 @@ final class PeerLinks implements Network, AutoCloseable {
   private static final long RECONNECT_AFTER = 3 * SECOND;
 
   private final Map<String, List<PeerLink>> links = new HashMap<>();
-  private final List<PeerLink> all = new ArrayList<>();
+
+  /** Kept open, so that the first message finds them ready. The rest open when they are used. */
+  private final List<PeerLink> kept = new ArrayList<>();
+
+  private final Set<PeerLink> waiting = new LinkedHashSet<>();
   private final Map<String, Long> hopefulAt = new HashMap<>();
 
   private final ClusterFolder folder;
@@ -48,7 +53,10 @@ final class PeerLinks implements Network, AutoCloseable {
     ClusterFolder now = folder.with(known.map());
     mapVersion = now.map().version();
     for (ClusterFolder.Node gone : Sets.difference(linked, Set.copyOf(now.nodes()))) {
-      requireNonNull(links.remove(gone.name())).forEach(PeerLink::close);
+      for (PeerLink link : requireNonNull(links.remove(gone.name()))) {
+        waiting.remove(link);
+        link.close();
+      }
       hopefulAt.remove(gone.name());
     }
     linked =
@@ -61,14 +69,18 @@ final class PeerLinks implements Network, AutoCloseable {
                   .map(link -> new PeerLink(self, Channels.open(now, name), loop, link))
                   .toList());
     }
-    all.clear();
-    links.values().forEach(all::addAll);
+    kept.clear();
+    now.map().neighboursOf(self).forEach(name -> kept.addAll(requireNonNull(links.get(name))));
   }
 
   @Override
   public boolean send(String peer, Link link, PeerMessage message) {
     List<PeerLink> three = links.get(peer);
-    return three != null && three.get(link.ordinal()).send(message);
+    if (three == null) {
+      return false;
+    }
+    waiting.add(three.get(link.ordinal()));
+    return three.get(link.ordinal()).send(message);
   }
 
   void tick(List<Streams.NodeStatus> nodes) {
@@ -84,21 +96,23 @@ final class PeerLinks implements Network, AutoCloseable {
         requireNonNull(links.get(node.name())).forEach(PeerLink::reconnect);
       }
     }
-    all.forEach(link -> link.tick(now));
+    kept.forEach(link -> link.connect(now));
+    waiting.forEach(link -> link.connect(now));
   }
 
   /** Returns the nanoseconds until a link has more to write. */
   long flush() {
     long now = System.nanoTime();
     long wait = Long.MAX_VALUE;
-    for (PeerLink link : all) {
+    for (PeerLink link : waiting) {
       wait = Math.min(wait, link.flush(now));
     }
+    waiting.removeIf(PeerLink::isEmpty);
     return wait;
   }
 
   @Override
   public void close() {
-    all.forEach(PeerLink::close);
+    links.values().forEach(three -> three.forEach(PeerLink::close));
   }
 }

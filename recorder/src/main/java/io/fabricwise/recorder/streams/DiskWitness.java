@@ -36,6 +36,7 @@ final class DiskWitness {
   private boolean vouchedFor;
   private long newestMap;
   private boolean wroteElsewhere;
+  private boolean news;
   private volatile boolean wasRolledBack;
 
   DiskWitness(Host host, Replica replica) {
@@ -75,6 +76,13 @@ final class DiskWitness {
     wroteElsewhere = true;
   }
 
+  /** Whether a generation that is not about streams alone has been synced since the last call. */
+  boolean takeNews() {
+    boolean taken = news;
+    news = false;
+    return taken;
+  }
+
   boolean isVouchedFor() {
     return vouchedFor && !isRolledBack();
   }
@@ -100,13 +108,16 @@ final class DiskWitness {
     }
   }
 
-  /** Returns true if this is the first news that the disk was rolled back. */
-  boolean onPong(String peer, Pong pong) {
+  /**
+   * Returns true if this is the first news that the disk was rolled back. Only one of the {@code
+   * closest} peers can vouch for it, as the others may have missed the last generations.
+   */
+  boolean onPong(String peer, Pong pong, boolean closest) {
     boolean known = isRolledBack();
     newestMap = Math.max(newestMap, pong.getMapVersion());
     highestRemembered = Math.max(highestRemembered, pong.getYourGeneration());
     noteIfBlank(peer, pong.getMyGeneration());
-    vouchedFor |= generation > 0;
+    vouchedFor |= closest && generation > 0;
     if (isRolledBack() && !known) {
       LOG.warn("{} remembers a later state of this disk; copying what is missing first", peer);
       wasRolledBack = true;
@@ -130,7 +141,9 @@ final class DiskWitness {
     // Under an old map, a node may not know of all the shards that it has to catch up on.
     boolean whole = caughtUp && host.map().version() >= newestMap;
     boolean wrote = replica.writes() != writesNoted || wroteElsewhere;
-    if ((whole || isVouchedFor()) && (wrote || isRolledBack())) {
+    boolean rises = (whole || isVouchedFor()) && (wrote || isRolledBack());
+    boolean concernsAll = rises && (wroteElsewhere || generation == 0 || isRolledBack());
+    if (rises) {
       wroteElsewhere = false;
       writesNoted = replica.writes();
       generation = Math.max(generation, highestRemembered) + 1;
@@ -154,6 +167,7 @@ final class DiskWitness {
           Lane.STATE,
           () -> {
             syncedGeneration = Math.max(syncedGeneration, written);
+            news |= concernsAll;
             saving = false;
           });
     }

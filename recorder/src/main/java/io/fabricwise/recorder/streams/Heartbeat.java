@@ -8,6 +8,7 @@ import io.fabricwise.wire.peer.PeerMessage;
 import io.fabricwise.wire.peer.Ping;
 import io.fabricwise.wire.peer.Pong;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Pings the peers, and passes what comes back to the liveness, the clock and the disk's witness.
@@ -24,7 +25,9 @@ final class Heartbeat {
   private final Standing standing;
   private final Readiness readiness;
   private final ShardLoads loads;
+  private final Rota rota;
   private final long run;
+  private Ping told = Ping.getDefaultInstance();
   private long nextAt = Long.MIN_VALUE;
   private Arrivals synced = new Arrivals(0, List.of());
   private boolean syncing;
@@ -45,6 +48,7 @@ final class Heartbeat {
     this.witness = witness;
     this.standing = standing;
     this.readiness = readiness;
+    rota = new Rota(host, peers);
     run = standing.run();
   }
 
@@ -54,6 +58,7 @@ final class Heartbeat {
   }
 
   void tick(boolean caughtUp) {
+    rota.followMap();
     if (host.now() < nextAt) {
       return;
     }
@@ -61,11 +66,9 @@ final class Heartbeat {
     witness.save(standing.isWhole());
     syncArrivals();
     Report.Keeper part = keeper;
-    Ping ping =
+    Ping report =
         Ping.newBuilder()
             .setRun(run)
-            .setSentAt(host.now())
-            .setGeneration(witness.generation())
             .setCaughtUp(caughtUp)
             .setMapVersion(host.map().version())
             .addAllArrived(synced.epoch() == standing.epoch() ? synced.shards() : List.of())
@@ -73,11 +76,22 @@ final class Heartbeat {
             .setKeeperBlank(part.blank())
             .setKeeperFollows(part.follows())
             .setKeeperLeads(part.leads())
+            .build();
+    List<String> due = rota.beat(witness.takeNews() || !report.equals(told));
+    told = report;
+    Ping ping =
+        report.toBuilder()
+            .setSentAt(host.now())
+            .setGeneration(witness.generation())
             .putAllLoads(loads.takeReport())
+            .putAllLate(rota.late())
             .build();
     peers.pinged(host.name(), ping);
-    PeerMessage message = PeerMessage.newBuilder().setPing(ping).build();
-    host.peers().forEach(peer -> host.network().send(peer, Link.STATE, message));
+    PeerMessage usual = PeerMessage.newBuilder().setPing(ping).build();
+    // A stranger gets few pings, so each of them has the loads.
+    PeerMessage rare =
+        PeerMessage.newBuilder().setPing(ping.toBuilder().putAllLoads(loads.latest())).build();
+    due.forEach(peer -> host.network().send(peer, Link.STATE, rota.isClosest(peer) ? usual : rare));
   }
 
   /** Another node deletes its copy on the strength of an arrival, so it must be on the disk. */
@@ -96,6 +110,12 @@ final class Heartbeat {
 
   void onPing(String from, Ping ping) {
     peers.pinged(from, ping);
+    rota.followMap();
+    for (Map.Entry<String, Long> late : ping.getLateMap().entrySet()) {
+      if (rota.onRumour(late.getKey(), late.getValue())) {
+        nextAt = host.now();
+      }
+    }
     Pong.Builder pong =
         Pong.newBuilder()
             .setPing(ping)
@@ -108,12 +128,14 @@ final class Heartbeat {
   }
 
   void onPong(String from, Pong pong) {
+    rota.followMap();
     if (pong.getPing().getRun() == run) {
-      if (witness.onPong(from, pong)) {
+      if (witness.onPong(from, pong, rota.isClosest(from))) {
         standing.startOver();
       }
       clock.onPong(from, pong);
       peers.answered(from);
+      rota.answered(from, pong.getPing().getSentAt());
       readiness.onRoundTrip(host.now() - pong.getPing().getSentAt());
     }
   }

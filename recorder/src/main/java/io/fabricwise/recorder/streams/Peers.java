@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Which nodes are up: those that have lately answered a ping, which takes both directions. */
+/** Which nodes are up: those that answer their pings, which takes both directions. */
 final class Peers {
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
   private static final long SILENCE = 500 * MILLISECOND;
@@ -26,6 +26,7 @@ final class Peers {
   private static final class State {
     boolean up;
     boolean caughtUp;
+    boolean excused;
     long answeredAt;
     long heardAt = Long.MIN_VALUE;
     boolean met;
@@ -56,6 +57,7 @@ final class Peers {
       fresh.answeredAt = host.now();
       fresh.up = node.equals(host.name());
       fresh.met = fresh.up;
+      fresh.excused = fresh.up;
       states.put(node, before.getOrDefault(node, fresh));
     }
     publish();
@@ -118,6 +120,25 @@ final class Peers {
     }
   }
 
+  /** The node is not being pinged, so its silence does not count. */
+  void excuse(String node) {
+    state(node).excused = true;
+  }
+
+  void await(String node) {
+    State state = state(node);
+    state.answeredAt = state.excused ? host.now() : state.answeredAt;
+    state.excused = false;
+  }
+
+  void assumeSilence(String node, long micros) {
+    state(node).answeredAt = host.now() - Math.max(micros, silence(node));
+  }
+
+  long silence(String node) {
+    return state(node).excused ? 0 : host.now() - state(node).answeredAt;
+  }
+
   /** A node, which may be this one, has said how it stands. */
   void pinged(String node, Ping ping) {
     State state = state(node);
@@ -157,7 +178,7 @@ final class Peers {
     states.forEach(
         (node, state) -> {
           state.answeredAt = Math.min(now, state.answeredAt + stoodStill);
-          if (state.up && !node.equals(host.name()) && now - state.answeredAt > SILENCE) {
+          if (state.up && !state.excused && now - state.answeredAt > SILENCE) {
             LOG.warn("{} does not answer", node);
             state.up = false;
             publish();

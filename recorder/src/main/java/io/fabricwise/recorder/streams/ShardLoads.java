@@ -39,7 +39,12 @@ final class ShardLoads {
     return load;
   }
 
-  /** The last whole window's, or nothing if they were reported lately. */
+  /** The last whole window's. */
+  Map<Integer, Long> latest() {
+    return perSecond;
+  }
+
+  /** The same, or nothing if they were reported lately. */
   Map<Integer, Long> takeReport() {
     long seconds = (host.now() - windowBegan) / SECOND;
     if (seconds >= 5L * host.map().replaceAfterSeconds()) {

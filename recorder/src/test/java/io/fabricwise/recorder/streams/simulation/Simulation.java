@@ -37,9 +37,18 @@ final class Simulation {
   }
 
   Simulation(long seed, UnaryOperator<ClusterMap> alterMap) {
+    this(seed, List.of(1, 2, 3, 3, 3, 3, 3, 4, 5, 5), alterMap);
+  }
+
+  /** A cluster in which many pairs of nodes share no shard. */
+  static Simulation large(long seed) {
+    return new Simulation(seed, List.of(9, 12), UnaryOperator.identity());
+  }
+
+  private Simulation(long seed, List<Integer> sizes, UnaryOperator<ClusterMap> alterMap) {
     this.seed = seed;
     time = new Timeline(seed);
-    int nodes = time.anyOf(List.of(1, 2, 3, 3, 3, 3, 3, 4, 5, 5));
+    int nodes = time.anyOf(sizes);
     ClusterMap map = SimulatedCluster.mapOf(nodes);
     changing = nodes >= 3 && time.chance(0.5);
     if (changing) {
@@ -72,7 +81,7 @@ final class Simulation {
               (time.now() - Timeline.START) / 1e6,
               e.getMessage(),
               String.join("\n  ", faults == null ? List.of() : faults.story()),
-              clones ? "clonedWritersBreakNoPromise" : "promisesHold",
+              testName(),
               seed);
       throw new AssertionError(message, e);
     }
@@ -92,8 +101,11 @@ final class Simulation {
     Workload workload = new Workload(cluster, rivalry, clones);
     faults = new Faults(cluster, overlapping, losingDisks);
     time.every(200 * MILLISECOND, this::checkClusterTime);
-    if (changing) {
+    // A large cluster's first map is a few shards short of even.
+    if (changing || isLarge()) {
       cluster.changes.start();
+    }
+    if (changing) {
       faults.changeMembers();
     }
     time.runFor(STORM);
@@ -142,6 +154,17 @@ final class Simulation {
         faults.story().size(),
         cluster.changes.switches(),
         awaitsAnOperator);
+  }
+
+  private String testName() {
+    if (isLarge()) {
+      return "promisesHoldInLargeClusters";
+    }
+    return clones ? "clonedWritersBreakNoPromise" : "promisesHold";
+  }
+
+  private boolean isLarge() {
+    return cluster.machines.size() >= 9;
   }
 
   private String stuck() {

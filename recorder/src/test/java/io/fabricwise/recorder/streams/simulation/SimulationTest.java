@@ -23,6 +23,11 @@ class SimulationTest {
     run(Long.getLong("simulation.seeds", 40), seed -> new Simulation(seed).withClones());
   }
 
+  @Test
+  void promisesHoldInLargeClusters() {
+    run(Long.getLong("simulation.seeds", 15), Simulation::large);
+  }
+
   private static void run(long seeds, LongFunction<Simulation> simulation) {
     List<AssertionError> failures = Collections.synchronizedList(new ArrayList<>());
     List<Simulation.Outcome> outcomes =

@@ -4,6 +4,11 @@ package io.fabricwise.model;
 public final class Glob {
   private Glob() {}
 
+  /** Whether the pattern matches only itself. */
+  public static boolean isLiteral(String pattern) {
+    return pattern.indexOf('*') < 0 && pattern.indexOf('?') < 0;
+  }
+
   /** Goes back only to the last star, so no pattern takes more than quadratic time. */
   public static boolean matches(String pattern, String text) {
     int inPattern = 0;

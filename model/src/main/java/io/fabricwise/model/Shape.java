@@ -75,10 +75,12 @@ public final class Shape {
     return value < 0 ? -1 : keySize() + value;
   }
 
+  @SuppressWarnings("ReferenceEquality") // Shapes are interned, so this nearly always decides.
   boolean hasSameKey(Shape other) {
-    return keyHash == other.keyHash
-        && relation.equals(other.relation)
-        && keyNames.equals(other.keyNames);
+    return this == other
+        || (keyHash == other.keyHash
+            && relation.equals(other.relation)
+            && keyNames.equals(other.keyNames));
   }
 
   int keyHash() {

@@ -109,9 +109,10 @@ public final class Tuple implements Comparable<Tuple> {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Tuple tuple
-        && shape.equals(tuple.shape)
-        && Arrays.equals(fields, tuple.fields);
+    return this == other
+        || (other instanceof Tuple tuple
+            && shape.equals(tuple.shape)
+            && Arrays.equals(fields, tuple.fields));
   }
 
   @Override

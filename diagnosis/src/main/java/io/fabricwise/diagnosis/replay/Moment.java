@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The recorded state at one time. A device that is behind gives the last state known of it. */
 public final class Moment implements State {
+  private static final int FEW_RECORDS = 512;
+
   private final Reads reads;
   private final long time;
   private final @Nullable TableSource traced;
@@ -86,7 +88,10 @@ public final class Moment implements State {
                 time,
                 withRemoved));
     coverage.putIfAbsent(device, result.coverage());
-    result.items().forEach(reads::remember);
+    // Of a long list, few are ever asked for by id.
+    if (result.items().size() <= FEW_RECORDS) {
+      result.items().forEach(reads::remember);
+    }
     return result.items();
   }
 

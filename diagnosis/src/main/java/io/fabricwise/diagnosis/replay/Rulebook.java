@@ -156,11 +156,14 @@ public final class Rulebook {
 
   /** The same, had these deploys never happened. */
   static List<DeclaredRule> without(Set<Change> undone, Collection<Named> rules) {
-    return rules.stream()
-        .map(named -> named.without(undone))
-        .filter(Objects::nonNull)
-        .filter(rule -> !rule.keeps())
-        .toList();
+    List<DeclaredRule> texts = new ArrayList<>(rules.size());
+    for (Named named : rules) {
+      DeclaredRule rule = named.without(undone);
+      if (rule != null && !rule.keeps()) {
+        texts.add(rule);
+      }
+    }
+    return texts;
   }
 
   /** The relations that a keep rule derives. */

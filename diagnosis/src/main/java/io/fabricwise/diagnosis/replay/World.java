@@ -21,7 +21,6 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The state at the moment, had some changes never happened. */
@@ -323,20 +322,28 @@ public final class World implements State, TableSource {
   }
 
   @Override
-  public List<List<Entry>> read(List<Probe> probes) {
-    List<List<Entry>> recorded = past.tables().read(probes);
-    past.reads().<Probe>completeEach(probes, probe -> delta(Query.of(probe)));
-    return IntStream.range(0, probes.size())
-        .mapToObj(i -> patched(probes.get(i), recorded.get(i)))
-        .toList();
+  public void load(List<Probe> probes) {
+    past.tables().load(probes);
+    List<Query> waiting = new ArrayList<>();
+    for (Probe probe : probes) {
+      if (isTainted(probe.relation())) {
+        waiting.add(Query.of(probe));
+      }
+    }
+    past.reads().<Query>completeEach(waiting, this::delta);
   }
 
   @Override
   public @Nullable List<Entry> atHand(Probe probe) {
     List<Entry> recorded = past.tables().atHand(probe);
-    return recorded != null && past.reads().attempt(() -> delta(Query.of(probe)))
-        ? patched(probe, recorded)
-        : null;
+    if (recorded == null || !isTainted(probe.relation())) {
+      return recorded;
+    }
+    try {
+      return patched(probe, recorded);
+    } catch (Reads.Deferred _) {
+      return null;
+    }
   }
 
   private List<Entry> patched(Probe probe, List<Entry> recorded) {

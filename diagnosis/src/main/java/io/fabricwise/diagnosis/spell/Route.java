@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.spell;
 
+import io.fabricwise.diagnosis.trace.Precedents;
 import io.fabricwise.diagnosis.trace.TableSource;
 import io.fabricwise.diagnosis.trace.Trace;
 import io.fabricwise.diagnosis.trace.Tracer;
@@ -10,9 +11,14 @@ import java.util.List;
 /**
  * What to trace: some headers from their first switch, with the monitors that report dead switches.
  */
-public record Route(String source, HeaderSpace headers, List<String> monitors) {
+public record Route(
+    String source, HeaderSpace headers, List<String> monitors, Precedents precedents) {
+  public Route(String source, HeaderSpace headers, List<String> monitors) {
+    this(source, headers, monitors, new Precedents());
+  }
+
   public Tracer tracer(TableSource tables) {
-    return new Tracer(new Trace.Arrival(source, headers), monitors, tables);
+    return new Tracer(new Trace.Arrival(source, headers), monitors, tables, precedents);
   }
 
   public Trace traceAt(History history, long time) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Result;
 import io.fabricwise.rules.forwarding.Entry;
@@ -36,20 +37,53 @@ final class Timeline {
     }
   }
 
-  private final List<Entry> first;
-  private final List<Change> changes = new ArrayList<>();
+  private final Read.Select select;
+  private final int hash;
+  private List<Entry> first = List.of();
+  private List<Change> changes = List.of();
 
-  Timeline(Read.Select select, Result<StateRecord> result) {
+  // The last state asked for, and how many changes made it.
+  private List<Entry> latest = List.of();
+  private int applied;
+
+  /** Empty until it is filled. */
+  Timeline(Read.Select select) {
+    this.select = select;
+    hash = hash(select.relation(), select.filter());
+  }
+
+  static int hash(String relation, KeyFilter filter) {
+    return 31 * relation.hashCode() + filter.hashCode();
+  }
+
+  boolean isOf(int theirHash, String relation, KeyFilter filter) {
+    return hash == theirHash
+        && select.relation().equals(relation)
+        && select.filter().equals(filter);
+  }
+
+  void fill(Result<StateRecord> result) {
+    List<StateRecord> records = result.items();
+    if (records.isEmpty()) {
+      return;
+    }
     Coverage coverage = result.coverage();
-    List<Entry> live = new ArrayList<>();
-    for (StateRecord record : result.items()) {
+    first = new ArrayList<>(records.size());
+    changes = new ArrayList<>(0);
+    for (int i = 0; i < records.size(); i++) {
+      StateRecord record = records.get(i);
       if (record.time() <= select.since()) {
-        live.add(Entry.of(record));
+        first.add(Entry.of(record));
       } else if (coverage.incarnationAt(record.time()) == record.id().incarnation()) {
         changes.add(new Change(record.time(), select.device(), record.tuple().key(), record));
       }
     }
-    first = live;
+    if (coverage.lives().size() > 1 || !coverage.holes().isEmpty()) {
+      allowFor(coverage);
+    }
+  }
+
+  private void allowFor(Coverage coverage) {
     for (Coverage.Life life : coverage.lives()) {
       if (life.began() > select.since()
           && life.began() <= select.until()
@@ -57,7 +91,7 @@ final class Timeline {
         int index = (int) changes.stream().filter(change -> change.time() < life.began()).count();
         changes.addAll(
             index,
-            at(life.began() - 1).stream()
+            after(index).stream()
                 .map(entry -> new Change(life.began(), select.device(), entry.tuple().key(), null))
                 .toList());
       }
@@ -76,7 +110,8 @@ final class Timeline {
   /** The first moment from {@code time} on that is in no hole. */
   static long knownFrom(Coverage coverage, long time) {
     long known = time;
-    for (Coverage.Hole hole : coverage.holes()) {
+    for (int i = 0; i < coverage.holes().size(); i++) {
+      Coverage.Hole hole = coverage.holes().get(i);
       if (hole.from() <= known && known < hole.to()) {
         known = hole.to();
       }
@@ -85,21 +120,28 @@ final class Timeline {
   }
 
   List<Entry> at(long time) {
-    if (changes.isEmpty() || changes.getFirst().time() > time) {
-      return first;
+    int count = 0;
+    while (count < changes.size() && changes.get(count).time() <= time) {
+      count++;
     }
+    if (count > 0 && count != applied) {
+      latest = after(count);
+      applied = count;
+    }
+    return count == 0 ? first : latest;
+  }
+
+  private List<Entry> after(int count) {
     Map<Tuple.Key, Entry> live = new LinkedHashMap<>();
     first.forEach(entry -> live.put(entry.tuple().key(), entry));
-    for (Change change : changes) {
-      if (change.time() > time) {
-        break;
-      } else if (change.tuple() == null) {
+    for (Change change : changes.subList(0, count)) {
+      if (change.tuple() == null) {
         live.remove(change.key());
       } else {
         live.put(change.key(), Entry.of(requireNonNull(change.record())));
       }
     }
-    return List.copyOf(live.values());
+    return new ArrayList<>(live.values());
   }
 
   /** The changes that can move a packet, in order. Most rewrites of an entry cannot. */

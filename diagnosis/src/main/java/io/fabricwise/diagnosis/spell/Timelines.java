@@ -1,6 +1,6 @@
 package io.fabricwise.diagnosis.spell;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.fabricwise.diagnosis.spell.Timeline.Change;
 import io.fabricwise.diagnosis.trace.Probe;
@@ -34,10 +34,32 @@ public final class Timelines {
   private final HeaderSpace headers;
   private final long since;
   private final long until;
-  private final Map<Probe, Timeline> timelines = new HashMap<>();
+  private final Map<String, Device> devices = HashMap.newHashMap(256);
   private final Map<KeyFilter, KeyFilter> widened = new HashMap<>();
-  private final Map<String, Coverage> coverage = new HashMap<>();
   private final TreeMap<Long, List<Change>> changes = new TreeMap<>();
+
+  private @Nullable Device lastDevice;
+
+  /** What has been read of one device. A trace looks into a handful of its tables in a row. */
+  private static final class Device {
+    final String name;
+    final List<Timeline> tables = new ArrayList<>(8);
+    @Nullable Coverage coverage;
+
+    Device(String name) {
+      this.name = name;
+    }
+
+    @Nullable Timeline find(String relation, KeyFilter filter) {
+      int hash = Timeline.hash(relation, filter);
+      for (int i = 0; i < tables.size(); i++) {
+        if (tables.get(i).isOf(hash, relation, filter)) {
+          return tables.get(i);
+        }
+      }
+      return null;
+    }
+  }
 
   public Timelines(History history, HeaderSpace headers, long since, long until) {
     this.history = history;
@@ -69,28 +91,32 @@ public final class Timelines {
   TableSource following(LongSupplier clock) {
     return new TableSource() {
       @Override
-      public List<List<Entry>> read(List<Probe> probes) {
-        load(probes);
-        return probes.stream().map(probe -> requireNonNull(atHand(probe))).toList();
+      public void load(List<Probe> probes) {
+        fetch(probes);
       }
 
       @Override
       public @Nullable List<Entry> atHand(Probe probe) {
-        Timeline timeline = timelines.get(widen(probe));
+        Timeline timeline = device(probe.device()).find(probe.relation(), widen(probe));
         return timeline == null ? null : timeline.at(clock.getAsLong());
       }
     };
   }
 
-  private Probe widen(Probe probe) {
+  private Device device(String name) {
+    if (lastDevice == null || !lastDevice.name.equals(name)) {
+      lastDevice = devices.computeIfAbsent(name, Device::new);
+    }
+    return lastDevice;
+  }
+
+  private KeyFilter widen(Probe probe) {
     // Few ports are down, so one read serves them all.
-    KeyFilter filter =
-        probe.relation().equals(Relations.PORT_DOWN)
-            ? KeyFilter.ALL
-            : probe.filter().hasOverlaps()
-                ? widened.computeIfAbsent(probe.filter(), this::widen)
-                : probe.filter();
-    return new Probe(probe.device(), probe.relation(), filter);
+    return probe.relation().equals(Relations.PORT_DOWN)
+        ? KeyFilter.ALL
+        : probe.filter().hasOverlaps()
+            ? widened.computeIfAbsent(probe.filter(), this::widen)
+            : probe.filter();
   }
 
   private KeyFilter widen(KeyFilter filter) {
@@ -107,28 +133,29 @@ public final class Timelines {
     return wide;
   }
 
-  private void load(List<Probe> probes) {
-    List<Probe> unread =
-        probes.stream()
-            .map(this::widen)
-            .filter(probe -> !timelines.containsKey(probe))
-            .distinct()
-            .toList();
-    if (unread.isEmpty()) {
+  private void fetch(List<Probe> probes) {
+    List<Timeline> unread = new ArrayList<>(probes.size());
+    List<Read.Select> selects = new ArrayList<>(probes.size());
+    for (Probe probe : probes) {
+      Device device = device(probe.device());
+      KeyFilter filter = widen(probe);
+      if (device.find(probe.relation(), filter) == null) {
+        selects.add(new Read.Select(device.name, probe.relation(), filter, since, until));
+        unread.add(new Timeline(selects.getLast()));
+        device.tables.add(unread.getLast());
+      }
+    }
+    if (selects.isEmpty()) {
       return;
     }
-    List<Read.Select> selects =
-        unread.stream()
-            .map(
-                probe ->
-                    new Read.Select(probe.device(), probe.relation(), probe.filter(), since, until))
-            .toList();
     List<Result<StateRecord>> results = history.read(selects);
     for (int i = 0; i < unread.size(); i++) {
-      Timeline timeline = new Timeline(selects.get(i), results.get(i));
-      timelines.put(unread.get(i), timeline);
-      timeline.forwardingChanges().forEach(change -> changesAt(change.time()).add(change));
-      note(unread.get(i).device(), results.get(i).coverage());
+      Result<StateRecord> result = results.get(i);
+      unread.get(i).fill(result);
+      for (Change change : unread.get(i).forwardingChanges()) {
+        changesAt(change.time()).add(change);
+      }
+      note(device(selects.get(i).device()), result.coverage());
     }
   }
 
@@ -136,18 +163,18 @@ public final class Timelines {
     return changes.computeIfAbsent(time, _ -> new ArrayList<>());
   }
 
-  private void note(String device, Coverage seen) {
-    coverage.merge(device, seen, Marks::lesser);
+  private void note(Device device, Coverage seen) {
+    device.coverage = device.coverage == null ? seen : Marks.lesser(device.coverage, seen);
     long known = Timeline.knownFrom(seen, since);
     if (known > since) {
       // Its losses start to count then, even if no entry changes.
-      changesAt(known).add(new Change(known, device, Gaps.RESTATED.key(), null));
+      changesAt(known).add(new Change(known, device.name, Gaps.RESTATED.key(), null));
     }
   }
 
   /** The least that any read of this device vouched for. */
   Coverage coverage(String device) {
-    return coverage.getOrDefault(device, Coverage.NOTHING);
+    return requireNonNullElse(device(device).coverage, Coverage.NOTHING);
   }
 
   /** Whether the device's tables at this moment are whole, if perhaps out of date. */

@@ -4,11 +4,9 @@ import io.fabricwise.diagnosis.trace.Trace.Arrival;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.rules.forwarding.Decision;
 import io.fabricwise.rules.forwarding.Entry;
-import io.fabricwise.rules.forwarding.HeaderSpace;
 import io.fabricwise.rules.forwarding.Pipeline;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,41 +18,47 @@ final class Precedent {
   /** One look into a table, and what it found. */
   record Look(Probe probe, List<Entry> found) {}
 
-  private final HeaderSpace headers;
-  private final List<Look> looks;
+  final Arrival arrival;
+  private final Look[] looks;
   private final List<Entry> entries = new ArrayList<>();
   private final List<Decision> decisions;
 
-  Precedent(HeaderSpace headers, List<Look> looks, List<Decision> decisions) {
-    this.headers = headers;
-    this.looks = looks;
+  Precedent(Arrival arrival, List<Look> looks, List<Decision> decisions) {
+    this.arrival = arrival;
+    this.looks = looks.toArray(Look[]::new);
     this.decisions = decisions;
     looks.forEach(look -> entries.addAll(look.found()));
   }
 
-  /**
-   * Another switch's decisions, with its own entries in them; null if its rules have to be run.
-   *
-   * @param atHand gives null for what has not been read
-   */
-  @Nullable List<Decision> appliedTo(
-      Arrival arrival, Function<Probe, @Nullable List<Entry>> atHand) {
-    if (!arrival.headers().equals(headers)) {
+  /** A switch's decisions, with its own entries in them; null if its rules have to be run. */
+  @SuppressWarnings("ReferenceEquality") // The very same entries need no comparing.
+  @Nullable List<Decision> appliedTo(Arrival other, TableSource tables) {
+    if (!other.headers().equals(arrival.headers())) {
       return null;
     }
-    List<Entry> own = new ArrayList<>(entries.size());
+    Entry[] own = new Entry[entries.size()];
+    int count = 0;
+    boolean same = other.device().equals(arrival.device());
     for (Look look : looks) {
-      List<Entry> found = atHand.apply(look.probe().on(arrival.device()));
+      List<Entry> found = tables.atHand(look.probe().on(other.device()));
       if (found == null || found.size() != look.found().size()) {
         return null;
       }
-      for (int i = 0; i < found.size(); i++) {
-        if (!areAlike(found.get(i).tuple(), look.found().get(i).tuple())) {
-          return null;
+      for (int i = 0; i < found.size(); i++, count++) {
+        own[count] = found.get(i);
+        Entry theirs = entries.get(count);
+        if (own[count] != theirs) {
+          same = false;
+          if (!areAlike(own[count].tuple(), theirs.tuple())) {
+            return null;
+          }
         }
-        own.add(found.get(i));
       }
     }
+    return same ? decisions : restated(other.device(), own);
+  }
+
+  private @Nullable List<Decision> restated(String device, Entry[] own) {
     List<Decision> applied = new ArrayList<>(decisions.size());
     for (Decision way : decisions) {
       // Packets that carry their sender's name leave each switch differently.
@@ -63,7 +67,7 @@ final class Precedent {
       }
       applied.add(
           new Decision(
-              arrival.device(),
+              device,
               way.part(),
               way.leaving(),
               way.share(),
@@ -83,14 +87,14 @@ final class Precedent {
   }
 
   @SuppressWarnings("ReferenceEquality") // A decision holds the very entries that were found.
-  private List<Entry> counterparts(List<Entry> used, List<Entry> own) {
+  private List<Entry> counterparts(List<Entry> used, Entry[] own) {
     Entry[] counterparts = new Entry[used.size()];
     for (int i = 0; i < counterparts.length; i++) {
       int at = 0;
       while (entries.get(at) != used.get(i)) {
         at++;
       }
-      counterparts[i] = own.get(at);
+      counterparts[i] = own[at];
     }
     return List.of(counterparts);
   }

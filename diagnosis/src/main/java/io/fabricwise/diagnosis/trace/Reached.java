@@ -1,6 +1,9 @@
 package io.fabricwise.diagnosis.trace;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fabricwise.diagnosis.trace.Trace.Arrival;
+import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.Decision;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,10 +19,12 @@ import org.jspecify.annotations.Nullable;
 final class Reached {
   private final List<Arrival> arrivals;
   private final List<List<Decision>> decisions;
+  private final List<Decision> endings;
   private @Nullable Set<String> switches;
   private @Nullable SequencedMap<Arrival, List<Decision>> ways;
 
-  Reached(List<Stop> stops, @Nullable Reached earlier) {
+  Reached(List<Stop> stops, List<Decision> endings, @Nullable Reached earlier) {
+    this.endings = endings;
     arrivals = new ArrayList<>(stops.size());
     decisions = new ArrayList<>(stops.size());
     for (Stop stop : stops) {
@@ -44,13 +49,12 @@ final class Reached {
     return switches;
   }
 
-  Set<String> switchesWhere(Predicate<Decision> test) {
+  /** The switches at which some packets end in a way that passes the test. */
+  Set<String> switchesWhere(Predicate<Outcome> test) {
     Set<String> found = new LinkedHashSet<>();
-    for (List<Decision> each : decisions) {
-      for (int way = 0; way < each.size(); way++) {
-        if (test.test(each.get(way))) {
-          found.add(each.get(way).device());
-        }
+    for (Decision way : endings) {
+      if (test.test(requireNonNull(way.outcome()))) {
+        found.add(way.device());
       }
     }
     return found;

@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis.trace;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fabricwise.rules.forwarding.Entry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,13 +11,20 @@ import org.jspecify.annotations.Nullable;
  * {@code switch_down} on the monitors. It reads ahead, so some probes turn out not to matter:
  * {@link Trace#probes} has those that did.
  */
-@FunctionalInterface
 public interface TableSource {
-  /** For each probe, the entries that pass its filter; more of the relation are harmless. */
-  List<List<Entry>> read(List<Probe> probes);
+  /**
+   * Puts the probes' entries at hand, in one batch. The probes may repeat, or be at hand already.
+   */
+  void load(List<Probe> probes);
 
-  /** The probe's entries if they cost nothing to get, so that it need not wait for a batch. */
-  default @Nullable List<Entry> atHand(Probe probe) {
-    return null;
+  /**
+   * The entries that pass the probe's filter, and perhaps more of the relation; null if they have
+   * to be loaded first. The same list, for as long as they stay the same, spares a trace much work.
+   */
+  @Nullable List<Entry> atHand(Probe probe);
+
+  default List<List<Entry>> read(List<Probe> probes) {
+    load(probes);
+    return probes.stream().map(probe -> requireNonNull(atHand(probe))).toList();
   }
 }

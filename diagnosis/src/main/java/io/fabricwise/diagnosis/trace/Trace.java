@@ -48,12 +48,12 @@ public record Trace(
 
   /** The switches at which some packets end in this way, source first. */
   public Set<String> endingAs(Outcome outcome) {
-    return reached.switchesWhere(decision -> decision.outcome() == outcome);
+    return reached.switchesWhere(outcome::equals);
   }
 
   /** The switches at which some packets end in any way but a loop, source first. */
   public Set<String> enders() {
-    return reached.switchesWhere(decision -> decision.outcome() != null);
+    return reached.switchesWhere(_ -> true);
   }
 
   public double lostShare() {

@@ -2,6 +2,9 @@ package io.fabricwise.diagnosis.trace;
 
 import io.fabricwise.diagnosis.trace.Trace.Arrival;
 import io.fabricwise.model.Relations;
+import io.fabricwise.model.Shape;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.Value;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.Decision;
@@ -12,12 +15,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,10 +25,10 @@ import org.jspecify.annotations.Nullable;
  * Follows a header space from its source through every switch that it can reach. It remembers each
  * switch's decisions, so tracing again after {@link #forget} reruns only that switch.
  *
- * <p>Tables are read in batches. A switch is first run as if whatever has not been read were empty,
- * which shows what it will ask for and where it will probably send; the run counts only once
- * nothing that it asked for was unread. That takes about two batches for each hop, however wide the
- * fabric.
+ * <p>Tables are read in batches. A switch is first run as if its links were there and all else that
+ * has not been read were empty, which shows what it will ask for and where it will probably send;
+ * the run counts only once nothing that it asked for was unread. That takes about two batches for
+ * each hop, however wide the fabric.
  *
  * <p>The next hops of a wide ECMP group nearly always ask for the same things. So only one of them
  * is run on unread tables, what it asks for is read for them all, and the others run once it is
@@ -37,21 +37,22 @@ import org.jspecify.annotations.Nullable;
 public final class Tracer {
   private static final int MAX_ARRIVALS = 20_000;
   private static final int WIDE_GROUP = 8;
+  private static final Shape LINK = Shape.of(Relations.LINK, List.of("peer"), List.of());
 
   private final Arrival source;
   private final List<Probe> monitorProbes;
   private final TableSource tables;
-  private final Map<String, Map<Probe, List<Entry>>> read = new HashMap<>();
-  private final Map<String, Map<HeaderSpace, Stop>> stops = new HashMap<>();
-  private final Set<Probe> unread = new LinkedHashSet<>();
+  private final Precedents precedents;
+  private final Map<String, Map<HeaderSpace, Stop>> stops = HashMap.newHashMap(256);
+  private final List<Probe> unread = new ArrayList<>();
   private final List<Probe> lastUnread = new ArrayList<>();
-  private @Nullable Precedent precedent;
   private @Nullable Reached lastReached;
   private int walks;
   private int misses;
   private int missesBeforeRun;
 
-  public Tracer(Arrival source, List<String> monitors, TableSource tables) {
+  public Tracer(Arrival source, List<String> monitors, TableSource tables, Precedents precedents) {
+    this.precedents = precedents;
     this.source = source;
     this.tables = tables;
     monitorProbes =
@@ -62,7 +63,6 @@ public final class Tracer {
 
   /** Call this when a device's tables have changed. */
   public void forget(String device) {
-    read.remove(device);
     stops.getOrDefault(device, Map.of()).values().forEach(stop -> stop.decided = null);
   }
 
@@ -117,10 +117,7 @@ public final class Tracer {
   /** Asks on another switch for what the last run lacked. */
   private void readAlike(Stop follower) {
     for (Probe lacked : lastUnread) {
-      Probe probe = lacked.on(follower.arrival.device());
-      if (atHand(probe) == null) {
-        unread.add(probe);
-      }
+      unread.add(lacked.on(follower.arrival.device()));
     }
   }
 
@@ -129,8 +126,7 @@ public final class Tracer {
    * trace too large.
    */
   private @Nullable Stop[] decide(Stop stop) {
-    List<Decision> decisions =
-        precedent == null ? null : precedent.appliedTo(stop.arrival, this::atHand);
+    List<Decision> decisions = precedents.decide(stop.arrival, tables);
     try {
       decisions = decisions != null ? decisions : runRules(stop.arrival);
     } catch (Pipeline.TooManyParts _) {
@@ -140,8 +136,7 @@ public final class Tracer {
     @Nullable Stop[] onward = new Stop[decisions.size()];
     for (int way = 0; way < onward.length; way++) {
       Decision decision = decisions.get(way);
-      // An unread link looks dead, so read ahead behind dead next hops too.
-      if (decision.next() != null && (decision.outcome() == null || guessed)) {
+      if (decision.next() != null && decision.outcome() == null) {
         onward[way] = stopAt(new Arrival(decision.next(), decision.leaving()));
       }
     }
@@ -164,41 +159,36 @@ public final class Tracer {
                   looks.add(new Precedent.Look(probe, select(probe)));
                   return looks.getLast().found();
                 });
-    if (misses == missesBeforeRun) {
-      precedent = new Precedent(arrival.headers(), looks, decisions);
-    }
+    precedents.add(new Precedent(arrival, looks, decisions), misses > missesBeforeRun);
     return decisions;
   }
 
-  private @Nullable List<Entry> atHand(Probe probe) {
-    List<Entry> entries = tables.atHand(probe);
-    return entries != null ? entries : read.getOrDefault(probe.device(), Map.of()).get(probe);
-  }
-
   private List<Entry> select(Probe probe) {
-    List<Entry> entries = atHand(probe);
+    List<Entry> entries = tables.atHand(probe);
     if (entries == null) {
       // Refused routes matter only once the others are known to be absent, which is rare.
-      if (misses == missesBeforeRun || !probe.relation().equals(Relations.REJECTED)) {
+      if ((misses == missesBeforeRun || !probe.relation().equals(Relations.REJECTED))
+          && (lastUnread.isEmpty() || !lastUnread.getLast().equals(probe))) {
         unread.add(probe);
         lastUnread.add(probe);
       }
       misses++;
-      return List.of();
+      return guess(probe);
     }
     return entries;
   }
 
+  /** A right guess leaves a precedent, and the switch's rules then need not be run again. */
+  private static List<Entry> guess(Probe probe) {
+    Value peer = probe.relation().equals(Relations.LINK) ? probe.filter().equal("peer") : null;
+    return peer == null ? List.of() : List.of(new Entry(new Tuple(LINK, peer), null));
+  }
+
   private void readBatch() {
-    if (unread.isEmpty()) {
-      return;
+    if (!unread.isEmpty()) {
+      tables.load(unread);
+      unread.clear();
     }
-    List<Probe> probes = List.copyOf(unread);
-    unread.clear();
-    Iterator<List<Entry>> results = tables.read(probes).iterator();
-    probes.forEach(
-        probe ->
-            read.computeIfAbsent(probe.device(), _ -> new HashMap<>()).put(probe, results.next()));
   }
 
   /** Keeps only what the packets really reach, in an order that does not depend on the batches. */
@@ -211,6 +201,7 @@ public final class Tracer {
     List<Stop> reached = new ArrayList<>(lastReached == null ? 256 : lastReached.size());
     reached.add(start);
     start.walk = walk;
+    List<Decision> endings = new ArrayList<>();
     Optional<String> tooLarge = Optional.empty();
     for (int i = 0; i < reached.size(); i++) {
       Stop stop = reached.get(i);
@@ -227,7 +218,9 @@ public final class Tracer {
       stop.arriving = 0;
       for (int way = 0; way < decisions.size(); way++) {
         Stop next = stop.next(way);
-        if (next != null && next.walk != walk) {
+        if (next == null && decisions.get(way).outcome() != null) {
+          endings.add(decisions.get(way));
+        } else if (next != null && next.walk != walk) {
           next.walk = walk;
           next.before = stop;
           next.reachedBy = decisions.get(way);
@@ -236,7 +229,7 @@ public final class Tracer {
       }
     }
     Shares shares = new Shares(reached);
-    lastReached = new Reached(reached, lastReached);
+    lastReached = new Reached(reached, endings, lastReached);
     return new Trace(shares.failing(), lastReached, monitorProbes, tooLarge.or(shares::tooLarge));
   }
 

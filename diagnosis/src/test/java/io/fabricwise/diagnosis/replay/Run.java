@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.replay;
 
+import io.fabricwise.diagnosis.trace.Probe;
 import io.fabricwise.diagnosis.trace.TableSource;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
@@ -8,6 +9,7 @@ import io.fabricwise.model.Tuple;
 import io.fabricwise.model.history.MemoryHistory;
 import io.fabricwise.rules.engine.Engine;
 import io.fabricwise.rules.engine.Listener;
+import io.fabricwise.rules.forwarding.Entry;
 import io.fabricwise.rules.lang.Program;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -73,7 +75,16 @@ final class Run implements Listener<RecordId> {
   }
 
   Past past() {
-    TableSource none = _ -> List.of();
+    TableSource none =
+        new TableSource() {
+          @Override
+          public void load(List<Probe> probes) {}
+
+          @Override
+          public List<Entry> atHand(Probe probe) {
+            return null;
+          }
+        };
     return Past.of(history, time, none, List.of(APP), new Rulebooks());
   }
 

@@ -120,7 +120,8 @@ public record Coverage(List<Life> lives, List<Hole> holes, boolean reachable) {
     } else if (lives.isEmpty()) {
       return Optional.of(Reason.UNRECORDED);
     }
-    for (Hole hole : holes) {
+    for (int i = 0; i < holes.size(); i++) {
+      Hole hole = holes.get(i);
       if (hole.from() <= until && since < hole.to()) {
         return Optional.of(hole.reason());
       }

@@ -17,8 +17,6 @@ import io.fabricwise.model.packet.Packet;
 import io.fabricwise.model.packet.PacketId;
 import io.fabricwise.recorder.store.index.LastChanges;
 import io.fabricwise.recorder.streams.Streams;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -77,41 +75,58 @@ public final class ClusterHistory implements History {
     Result<?>[] results = new Result<?>[reads.size()];
     // One read brings a device's standing up to date, which may then answer its other reads.
     List<WantResult> first = new ArrayList<>();
-    IntList waiting = new IntArrayList();
+    List<Waiting> waiting = new ArrayList<>();
     Set<String> asked = new HashSet<>();
+    SelectCache.Standing known = null;
     for (int i = 0; i < results.length; i++) {
       Read<?> read = reads.get(i);
-      SelectCache.Standing known =
-          read instanceof Read.Select ? selects.standing(read.device()) : null;
-      Result<?> found = known == null ? null : selects.find(known, (Read.Select) read);
-      if (found == null) {
-        first.add(new WantResult(read, i, now));
-        asked.add(read.device());
-      } else if (requireNonNull(known).isCurrentFor(read, now)) {
-        results[i] = found;
-      } else {
-        waiting.add(i);
+      if (read instanceof Read.Select select && (known = standing(select, known)) != null) {
+        SelectCache.Span span = selects.span(known, select);
+        Result<?> found = selects.find(known, span, select);
+        if (found != null && known.isCurrentFor(select, now)) {
+          results[i] = found;
+          continue;
+        } else if (found != null) {
+          waiting.add(new Waiting(select, i, span));
+          continue;
+        }
       }
+      first.add(new WantResult(read, i, now));
+      asked.add(read.device());
     }
     waiting.removeIf(
-        (int i) ->
-            asked.add(reads.get(i).device()) && first.add(new WantResult(reads.get(i), i, now)));
+        each ->
+            asked.add(each.select().device())
+                && first.add(new WantResult(each.select(), each.place(), now)));
     fetch(first, results);
-
     List<WantResult> second = new ArrayList<>();
-    for (int i : waiting) {
-      Read.Select select = (Read.Select) reads.get(i);
-      SelectCache.Standing known = selects.standing(select.device());
+    known = null;
+    for (Waiting each : waiting) {
+      Read.Select select = each.select();
+      known = standing(select, known);
       Result<?> found =
-          known != null && known.isCurrentFor(select, now) ? selects.find(known, select) : null;
+          known != null && known.isCurrentFor(select, now)
+              ? selects.find(known, each.span(), select)
+              : null;
       if (found == null) {
-        second.add(new WantResult(select, i, now));
+        second.add(new WantResult(select, each.place(), now));
       } else {
-        results[i] = found;
+        results[each.place()] = found;
       }
     }
     fetch(second, results);
     return (List<Result<T>>) (List<?>) Arrays.asList(results);
+  }
+
+  /** A select that the cache can answer, if its device's relation has still not changed. */
+  private record Waiting(Read.Select select, int place, SelectCache.@Nullable Span span) {}
+
+  /** One device's reads come in a row. */
+  private SelectCache.@Nullable Standing standing(
+      Read.Select select, SelectCache.@Nullable Standing last) {
+    return last != null && last.device().equals(select.device())
+        ? last
+        : selects.standing(select.device());
   }
 
   @SuppressWarnings("unchecked") // A select yields state records.

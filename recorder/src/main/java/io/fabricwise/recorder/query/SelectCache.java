@@ -4,12 +4,15 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Times;
+import io.fabricwise.model.Tuple;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Result;
 import io.fabricwise.recorder.store.index.LastChanges;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,12 +28,16 @@ final class SelectCache {
   private static final long CACHED_BYTES =
       Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
   private static final int MAX_DEVICES = 1 << 14;
+  private static final int COUNT_ONE_IN = 16;
 
   /** Long enough for one question, and too short to pull its window back by much. */
   private static final long JUST_HEARD = 50 * Times.MILLISECOND;
 
   /** People ask about one incident with windows that differ a little. */
   private static final long SLACK = 2 * Times.SECOND;
+
+  /** Tuples are immutable, so threads may race here. */
+  private final Tuple[] recentTuples = new Tuple[4096];
 
   private final Cache<String, Standing> standings =
       Caffeine.newBuilder().maximumSize(MAX_DEVICES).executor(Runnable::run).build();
@@ -43,8 +50,9 @@ final class SelectCache {
 
   /** A select without its window. */
   private record Key(String device, String relation, KeyFilter filter, boolean withRemoved) {
-    Key(Read.Select select) {
-      this(select.device(), select.relation(), select.filter(), select.withRemoved());
+    /** The standing's copy of the name is in all its keys, which spares comparing the letters. */
+    Key(Standing standing, Read.Select select) {
+      this(standing.device(), select.relation(), select.filter(), select.withRemoved());
     }
 
     @Override
@@ -69,8 +77,7 @@ final class SelectCache {
    * @param newest the time of the latest item
    * @param expiredBefore the floor when it was read, since a sweep changes what a select finds
    */
-  private record Span(
-      long since, long until, List<StateRecord> items, long newest, long expiredBefore) {
+  record Span(long since, long until, List<StateRecord> items, long newest, long expiredBefore) {
     List<StateRecord> narrowedTo(Read.Select select, Coverage coverage) {
       boolean opensAlike =
           select.since() == since
@@ -81,7 +88,7 @@ final class SelectCache {
   }
 
   /** What a replica said of a device, and when it was asked. */
-  record Standing(Coverage coverage, LastChanges changes, long askedAt) {
+  record Standing(String device, Coverage coverage, LastChanges changes, long askedAt) {
     /** Whether asking a replica again could not make the read's result more useful. */
     boolean isCurrentFor(Read<?> read, long now) {
       long mark = coverage.completeThrough();
@@ -108,17 +115,30 @@ final class SelectCache {
     return select.since() <= select.until() && select.until() < now - SLACK;
   }
 
+  /** Counting a hit costs as much as finding it, and a sample ranks the entries well enough. */
+  private static <K, V> @Nullable V lookUp(Cache<K, V> cache, K key) {
+    return ThreadLocalRandom.current().nextInt(COUNT_ONE_IN) == 0
+        ? cache.getIfPresent(key)
+        : cache.policy().getIfPresentQuietly(key);
+  }
+
   @Nullable Standing standing(String device) {
-    return standings.getIfPresent(device);
+    return lookUp(standings, device);
+  }
+
+  /** What is kept for the select, whatever its window. */
+  @Nullable Span span(Standing standing, Read.Select select) {
+    return standing.changes().of(select.relation()) == 0
+        ? null
+        : lookUp(spans, new Key(standing, select));
   }
 
   /** What the select finds as of that standing; null if a replica has to be asked. */
-  @Nullable Result<StateRecord> find(Standing standing, Read.Select select) {
+  @Nullable Result<StateRecord> find(Standing standing, @Nullable Span span, Read.Select select) {
     Coverage coverage = standing.coverage();
     if (standing.changes().of(select.relation()) == 0) {
       return new Result<>(List.of(), coverage);
     }
-    Span span = spans.getIfPresent(new Key(select));
     if (span == null
         || select.since() < span.since()
         || select.until() < select.since()
@@ -143,8 +163,9 @@ final class SelectCache {
       long askedAt) {
     Coverage coverage = result.coverage();
     long mark = coverage.completeThrough();
-    Standing heard = new Standing(coverage, changes, askedAt);
     Standing known = standing(select.device());
+    Standing heard =
+        new Standing(known == null ? select.device() : known.device(), coverage, changes, askedAt);
     if (known == null
         || (known.askedAt() < askedAt && known.coverage().completeThrough() <= mark)) {
       standings.put(select.device(), heard);
@@ -157,16 +178,45 @@ final class SelectCache {
         && (lasts || isPast(select, askedAt))
         && sent.since() <= until
         && Doubt.isKnown(coverage, sent.since(), until)) {
-      List<StateRecord> items = result.items();
+      List<StateRecord> items = sharingTuples(result.items());
       spans.put(
-          new Key(select),
+          new Key(heard, select),
           new Span(
               Math.min(sent.since(), quiet),
               until,
               items,
-              items.stream().mapToLong(StateRecord::time).max().orElse(0),
+              newest(items),
               coverage.expiredBefore()));
     }
+  }
+
+  private static long newest(List<StateRecord> records) {
+    long newest = 0;
+    for (StateRecord record : records) {
+      newest = Math.max(newest, record.time());
+    }
+    return newest;
+  }
+
+  /**
+   * The spines of a plane hold equal tuples. With one copy, a trace sees that they are equal
+   * without reading them, and the collector has less to move.
+   */
+  private List<StateRecord> sharingTuples(List<StateRecord> records) {
+    StateRecord[] shared = records.toArray(new StateRecord[0]);
+    for (int i = 0; i < shared.length; i++) {
+      StateRecord one = shared[i];
+      int slot = HashCommon.mix(one.tuple().hashCode()) & (recentTuples.length - 1);
+      Tuple seen = recentTuples[slot];
+      if (one.tuple().equals(seen)) {
+        shared[i] =
+            new StateRecord(
+                one.id(), one.time(), one.op(), seen, one.rule(), one.causes(), one.source());
+      } else {
+        recentTuples[slot] = one.tuple();
+      }
+    }
+    return List.of(shared);
   }
 
   /** After a sweep, so that every node says the same of what has expired. */

@@ -3,8 +3,8 @@ package io.fabricwise.rules.forwarding;
 import static io.fabricwise.model.Checks.check;
 
 import io.fabricwise.model.packet.Outcome;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +39,8 @@ public record Decision(
 
   /** The matched entries, then the choices. */
   public List<Entry> entries() {
-    return Stream.concat(matched.stream(), choices.stream()).toList();
+    List<Entry> all = new ArrayList<>(matched);
+    all.addAll(choices);
+    return all;
   }
 }

@@ -4,6 +4,7 @@ import static io.fabricwise.rules.lang.Type.ANY;
 import static io.fabricwise.rules.lang.Type.BOOL;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.fabricwise.model.Glob;
 import io.fabricwise.model.Prefix;
@@ -211,7 +212,7 @@ public enum Builtin {
   private static @Nullable Value split(String text, String separator) {
     return separator.isEmpty()
         ? null
-        : Value.of(Splitter.on(separator).splitToStream(text).map(Value.Text::new).toList());
+        : Value.of(Lists.transform(Splitter.on(separator).splitToList(text), Value.Text::new));
   }
 
   private Value concat(Value[] parts, Position at) {

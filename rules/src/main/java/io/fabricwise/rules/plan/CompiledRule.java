@@ -22,8 +22,10 @@ public final class CompiledRule {
   private final Value[] initial;
   private final Pattern head;
   private final List<Premise> premises;
-  private final List<Premise.Read> reads;
-  private final Map<List<BitSet>, List<Step>> plans = new ConcurrentHashMap<>();
+  private final List<Pattern> atoms;
+  private final Map<Known, List<Step>> plans = new ConcurrentHashMap<>();
+
+  private record Known(BitSet bound, BitSet narrowed) {}
 
   CompiledRule(
       Rule rule,
@@ -38,10 +40,11 @@ public final class CompiledRule {
     this.initial = initial;
     this.head = head;
     this.premises = premises;
-    this.reads =
+    this.atoms =
         premises.stream()
             .filter(Premise.Read.class::isInstance)
             .map(Premise.Read.class::cast)
+            .map(Planner::shared)
             .toList();
   }
 
@@ -64,7 +67,7 @@ public final class CompiledRule {
 
   /** The body's atoms, as in {@link Rule#reads}, without the local variables of absences. */
   public List<Pattern> atoms() {
-    return reads.stream().map(Planner::shared).toList();
+    return atoms;
   }
 
   public int slot(String variable) {
@@ -102,9 +105,12 @@ public final class CompiledRule {
    * one that is not bound, but by which the evaluator can still look rows up.
    */
   public List<Step> plan(BitSet bound, BitSet narrowed) {
-    return plans.computeIfAbsent(
-        List.of((BitSet) bound.clone(), (BitSet) narrowed.clone()),
-        _ -> new Planner(premises, constants(), bound, narrowed, true).plan(eventRule));
+    List<Step> plan = plans.get(new Known(bound, narrowed));
+    if (plan == null) {
+      plan = new Planner(premises, constants(), bound, narrowed, true).plan(eventRule);
+      plans.put(new Known((BitSet) bound.clone(), (BitSet) narrowed.clone()), plan);
+    }
+    return plan;
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.fabricwise.rules.plan;
 
+import io.fabricwise.model.Glob;
 import io.fabricwise.model.Value;
 import io.fabricwise.rules.lang.Atom;
 import io.fabricwise.rules.lang.Builtin;
@@ -68,6 +69,14 @@ final class Compiler {
           when call.function() == Builtin.EQUAL
               && call.arguments().getFirst() instanceof Expr.Variable variable ->
           equal(literal, slot(variable.name()), call.arguments().get(1));
+      // A pattern without wildcards is one name, which can be looked up and need not be scanned
+      // for.
+      case Literal.Test(Expr.Call call)
+          when call.function() == Builtin.GLOB
+              && call.arguments().getFirst() instanceof Expr.Constant(Value.Text name, _)
+              && Glob.isLiteral(name.text())
+              && call.arguments().get(1) instanceof Expr.Variable variable ->
+          equal(literal, slot(variable.name()), call.arguments().getFirst());
       case Literal.Test test ->
           new Premise.Condition(
               literal, code(test.condition()), slots(test.condition().variables()));

@@ -13,6 +13,7 @@ public final class Matcher {
   private final int[] columns;
   private final int[] slots;
   private final boolean[] binds;
+  private final boolean unique;
 
   Matcher(Pattern pattern, BitSet boundSlots) {
     this.pattern = pattern;
@@ -30,6 +31,7 @@ public final class Matcher {
       binds[i] = !filled.get(slots[i]);
       filled.set(slots[i]);
     }
+    unique = IntStream.range(0, declaration().keyColumns()).allMatch(this::isBound);
   }
 
   public Pattern pattern() {
@@ -47,7 +49,7 @@ public final class Matcher {
 
   /** Whether the location and the whole key are bound, so that one row matches at most. */
   public boolean isUnique() {
-    return IntStream.range(0, declaration().keyColumns()).allMatch(this::isBound);
+    return unique;
   }
 
   /** The value of a bound column. */

@@ -2,8 +2,6 @@ package io.fabricwise.recorder.store.shelf;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.fabricwise.recorder.store.shelf.Key.Section;
 import io.fabricwise.recorder.store.shelf.ShelfException.Kind;
@@ -60,7 +58,7 @@ public final class Shelf implements AutoCloseable {
   private final RocksDB db;
   private final WriteOptions unlogged;
   private final CompactRangeOptions compaction;
-  private final Cache<Key, Cached> cache;
+  private final Decoded cache;
   // A native call on a closed database would end the process.
   private final ReentrantReadWriteLock closing = new ReentrantReadWriteLock();
   private boolean closed;
@@ -68,12 +66,7 @@ public final class Shelf implements AutoCloseable {
   /** Counts get a folder of their own, so that their share of the disk can be seen. */
   public Shelf(Path directory, Path countsDirectory, long cacheBytes) {
     NativeLibrary.load();
-    cache =
-        Caffeine.newBuilder()
-            .maximumWeight(cacheBytes)
-            .weigher((Key key, Cached value) -> 96 + value.heapBytes())
-            .executor(Runnable::run)
-            .build();
+    cache = new Decoded(cacheBytes);
     unlogged = own(new WriteOptions().setDisableWAL(true));
     compaction =
         own(new CompactRangeOptions())
@@ -151,7 +144,7 @@ public final class Shelf implements AutoCloseable {
   /** Puts a value in the place of one that readers may have cached. */
   public void replace(Key key, byte[] value) {
     put(key, value);
-    cache.invalidate(key);
+    cache.forget(List.of(key));
   }
 
   public byte @Nullable [] find(Key key) {
@@ -170,7 +163,7 @@ public final class Shelf implements AutoCloseable {
   /** Reads through the cache. A key always takes the same decoder. */
   @SuppressWarnings("unchecked")
   public <T extends Cached> T get(Key key, Function<byte[], T> decoder) {
-    Cached value = cache.getIfPresent(key);
+    Cached value = cache.find(key);
     if (value == null) {
       value = decoder.apply(get(key));
       cache.put(key, value);
@@ -215,7 +208,7 @@ public final class Shelf implements AutoCloseable {
             db.flush(waiting.setAllowWriteStall(true), sections);
           }
         });
-    cache.invalidateAll(deletes);
+    cache.forget(deletes);
   }
 
   private void deleteStream(WriteBatch batch, int stream) throws RocksDBException {

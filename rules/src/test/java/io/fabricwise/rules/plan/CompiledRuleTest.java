@@ -34,6 +34,20 @@ class CompiledRuleTest {
   }
 
   @Test
+  void aPatternWithoutWildcardsIsLookedUpAndOneWithThemIsScannedFor() {
+    String program =
+        """
+        relation switch(name: text). output hit().
+        r: hit(@S) :- switch(@"inventory", S), glob("%s", S).
+        """;
+
+    assertThat(order(compile(program.formatted("spine-1")).plan(new BitSet())).getFirst())
+        .startsWith("glob");
+    assertThat(order(compile(program.formatted("spine-?")).plan(new BitSet())).getFirst())
+        .startsWith("switch");
+  }
+
+  @Test
   void anAtomWithANarrowedKeyGoesBeforeAJoin() {
     CompiledRule rule =
         compile(

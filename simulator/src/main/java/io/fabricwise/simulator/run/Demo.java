@@ -3,8 +3,12 @@ package io.fabricwise.simulator.run;
 import io.fabricwise.client.ChildJvm;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.LocalCluster;
+import io.fabricwise.client.Questions;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.answer.TrafficChart;
+import io.fabricwise.model.api.QuestionParameters;
+import io.fabricwise.model.codec.Json;
 import io.fabricwise.simulator.run.plan.Plan;
 import io.fabricwise.simulator.scenario.Scenario;
 import io.fabricwise.simulator.scenario.ScenarioReader;
@@ -12,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -22,6 +27,8 @@ public final class Demo {
   private static final String BROKEN_FILE = "fabric.broken";
   private static final double BREAKS_AT = 2.5;
   private static final double SHOWS_AFTER = 2.5;
+  private static final double LEAST_SEEN = 2;
+  private static final Question QUESTION = Question.of("17", "903");
   private static final Duration POLL = Duration.ofMillis(50);
 
   /** So short and light a run is over before an optimising compiler pays for itself. */
@@ -112,7 +119,7 @@ public final class Demo {
         throw new IOException("the simulated fabric stopped: see " + log);
       }
     }
-    return Question.of("17", "903");
+    return QUESTION;
   }
 
   /** The fabric's process. Its arguments are the cluster's folder and the seed. */
@@ -122,13 +129,39 @@ public final class Demo {
     try (var playback = new Playback(Plan.of(scenario), cluster)) {
       playback.load(System.out::println);
       playback.start();
-      if (playback.until(BREAKS_AT + SHOWS_AFTER)) {
-        Files.writeString(
-            cluster.path().resolve(BROKEN_FILE),
-            Times.format(playback.simulation.clock.time(BREAKS_AT)) + "\n");
+      if (awaitLoss(playback, Questions.to(cluster))) {
+        Files.writeString(cluster.path().resolve(BROKEN_FILE), "");
       }
       playback.until(scenario.durationSeconds());
       playback.finish();
     }
+  }
+
+  /**
+   * Waits until a question would look past the fault. On a busy machine the fault comes late, and a
+   * window ends early for devices that are behind. False if the run ends first.
+   */
+  private static boolean awaitLoss(Playback playback, Questions recorders)
+      throws IOException, InterruptedException {
+    boolean running = playback.until(BREAKS_AT);
+    while (running && playback.simulation.nextStepSeconds() <= BREAKS_AT) {
+      running = playback.until(playback.seconds() + POLL.toMillis() / 1e3);
+    }
+    double broken = playback.seconds();
+    Instant wanted = Times.instant(playback.simulation.clock.time(broken + LEAST_SEEN));
+    running = playback.until(broken + SHOWS_AFTER);
+    while (running && !isRecordedThrough(wanted, recorders)) {
+      running = playback.until(playback.seconds() + 0.5);
+    }
+    return running;
+  }
+
+  private static boolean isRecordedThrough(Instant time, Questions recorders)
+      throws IOException, InterruptedException {
+    TrafficChart chart =
+        Json.read(
+            Questions.await(recorders.get("traffic", QuestionParameters.of(QUESTION))),
+            TrafficChart.class);
+    return chart.complete() && !chart.window().until().isBefore(time);
   }
 }

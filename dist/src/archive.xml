@@ -45,6 +45,9 @@
     <fileSet>
       <directory>../model/src/main/proto</directory>
       <outputDirectory>proto</outputDirectory>
+      <includes>
+        <include>**/ingest.proto</include>
+      </includes>
       <fileMode>0644</fileMode>
       <directoryMode>0755</directoryMode>
     </fileSet>

@@ -82,8 +82,8 @@ public final class Gate implements DecoratingHttpServiceFunction {
           Map.entry("/v1/peer/revocations", NODES),
           Map.entry("/v1/peer/upkeep", NODES),
           Map.entry("/fabricwise.v1.peer.Peer/Send", NODES),
-          Map.entry("/fabricwise.v1.PeerReads/Fetch", NODES),
-          Map.entry("/fabricwise.v1.PeerReads/ListDevices", NODES));
+          Map.entry("/fabricwise.v1.peer.PeerReads/Fetch", NODES),
+          Map.entry("/fabricwise.v1.peer.PeerReads/ListDevices", NODES));
 
   private static final AttributeKey<Caller> CALLER = AttributeKey.valueOf(Gate.class, "caller");
 

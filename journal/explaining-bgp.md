@@ -40,18 +40,24 @@ origins makes the answer incomplete. For this to be safe the rules must err towa
   a removal had to lie within a second of the loss. Now it may also be the trigger of a route that did.
 - **Our tables disagreed with the kernel's** in 6 of 10 faults, after a link had flapped. We suspected the
   decoder. `show ip route` had both next hops and `ip nexthop` had one: FRR 8.4.4 reuses a group from which
-  the kernel has removed a member. The lab turns groups off. FPM cannot show this.
+  the kernel has removed a member. We first turned groups off in the lab, believing that FPM could not show this.
 - **Post-policy BMP withdrew accepted routes** on unnumbered sessions. So the table counts as evidence too.
 - **64 leaves were `too_large`.** We guessed join order, and then the trials of old plumbing, and neither
   helped. Counting reads by relation showed that 14,200 of 23,900, at 32 leaves, paired each spine's subnets
   with each leaf. One rule now compares subnets as text, and 128 leaves are answered.
 
-### Review of turning groups off, by a model that wrote neither the lab nor the adapter
+## Groups after a flap
 
-From the text and the lab's config; the disagreement was not reproduced. It hides no fault in the decoder, since zebra's own table disagreed with the kernel's.
-It does hide a weakness of the product. Groups are on by default, and unnumbered sessions need them. There an answer after a flap can be complete and
-rest on a next hop that the kernel lacks, and only the docs warn of it. `RealFrrTest` no longer meets that: it has groups only with `-Dfrr.unnumbered`,
-which skips link failures. FPM does show that groups are in use, so a group that outlives a flap could be marked as not known.
+Groups are FRR's default, so turning them off only hid the fault. On 8.4.4, after two flaps of one uplink, a blackhole on that
+spine was named as the cause while all 24 pings were answered. A dump of FPM beside `ip route`, over 20 flaps, numbered and not,
+showed that FPM does tell: zebra sends the lost next hop again, and not the group.
+
+| Option | Outcome |
+|---|---|
+| Mark any group that outlives a flap as unknown | Incomplete for good after an ordinary flap, and a flap of an unnumbered link does not show |
+| Take a next hop that comes twice out of its groups | Kept. It gave the kernel's members after each of those flaps |
+| At first contact, doubt every group | Every ECMP fabric would be incomplete |
+| At first contact, doubt a group whose id is below that of a member's connected next hop | Kept. It caught the broken groups of numbered links. An unnumbered link keeps its ids when it loses carrier, so there it finds nothing |
 
 ## Waiting
 
@@ -75,5 +81,8 @@ a named cause is real, not that none is left out. Of 148 incidents:
 | Also named a line that an earlier incident had restored or removed, which the driver could not undo | 3 |
 | Undoing a `shutdown` did not help, because the link had failed while it was shut | 1 |
 
-The last is wrong, and neither feed can show it. Interface state from netlink or SNMP would not either, while the
-port is shut.
+The last was wrong. Neither feed can show that failure, and interface state from netlink or SNMP would not either. So such a
+link is now `unseen`, and an undo that needs it makes the answer incomplete. We considered sparing a shutdown that began the loss,
+since the link worked until then. But it can fail a minute later, and the answer would again be complete and wrong. The price is that
+every answer that blames a shut fabric port, or a lost unnumbered session, is incomplete. A field of `link` costs no read, since the
+trace has that tuple already.

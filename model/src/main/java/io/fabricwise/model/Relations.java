@@ -35,6 +35,9 @@ public final class Relations {
   /** A value field of a base tuple. If true, the tuple only connects other things. */
   public static final String PLUMBING = "plumbing";
 
+  /** A value field of a {@link #LINK}. If true, its failure would not show. */
+  public static final String UNSEEN = "unseen";
+
   public static final String DEPLOY = "deploy";
   public static final String FAILOVER = "failover";
   public static final String RULE = "rule";

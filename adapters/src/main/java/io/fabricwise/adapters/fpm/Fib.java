@@ -2,7 +2,14 @@ package io.fabricwise.adapters.fpm;
 
 import static io.fabricwise.model.Checks.require;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import io.fabricwise.adapters.fpm.FibRoute.Kind;
+import io.fabricwise.adapters.fpm.NextHops.Direct;
+import io.fabricwise.adapters.fpm.NextHops.Hop;
+import io.fabricwise.adapters.fpm.NextHops.Ids;
+import io.fabricwise.adapters.fpm.NextHops.Port;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.codec.Bytes;
@@ -40,6 +47,7 @@ public final class Fib {
   private static final int NHA_ID = 1;
   private static final int NHA_GROUP = 2;
   private static final int NHA_BLACKHOLE = 4;
+  private static final int NHA_OIF = 5;
   private static final int NHA_GATEWAY = 6;
   private static final int NHA_ENCAP = 8;
   private static final int AF_INET = 2;
@@ -51,19 +59,13 @@ public final class Fib {
   private static final Map<Integer, String> PROTOCOLS =
       Map.of(2, "kernel", 186, "bgp", 196, "static");
 
-  private sealed interface Hop {}
-
-  private record Direct(Kind kind, @Nullable Prefix gateway) implements Hop {}
-
-  /** Next hops that other messages define. */
-  private record Ids(List<Integer> ids) implements Hop {}
-
   private record Told(String protocol, List<Hop> hops) {}
 
-  private final Map<Integer, Hop> nextHops = new HashMap<>();
+  private final NextHops nextHops = new NextHops();
   private final Map<Prefix, Told> told = new HashMap<>();
   private final Map<Prefix, FibRoute> routes = new HashMap<>();
   private final Set<Prefix> unknown = new HashSet<>();
+  private final SetMultimap<Prefix, Integer> otherTables = HashMultimap.create();
 
   /** Reads the netlink messages of one frame. */
   public static byte[] readFrame(DataInputStream in) throws IOException {
@@ -82,8 +84,23 @@ public final class Fib {
     return routes.get(prefix);
   }
 
+  /** The numbers of the tables, apart from the main one, that have a route for this very prefix. */
+  public Set<Integer> otherTables(Prefix prefix) {
+    return Collections.unmodifiableSet(otherTables.get(prefix));
+  }
+
+  /** Of any table. */
   public Set<Prefix> prefixes() {
-    return Collections.unmodifiableSet(routes.keySet());
+    return Sets.union(routes.keySet(), otherTables.keySet());
+  }
+
+  /**
+   * Says that the first table has come, and that further frames are changes.
+   *
+   * @param earlier the table of the router's previous connection, or an empty one
+   */
+  public void follow(Fib earlier) {
+    using(nextHops.follow(earlier.nextHops)).forEach(this::resolve);
   }
 
   /**
@@ -109,7 +126,9 @@ public final class Fib {
       throw new BadInputException("an FPM message is cut short", e);
     }
     require(
-        told.size() + nextHops.size() <= MAX_ENTRIES, "the table has over %d entries", MAX_ENTRIES);
+        told.size() + otherTables.size() + nextHops.size() <= MAX_ENTRIES,
+        "the table has over %d entries",
+        MAX_ENTRIES);
     touched.forEach(this::resolve);
     return touched;
   }
@@ -120,7 +139,7 @@ public final class Fib {
     Map<Integer, ByteBuffer> attributes = attributes(message);
     ByteBuffer wideTable = attributes.get(RTA_TABLE);
     int table = wideTable == null ? Byte.toUnsignedInt(header.get(4)) : wideTable.getInt();
-    if ((family != AF_INET && family != AF_INET6) || table != MAIN_TABLE || header.get(2) != 0) {
+    if ((family != AF_INET && family != AF_INET6) || header.get(2) != 0) {
       return;
     }
     ByteBuffer destination = attributes.get(RTA_DST);
@@ -129,7 +148,11 @@ public final class Fib {
         (destination == null ? any : address(destination))
             .withLength(Byte.toUnsignedInt(header.get(1)));
     touched.add(prefix);
-    if (adds) {
+    if (table != MAIN_TABLE && adds) {
+      otherTables.put(prefix, table);
+    } else if (table != MAIN_TABLE) {
+      otherTables.remove(prefix, table);
+    } else if (adds) {
       String protocol = PROTOCOLS.getOrDefault(Byte.toUnsignedInt(header.get(5)), "other");
       told.put(prefix, new Told(protocol, hops(header.get(7), attributes)));
     } else {
@@ -141,9 +164,9 @@ public final class Fib {
     ByteBuffer id = attributes.get(RTA_NH_ID);
     ByteBuffer paths = attributes.get(RTA_MULTIPATH);
     if (BLACKHOLE_UNREACHABLE_PROHIBIT.contains(type)) {
-      return List.of(new Direct(Kind.DISCARD, null));
+      return List.of(Direct.of(Kind.DISCARD));
     } else if (type != RTN_UNICAST && type != RTN_LOCAL) {
-      return List.of(new Direct(Kind.UNKNOWN, null));
+      return List.of(Direct.of(Kind.UNKNOWN));
     } else if (id != null) {
       return List.of(new Ids(List.of(id.getInt())));
     } else if (paths == null) {
@@ -164,18 +187,18 @@ public final class Fib {
       take(via, 2);
     }
     return direct(
-        via != null ? via : attributes.get(RTA_GATEWAY), attributes.containsKey(RTA_ENCAP));
+        via != null ? via : attributes.get(RTA_GATEWAY), attributes.containsKey(RTA_ENCAP), null);
   }
 
-  private static Hop direct(@Nullable ByteBuffer gateway, boolean wraps) {
+  private static Hop direct(@Nullable ByteBuffer gateway, boolean wraps, @Nullable Port port) {
     if (wraps || gateway == null) {
-      return new Direct(wraps ? Kind.UNKNOWN : Kind.CONNECTED, null);
+      return new Direct(wraps ? Kind.UNKNOWN : Kind.CONNECTED, null, port);
     }
-    return new Direct(Kind.FORWARD, address(gateway));
+    return new Direct(Kind.FORWARD, address(gateway), port);
   }
 
   private void readNextHop(ByteBuffer message, boolean adds, Set<Prefix> touched) {
-    take(message, 8);
+    int family = take(message, 8).get();
     Map<Integer, ByteBuffer> attributes = attributes(message);
     int id = attributes.getOrDefault(NHA_ID, ByteBuffer.allocate(0)).getInt();
     ByteBuffer group = attributes.get(NHA_GROUP);
@@ -192,14 +215,29 @@ public final class Fib {
       }
       hop = new Ids(members);
     } else if (attributes.containsKey(NHA_BLACKHOLE)) {
-      hop = new Direct(Kind.DISCARD, null);
+      hop = Direct.of(Kind.DISCARD);
     } else {
-      hop = direct(attributes.get(NHA_GATEWAY), attributes.containsKey(NHA_ENCAP));
+      ByteBuffer index = attributes.get(NHA_OIF);
+      Port port = new Port(index == null ? 0 : index.getInt(), family);
+      hop = direct(attributes.get(NHA_GATEWAY), attributes.containsKey(NHA_ENCAP), port);
     }
-    Hop before = nextHops.put(id, hop);
-    if (!hop.equals(before)) {
-      touched.addAll(before == null ? unknown : told.keySet());
-    }
+    touched.addAll(unknown);
+    touched.addAll(using(nextHops.define(id, hop)));
+  }
+
+  private List<Prefix> using(Set<Integer> ids) {
+    return ids.isEmpty()
+        ? List.of()
+        : told.entrySet().stream()
+            .filter(
+                route ->
+                    route.getValue().hops().stream()
+                        .anyMatch(
+                            hop ->
+                                hop instanceof Ids(List<Integer> used)
+                                    && ids.contains(used.getFirst())))
+            .map(Map.Entry::getKey)
+            .toList();
   }
 
   private void resolve(Prefix prefix) {
@@ -209,8 +247,7 @@ public final class Fib {
       routes.remove(prefix);
       return;
     }
-    Set<Direct> hops = new LinkedHashSet<>();
-    route.hops().forEach(hop -> flatten(hop, 2, hops));
+    Set<Direct> hops = nextHops.flatten(route.hops());
     List<Kind> kinds = hops.stream().map(Direct::kind).distinct().toList();
     Kind kind = kinds.size() == 1 ? kinds.getFirst() : Kind.UNKNOWN;
     String protocol = route.protocol();
@@ -222,17 +259,8 @@ public final class Fib {
       unknown.add(prefix);
     }
     List<Prefix> gateways =
-        kind == Kind.FORWARD ? hops.stream().map(Direct::gateway).toList() : List.of();
+        kind == Kind.FORWARD ? hops.stream().map(Direct::gateway).distinct().toList() : List.of();
     routes.put(prefix, new FibRoute(protocol, kind, gateways));
-  }
-
-  /** A route may name a group, but a group may not hold another. */
-  private void flatten(@Nullable Hop hop, int levels, Set<Direct> hops) {
-    if (hop instanceof Ids(List<Integer> ids) && levels > 0) {
-      ids.forEach(id -> flatten(nextHops.get(id), levels - 1, hops));
-    } else {
-      hops.add(hop instanceof Direct direct ? direct : new Direct(Kind.UNKNOWN, null));
-    }
   }
 
   private static Map<Integer, ByteBuffer> attributes(ByteBuffer from) {

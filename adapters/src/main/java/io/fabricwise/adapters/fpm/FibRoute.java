@@ -15,7 +15,7 @@ public record FibRoute(String protocol, Kind kind, List<Prefix> gateways) {
     /** The destination is on one of the router's own subnets. */
     CONNECTED,
     DISCARD,
-    /** It leads somewhere that no address names, or wraps the packet in another. */
+    /** No address names where it leads, it wraps the packet, or its group may be broken. */
     UNKNOWN
   }
 }

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * Brings the routers' reports and the model together, a prefix at a time. They arrive in any order,
@@ -60,6 +61,7 @@ final class Fabric {
   private final Map<Tuple.Key, Tuple> statements = new HashMap<>();
   private final Map<Prefix, Pending> pending = new LinkedHashMap<>();
   private final Set<Spot> fresh = new LinkedHashSet<>();
+  private final Set<String> sessionsChanged = new LinkedHashSet<>();
   private long nowNanos;
 
   Fabric(Agent agent, Inventory inventory, LongSupplier nanos) {
@@ -190,6 +192,7 @@ final class Fabric {
 
   synchronized void attach(String name, AdjRibIn rib) {
     router(name).rib = rib;
+    sessionsChanged.add(name);
     touchAll(router(name));
   }
 
@@ -198,10 +201,14 @@ final class Fabric {
     if (message instanceof BmpMessage.PeerUp up) {
       own(router(name), up.local()).forEach(this::touchAll);
     }
+    if (message instanceof BmpMessage.PeerUp || message instanceof BmpMessage.PeerDown) {
+      sessionsChanged.add(name);
+    }
   }
 
   synchronized void detachRib(String name) {
     router(name).rib = null;
+    sessionsChanged.add(name);
   }
 
   /** Records whatever is explained, or has waited long enough. */
@@ -225,7 +232,11 @@ final class Fabric {
   private void reconcile() {
     nowNanos = nanos.getAsLong();
     model.commit();
-    fresh.stream().map(Spot::router).distinct().toList().forEach(name -> links.check(router(name)));
+    Stream.concat(fresh.stream().map(Spot::router), sessionsChanged.stream())
+        .distinct()
+        .toList()
+        .forEach(name -> links.check(router(name)));
+    sessionsChanged.clear();
     do {
       model.commit();
     } while (differences.close(fresh));
@@ -269,6 +280,10 @@ final class Fabric {
   }
 
   private void record(Spot spot) {
+    Router router = router(spot.router());
+    if (router.recorded != null) {
+      router.recorded.divert(spot.prefix(), router.mayDivert(spot.prefix(), inventory.racks()));
+    }
     due(spot).forEach(write -> record(spot, write));
   }
 

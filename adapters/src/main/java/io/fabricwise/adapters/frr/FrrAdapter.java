@@ -15,18 +15,16 @@ import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.Device;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Prefix;
-import java.io.BufferedInputStream;
 import java.io.Closeable;
-import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
-import java.net.SocketTimeoutException;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -38,21 +36,13 @@ public final class FrrAdapter implements Closeable {
 
   private static final Duration TICK = Duration.ofMillis(10);
 
-  /** Neither feed says where its first table ends, so it ends at the first pause. */
-  private static final Duration END_OF_TABLE = Duration.ofMillis(300);
-
-  private static final Duration LONGEST_TABLE = Duration.ofSeconds(60);
-
   private final Agent agent;
   private final Inventory inventory;
   private final Fabric fabric;
   private final Consumer<String> log;
+  private final Map<String, Fib> lastTables = new ConcurrentHashMap<>();
   private final Closer closer = Closer.create();
   private final CountDownLatch configured = new CountDownLatch(1);
-
-  private interface Step {
-    void run() throws IOException;
-  }
 
   private FrrAdapter(Agent agent, Inventory inventory, Consumer<String> log) {
     this.agent = agent;
@@ -152,19 +142,20 @@ public final class FrrAdapter implements Closeable {
       throws IOException, InterruptedException {
     configured.await();
     try (SocketChannel channel = doorway.await(router)) {
-      DataInputStream in = input(channel);
+      Feed feed = new Feed(channel.socket(), agent::now);
       Fib fib = new Fib();
       while (fib.prefixes().isEmpty()) {
-        fib.apply(Fib.readFrame(in));
+        fib.apply(Fib.readFrame(feed.in));
       }
-      untilPause(channel, in, () -> fib.apply(Fib.readFrame(in)));
+      feed.readTable(() -> fib.apply(Fib.readFrame(feed.in)));
+      fib.follow(lastTables.getOrDefault(router, new Fib()));
+      lastTables.put(router, fib);
       Device opened = device.get();
+      opened.vouchThrough(0);
       try {
         fabric.attach(router, fib, opened);
         log.accept(router + ": following its table");
-        while (true) {
-          fabric.apply(router, Fib.readFrame(in));
-        }
+        feed.follow(() -> fabric.apply(router, Fib.readFrame(feed.in)), opened::vouchThrough);
       } finally {
         fabric.detachFib(router);
       }
@@ -176,42 +167,21 @@ public final class FrrAdapter implements Closeable {
   private void followPeers(String router, Doorway doorway, Supplier<Device> device)
       throws IOException, InterruptedException {
     try (SocketChannel channel = doorway.await(router)) {
-      DataInputStream in = input(channel);
-      BmpMessage first = BmpMessage.read(in);
-      AdjRibIn rib = new AdjRibIn(device.get());
+      Feed feed = new Feed(channel.socket(), agent::now);
+      BmpMessage first = BmpMessage.read(feed.in);
+      Device opened = device.get();
+      opened.vouchThrough(0);
+      AdjRibIn rib = new AdjRibIn(opened);
       fabric.apply(router, rib, first);
-      Step next = () -> fabric.apply(router, rib, BmpMessage.read(in));
-      untilPause(channel, in, next);
-      device.get().restated();
+      Feed.Step next = () -> fabric.apply(router, rib, BmpMessage.read(feed.in));
+      feed.readTable(next);
+      opened.restated();
       fabric.attach(router, rib);
-      while (true) {
-        next.run();
-      }
+      feed.follow(next, opened::vouchThrough);
     } catch (EOFException e) {
       throw new IOException("the router closed its BMP connection", e);
     } finally {
       fabric.detachRib(router);
-    }
-  }
-
-  private static DataInputStream input(SocketChannel channel) throws IOException {
-    return new DataInputStream(new BufferedInputStream(channel.socket().getInputStream()));
-  }
-
-  private static void untilPause(SocketChannel channel, DataInputStream in, Step readOne)
-      throws IOException {
-    for (long start = System.nanoTime(); System.nanoTime() - start < LONGEST_TABLE.toNanos(); ) {
-      channel.socket().setSoTimeout((int) END_OF_TABLE.toMillis());
-      try {
-        in.mark(1);
-        in.readByte();
-        in.reset();
-      } catch (SocketTimeoutException _) {
-        channel.socket().setSoTimeout(0);
-        return;
-      }
-      channel.socket().setSoTimeout(0);
-      readOne.run();
     }
   }
 

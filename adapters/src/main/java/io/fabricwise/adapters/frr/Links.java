@@ -5,6 +5,7 @@ import io.fabricwise.adapters.inventory.LinkMonitor;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
+import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,7 +16,8 @@ import java.util.function.Consumer;
 
 /**
  * Infers failed links, which neither feed reports. A link has failed when its subnet has left the
- * table at both ends, and no line shut either end.
+ * table at both ends, and no line shut either end. One that has neither failed nor a subnet or
+ * session to show for itself is unseen.
  */
 final class Links {
   private static final String RULE = "carrier";
@@ -25,6 +27,7 @@ final class Links {
   private static final class Link {
     final Set<Prefix> subnets = new HashSet<>();
     boolean down;
+    boolean unseen;
 
     /** After a line shut it or took its address, it is not up until the routers say so. */
     boolean awaited;
@@ -95,14 +98,31 @@ final class Links {
       recordPort(near, far, down, event);
       recordPort(far, near, down, event);
     }
+    boolean unseen =
+        !down && !seen && !near.hasSessionWith(far.name) && !far.hasSessionWith(near.name);
+    if (unseen != link.unseen) {
+      link.unseen = unseen;
+      recordSight(near, far, unseen);
+      recordSight(far, near, unseen);
+    }
   }
 
-  /** Records the ports that are down, for a router that is being restated. */
+  /** Records the links that are down or unseen, for a router that is being restated. */
   void restate(Router router) {
     for (Router peer : router.neighbours) {
       if (link(router.name, peer.name).down) {
         recordPort(router, peer, true, monitor.down(router.name, peer.name));
+      } else if (link(router.name, peer.name).unseen) {
+        recordSight(router, peer, true);
       }
+    }
+  }
+
+  private static void recordSight(Router router, Router peer, boolean unseen) {
+    if (router.recorded != null) {
+      router.recorded.device.insert(
+          Tuple.of(Relations.LINK, Map.of("peer", peer.name), Map.of(Relations.UNSEEN, unseen)),
+          Source.INVENTORY);
     }
   }
 

@@ -7,9 +7,11 @@ import io.fabricwise.model.Relations;
 import io.fabricwise.model.Tuple;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,9 +27,26 @@ final class RecordedTable {
 
   final Device device;
   private final Map<Prefix, Map<Tuple.Key, Written>> written = new HashMap<>();
+  private final Set<Prefix> diverted = new HashSet<>();
 
   RecordedTable(Device device) {
     this.device = device;
+  }
+
+  /** A pinned route comes before the main table, so answers that meet it are incomplete. */
+  void divert(Prefix prefix, boolean diverts) {
+    if (diverts && diverted.add(prefix)) {
+      device.insert(diversion(prefix), null);
+    } else if (!diverts && diverted.remove(prefix)) {
+      device.delete(diversion(prefix), null);
+    }
+  }
+
+  private static Tuple diversion(Prefix prefix) {
+    return Tuple.of(
+        Relations.ROUTE,
+        Map.of("table", "pinned", "dst", prefix, "name", "another table"),
+        Map.of("action", "unmodelled", "via", ""));
   }
 
   /** Additions come first, so that no moment without a route is recorded that never was. */

@@ -1,8 +1,10 @@
 package io.fabricwise.adapters.frr;
 
+import com.google.common.collect.Range;
 import io.fabricwise.adapters.bmp.AdjRibIn;
 import io.fabricwise.adapters.fpm.Fib;
 import io.fabricwise.adapters.fpm.FibRoute;
+import io.fabricwise.adapters.inventory.Inventory;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Tuple;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class Router {
   private static final List<Prefix> LINK_LOCAL =
       List.of(Prefix.parse("fe80::/10"), Prefix.parse("169.254.0.0/16"));
+
+  /** Those that pbrd uses unless it is told otherwise. */
+  private static final Range<Integer> POLICY_TABLES = Range.closed(10_000, 11_000);
 
   final String name;
 
@@ -59,9 +64,13 @@ final class Router {
         : bmpShows(prefix, peer, false);
   }
 
+  boolean hasSessionWith(String peer) {
+    return rib != null && rib.peers().stream().anyMatch(each -> peer.equals(ownerOf(each)));
+  }
+
   /** How far BMP saw a route come that was not accepted. */
   String progressOf(Prefix prefix, String peer) {
-    if (rib == null || rib.peers().stream().noneMatch(each -> peer.equals(ownerOf(each)))) {
+    if (!hasSessionWith(peer)) {
       return "session down";
     }
     return bmpShows(prefix, peer, false) ? "received, not accepted" : "session up";
@@ -74,6 +83,17 @@ final class Router {
             .filter(neighbour -> neighbour.name.equals(peer))
             .flatMap(neighbour -> neighbour.addresses.stream())
             .anyMatch(address -> heard.holds(address, prefix, accepted));
+  }
+
+  /**
+   * Whether racks' packets may follow another table than the main one, by rules that neither feed
+   * shows. A management VRF's wide routes are no sign of that.
+   */
+  boolean mayDivert(Prefix prefix, List<Inventory.Rack> racks) {
+    Set<Integer> tables = fib == null ? Set.of() : fib.otherTables(prefix);
+    return !tables.isEmpty()
+        && (tables.stream().anyMatch(POLICY_TABLES)
+            || racks.stream().anyMatch(rack -> rack.prefix().contains(prefix)));
   }
 
   /** The table's entries for a prefix in the standard relations: the members, then the route. */

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FabricTest {
@@ -102,11 +103,55 @@ class FabricTest {
     List.of("leaf-0", "leaf-2").forEach(leaf -> fabric.learn(leaf, RACK, List.of("spine-1")));
     assertThat(fabric.pass(MINUTE).why().verdict()).isEqualTo(Verdict.NO_FAULT);
 
-    Prefix subnet = fabric.address("leaf-1", "spine-1").withLength(31);
-    List.of("leaf-1", "spine-1").forEach(end -> fabric.drop(end, subnet));
+    loseSubnet("leaf-1", "spine-1");
     fabric.withdraw(RACK, "leaf-1");
 
     assertCertain(fabric.why(), "added " + drain, "link_down [leaf-1, spine-1]");
+  }
+
+  @Test
+  void undoingAShutdownIsNotPromisedSinceTheLinkMayHaveFailedMeanwhile() throws IOException {
+    fabric.start().add("leaf-0", "interface spine-0\n shutdown");
+    loseSubnet("leaf-0", "spine-0");
+    fabric.drop("spine-0", fabric.rack("leaf-0"));
+    fabric.learn("leaf-0", RACK, List.of("spine-1"));
+    fabric.pass(MINUTE).add("spine-1", DENY);
+    List.of("spine-1", "leaf-0").forEach(router -> fabric.drop(router, RACK));
+
+    Answer answer = fabric.why();
+
+    assertThat(causes(answer)).containsExactlyInAnyOrder("added shutdown", "added " + DENY);
+    assertThat(answer.missing()).containsExactly(new Missing("leaf-0", Reason.UNRECORDED));
+    assertThat(answer.confirmed()).isFalse();
+  }
+
+  @Test
+  void aShutLinkThatNoUndoNeedsLeavesTheAnswerCertain() throws IOException {
+    fabric.start().add("leaf-0", "interface spine-0\n shutdown");
+    loseSubnet("leaf-0", "spine-0");
+    fabric.learn("leaf-0", RACK, List.of("spine-1"));
+    fabric.pass(MINUTE).remove("leaf-1", NETWORK);
+    fabric.withdraw(RACK, "leaf-1");
+
+    assertCertain(fabric.why(), "removed network 10.0.1.0/24");
+  }
+
+  private void loseSubnet(String leaf, String spine) {
+    Prefix subnet = fabric.address(leaf, spine).withLength(31);
+    List.of(leaf, spine).forEach(end -> fabric.drop(end, subnet));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1001, 10.0.1.0/24, false", "10000, 0.0.0.0/0, false", "1001, 0.0.0.0/0, true"})
+  void aRackThatMayBeRoutedByAnotherTableIsNotCalledDelivered(
+      int table, String prefix, boolean complete) throws IOException {
+    Prefix routed = Prefix.parse(prefix);
+    fabric
+        .start()
+        .set("spine-0", routed, Frames.inTable(table, Frames.blackhole(routed, Frames.STATIC)));
+
+    assertThat(fabric.why().missing())
+        .isEqualTo(complete ? List.of() : List.of(new Missing("spine-0", Reason.UNMODELLED)));
   }
 
   @Test

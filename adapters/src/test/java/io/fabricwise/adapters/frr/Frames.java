@@ -4,8 +4,10 @@ import io.fabricwise.model.Prefix;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** FPM frames for IPv4 routes, with their next hops inline. */
+/** FPM frames for IPv4. */
+@SuppressWarnings("ByteBufferBackingArray") // Each buffer is allocated here, to its exact size.
 final class Frames {
   static final int KERNEL = 2;
   static final int BGP = 186;
@@ -16,6 +18,45 @@ final class Frames {
   /** With no gateway it is a connected route. */
   static byte[] route(Prefix prefix, int protocol, List<Prefix> gateways) {
     return message(24, prefix, protocol, 1, gateways);
+  }
+
+  static byte[] route(Prefix prefix, int nextHopId) {
+    byte[] bare = route(prefix, BGP, List.of());
+    ByteBuffer out = ByteBuffer.allocate(bare.length + 8).order(ByteOrder.LITTLE_ENDIAN).put(bare);
+    return number(out.putInt(0, out.capacity()), 30, nextHopId).array();
+  }
+
+  static byte[] inTable(int table, byte[] route) {
+    ByteBuffer out = ByteBuffer.allocate(route.length + 8).order(ByteOrder.LITTLE_ENDIAN);
+    return number(out.put(route).putInt(0, out.capacity()), 15, table).array();
+  }
+
+  /** With no gateway it is that of the interface's own subnets. */
+  static byte[] nextHop(int id, int port, @Nullable Prefix gateway) {
+    ByteBuffer out = number(nextHopHeader(id, gateway == null ? 8 : 16), 5, port);
+    if (gateway != null) {
+      address(out, 6, gateway);
+    }
+    return out.array();
+  }
+
+  static byte[] group(int id, int... members) {
+    ByteBuffer out = nextHopHeader(id, 4 + 8 * members.length);
+    out.putShort((short) (4 + 8 * members.length)).putShort((short) 2);
+    for (int member : members) {
+      out.putLong(member);
+    }
+    return out.array();
+  }
+
+  private static ByteBuffer nextHopHeader(int id, int moreBytes) {
+    ByteBuffer out = ByteBuffer.allocate(32 + moreBytes).order(ByteOrder.LITTLE_ENDIAN);
+    out.putInt(out.capacity()).putShort((short) 104).put(new byte[10]).putLong(2);
+    return number(out, 1, id);
+  }
+
+  private static ByteBuffer number(ByteBuffer out, int type, int value) {
+    return out.putShort((short) 8).putShort((short) type).putInt(value);
   }
 
   static byte[] blackhole(Prefix prefix, int protocol) {
@@ -42,8 +83,6 @@ final class Frames {
   }
 
   private static void address(ByteBuffer out, int type, Prefix address) {
-    out.putShort((short) 8)
-        .putShort((short) type)
-        .putInt(Integer.reverseBytes(address.v4Address()));
+    number(out, type, Integer.reverseBytes(address.v4Address()));
   }
 }

@@ -72,6 +72,10 @@ class FrrFuzzTest extends FuzzSuite {
   private static void readFpm(byte[] input) throws IOException {
     Fib fib = new Fib();
     readAll(input, in -> fib.apply(Fib.readFrame(in)));
+    // The second time, the same frames are changes to the table.
+    fib.follow(new Fib());
+    readAll(input, in -> fib.apply(Fib.readFrame(in)));
+    fib.follow(fib);
   }
 
   private static void readBmp(byte[] input) throws IOException {

@@ -4,41 +4,24 @@ import static io.fabricwise.adapters.frr.lab.Fault.SOURCE;
 import static io.fabricwise.adapters.frr.lab.Fault.TARGET;
 import static io.fabricwise.adapters.frr.lab.Step.Edit.add;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.fabricwise.adapters.frr.lab.Fault;
 import io.fabricwise.adapters.frr.lab.FrrLab;
 import io.fabricwise.adapters.frr.lab.Plan;
-import io.fabricwise.adapters.frr.lab.Routers;
 import io.fabricwise.adapters.frr.lab.Step;
 import io.fabricwise.adapters.lab.Bench;
-import io.fabricwise.agent.Agent;
-import io.fabricwise.agent.AgentOptions;
-import io.fabricwise.client.LocalCluster;
-import io.fabricwise.client.Questions;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.RootCause;
-import io.fabricwise.model.answer.Verdict;
-import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.history.Reason;
-import java.io.IOException;
-import java.time.Duration;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -47,40 +30,13 @@ import org.junit.jupiter.params.provider.MethodSource;
  * One fabric of real routers, broken and repaired again and again, so that each question also has
  * all the earlier faults to be misled by. {@code -Dfrr.rounds=N} repeats the faults with new seeds.
  */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-@SuppressWarnings("NullAway.Init")
-class RealFrrTest {
+class RealFrrTest extends RealFabric {
   /** Unnumbered links have no address to route to, and their failures cannot be named. */
   private static final boolean UNNUMBERED = Boolean.getBoolean("frr.unnumbered");
 
-  private final Map<String, List<Process>> daemons = new HashMap<>();
-  private Bench bench;
-  private Routers routers;
-  private Questions questions;
-
-  @BeforeAll
-  void start() throws Exception {
-    bench = new Bench();
-    Bench.obstacle(Routers.NEEDS).ifPresent(why -> assumeTrue(false, why));
-    LocalCluster cluster =
-        new LocalCluster(
-            LocalCluster.create(bench.folder().resolve("cluster"), 1), List.of("-Xmx512m"));
-    bench.keep(cluster::down);
-    cluster.up();
-    questions = Questions.to(cluster.folder());
-    routers = new Routers(bench, UNNUMBERED);
-    routers.record(bench.keep(Agent.connect(cluster.folder(), new AgentOptions())), _ -> {});
-    for (String router : Plan.ROUTERS) {
-      daemons.put(router, routers.start(router));
-    }
-    Bench.await("pings", () -> routers.unanswered(SOURCE, TARGET) == 0);
-    askUntil(answer -> answer.verdict() == Verdict.NO_FAULT);
-    assertKernelsAgree();
-  }
-
-  @AfterAll
-  void stop() throws IOException {
-    bench.close();
+  /** With groups, one round's flaps would take the next one's fault off the packets' way. */
+  RealFrrTest() {
+    super(UNNUMBERED ? Plan.Style.UNNUMBERED : Plan.Style.WITHOUT_GROUPS);
   }
 
   static Stream<Arguments> faults() {
@@ -99,6 +55,9 @@ class RealFrrTest {
             .filter(step -> !UNNUMBERED || step instanceof Step.Edit)
             .toList();
     assumeFalse(UNNUMBERED && (fault == Fault.LINKS_FAIL || fault == Fault.STATIC_LOOP));
+    // Without its session, nothing shows whether an unnumbered link still works.
+    boolean certain =
+        !UNNUMBERED || (fault != Fault.NEIGHBOR_SHUTDOWN && fault != Fault.WRONG_REMOTE_AS);
     Instant start = now();
     List<String> expected = expected(guilty, true);
     routers.rollOut("rollout", FrrLab.among(guilty, decoys, random));
@@ -106,13 +65,13 @@ class RealFrrTest {
     try {
       Answer broken = firstAnswerAfter(start);
       assertThat(routers.unanswered(SOURCE, TARGET)).isPositive();
-      assertNames(broken, expected);
+      assertNames(broken, expected, certain);
       assertKernelsAgree();
     } finally {
       routers.rollOut("on-call", FrrLab.undone(guilty));
       routers.rollOut("on-call", FrrLab.undone(decoys));
     }
-    assertNames(afterRepair(), expected);
+    assertNames(afterRepair(), expected, certain);
   }
 
   @Test
@@ -123,7 +82,7 @@ class RealFrrTest {
     try {
       assertUnrecorded(firstAnswerAfter(start), "bgp_route_missing");
       routers.write("late", typed);
-      assertNames(askUntil(Answer::complete), expected(typed, false));
+      assertNames(askUntil(Answer::complete), expected(typed, false), true);
     } finally {
       routers.rollOut("on-call", FrrLab.undone(typed));
     }
@@ -215,12 +174,13 @@ class RealFrrTest {
     };
   }
 
-  private static void assertNames(Answer answer, List<String> expected) {
+  private static void assertNames(Answer answer, List<String> expected, boolean certain) {
     assertThat(answer.causes().stream().map(RealFrrTest::describe))
         .as("%s %s %s %s", answer.verdict(), answer.loss(), answer.missing(), answer.causes())
         .containsExactlyInAnyOrderElementsOf(expected);
-    assertThat(answer.missing()).isEmpty();
-    assertThat(answer.confirmed()).isTrue();
+    assertThat(answer.missing().stream().map(Missing::reason).distinct())
+        .isEqualTo(certain ? List.of() : List.of(Reason.UNRECORDED));
+    assertThat(answer.confirmed()).isEqualTo(certain);
   }
 
   private static void assertUnrecorded(Answer answer, String... relations) {
@@ -228,37 +188,10 @@ class RealFrrTest {
     assertThat(answer.missing().stream().map(Missing::reason)).containsOnly(Reason.UNRECORDED);
   }
 
-  private void assertKernelsAgree() {
-    await()
-        .pollDelay(Duration.ZERO)
-        .atMost(Duration.ofSeconds(60))
-        .untilAsserted(() -> assertThat(Kernels.disagreements(routers, questions)).isEmpty());
-  }
-
-  private Instant now() {
-    return questions.status().join().time();
-  }
-
-  /** The very first that shows the new loss, so that no wrong answer is waited out. */
-  private Answer firstAnswerAfter(Instant start) {
-    return askUntil(
-        answer ->
-            answer.loss() != null
-                && answer.loss().began() != null
-                && answer.loss().began().isAfter(start));
-  }
-
   private Answer afterRepair() throws Exception {
     Answer answer = askUntil(each -> each.loss() != null && each.loss().ended() != null);
     assertKernelsAgree();
     Bench.await("pings", () -> routers.unanswered(SOURCE, TARGET) == 0);
     return answer;
-  }
-
-  private Answer askUntil(Predicate<Answer> wanted) {
-    return await()
-        .atMost(Duration.ofSeconds(60))
-        .until(
-            () -> Json.read(Questions.await(questions.why(FrrLab.QUESTION)), Answer.class), wanted);
   }
 }

@@ -67,6 +67,7 @@ final class Doubts {
       }
     }
     for (Trial proof : solution.proofs()) {
+      apps.addAll(UnseenLinks.crossedBy(proof, trials.root()));
       apps.addAll(neverSeenRouting(proof));
       for (Trial.Undo undo : named) {
         if (proof.undone().size() > 1

@@ -40,7 +40,7 @@ public final class FrrLab implements Lab {
     Questions questions = Questions.to(cluster);
 
     progress.accept("starting FRR on four leaves and two spines");
-    Routers routers = new Routers(bench, false);
+    Routers routers = new Routers(bench, Plan.Style.NUMBERED);
     routers.record(bench.keep(Agent.connect(cluster, new AgentOptions())), System.out::println);
     for (String router : Plan.ROUTERS) {
       routers.start(router);

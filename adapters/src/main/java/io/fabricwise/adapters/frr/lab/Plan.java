@@ -57,6 +57,14 @@ public final class Plan {
       exit
       """;
 
+  public enum Style {
+    /** FRR's defaults, with which a path can stay out of use after its link has flapped. */
+    NUMBERED,
+    WITHOUT_GROUPS,
+    /** Sessions run between link-local addresses. */
+    UNNUMBERED
+  }
+
   private Plan() {}
 
   public static int rack(String leaf) {
@@ -103,19 +111,16 @@ public final class Plan {
     return text.toString();
   }
 
-  /**
-   * An interface is named after the router that it leads to.
-   *
-   * @param unnumbered whether sessions run between link-local addresses instead
-   */
-  static List<String> config(String router, boolean unnumbered) {
+  /** An interface is named after the router that it leads to. */
+  static List<String> config(String router, Style style) {
+    boolean unnumbered = style == Style.UNNUMBERED;
     boolean isLeaf = LEAVES.contains(router);
     StringBuilder text =
         new StringBuilder(
             SHARED_TOP.formatted(router, adapterAddress(router), FrrAdapter.FPM_PORT));
-    // After a link flaps, FRR 8.4 reuses a next-hop group from which the kernel took a member.
-    // But without groups, FPM does not say which neighbour an unnumbered next hop is.
-    text.append(unnumbered ? "" : "no zebra nexthop kernel enable\nno fpm use-next-hop-groups\n");
+    if (style == Style.WITHOUT_GROUPS) {
+      text.append("no zebra nexthop kernel enable\nno fpm use-next-hop-groups\n");
+    }
     StringBuilder neighbours = new StringBuilder();
     String anInterface = "interface %s\n ip address %s/%d\nexit\n!\n";
     if (isLeaf) {

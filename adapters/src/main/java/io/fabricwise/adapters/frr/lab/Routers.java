@@ -42,7 +42,7 @@ public final class Routers {
   private final Git git;
 
   /** Lays the cables and commits the files. */
-  public Routers(Bench bench, boolean unnumbered) throws IOException, InterruptedException {
+  public Routers(Bench bench, Plan.Style style) throws IOException, InterruptedException {
     this.bench = bench;
     // The daemons give up root, and must still reach their folders.
     Files.setPosixFilePermissions(bench.folder(), PosixFilePermissions.fromString("rwx--x--x"));
@@ -59,7 +59,7 @@ public final class Routers {
       bench.cable(namespace(router), "mgmt", namespace("adapter"), router);
       ip(router, "address add " + Plan.managementAddress(router) + "/31 dev mgmt");
       ip("adapter", "address add " + Plan.adapterAddress(router) + "/31 dev " + router);
-      configs.put(router, Plan.config(router, unnumbered));
+      configs.put(router, Plan.config(router, style));
     }
     for (String leaf : Plan.LEAVES) {
       for (String spine : Plan.SPINES) {

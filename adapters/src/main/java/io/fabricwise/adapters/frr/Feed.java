@@ -1,0 +1,86 @@
+package io.fabricwise.adapters.frr;
+
+import io.fabricwise.model.Times;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+
+/** One router's FPM or BMP connection: its first table, and then its changes. */
+final class Feed {
+  /** Neither feed says where its first table ends, so it ends at the first pause. */
+  private static final Duration END_OF_TABLE = Duration.ofMillis(300);
+
+  /** Zebra stops for a second each time that its buffer of 1 MiB is full. */
+  private static final Duration END_OF_LARGE_TABLE = Duration.ofMillis(1_500);
+
+  private static final int LARGE_TABLE_MESSAGES = 2_000;
+  private static final long LONGEST_TABLE_MICROS = 60 * Times.SECOND;
+  private static final Duration IDLE = Duration.ofMillis(50);
+
+  /** A message has no time to trust. One that may be older than this is not passed off as new. */
+  private static final long LATE_MICROS = 2 * Times.SECOND;
+
+  /** Reads one message from {@link #in}, and acts on it. */
+  interface Step {
+    void run() throws IOException;
+  }
+
+  final DataInputStream in;
+  private final Socket socket;
+  private final LongSupplier micros;
+
+  Feed(Socket socket, LongSupplier micros) throws IOException {
+    this.socket = socket;
+    this.micros = micros;
+    in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+  }
+
+  void readTable(Step next) throws IOException {
+    long end = micros.getAsLong() + LONGEST_TABLE_MICROS;
+    for (int read = 0;
+        micros.getAsLong() < end
+            && awaitMessage(read < LARGE_TABLE_MESSAGES ? END_OF_TABLE : END_OF_LARGE_TABLE);
+        read++) {
+      next.run();
+    }
+  }
+
+  /**
+   * Runs until the connection fails, or messages have waited too long.
+   *
+   * @param caughtUp hears of each time at which no message was waiting
+   */
+  void follow(Step next, LongConsumer caughtUp) throws IOException {
+    for (long heard = micros.getAsLong(); ; ) {
+      long now = micros.getAsLong();
+      if (in.available() == 0) {
+        heard = now;
+        caughtUp.accept(now);
+      }
+      if (awaitMessage(IDLE)) {
+        if (micros.getAsLong() - heard > LATE_MICROS) {
+          throw new IOException("changes were heard too late to be dated, which leaves a gap");
+        }
+        next.run();
+      }
+    }
+  }
+
+  private boolean awaitMessage(Duration patience) throws IOException {
+    socket.setSoTimeout((int) patience.toMillis());
+    try {
+      in.mark(1);
+      in.readByte();
+      in.reset();
+    } catch (SocketTimeoutException _) {
+      return false;
+    }
+    socket.setSoTimeout(0);
+    return true;
+  }
+}

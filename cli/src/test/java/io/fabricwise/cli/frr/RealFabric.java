@@ -1,0 +1,97 @@
+package io.fabricwise.cli.frr;
+
+import static io.fabricwise.adapters.frr.lab.Fault.SOURCE;
+import static io.fabricwise.adapters.frr.lab.Fault.TARGET;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.fabricwise.adapters.frr.lab.FrrLab;
+import io.fabricwise.adapters.frr.lab.Plan;
+import io.fabricwise.adapters.frr.lab.Routers;
+import io.fabricwise.adapters.lab.Bench;
+import io.fabricwise.agent.Agent;
+import io.fabricwise.agent.AgentOptions;
+import io.fabricwise.client.LocalCluster;
+import io.fabricwise.client.Questions;
+import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.Verdict;
+import io.fabricwise.model.codec.Json;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.TestInstance;
+
+/** The lab's routers, an adapter and a recorder, for the tests of one class. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@SuppressWarnings("NullAway.Init")
+abstract class RealFabric {
+  final Map<String, List<Process>> daemons = new HashMap<>();
+  Routers routers;
+  Questions questions;
+
+  private final Plan.Style style;
+  private Bench bench;
+
+  RealFabric(Plan.Style style) {
+    this.style = style;
+  }
+
+  @BeforeAll
+  void start() throws Exception {
+    bench = new Bench();
+    Bench.obstacle(Routers.NEEDS).ifPresent(why -> assumeTrue(false, why));
+    LocalCluster cluster =
+        new LocalCluster(
+            LocalCluster.create(bench.folder().resolve("cluster"), 1), List.of("-Xmx512m"));
+    bench.keep(cluster::down);
+    cluster.up();
+    questions = Questions.to(cluster.folder());
+    routers = new Routers(bench, style);
+    routers.record(bench.keep(Agent.connect(cluster.folder(), new AgentOptions())), _ -> {});
+    for (String router : Plan.ROUTERS) {
+      daemons.put(router, routers.start(router));
+    }
+    Bench.await("pings", () -> routers.unanswered(SOURCE, TARGET) == 0);
+    askUntil(answer -> answer.verdict() == Verdict.NO_FAULT);
+    assertKernelsAgree();
+  }
+
+  @AfterAll
+  void stop() throws IOException {
+    bench.close();
+  }
+
+  void assertKernelsAgree() {
+    await()
+        .pollDelay(Duration.ZERO)
+        .atMost(Duration.ofSeconds(60))
+        .untilAsserted(() -> assertThat(Kernels.disagreements(routers, questions)).isEmpty());
+  }
+
+  Instant now() {
+    return questions.status().join().time();
+  }
+
+  /** The very first that shows the new loss, so that no wrong answer is waited out. */
+  Answer firstAnswerAfter(Instant start) {
+    return askUntil(
+        answer ->
+            answer.loss() != null
+                && answer.loss().began() != null
+                && answer.loss().began().isAfter(start));
+  }
+
+  Answer askUntil(Predicate<Answer> wanted) {
+    return await()
+        .atMost(Duration.ofSeconds(60))
+        .until(
+            () -> Json.read(Questions.await(questions.why(FrrLab.QUESTION)), Answer.class), wanted);
+  }
+}

@@ -184,6 +184,7 @@ public final class ConfigWatcher {
     }
     List<String> lines =
         Secrets.mask(
+            edit.file(),
             text.replace("\uFEFF", "")
                 .lines()
                 .map(line -> Ascii.truncate(line, MAX_LINE, "..."))

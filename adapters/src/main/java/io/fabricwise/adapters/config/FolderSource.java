@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -27,23 +28,47 @@ final class FolderSource implements ConfigSource {
   /** A file that is being saved is empty or absent for a moment, which must not be recorded. */
   private static final Duration QUIET = Duration.ofMillis(50);
 
+  private static final int MAX_LOOKS = 10;
+
   private record Stamp(FileTime modified, long size, @Nullable Object inode) {}
 
   private final Path root;
   private final Map<String, Stamp> given = new TreeMap<>();
+  private final Runnable pause;
+  private Set<String> restless = Set.of();
   private boolean begun;
 
   FolderSource(Path root) {
-    this.root = root;
+    this(root, () -> Uninterruptibles.sleepUninterruptibly(QUIET));
   }
 
+  FolderSource(Path root, Runnable pause) {
+    this.root = root;
+    this.pause = pause;
+  }
+
+  /**
+   * Waits for a file that is saved several times in a row, since its first version may be on a
+   * switch by now. One that never rests is waited for only once.
+   */
   @Override
   public List<Edit> edits() throws IOException {
+    List<Edit> edits = new ArrayList<>();
+    Set<String> changing = look(edits);
+    for (int looks = 1; looks < MAX_LOOKS && !restless.containsAll(changing); looks++) {
+      changing = look(edits);
+    }
+    restless = changing;
+    return edits;
+  }
+
+  /** Adds the edits of files that are still, and returns those that are not. */
+  private Set<String> look(List<Edit> edits) throws IOException {
     Map<String, Stamp> first = list();
     if (begun && first.equals(given)) {
-      return List.of();
+      return Set.of();
     }
-    Uninterruptibles.sleepUninterruptibly(QUIET);
+    pause.run();
     Map<String, Edit> read = new TreeMap<>();
     for (String file : new TreeSet<>(Sets.union(first.keySet(), given.keySet()))) {
       if (!Objects.equals(first.get(file), given.get(file))) {
@@ -51,17 +76,19 @@ final class FolderSource implements ConfigSource {
       }
     }
     Map<String, Stamp> second = list();
-    List<Edit> edits = new ArrayList<>();
+    Set<String> changing = new TreeSet<>();
     read.forEach(
         (file, edit) -> {
-          // One that is still changing waits for a later call, unless this call must give all.
+          // The first call must give all.
           if (!begun || Objects.equals(first.get(file), second.get(file))) {
             edits.add(edit);
             given.compute(file, (_, _) -> first.get(file));
+          } else {
+            changing.add(file);
           }
         });
     begun = true;
-    return edits;
+    return changing;
   }
 
   private Edit read(String file) throws IOException {

@@ -19,9 +19,10 @@ public final class Secrets {
   private static final Pattern WORD = Pattern.compile("[A-Za-z0-9_-]+");
   private static final Pattern KEYWORD =
       Pattern.compile(
-          "passw(or)?d|passphrase|secret|credential|key-?string|communit(y|ies)"
-              + "|(key|psk|token|pwd)s?$|(^|[-_])(pass|auth|priv|md5|authentication)$"
-              + "|^(com2sec6?|trap2?sink|informsink|trapsess|createuser|trap-group)$");
+          "passw(or)?d|passphrase|secret|credential|key-?string|communit(y|ies)|webhook|securityname"
+              + "|(key|psk|token|pwd|(?<!by)pass)s?$|^authentication-(mode|text|string)$"
+              + "|(^|[-_])(pw|pin|auth|priv|md5|authentication|authorization|bearer|cipher|encryption)$"
+              + "|^(sshpass|com2sec6?|trap2?sink|informsink|trapsess|createuser|trap-group)$");
 
   /** BGP communities are policy, and no secret. */
   private static final Pattern BGP_COMMUNITY =
@@ -34,19 +35,33 @@ public final class Secrets {
   /** Secrets that are known by their place or their looks. Each ends where the secret begins. */
   private static final Pattern UNNAMED =
       Pattern.compile(
-          "snmp(-server)?\\s++(host|trap-?destination)\\s++\\S++\\s|://[^/@:\\s]*+:(?=\\S*@)"
-              + "|(?=\\$[0-9a-z]{1,2}\\$)",
+          "snmp(-server)?\\s++(host|trap-?destination)\\s++\\S++\\s|://(?=[^/\\s]*@)|://[^/@:\\s]*+:(?=\\S*@)"
+              + "|(?=\\$[0-9a-z]{1,2}\\$)|\\s(-u|--user)[ =](?=\\S*:)"
+              + "|\\bsnmp(bulk)?(get|walk|set|trap)\\s|://hooks\\.",
+          CASE_INSENSITIVE);
+
+  /** A long run of hex or base64, as keys and tokens are. */
+  private static final Pattern RANDOM =
+      Pattern.compile(
+          "(?<![A-Za-z0-9+/])(?:[0-9a-fA-F]{32}"
+              + "|(?=[a-z0-9+/]*+[A-Z])(?=[A-Z0-9+/]*+[a-z])(?=[A-Za-z+/]*+[0-9])[A-Za-z0-9+/]{32})");
+
+  private static final Pattern SECRET_FILE =
+      Pattern.compile(
+          "(^|[-_./])(secrets?|(ht)?passw(or)?ds?|credentials?|shadow|psk|tokens?|(private)?keys?|pem)"
+              + "(\\.\\w+)?$|(^|/)(secrets?|private)/",
           CASE_INSENSITIVE);
 
   private static final Pattern BEGIN_KEY = Pattern.compile("-----BEGIN [A-Z0-9 ]*KEY");
   private static final Pattern END_KEY = Pattern.compile("-----END ");
   private static final Pattern OPENS_BLOCK =
-      Pattern.compile("[\"']?\\s*+[:=]\\s*+[|>\\[{]?[-+]?\\s*+");
+      Pattern.compile("[\"']?\\s*+[:=]\\s*+[|>\\[{]?[-+]?\\s*+|\\s*+[>{\\\\]\\s*+");
 
   private Secrets() {}
 
   /** The same number of lines, with the same indents. */
-  public static List<String> mask(List<String> lines) {
+  public static List<String> mask(String file, List<String> lines) {
+    boolean allSecret = SECRET_FILE.matcher(file).find();
     List<String> masked = new ArrayList<>();
     boolean inKey = false;
     // The indent of a keyword whose value is on the lines below it, as in YAML.
@@ -56,7 +71,8 @@ public final class Secrets {
       inKey |= BEGIN_KEY.matcher(line).find();
       if (indent == line.length()) {
         masked.add(line);
-      } else if (inKey
+      } else if (allSecret
+          || inKey
           || indent > blockIndent
           || (indent == blockIndent && line.startsWith("- ", indent))) {
         masked.add(line.substring(0, indent) + MASK);
@@ -78,6 +94,8 @@ public final class Secrets {
   private static int secretStart(String line) {
     Matcher unnamed = UNNAMED.matcher(line);
     int limit = unnamed.find() ? unnamed.end() : line.length();
+    Matcher random = RANDOM.matcher(line).region(0, limit);
+    limit = random.find() ? random.start() : limit;
     String previous = "";
     int index = 0;
     for (Matcher words = WORD.matcher(line).region(0, limit); words.find(); index++) {

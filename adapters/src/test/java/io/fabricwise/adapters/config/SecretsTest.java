@@ -32,6 +32,20 @@ class SecretsTest {
         "createUser ops SHA hunter2 AES hunter2",
         "ops:$6$salt$hunter2:19000",
         "url = https://ops:hunter2@example.com/x",
+        "url = https://hunter2@example.com/x",
+        " ipv6 ospf encryption ipsec spi 500 esp aes-cbc 128 hunter2",
+        " authentication-mode simple hunter2",
+        "snmp-agent target-host trap address udp-domain 10.0.0.9 params securityname hunter2",
+        "local-user ops irreversible-cipher hunter2",
+        "header = Authorization: Basic hunter2",
+        "dbpass: hunter2",
+        "curl -u ops:hunter2 example.com",
+        "snmpwalk -v2c -c hunter2 leaf-1",
+        "notify https://hooks.example.com/services/hunter2",
+        " description uplink gI6EdUSYvn8ugXOt8QQD6Yc+hunter2iZxIhp3GInSWRfWGE=",
+        "wrap 000102030405060708090a0b0c0d0e0f hunter2",
+        "<password>\n  hunter2\n</password>",
+        "enable secret \\\n  hunter2",
         "API_TOKEN=hunter2",
         "options:psk=hunter2",
         "{\"interface\": \"eth0\", \"apiKey\": \"hunter2\"}",
@@ -44,7 +58,7 @@ class SecretsTest {
   void masksTheSecretAndNothingAfterIt(String text) {
     List<String> lines = (text + "\nhostname leaf-1").lines().toList();
 
-    assertThat(Secrets.mask(lines))
+    assertThat(Secrets.mask("leaf-1.conf", lines))
         .hasSameSizeAs(lines)
         .noneMatch(line -> line.contains("hunter2"))
         .anyMatch(line -> line.endsWith(Secrets.MASK))
@@ -62,9 +76,18 @@ class SecretsTest {
         " match community DRAINED",
         "bgp community-list standard DRAINED seq 5 permit 65000:1",
         "service password-encryption",
+        "ip route 10.0.3.0/24 10.255.0.1 TwentyFiveGigabitEthernet1/0/1",
+        " description bypass to spine-1",
+        "ip,ct_label=0x000102030405060708090a0b0c0d0e0f,actions=drop",
         "cookie=0x1f,table=1,priority=500,ip,nw_dst=10.0.3.0/24,actions=drop"
       })
   void leavesPolicyAlone(String line) {
-    assertThat(Secrets.mask(List.of(line))).containsExactly(line);
+    assertThat(Secrets.mask("leaf-1.conf", List.of(line))).containsExactly(line);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ppp/chap-secrets", "secrets.yml", "secrets/radius", "tls.key", "passwd"})
+  void masksAllOfAFileThatIsNamedForSecrets(String file) {
+    assertThat(Secrets.mask(file, List.of("ops * hunter2 *"))).containsExactly(Secrets.MASK);
   }
 }

@@ -39,7 +39,15 @@ final class Messages {
   private static final int FLOW_MODIFIED = 3;
   private static final int PAUSED = 5;
   private static final int PORT_DELETED = 1;
+  private static final int CONTROLLER = -3;
   private static final int ANY = -1;
+
+  private static final int PORT_DOWN = 1;
+  private static final int NO_RECEIVE = 4;
+  private static final int NO_FORWARD = 32;
+  private static final int LINK_DOWN = 1;
+  private static final int BLOCKED = 2;
+  private static final int LIVE = 4;
 
   private Messages() {}
 
@@ -170,9 +178,10 @@ final class Messages {
     String name = UTF_8.decode(Bytes.take(in, 16)).toString().split("\0", -1)[0];
     int config = in.getInt();
     int state = in.getInt();
-    boolean up = (config & 1) == 0 && (state & 1) == 0;
-    boolean forwards = (config & 32) == 0;
-    return new Port(number, name, up && forwards, up && (state & 4) != 0, (config & 4) != 0);
+    // A port with carrier is still not live when BFD, CFM or LACP finds its link dead.
+    boolean live = (config & PORT_DOWN) == 0 && (state & (LINK_DOWN | BLOCKED | LIVE)) == LIVE;
+    return new Port(
+        number, name, live && (config & NO_FORWARD) == 0, live, (config & NO_RECEIVE) != 0);
   }
 
   private static Group group(ByteBuffer in) {
@@ -185,11 +194,15 @@ final class Messages {
       ByteBuffer bucket = Bytes.take(in, Bytes.u16(in) - 2);
       int weight = Bytes.u16(bucket);
       int watched = bucket.getInt();
-      boolean watchesGroup = Bytes.take(bucket, 8).getInt() != ANY;
-      Effect effect = watchesGroup ? Effect.unmodelled("watch_group") : FlowWire.actions(bucket);
+      // Whether a group or the controller is live is not followed, so the bucket may be in use.
+      boolean opaque = Bytes.take(bucket, 8).getInt() != ANY || watched == CONTROLLER;
       if (weight > 0 || type != Group.Type.SELECT) {
         buckets.add(
-            new Group.Bucket(watched == ANY ? "" : Integer.toUnsignedString(watched), effect));
+            opaque
+                ? new Group.Bucket("", Effect.unmodelled("what the bucket watches"))
+                : new Group.Bucket(
+                    watched == ANY ? "" : Integer.toUnsignedString(watched),
+                    FlowWire.actions(bucket)));
       }
     }
     return new Group(id, type, buckets);

@@ -3,7 +3,7 @@ package io.fabricwise.adapters.openflow;
 /**
  * A switch's port.
  *
- * @param sends whether what is output to it leaves the switch
+ * @param sends whether what is output to it goes onto a working link
  * @param live whether groups that watch it use it
  * @param deaf whether it is set to drop what it receives
  */

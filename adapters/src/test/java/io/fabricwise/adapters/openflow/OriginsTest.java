@@ -24,6 +24,8 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Who is blamed for an entry, on two real bridges: rack 1, a, b, rack 2. */
 class OriginsTest {
@@ -210,6 +212,29 @@ class OriginsTest {
     assertThat(answer.loss().symptom()).isEqualTo(Outcome.DEAD_NEXT_HOP);
     assertThat(answer.missing()).isEmpty();
     assertThat(answer.lagging()).isEmpty();
+  }
+
+  @Test
+  void aLinkThatBfdFindsDeadHasFailed() throws Exception {
+    startHealthy();
+    rig.ovs.vsctl("set interface b-p1 bfd:enable=true");
+
+    assertThat(culprits(why())).containsExactly("b rack-2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"watch_port:controller", "watch_port:9,watch_group:2"})
+  void aBucketThatWatchesWhatWeDoNotIsNotTakenForDead(String watch) throws Exception {
+    startHealthy();
+    rig.ovs.ofctl("add-group", "a", "group_id=2,type=select,bucket=output:2");
+    rig.ovs.ofctl(
+        "add-group",
+        "a",
+        "group_id=1,type=ff,bucket=" + watch + ",output:9,bucket=watch_port:2,output:2");
+    rig.program("a", List.of("ip,actions=group:1"));
+    rig.awaitRecorded();
+
+    assertThat(rig.live.why(PAIR).missing()).containsExactly(new Missing("a", Reason.UNMODELLED));
   }
 
   @Test

@@ -25,9 +25,11 @@ public final class Capture implements Closeable {
   private static final int SECTION = 0x0a0d0d0a;
   private static final int SECTION_ORDER = 0x1a2b3c4d;
   private static final int INTERFACE = 1;
+  private static final int OLD_PACKET = 2;
   private static final int SIMPLE_PACKET = 3;
   private static final int ENHANCED_PACKET = 6;
   private static final int RESOLUTION_OPTION = 9;
+  private static final int OFFSET_OPTION = 14;
   private static final int MAX_BLOCK_BYTES = 16 << 20;
   private static final int MAX_INTERFACES = 65_536;
 
@@ -36,7 +38,7 @@ public final class Capture implements Closeable {
    */
   public record Packet(long micros, int length, IpPacket ip) {}
 
-  private record Interface(int linkType, double ticksPerMicro) {}
+  private record Interface(int linkType, double ticksPerMicro, long offsetMicros) {}
 
   private final InputStream in;
   private final boolean inBlocks;
@@ -56,7 +58,8 @@ public final class Capture implements Closeable {
       order = magic == PCAP_MICROS || magic == PCAP_NANOS ? BIG_ENDIAN : LITTLE_ENDIAN;
       magic = order == BIG_ENDIAN ? magic : Integer.reverseBytes(magic);
       require(magic == PCAP_MICROS || magic == PCAP_NANOS, "not a pcap or pcapng file");
-      interfaces.add(new Interface(read(20).getInt(16) & 0xffff, magic == PCAP_NANOS ? 1000 : 1));
+      interfaces.add(
+          new Interface(read(20).getInt(16) & 0xffff, magic == PCAP_NANOS ? 1000 : 1, 0));
     } catch (EOFException e) {
       throw new BadInputException("too short for a pcap or pcapng file", e);
     }
@@ -100,13 +103,15 @@ public final class Capture implements Closeable {
       interfaces.add(describe(body));
     } else if (type == SIMPLE_PACKET) {
       return packet(source(0), body.getInt(), body.slice());
-    } else if (type == ENHANCED_PACKET) {
-      Interface source = source(body.getInt());
+    } else if (type == ENHANCED_PACKET || type == OLD_PACKET) {
+      Interface source = source(type == OLD_PACKET ? Bytes.u16(body) : body.getInt());
+      body.position(Math.min(4, body.limit()));
       long ticks = (long) body.getInt() << 32 | Integer.toUnsignedLong(body.getInt());
       // A double cannot hold today's date in nanoseconds.
       long whole = (long) source.ticksPerMicro();
       lastMicros =
           whole == source.ticksPerMicro() ? ticks / whole : (long) (ticks / source.ticksPerMicro());
+      lastMicros += source.offsetMicros();
       int captured = body.getInt();
       return packet(source, body.getInt(), Bytes.take(body, captured));
     }
@@ -126,15 +131,18 @@ public final class Capture implements Closeable {
     int linkType = Bytes.u16(body);
     Bytes.skip(body, 6);
     double ticksPerSecond = 1e6;
+    long offsetSeconds = 0;
     while (body.hasRemaining()) {
       int option = Bytes.u16(body);
       ByteBuffer value = Bytes.take(body, (Bytes.u16(body) + 3) & ~3);
       if (option == RESOLUTION_OPTION) {
         byte resolution = value.get();
         ticksPerSecond = Math.pow(resolution < 0 ? 2 : 10, resolution & 0x7f);
+      } else if (option == OFFSET_OPTION) {
+        offsetSeconds = value.order(body.order()).getLong();
       }
     }
-    return new Interface(linkType, ticksPerSecond / 1e6);
+    return new Interface(linkType, ticksPerSecond / 1e6, offsetSeconds * 1_000_000);
   }
 
   private Interface source(int index) {

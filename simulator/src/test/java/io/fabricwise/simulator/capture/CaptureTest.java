@@ -45,8 +45,9 @@ class CaptureTest {
     return List.of(
         Captures.pcap(BIG_ENDIAN, FRAMES),
         Captures.pcap(LITTLE_ENDIAN, FRAMES),
-        Captures.pcapng(BIG_ENDIAN, FRAMES),
-        Captures.pcapng(LITTLE_ENDIAN, FRAMES));
+        Captures.pcapng(BIG_ENDIAN, 6, FRAMES),
+        Captures.pcapng(BIG_ENDIAN, 2, FRAMES),
+        Captures.pcapng(LITTLE_ENDIAN, 6, FRAMES));
   }
 
   static List<Capture.Packet> read(byte[] file) throws IOException {
@@ -95,7 +96,7 @@ class CaptureTest {
 
   @Test
   void packetsKeepTheirHeadersLengthsAndSpacing() throws IOException {
-    VirtualRun run = replay(Captures.pcapng(LITTLE_ENDIAN, FRAMES));
+    VirtualRun run = replay(Captures.pcapng(LITTLE_ENDIAN, 6, FRAMES));
 
     List<Item> packets =
         new Diagnoser().packets(run.history(), run.question(1, 6, new Span(0, 5)), 10).packets();

@@ -47,8 +47,8 @@ final class Captures {
     return written(out);
   }
 
-  /** With times in nanoseconds. */
-  static byte[] pcapng(ByteOrder order, List<Frame> frames) {
+  /** With times in nanoseconds from an offset, in packet blocks of type 6 or the older 2. */
+  static byte[] pcapng(ByteOrder order, int blockType, List<Frame> frames) {
     ByteBuffer out = ByteBuffer.allocate(1 << 20).order(order);
     out.putInt(0x0a0d0d0a)
         .putInt(28)
@@ -57,12 +57,13 @@ final class Captures {
         .putShort((short) 0)
         .putLong(-1)
         .putInt(28);
-    out.putInt(1).putInt(32).putShort((short) 1).putShort((short) 0).putInt(0);
-    out.putShort((short) 9).putShort((short) 1).put(new byte[] {9, 0, 0, 0}).putInt(0).putInt(32);
+    out.putInt(1).putInt(44).putShort((short) 1).putShort((short) 0).putInt(0);
+    out.putShort((short) 14).putShort((short) 8).putLong(60);
+    out.putShort((short) 9).putShort((short) 1).put(new byte[] {9, 0, 0, 0}).putInt(0).putInt(44);
     for (Frame frame : frames) {
       byte[] padded = Arrays.copyOf(frame.bytes(), (frame.bytes().length + 3) & ~3);
-      long nanos = SECOND * 1_000_000_000 + frame.micros() * 1000L;
-      out.putInt(6)
+      long nanos = (SECOND - 60) * 1_000_000_000 + frame.micros() * 1000L;
+      out.putInt(blockType)
           .putInt(32 + padded.length)
           .putInt(0)
           .putInt((int) (nanos >> 32))

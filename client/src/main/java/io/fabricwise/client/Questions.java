@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Maps;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.answer.Explanation;
@@ -23,8 +24,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -86,6 +87,7 @@ public final class Questions {
     final Turnstile connections = new Turnstile(32);
 
     final URI url;
+    final AtomicInteger underWay = new AtomicInteger();
     final AtomicInteger overdue = new AtomicInteger();
     volatile long failedAtNanos = System.nanoTime() - AVOID_FOR.toNanos();
     volatile long repliedAtNanos = System.nanoTime();
@@ -94,8 +96,17 @@ public final class Questions {
       this.url = url;
     }
 
-    boolean suspect() {
-      return overdue.get() > 0 || System.nanoTime() - failedAtNanos < AVOID_FOR.toNanos();
+    /** One that is merely busy goes on replying. */
+    boolean seemsFrozen(Duration patience) {
+      return overdue.get() > 0 && System.nanoTime() - repliedAtNanos >= patience.toNanos();
+    }
+
+    /** The lowest is asked first: the least busy, and last the one that has been silent longest. */
+    long rank(Duration patience) {
+      long now = System.nanoTime();
+      return seemsFrozen(patience) || now - failedAtNanos < AVOID_FOR.toNanos()
+          ? Integer.MAX_VALUE + (now - repliedAtNanos)
+          : underWay.get();
     }
   }
 
@@ -253,23 +264,12 @@ public final class Questions {
     Attempt(Function<URI, HttpRequest> request, Duration patience) {
       this.request = request;
       this.patience = patience;
-      List<Server> healthy = new ArrayList<>();
-      Map<Server, Long> silence = new HashMap<>();
-      long now = System.nanoTime();
-      for (Server server : candidates) {
-        if (server.suspect()) {
-          silence.put(server, now - server.repliedAtNanos);
-        } else {
-          healthy.add(server);
-        }
-      }
-      // One that is merely busy goes on replying, and so comes before one that is frozen.
-      silence.entrySet().stream()
-          .sorted(Map.Entry.comparingByValue())
-          .forEach(suspect -> untried.add(suspect.getKey()));
       credits.updateAndGet(held -> Math.min(MOST_CREDITS, held + 1));
-      Collections.rotate(healthy, turn.getAndIncrement());
-      healthy.forEach(untried::addFirst);
+      List<Server> inTurn = new ArrayList<>(candidates);
+      Collections.rotate(inTurn, turn.getAndIncrement());
+      Map<Server, Long> ranks = Maps.toMap(inTurn, server -> server.rank(patience));
+      inTurn.sort(Comparator.comparing(ranks::get));
+      untried.addAll(inTurn);
     }
 
     CompletableFuture<byte[]> start() {
@@ -302,7 +302,7 @@ public final class Questions {
           () -> {
             server.overdue.incrementAndGet();
             call.whenComplete((unused, error) -> server.overdue.decrementAndGet());
-            hedge(call, patience);
+            hedge(server, call, patience);
           });
     }
 
@@ -310,7 +310,9 @@ public final class Questions {
       if (result.isDone()) {
         return CompletableFuture.completedFuture(null);
       }
+      server.underWay.incrementAndGet();
       return http.sendAsync(request.apply(server.url), HttpResponse.BodyHandlers.ofByteArray())
+          .whenComplete((reply, error) -> server.underWay.decrementAndGet())
           .thenCompose(
               reply -> {
                 server.repliedAtNanos = System.nanoTime();
@@ -318,15 +320,17 @@ public final class Questions {
               });
     }
 
-    private void hedge(CompletableFuture<?> call, Duration waited) {
+    private void hedge(Server server, CompletableFuture<?> call, Duration waited) {
       if (result.isDone()) {
         return;
       }
-      if (waited.compareTo(FREE_HEDGE_AFTER) >= 0 || payForHedge()) {
+      // A node that is answering others will probably answer this before a second one could.
+      boolean worthIt = server.seemsFrozen(patience) || waited.compareTo(patience) > 0;
+      if (waited.compareTo(FREE_HEDGE_AFTER) >= 0 || (worthIt && payForHedge())) {
         tryNext();
       } else {
         Duration more = waited.plusMillis(1);
-        unlessDoneIn(more, call, () -> hedge(call, waited.plus(more)));
+        unlessDoneIn(more, call, () -> hedge(server, call, waited.plus(more)));
       }
     }
 

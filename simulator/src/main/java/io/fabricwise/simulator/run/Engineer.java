@@ -17,7 +17,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -32,6 +35,7 @@ import java.util.stream.Stream;
  */
 final class Engineer {
   static final Duration HEDGE_AFTER = Duration.ofMillis(40);
+  private static final Duration KEEP_OPEN_EVERY = Duration.ofMillis(500);
 
   /** A question to ask at a second of the run. Its window is in cluster time. */
   record Order(double at, int src, int dst, long since, long until) {
@@ -82,21 +86,29 @@ final class Engineer {
 
   private final Questions questions;
 
-  private Engineer(ClusterFolder cluster) {
+  private final int connections;
+
+  private Engineer(ClusterFolder cluster, int connections) {
+    this.connections = connections;
     questions = Questions.to(cluster).hedgingAfter(HEDGE_AFTER);
   }
 
   /** The arguments are the cluster's folder, and how many connections to open ahead. */
   public static void main(String[] arguments) throws IOException, InterruptedException {
     var _ = ProcessHandle.current().parent().orElseThrow().onExit().thenRun(() -> System.exit(1));
-    var engineer = new Engineer(ClusterFolder.read(Path.of(arguments[0])));
-    engineer.connect(Integer.parseInt(arguments[1]));
+    var engineer =
+        new Engineer(ClusterFolder.read(Path.of(arguments[0])), Integer.parseInt(arguments[1]));
+    engineer.connect();
     engineer.askAll();
   }
 
-  private void connect(int connections) throws IOException, InterruptedException {
-    for (var status : Stream.generate(questions::status).limit(connections).toList()) {
-      Questions.await(status);
+  private List<CompletableFuture<byte[]>> useConnections() {
+    return Stream.generate(() -> questions.get("map", Map.of())).limit(connections).toList();
+  }
+
+  private void connect() throws IOException, InterruptedException {
+    for (var reply : useConnections()) {
+      Questions.await(reply);
     }
     out.write(0);
     out.flush();
@@ -109,6 +121,11 @@ final class Engineer {
     for (int i = 0, count = in.readInt(); i < count; i++) {
       Order order = Order.read(in);
       long due = startNanos + Math.round(order.at() * 1e9);
+      // Nodes close idle connections, and this process's own cold start is no wait for them.
+      while (i == 0 && due - System.nanoTime() > 2 * KEEP_OPEN_EVERY.toNanos()) {
+        var _ = useConnections();
+        Thread.sleep(KEEP_OPEN_EVERY);
+      }
       Thread.sleep(Duration.ofNanos(due - System.nanoTime()));
       int index = i;
       var _ =

@@ -1,0 +1,84 @@
+package io.fabricwise.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ChoiceOfNodeTest {
+  @TempDir Path directory;
+  private final List<HttpServer> servers = new ArrayList<>();
+  private final CompletableFuture<Void> frozenWasAsked = new CompletableFuture<>();
+
+  @AfterEach
+  void stop() {
+    servers.forEach(server -> server.stop(0));
+  }
+
+  private void serve(ClusterFolder folder, String name, boolean answers) throws IOException {
+    var server =
+        HttpsServer.create(new InetSocketAddress(LocalCluster.HOST, folder.node(name).port()), 0);
+    server.setHttpsConfigurator(new HttpsConfigurator(folder.asNode(name).tls().context()));
+    server.createContext(
+        "/",
+        exchange -> {
+          if (!answers) {
+            frozenWasAsked.complete(null);
+            return;
+          }
+          exchange.getResponseHeaders().add("content-type", "application/json");
+          exchange.sendResponseHeaders(200, 1);
+          exchange.getResponseBody().write('1');
+          exchange.close();
+        });
+    server.start();
+    servers.add(server);
+  }
+
+  private Questions toThreeWithOneFrozen(Duration hedgeAfter) throws IOException {
+    ClusterFolder folder = LocalCluster.create(directory, 3);
+    for (String name : folder.names()) {
+      serve(folder, name, !servers.isEmpty());
+    }
+    return Questions.to(folder).hedgingAfter(hedgeAfter);
+  }
+
+  private static String ask(Questions questions) throws Exception {
+    return new String(questions.get("status", Map.of()).get(30, TimeUnit.SECONDS), UTF_8);
+  }
+
+  @Test
+  void aNodeWithARequestUnderWayIsPassedOverForAnIdleOne() throws Exception {
+    Questions questions = toThreeWithOneFrozen(Duration.ofHours(1));
+    while (!frozenWasAsked.isDone()) {
+      CompletableFuture.anyOf(questions.get("status", Map.of()), frozenWasAsked).join();
+    }
+
+    for (int turn = 0; turn < 6; turn++) {
+      assertThat(ask(questions)).isEqualTo("1");
+    }
+  }
+
+  @Test
+  void aRequestToAFrozenNodeIsAnsweredByAnother() throws Exception {
+    Questions questions = toThreeWithOneFrozen(Duration.ofMillis(20));
+
+    while (!frozenWasAsked.isDone()) {
+      assertThat(ask(questions)).isEqualTo("1");
+    }
+  }
+}

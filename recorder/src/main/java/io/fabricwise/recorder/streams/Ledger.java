@@ -120,10 +120,19 @@ final class Ledger {
 
   /** Whether the peer is lost, and the node whose place this one takes still has all its votes. */
   boolean arrivesWithout(String peer, ClusterMap map) {
+    return hasIntactPredecessor(map) && isLost(peer, map);
+  }
+
+  /** Whether this node holds all that its predecessor voted for, though that may have been away. */
+  boolean hasInherited(String device, ClusterMap map) {
+    Move move = shard.move();
+    return move != null && hasIntactPredecessor(map) && isSquare(move.from(), device, Lane.PACKETS);
+  }
+
+  private boolean hasIntactPredecessor(ClusterMap map) {
     Move move = shard.move();
     return role == Role.ARRIVING
         && move != null
-        && isLost(peer, map)
         && !isLost(move.from(), map)
         && isAtLeast(move.from(), Trust.TRUST_INTACT);
   }

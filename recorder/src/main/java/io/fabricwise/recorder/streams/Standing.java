@@ -177,7 +177,12 @@ final class Standing {
 
   /** Whether a vote that this node lacks may have acknowledged what the peer holds at this rank. */
   boolean mayHaveWon(String peer, StreamId id, Rank rank) {
-    return rank != Rank.RANK_TENTATIVE && lacksVotes(numberOf(id.device())) && owes(peer, id);
+    Ledger ledger = open.get(numberOf(id.device()));
+    return rank != Rank.RANK_TENTATIVE
+        && ledger != null
+        && lacksVotes(numberOf(id.device()))
+        && !(witness.isVouchedFor() && ledger.hasInherited(id.device(), host.map()))
+        && owes(peer, id);
   }
 
   /** Whether its locks still rule out their rivals: it has been there for every vote since. */

@@ -2,9 +2,12 @@ package io.fabricwise.recorder.streams.simulation;
 
 import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
+import static io.fabricwise.recorder.streams.simulation.Batches.batch;
+import static io.fabricwise.recorder.streams.simulation.Batches.record;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.model.ClusterMap;
+import io.fabricwise.wire.Batch;
 import io.fabricwise.wire.peer.PeerMessage;
 import java.util.List;
 import java.util.Set;
@@ -78,7 +81,7 @@ class MoveTest extends Story {
     beginMove();
     changes.drain(c);
     writeUntil(() -> reached(Step.COPYING, d));
-    lose(message -> message.hasPropose() || message.hasCopies(), b);
+    lose(Story::carriesEntries, b);
     changes.prompt = false;
     awaitStep(Step.SWITCHED, d);
     // The switch is agreed, but no node has heard of it.
@@ -95,6 +98,60 @@ class MoveTest extends Story {
 
     assertThat(isCertain(b)).isTrue();
     assertThat(shown(b)).hasSize((int) saved);
+  }
+
+  @Test
+  void aHandoverEndsThoughTheHolderOfTheLongestSuffixIsLostAfterItsSurvey() {
+    long next = switchUnheard();
+    assertThat(isBusy(attempt(a, entries(next, next).setClaimed(true)))).isTrue();
+    assertThat(isBusy(attempt(b, entries(next, next + 1).setClaimed(true)))).isTrue();
+    // Having restarted, the old node is no longer enough for the new one by itself.
+    c.kill();
+    lose(Story::carriesEntries, a, b, c, d);
+    changes.led = true;
+    time.runFor(2 * SECOND);
+    c.start();
+    time.runFor(2 * SECOND);
+
+    b.kill();
+    lose(_ -> false);
+
+    assertThat(time.runUntil(() -> d.log(STREAM).confirmed.length() == next, 200 * SECOND, SECOND))
+        .isTrue();
+    assertThat(shown(d)).startsWith(entry(1)).endsWith(entry(next));
+  }
+
+  @Test
+  void clonesAreDecidedWhenTheOldNodeReturnsFromBeingLost() {
+    long next = switchUnheard();
+    Batch.Builder clone = batch(DEVICE, next, record(T + next * SECOND, "clone"));
+    assertThat(isBusy(attempt(b, clone.setClaimed(true)))).isTrue();
+    for (Machine holder : List.of(a, c)) {
+      assertThat(isBusy(attempt(holder, entries(next, next + 1).setClaimed(true)))).isTrue();
+    }
+    c.kill();
+    changes.led = true;
+    lose(_ -> false);
+    time.runFor(140 * SECOND);
+    assertThat(d.node().gauges().disputed()).containsExactly(DEVICE);
+
+    c.start();
+
+    awaitStep(Step.ENDED, d);
+    settle();
+    assertThat(shown(b)).endsWith(entry(next), entry(next + 1));
+  }
+
+  /** The switch is agreed, and no node hears of it or of any entry. Returns the next free seq. */
+  private long switchUnheard() {
+    beginMove();
+    changes.drain(c);
+    writeUntil(() -> reached(Step.COPYING, d));
+    changes.prompt = false;
+    awaitStep(Step.SWITCHED, d);
+    changes.led = false;
+    lose(message -> message.hasMap() || carriesEntries(message), a, b, c, d);
+    return a.log(STREAM).entries.size() + 1;
   }
 
   @Test

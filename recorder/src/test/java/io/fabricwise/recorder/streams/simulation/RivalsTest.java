@@ -180,8 +180,4 @@ class RivalsTest extends Story {
     assertThat(shown(a)).isEmpty();
     b.start();
   }
-
-  private static boolean carriesEntries(PeerMessage message) {
-    return message.hasPropose() || message.hasCopies();
-  }
 }

@@ -13,6 +13,7 @@ import io.fabricwise.model.StreamKind;
 import io.fabricwise.wire.Batch;
 import io.fabricwise.wire.FrameReply;
 import io.fabricwise.wire.Refusal;
+import io.fabricwise.wire.peer.PeerMessage;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -109,5 +110,9 @@ abstract class Story {
         .as(() -> cluster.unsettled().orElse("all caught up"))
         .isTrue();
     cluster.checkers.checkNothingIsLost();
+  }
+
+  static boolean carriesEntries(PeerMessage message) {
+    return message.hasPropose() || message.hasCopies();
   }
 }

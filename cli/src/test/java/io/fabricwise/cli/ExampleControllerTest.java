@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.MoreFiles;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -36,7 +37,7 @@ class ExampleControllerTest {
   }
 
   @Test
-  void itsConfigFaultAndItsBugAreFound() throws Exception {
+  void itsConfigFaultAndItsBugAreFoundAndItRestatesWhatTheClusterLoses() throws Exception {
     Shell shell = new Shell(folder);
     shell.run("cluster", "up").exits(0);
     Path policy = Files.copy(Path.of("../example/policy.txt"), folder.resolve("policy.txt"));
@@ -63,6 +64,18 @@ class ExampleControllerTest {
         .containsExactly("trellis", "1.2", "spine_route");
     assertThat(shell.run("why", "0", "1", "--json").exits(0).json().get("verdict").asText())
         .isEqualTo("no_fault");
+
+    // With every disk goes every record, and the running controller says all that it knows again.
+    shell.run("cluster", "down").exits(0);
+    for (String node : shell.cluster().folder().names()) {
+      MoreFiles.deleteRecursively(shell.cluster().folder().dataDir(node));
+    }
+    shell.run("cluster", "up").exits(0);
+    await()
+        .atMost(Duration.ofSeconds(90))
+        .until(
+            () -> shell.run("why", "0", "2", "--since", "3s").out(),
+            text -> text.contains("policy.txt:13") && !text.contains("INCOMPLETE"));
   }
 
   /** IPv6 racks, no counts, no controller, a cause cited by key and an entry that cites nothing. */

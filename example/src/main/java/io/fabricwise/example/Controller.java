@@ -1,6 +1,7 @@
 package io.fabricwise.example;
 
 import static io.fabricwise.model.Checks.require;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.Device;
@@ -10,16 +11,23 @@ import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Takes the three kinds of change: a commit, a link event and a deploy. Each is recorded with its
- * source, and then the tables are recomputed. One thread may call it.
+ * source, and then the tables are recomputed. Any thread may call it.
  */
 final class Controller {
+  /** Devices find their losses at about the same time. One restated alone would cite lost ids. */
+  private static final long GATHER_SECONDS = 5;
+
   private final Fabric fabric;
   private final Ledger ledger;
+  private final Map<Device, Long> restarted = new ConcurrentHashMap<>();
   private Release release;
   private Policy policy;
 
@@ -30,24 +38,42 @@ final class Controller {
     policy = new Policy(first.policy().file(), Map.of());
 
     Collection<Device> devices = agent.devices(fabric.devices()).values();
-    fabric.describe(agent);
+    fabric.describe(ledger);
     RecordId deploy = recordVersion();
     recordLines(first);
     replan(deploy);
-    devices.forEach(Device::restated);
+    for (Device device : devices) {
+      device.restated();
+      device.onRestart(
+          incarnation -> {
+            restarted.put(device, incarnation);
+            CompletableFuture.delayedExecutor(GATHER_SECONDS, SECONDS).execute(this::restate);
+          });
+    }
+  }
+
+  /** The cluster has lost some records of these devices, and knows nothing of their tuples now. */
+  private synchronized void restate() {
+    Map<Device, Long> lost = new HashMap<>(restarted);
+    if (!lost.isEmpty()) {
+      lost.forEach(restarted::remove);
+      lost.keySet().forEach(device -> ledger.restate(device.name()));
+      replan(ledger.all(Relations.DEPLOY).get(0).id());
+      lost.forEach(Device::restated);
+    }
   }
 
   /** A revision of the policy file. */
   record Commit(Policy policy, String revision, String author) {}
 
-  void commit(Commit commit) {
+  synchronized void commit(Commit commit) {
     List<RecordId> changes = recordLines(commit);
     if (!changes.isEmpty()) {
       replan(changes.get(0));
     }
   }
 
-  void link(String leaf, String spine, boolean up) {
+  synchronized void link(String leaf, String spine, boolean up) {
     Tuple down = Planner.linkDown(fabric.leaf(leaf), fabric.spine(spine));
     boolean wasUp = ledger.find(Fabric.MONITOR, down.key()).isEmpty();
     require(up != wasUp, "that link is already %s", up ? "up" : "down");
@@ -59,7 +85,7 @@ final class Controller {
             : ledger.insert(Fabric.MONITOR, down, source));
   }
 
-  void deploy(Release next) {
+  synchronized void deploy(Release next) {
     release = next;
     replan(recordVersion());
   }

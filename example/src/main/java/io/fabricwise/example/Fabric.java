@@ -2,8 +2,6 @@ package io.fabricwise.example;
 
 import static io.fabricwise.model.Checks.require;
 
-import io.fabricwise.agent.Agent;
-import io.fabricwise.agent.Device;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Source;
@@ -44,28 +42,29 @@ record Fabric(List<String> leaves, List<String> spines) {
   }
 
   /** Records what diagnosis needs before it can trace: racks, cables, and who controls them. */
-  void describe(Agent agent) {
-    Device inventory = agent.device(Relations.INVENTORY_DEVICE);
-    fact(inventory, Relations.CONTROLLER, Map.of("device", APP), Map.of("app", APP));
-    fact(inventory, Relations.MONITOR, Map.of("device", MONITOR), Map.of());
+  void describe(Ledger ledger) {
+    String inventory = Relations.INVENTORY_DEVICE;
+    fact(ledger, inventory, Relations.CONTROLLER, Map.of("device", APP), Map.of("app", APP));
+    fact(ledger, inventory, Relations.MONITOR, Map.of("device", MONITOR), Map.of());
     for (int rack = 0; rack < leaves.size(); rack++) {
       String leaf = leaves.get(rack);
       Prefix prefix = Prefix.parse("10.0." + rack + ".0/24");
       fact(
+          ledger,
           inventory,
           Relations.RACK,
           Map.of("rack", rack, "prefix", prefix),
           Map.of("switch", leaf));
-      fact(agent.device(leaf), Relations.ATTACHED, Map.of("prefix", prefix), Map.of());
+      fact(ledger, leaf, Relations.ATTACHED, Map.of("prefix", prefix), Map.of());
       for (String spine : spines) {
-        fact(agent.device(leaf), Relations.LINK, Map.of("peer", spine), Map.of());
-        fact(agent.device(spine), Relations.LINK, Map.of("peer", leaf), Map.of());
+        fact(ledger, leaf, Relations.LINK, Map.of("peer", spine), Map.of());
+        fact(ledger, spine, Relations.LINK, Map.of("peer", leaf), Map.of());
       }
     }
   }
 
   private static void fact(
-      Device device, String relation, Map<String, ?> key, Map<String, ?> value) {
-    device.insert(Tuple.of(relation, key, value), Source.INVENTORY);
+      Ledger ledger, String device, String relation, Map<String, ?> key, Map<String, ?> value) {
+    ledger.insert(device, Tuple.of(relation, key, value), Source.INVENTORY);
   }
 }

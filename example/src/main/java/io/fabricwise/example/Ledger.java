@@ -36,6 +36,7 @@ final class Ledger {
 
   private final Agent agent;
   private final Map<Place, Fact> base = new LinkedHashMap<>();
+  private final Map<Place, Source> sources = new HashMap<>();
   private Map<Place, Fact> derived = new LinkedHashMap<>();
 
   /** Since the last recomputation: the records made, and the one that ended each older record. */
@@ -50,6 +51,7 @@ final class Ledger {
   RecordId insert(String device, Tuple tuple, Source source) {
     RecordId id = agent.device(device).insert(tuple, source);
     fresh.add(id);
+    sources.put(new Place(device, tuple.key()), source);
     Fact old = base.put(new Place(device, tuple.key()), new Fact(tuple, id, "", List.of()));
     if (old != null) {
       endedBy.put(old.id(), id);
@@ -59,8 +61,22 @@ final class Ledger {
 
   RecordId delete(String device, Tuple tuple, Source source) {
     RecordId id = agent.device(device).delete(tuple, source);
+    sources.remove(new Place(device, tuple.key()));
     endedBy.put(Objects.requireNonNull(base.remove(new Place(device, tuple.key()))).id(), id);
     return id;
+  }
+
+  /**
+   * Records a device's base tuples again. The next recomputation does so with all derived ones,
+   * since any may cite a record that the device has lost.
+   */
+  void restate(String device) {
+    for (Map.Entry<Place, Fact> held : List.copyOf(base.entrySet())) {
+      if (held.getKey().device().equals(device)) {
+        insert(device, held.getValue().tuple(), Objects.requireNonNull(sources.get(held.getKey())));
+      }
+    }
+    derived.clear();
   }
 
   Optional<Fact> find(String device, Tuple.Key key) {

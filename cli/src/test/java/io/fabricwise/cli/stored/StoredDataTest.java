@@ -1,0 +1,215 @@
+package io.fabricwise.cli.stored;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.io.MoreFiles;
+import io.fabricwise.agent.Agent;
+import io.fabricwise.agent.AgentOptions;
+import io.fabricwise.client.ClusterFolder;
+import io.fabricwise.client.LocalCluster;
+import io.fabricwise.client.Members;
+import io.fabricwise.client.Questions;
+import io.fabricwise.client.access.Authority;
+import io.fabricwise.client.access.Credential;
+import io.fabricwise.client.access.Grant;
+import io.fabricwise.client.access.Role;
+import io.fabricwise.diagnosis.Evidence;
+import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.ClusterMap;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.codec.Json;
+import io.fabricwise.recorder.backup.Restore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * What each release stored must open in this one. If this fails, mend the code: a released fixture
+ * is never written again.
+ */
+@Timeout(300)
+@ParameterizedClass
+@MethodSource("releases")
+class StoredDataTest {
+  @Parameter Path zip;
+  @TempDir Path folder;
+  private Fixture fixture;
+  private LocalCluster running;
+
+  static List<Path> releases() throws IOException {
+    return MoreFiles.listFiles(Fixture.KEPT);
+  }
+
+  @BeforeEach
+  void unpack() throws IOException {
+    fixture = Fixture.unpack(zip, folder.resolve("fixture"));
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    if (running != null) {
+      running.down();
+    }
+  }
+
+  @Test
+  void itsNodesAnswerAsTheyDidAndGoOnWorking() throws Exception {
+    ClusterFolder cluster = withNewPortsAndKeys(ClusterFolder.read(fixture.cluster()));
+    start(cluster);
+
+    for (ClusterFolder.Node node : cluster.nodes()) {
+      assertReadings(Questions.to(cluster).only(node));
+    }
+    Questions anyNode = Questions.to(cluster);
+    assertThat(anyNode.post("revocations", "{\"serials\": []}".getBytes(UTF_8)).join())
+        .asString(UTF_8)
+        .contains("5e71a1");
+    try (Agent agent = Agent.connect(cluster, new AgentOptions().spool(fixture.spool(), 1 << 20))) {
+      await().atMost(Duration.ofSeconds(60)).until(() -> agent.stats().spoolBytes() == 0);
+    }
+    assertThat(anyNode.explain(Fixture.SPOOLED + "/1/" + Fixture.SPOOLED_RECORDS).join().vertices())
+        .hasSize(1);
+    new Members(cluster, _ -> {}).add(cluster.map().members().getLast().inZone("west"));
+    for (String node : cluster.names()) {
+      // A node that cannot read its store or its Ratis log would start without it.
+      assertThat(cluster.dataDir(node).resolve("keeper").resolve(node)).exists();
+      assertThat(cluster.logFile(node)).content(UTF_8).doesNotContain("ERROR");
+    }
+  }
+
+  @Test
+  void itsBackupRestores() throws Exception {
+    ClusterFolder cluster = LocalCluster.create(folder.resolve("restored"), 1);
+
+    new Restore(fixture.backup(), (_, _) -> {}).into(cluster, cluster.names());
+
+    start(cluster);
+    assertReadings(Questions.to(cluster));
+  }
+
+  @Test
+  void itsEvidenceAndItsCertificatesAreRead() throws IOException {
+    JsonNode answer =
+        Json.MAPPER.valueToTree(Evidence.repeat(Files.readAllBytes(fixture.evidence())).answer());
+
+    assertThat(answer.get("complete").asBoolean()).isTrue();
+    assertThat(answer.get("causes").findValuesAsText("file")).containsExactly("acl.conf");
+    assertThat(answer.get("causes").findValuesAsText("line")).containsExactly("12");
+    assertThat(withNewPortsAndKeys(ClusterFolder.read(fixture.cluster())).authority().issued())
+        .extracting(Authority.Issued::grant)
+        .filteredOn(new Grant("recorder-0", Role.NODE, List.of())::equals)
+        .hasSize(2);
+  }
+
+  @Test
+  void itHoldsNoKey() throws IOException {
+    try (Stream<Path> files = Files.walk(fixture.folder())) {
+      assertThat(files.filter(Files::isRegularFile))
+          .allSatisfy(
+              file ->
+                  assertThat(Files.readAllBytes(file)).asString().doesNotContain("PRIVATE KEY"));
+    }
+  }
+
+  @Test
+  void aLaterFormatOfEachIsRefused() throws Exception {
+    ClusterFolder cluster = withNewPortsAndKeys(ClusterFolder.read(fixture.cluster()));
+
+    Files.writeString(cluster.dataDir("recorder-0").resolve("FORMAT"), "fabricwise store 99\n");
+    running = Fixture.processes(cluster, 0);
+    running.start("recorder-0");
+    assertThatThrownBy(() -> running.awaitServing("recorder-0"))
+        .hasMessageContaining("has format 'fabricwise store 99'");
+
+    Files.writeString(fixture.spool().resolve("000000000009.spool99"), "later");
+    assertThatThrownBy(
+            () -> Agent.connect(cluster, new AgentOptions().spool(fixture.spool(), 1 << 20)))
+        .hasMessageContaining("spool99 has another format");
+
+    assertLaterIsRefused(
+        fixture.evidence(),
+        "evidence_format",
+        () -> Evidence.repeat(Files.readAllBytes(fixture.evidence())));
+    assertLaterIsRefused(
+        fixture.backup().resolve("backup.json"),
+        "format",
+        () -> new Restore(fixture.backup(), (_, _) -> {}));
+    assertLaterIsRefused(
+        cluster.path().resolve("map.json"), "format", () -> ClusterFolder.read(cluster.path()));
+    assertLaterIsRefused(cluster.file(), "version", () -> ClusterFolder.read(cluster.path()));
+  }
+
+  private static void assertLaterIsRefused(Path file, String field, ThrowingCallable open)
+      throws IOException {
+    ObjectNode later = (ObjectNode) Json.tree(Files.readAllBytes(file));
+    Files.writeString(file, Json.write(later.put(field, 99).put("novelty", true)));
+    assertThatThrownBy(open)
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("has format '99'");
+  }
+
+  /** Ten years on, to show that the fixture does not expire. */
+  private void start(ClusterFolder cluster) throws Exception {
+    running = Fixture.processes(cluster, 3_650 * Times.DAY);
+    running.up();
+  }
+
+  private static ClusterFolder withNewPortsAndKeys(ClusterFolder old) throws IOException {
+    List<ClusterMap.Member> members = new ArrayList<>();
+    for (ClusterMap.Member member : old.map().members()) {
+      members.add(LocalCluster.another(member.name(), members).inZone(member.zone()));
+    }
+    ClusterFolder cluster = old.remember(old.map().next(members, old.map().shards()));
+    Authority authority = Authority.create(cluster.path().resolve("authority"), old.id(), null);
+    Files.writeString(cluster.trustFile(), Credential.pem(authority.certificate()));
+    authority
+        .issue(new Grant("admin", Role.ADMIN, List.of()), null, Authority.DEFAULT_LIFE)
+        .write(cluster.credential());
+    for (ClusterMap.Member member : members) {
+      cluster.issueTo(member);
+    }
+    return cluster;
+  }
+
+  private void assertReadings(Questions node) throws IOException {
+    assertThat(fixture.readings())
+        .isNotEmpty()
+        .allSatisfy(
+            reading ->
+                assertHolds(
+                    reading.path() + reading.parameters(), reading.ask(node), reading.expected()));
+  }
+
+  /** A reply may have gained fields. */
+  private static void assertHolds(String where, JsonNode reply, JsonNode expected) {
+    if (expected.isObject()) {
+      expected.forEachEntry(
+          (name, value) -> assertHolds(where + "/" + name, reply.path(name), value));
+    } else if (expected.isArray()) {
+      assertThat(reply).as(where).hasSameSizeAs(expected);
+      for (int i = 0; i < expected.size(); i++) {
+        assertHolds(where + "/" + i, reply.get(i), expected.get(i));
+      }
+    } else {
+      assertThat(reply.toString()).as(where).isEqualTo(expected.toString());
+    }
+  }
+}

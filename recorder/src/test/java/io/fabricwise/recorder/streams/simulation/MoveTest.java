@@ -151,7 +151,7 @@ class MoveTest extends Story {
     awaitStep(Step.SWITCHED, d);
     changes.led = false;
     lose(message -> message.hasMap() || carriesEntries(message), a, b, c, d);
-    return a.log(STREAM).entries.size() + 1;
+    return a.log(STREAM).entries.size() + 1L;
   }
 
   @Test

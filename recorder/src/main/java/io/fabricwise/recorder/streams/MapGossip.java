@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.streams;
 
+import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 
 import com.google.protobuf.ByteString;
@@ -8,6 +9,8 @@ import io.fabricwise.model.codec.Json;
 import io.fabricwise.recorder.streams.Network.Link;
 import io.fabricwise.wire.peer.PeerMessage;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +24,13 @@ final class MapGossip {
 
   private static final long OFFER_INTERVAL = 2 * SECOND;
 
+  /** A peer that is behind is most often saving the new map, and all the others see it too. */
+  private static final long GRACE = 250 * MILLISECOND;
+
+  /** The old map that a peer was last seen with, and when it is to be sent the new one. */
+  private record Behind(long version, long offerAt) {}
+
+  private final Map<String, Behind> behind = new HashMap<>();
   private final Host host;
   private final Consumer<ClusterMap> adopt;
   private ClusterMap newest;
@@ -46,7 +56,8 @@ final class MapGossip {
   void tick(Peers peers) {
     if (host.now() >= nextOfferAt) {
       nextOfferAt = host.now() + OFFER_INTERVAL;
-      host.peers().stream().filter(peer -> !peers.isUp(peer)).forEach(peer -> onVersion(peer, 1));
+      host.peers().stream().filter(peer -> !peers.isUp(peer)).forEach(this::offer);
+      behind.keySet().retainAll(host.peers());
     }
   }
 
@@ -56,7 +67,19 @@ final class MapGossip {
 
   /** A peer has said which map it acts on. */
   void onVersion(String peer, long version) {
-    if (version < host.map().version()) {
+    Behind known = behind.get(peer);
+    if (version >= host.map().version()) {
+      behind.remove(peer);
+    } else if (known == null || known.version() != version) {
+      behind.put(peer, new Behind(version, host.now() + GRACE));
+    } else if (host.now() >= known.offerAt()) {
+      behind.put(peer, new Behind(version, host.now() + OFFER_INTERVAL));
+      offer(peer);
+    }
+  }
+
+  private void offer(String peer) {
+    if (host.map().version() > 1) {
       host.network().send(peer, Link.STATE, message(host.known().json()));
     }
   }

@@ -166,6 +166,24 @@ class LargeClusterTest {
         .isBetween(380L, 388L);
   }
 
+  @Test
+  void aNewMapIsSentToEachNodeOnce() {
+    start(NODES);
+    AtomicInteger maps = new AtomicInteger();
+    cluster.network.filter =
+        (_, _, message) -> {
+          maps.addAndGet(message.hasMap() ? 1 : 0);
+          return message;
+        };
+    cluster.network.latency = 50 * MILLISECOND;
+
+    cluster.changes.drain(cluster.machines.get(12));
+    time.runFor(SECOND);
+
+    assertThat(cluster.allCaughtUp()).isTrue();
+    assertThat(maps).hasValue(NODES - 1);
+  }
+
   private void start(int nodes) {
     cluster = new SimulatedCluster(time, SimulatedCluster.mapOf(nodes));
     cluster.machines.forEach(machine -> time.after(time.between(0, SECOND / 10), machine::start));

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.base.Throwables;
 import io.fabricwise.cli.text.AnswerText;
 import io.fabricwise.diagnosis.Diagnoser;
 import io.fabricwise.diagnosis.Evidence;
@@ -39,10 +38,9 @@ import io.fabricwise.recorder.store.block.CommonSkeletons;
 import io.fabricwise.recorder.store.block.StateBlock;
 import io.fabricwise.recorder.store.block.StateBlockWriter;
 import io.fabricwise.rules.lang.Program;
+import io.fabricwise.simulator.control.config.ConfigSyntax;
 import io.fabricwise.simulator.scenario.ScenarioReader;
 import java.io.IOException;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -173,8 +171,7 @@ class FuzzTest extends FuzzSuite {
   }
 
   private static void configLine(byte[] input) {
-    call(
-        "io.fabricwise.simulator.control.ConfigSyntax", "parse", "acl", "acl.conf", 1, text(input));
+    ConfigSyntax.parse("acl", "acl.conf", 1, text(input));
   }
 
   private static List<byte[]> configLineSeeds() {
@@ -264,21 +261,6 @@ class FuzzTest extends FuzzSuite {
     crc.update(block, 0, 2);
     crc.update(block, 6, block.length - 6);
     return ByteBuffer.wrap(block).putInt(2, (int) crc.getValue()).array();
-  }
-
-  private static void call(String type, String name, Object... arguments) {
-    try {
-      Method method =
-          Arrays.stream(Class.forName(type).getDeclaredMethods())
-              .filter(each -> each.getName().equals(name))
-              .findFirst()
-              .orElseThrow();
-      method.setAccessible(true);
-      method.invoke(null, arguments);
-    } catch (ReflectiveOperationException e) {
-      Throwables.throwIfUnchecked(e instanceof InvocationTargetException ? e.getCause() : e);
-      throw new LinkageError(name, e);
-    }
   }
 
   private static byte[] bytes(String text) {

@@ -10,6 +10,7 @@ import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Explanation;
 import io.fabricwise.model.api.QuestionParameters;
+import io.fabricwise.recorder.api.drill.Drill;
 import io.fabricwise.recorder.query.ClusterHistory;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;

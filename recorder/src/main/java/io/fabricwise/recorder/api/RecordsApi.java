@@ -9,6 +9,8 @@ import io.fabricwise.client.access.Grant;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.api.ExportPage;
 import io.fabricwise.model.api.Recorded;
+import io.fabricwise.recorder.api.bulk.Exporter;
+import io.fabricwise.recorder.api.bulk.RecordLoader;
 import io.fabricwise.recorder.query.ClusterHistory;
 import io.fabricwise.recorder.streams.Streams;
 import java.io.Flushable;

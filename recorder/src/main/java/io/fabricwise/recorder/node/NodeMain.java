@@ -5,6 +5,7 @@ import static io.fabricwise.model.Checks.require;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.recorder.backup.Restore;
+import io.fabricwise.recorder.rehearsal.RehearsalClocks;
 import io.fabricwise.recorder.store.StoreOptions;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.agent.Agent;
 import io.fabricwise.model.packet.NumberedName;
-import io.fabricwise.simulator.control.DeviceLog;
-import io.fabricwise.simulator.control.Network;
-import io.fabricwise.simulator.control.SwitchTables;
+import io.fabricwise.simulator.control.devices.DeviceLog;
+import io.fabricwise.simulator.control.devices.Network;
+import io.fabricwise.simulator.control.devices.SwitchTables;
 import io.fabricwise.simulator.fabric.Fabric;
 import io.fabricwise.simulator.fabric.Layout;
 import io.fabricwise.simulator.hosts.Hosts;

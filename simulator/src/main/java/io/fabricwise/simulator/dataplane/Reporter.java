@@ -5,7 +5,7 @@ import io.fabricwise.agent.Device;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
-import io.fabricwise.simulator.control.DeviceLog;
+import io.fabricwise.simulator.control.devices.DeviceLog;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -15,7 +15,7 @@ import io.fabricwise.rules.forwarding.HeaderSpace;
 import io.fabricwise.rules.forwarding.Pipeline;
 import io.fabricwise.rules.forwarding.Ports;
 import io.fabricwise.rules.forwarding.Tables;
-import io.fabricwise.simulator.control.SwitchTables;
+import io.fabricwise.simulator.control.devices.SwitchTables;
 import io.fabricwise.simulator.fabric.Addresses;
 import io.fabricwise.simulator.fabric.Fabric;
 import java.util.List;

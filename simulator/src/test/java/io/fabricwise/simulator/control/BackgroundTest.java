@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.fabricwise.model.Source;
+import io.fabricwise.simulator.control.config.Schema;
 import io.fabricwise.simulator.scenario.Names;
 import java.util.List;
 import java.util.function.Predicate;

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.simulator.control.config.Schema;
 import io.fabricwise.simulator.fabric.Addresses;
 import io.fabricwise.simulator.scenario.ScenarioException;
 import java.util.List;

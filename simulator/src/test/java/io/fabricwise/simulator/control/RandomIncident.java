@@ -3,6 +3,7 @@ package io.fabricwise.simulator.control;
 import com.google.errorprone.annotations.FormatMethod;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.Relations;
+import io.fabricwise.simulator.control.config.Schema;
 import io.fabricwise.simulator.fabric.Addresses;
 import io.fabricwise.simulator.fabric.Fabric;
 import java.util.ArrayList;

@@ -7,6 +7,8 @@ import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.simulator.control.devices.Network;
+import io.fabricwise.simulator.control.devices.SwitchTables;
 import io.fabricwise.simulator.fabric.Addresses;
 import io.fabricwise.simulator.fabric.Fabric;
 import io.fabricwise.simulator.scenario.Scenario;

@@ -2,6 +2,7 @@ package io.fabricwise.simulator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fabricwise.simulator.control.config.Schema;
 import io.fabricwise.simulator.fabric.Addresses;
 import io.fabricwise.simulator.fabric.Fabric;
 import io.fabricwise.simulator.scenario.Change;

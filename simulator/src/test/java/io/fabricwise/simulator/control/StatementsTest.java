@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.Source;
+import io.fabricwise.simulator.control.config.Schema;
 import io.fabricwise.simulator.fabric.Addresses;
 import java.util.List;
 import java.util.Set;

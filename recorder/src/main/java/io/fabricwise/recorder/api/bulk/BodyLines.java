@@ -1,0 +1,82 @@
+package io.fabricwise.recorder.api.bulk;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.fabricwise.client.access.Grant;
+import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.codec.Json;
+import io.fabricwise.model.codec.RecordCodec;
+import io.fabricwise.model.codec.RecordJson;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Parses a body of JSON Lines. That is most of a load's work, so a few threads share it. */
+final class BodyLines {
+  private static final int SLICE_BYTES = 128 << 10;
+  private static final int SLICES_AT_ONCE = 4;
+
+  sealed interface Line {
+    record Blank() implements Line {}
+
+    record Entry(StateRecord record, byte[] bytes) implements Line {}
+
+    record Mark(RecordJson.Progress progress) implements Line {}
+
+    record Bad(String reason) implements Line {}
+  }
+
+  private BodyLines() {}
+
+  /** In order, and only a few slices ahead of the reader, who must stop at the first bad line. */
+  static Stream<Line> of(byte[] body, Grant grant) {
+    return IntStream.iterate(0, start -> start < body.length, start -> sliceEnd(body, start) + 1)
+        .boxed()
+        .gather(Gatherers.mapConcurrent(SLICES_AT_ONCE, start -> slice(body, start, grant)))
+        .flatMap(List::stream);
+  }
+
+  private static int sliceEnd(byte[] body, int start) {
+    return lineEnd(body, Math.min(start + SLICE_BYTES, body.length - 1));
+  }
+
+  private static int lineEnd(byte[] body, int from) {
+    int end = from;
+    while (end < body.length && body[end] != '\n') {
+      end++;
+    }
+    return end;
+  }
+
+  private static List<Line> slice(byte[] body, int from, Grant grant) {
+    List<Line> lines = new ArrayList<>();
+    for (int start = from, last = sliceEnd(body, from), end; start <= last; start = end + 1) {
+      end = lineEnd(body, start);
+      lines.add(parse(Arrays.copyOfRange(body, start, end), grant));
+      if (lines.getLast() instanceof Line.Bad) {
+        break;
+      }
+    }
+    return lines;
+  }
+
+  private static Line parse(byte[] line, Grant grant) {
+    try {
+      JsonNode json = Json.tree(line);
+      if (json.isMissingNode()) {
+        return new Line.Blank();
+      } else if (json.hasNonNull("device") && !grant.mayWrite(json.get("device").asText())) {
+        return new Line.Bad("the credential '" + grant.name() + "' may not write this device");
+      } else if (RecordJson.isProgress(json)) {
+        return new Line.Mark(RecordJson.progress(json));
+      }
+      StateRecord record = RecordJson.record(json);
+      return new Line.Entry(record, RecordCodec.encode(record));
+    } catch (BadInputException e) {
+      return new Line.Bad(String.valueOf(e.getMessage()));
+    }
+  }
+}

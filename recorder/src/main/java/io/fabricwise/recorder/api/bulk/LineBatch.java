@@ -1,0 +1,94 @@
+package io.fabricwise.recorder.api.bulk;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.StreamId;
+import io.fabricwise.wire.Batch;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Consecutive JSON lines of one stream, on their way to becoming a batch. */
+final class LineBatch {
+  private final StreamId stream;
+  private final long firstSeq;
+  private final List<ByteString> entries = new ArrayList<>();
+  private final List<Long> entryLines = new ArrayList<>();
+  private final List<Mark> marks = new ArrayList<>();
+  private long firstTime;
+
+  private record Mark(long line, long time) {}
+
+  LineBatch(StreamId stream, long firstSeq) {
+    this.stream = stream;
+    this.firstSeq = firstSeq;
+  }
+
+  StreamId stream() {
+    return stream;
+  }
+
+  long nextSeq() {
+    return firstSeq + entries.size();
+  }
+
+  int lines() {
+    return entries.size() + marks.size();
+  }
+
+  /** Whether the record can share this batch. If not, the recorder judges it in one of its own. */
+  boolean takes(StateRecord record) {
+    return record.id().seq() == nextSeq() && record.time() > completeThrough();
+  }
+
+  void add(long line, long time, byte[] entry) {
+    firstTime = lines() == 0 ? time : firstTime;
+    entries.add(UnsafeByteOperations.unsafeWrap(entry));
+    entryLines.add(line);
+  }
+
+  void mark(long line, long time) {
+    firstTime = lines() == 0 ? time : firstTime;
+    marks.add(new Mark(line, Math.max(time, completeThrough())));
+  }
+
+  private long completeThrough() {
+    return marks.isEmpty() ? 0 : marks.getLast().time();
+  }
+
+  long firstLine() {
+    return Math.min(
+        entryLines.isEmpty() ? Long.MAX_VALUE : entryLines.getFirst(),
+        marks.isEmpty() ? Long.MAX_VALUE : marks.getFirst().line());
+  }
+
+  /** The line of an entry, or of the mark if the seq is past the last entry. */
+  long lineOf(long seq) {
+    if (seq >= nextSeq() && !marks.isEmpty()) {
+      return marks.getLast().line();
+    }
+    return seq >= firstSeq && seq < nextSeq()
+        ? entryLines.get((int) (seq - firstSeq))
+        : firstLine();
+  }
+
+  void dropFrom(long line) {
+    while (!entryLines.isEmpty() && entryLines.getLast() >= line) {
+      entryLines.removeLast();
+      entries.removeLast();
+    }
+    marks.removeIf(mark -> mark.line() >= line);
+  }
+
+  /** Only a stream that opens with a progress line needs to be told when it began. */
+  Batch toBatch(boolean streamIsNew) {
+    return Batch.newBuilder()
+        .setDevice(stream.device())
+        .setIncarnation(stream.incarnation())
+        .setFirstSeq(firstSeq)
+        .addAllEntries(entries)
+        .setCompleteThrough(completeThrough())
+        .setBegan(streamIsNew ? firstTime : 0)
+        .build();
+  }
+}

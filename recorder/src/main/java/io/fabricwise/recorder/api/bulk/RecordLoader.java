@@ -1,0 +1,183 @@
+package io.fabricwise.recorder.api.bulk;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fabricwise.client.access.Grant;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.StreamId;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.api.Recorded;
+import io.fabricwise.model.codec.RecordCodec;
+import io.fabricwise.model.codec.RecordJson;
+import io.fabricwise.model.history.Coverage;
+import io.fabricwise.recorder.api.bulk.BodyLines.Line;
+import io.fabricwise.recorder.query.ClusterHistory;
+import io.fabricwise.recorder.streams.Streams;
+import io.fabricwise.wire.Frame;
+import io.fabricwise.wire.FrameReply;
+import io.fabricwise.wire.Refusal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records one request's JSON Lines. Every line before the first refused one is saved, and no later
+ * line of its stream is. Later lines of other devices may have travelled with it, and are counted.
+ */
+public final class RecordLoader {
+  private static final int FRAME_BYTES = 2 << 20;
+
+  private final Streams streams;
+  private final ClusterHistory history;
+  private final Map<String, LineBatch> byDevice = new LinkedHashMap<>();
+  private final Map<StreamId, Long> nextSeqs = new HashMap<>();
+  private final Set<StreamId> openedByProgress = new HashSet<>();
+  private long lines;
+  private int bytes;
+  private long acknowledged;
+  private Recorded.@Nullable Refusal refusal;
+
+  private RecordLoader(Streams streams, ClusterHistory history) {
+    this.streams = streams;
+    this.history = history;
+  }
+
+  public static Recorded load(Streams streams, ClusterHistory history, Grant grant, byte[] body) {
+    RecordLoader loader = new RecordLoader(streams, history);
+    var _ = BodyLines.of(body, grant).allMatch(loader::add);
+    loader.flush();
+    return new Recorded(loader.acknowledged, loader.refusal);
+  }
+
+  /** Says whether to go on. */
+  private boolean add(Line line) {
+    long number = ++lines;
+    switch (line) {
+      case Line.Blank _ -> {}
+      case Line.Bad(String reason) -> refuse(number, reason, true);
+      case Line.Entry(StateRecord record, byte[] entry) -> {
+        LineBatch batch =
+            batch(record.id().stream(), record.id().seq(), open -> open.takes(record));
+        batch.add(number, record.time(), entry);
+        nextSeqs.put(batch.stream(), batch.nextSeq());
+        bytes += entry.length + record.device().length();
+      }
+      case Line.Mark(RecordJson.Progress progress) -> {
+        StreamId stream = new StreamId(progress.device(), progress.incarnation(), StreamKind.STATE);
+        if (nextSeqs.containsKey(stream) || findEnd(stream)) {
+          batch(stream, requireNonNull(nextSeqs.get(stream)), _ -> true)
+              .mark(number, progress.time());
+        } else {
+          refuse(
+              number,
+              "too few replicas answer to tell which records this progress line follows",
+              false);
+        }
+      }
+    }
+    return refusal == null;
+  }
+
+  /** A progress line with no record before it in this request follows whatever is recorded. */
+  private boolean findEnd(StreamId stream) {
+    ClusterHistory.Extent extent = history.extent(stream.device());
+    Optional<Coverage.Life> life =
+        extent.coverage().lives().stream()
+            .filter(each -> each.incarnation() == stream.incarnation())
+            .findFirst();
+    if (life.isEmpty()) {
+      openedByProgress.add(stream);
+    }
+    nextSeqs.put(stream, life.map(Coverage.Life::lastSeq).orElse(0L) + 1);
+    return extent.certain();
+  }
+
+  private LineBatch batch(StreamId stream, long firstSeq, Predicate<LineBatch> fits) {
+    LineBatch open = byDevice.get(stream.device());
+    if (bytes >= FRAME_BYTES
+        || (open != null && !(open.stream().equals(stream) && fits.test(open)))) {
+      flush();
+    }
+    return byDevice.computeIfAbsent(stream.device(), _ -> new LineBatch(stream, firstSeq));
+  }
+
+  private void flush() {
+    List<LineBatch> batches = List.copyOf(byDevice.values());
+    byDevice.clear();
+    bytes = 0;
+    while (!batches.isEmpty()) {
+      if (refusal != null) {
+        long line = refusal.line();
+        batches.forEach(batch -> batch.dropFrom(line));
+      }
+      batches = send(batches.stream().filter(batch -> batch.lines() > 0).toList());
+    }
+  }
+
+  /**
+   * Returns the refused batches. A batch is refused whole, so its good lines must be sent again.
+   */
+  private List<LineBatch> send(List<LineBatch> batches) {
+    if (batches.isEmpty()) {
+      return batches;
+    }
+    Frame.Builder frame = Frame.newBuilder().setVersion(RecordCodec.VERSION);
+    batches.forEach(
+        batch -> frame.addBatches(batch.toBatch(openedByProgress.contains(batch.stream()))));
+    FrameReply reply = append(frame.build());
+    acknowledged += batches.stream().mapToLong(LineBatch::lines).sum();
+    List<LineBatch> refused = new ArrayList<>();
+    for (Refusal why : reply.getRefusalsList()) {
+      LineBatch batch = batches.get(why.getBatch());
+      acknowledged -= batch.lines();
+      refused.add(batch);
+      switch (why.getWhy()) {
+        case WHY_INVALID -> refuse(batch.lineOf(why.getNextSeq()), why.getMessage(), true);
+        case WHY_HOLE ->
+            refuse(
+                batch.firstLine(),
+                "seq has a hole: the next record of "
+                    + batch.stream().device()
+                    + "/"
+                    + batch.stream().incarnation()
+                    + " must be seq "
+                    + why.getNextSeq(),
+                true);
+        case WHY_SUPERSEDED ->
+            refuse(
+                batch.firstLine(),
+                "a later incarnation of " + batch.stream().device() + " has begun",
+                true);
+        case WHY_BUSY, UNRECOGNIZED -> refuse(batch.firstLine(), why.getMessage(), false);
+      }
+    }
+    return refused;
+  }
+
+  /** Not with {@code join}: a node that is stopping never replies, and interrupts instead. */
+  private FrameReply append(Frame frame) {
+    try {
+      return streams.append(frame).get();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CancellationException("the node is stopping");
+    } catch (ExecutionException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private void refuse(long line, String reason, boolean bad) {
+    if (refusal == null || line < refusal.line()) {
+      refusal = new Recorded.Refusal(line, reason, bad);
+    }
+  }
+}

@@ -1,0 +1,8 @@
+/**
+ * Practice questions after a start. They record nothing, and no real question can see what they
+ * pretend.
+ */
+@NullMarked
+package io.fabricwise.recorder.api.drill;
+
+import org.jspecify.annotations.NullMarked;

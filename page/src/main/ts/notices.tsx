@@ -26,9 +26,8 @@ export function Shown<T>(props: { loaded: Loaded<T>; children: (reply: T) => Com
 }
 
 export function Limits({ of: { missing, lagging = [] }, what }: { of: Limited; what: string }) {
-  const behind = lagging.map(({ device, complete_through: through }) =>
-    through ? `${device} (complete through ${time(through)})` : device,
-  );
+  const behind = lagging.map((each) => each.device);
+  const [through] = lagging.map((each) => each.complete_through ?? "").sort();
   return (
     <>
       {missing.length > 0 && (
@@ -52,6 +51,7 @@ export function Limits({ of: { missing, lagging = [] }, what }: { of: Limited; w
       {behind.length > 0 && (
         <p class="notice">
           <strong>Lagging:</strong> {list(behind)}
+          {through && ` (complete through ${time(through)})`}
         </p>
       )}
     </>

@@ -50,8 +50,12 @@ export const list = (names: string[], most = 6) =>
     ? names.join(", ")
     : `${names.slice(0, most - 1).join(", ")} and ${count(names.length - most + 1)} more`;
 
+/** Only traffic can say how much a port carries. */
+const unweighed = ({ evidence, share: part, headers }: Loss) =>
+  evidence === "predicted" && part < 1 && headers.some((each) => each.includes("port"));
+
 export const lost = (loss: Loss) =>
-  `${share(loss.share)} of the packets ${outcomes[loss.symptom]}${loss.at.length ? ` at ${list(loss.at)}` : ""}`;
+  `${unweighed(loss) ? "some" : share(loss.share)} of the packets ${outcomes[loss.symptom]}${loss.at.length ? ` at ${list(loss.at)}` : ""}`;
 
 export function lasted({ began, ended }: Loss): string {
   const from = began ? `from ${time(began)}` : "from before the oldest record";

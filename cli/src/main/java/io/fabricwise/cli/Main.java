@@ -11,6 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IParameterExceptionHandler;
 import picocli.CommandLine.IVersionProvider;
 
 /** The entry point of the {@code fabricwise} command. */
@@ -56,9 +57,17 @@ public final class Main {
   }
 
   static int run(String... args) {
-    return parser(args.length == 0 ? "" : args[0])
+    boolean json = List.of(args).contains("--json");
+    CommandLine parser = parser(args.length == 0 ? "" : args[0]);
+    IParameterExceptionHandler showUsage = parser.getParameterExceptionHandler();
+    return parser
         .setExpandAtFiles(false)
-        .setExecutionExceptionHandler((error, _, _) -> report(error))
+        .setParameterExceptionHandler(
+            (error, words) -> {
+              Output.problem(error.getMessage(), json);
+              return showUsage.handleParseException(error, words);
+            })
+        .setExecutionExceptionHandler((error, _, _) -> report(error, json))
         .execute(args.length == 0 ? new String[] {"--help"} : args);
   }
 
@@ -76,21 +85,25 @@ public final class Main {
     return parser;
   }
 
-  private static int report(Exception error) throws Exception {
+  private static int report(Exception error, boolean json) throws Exception {
     return switch (error) {
-      case BadInputException bad -> fail(bad.getMessage(), Output.BAD_INPUT);
+      case BadInputException bad -> fail(bad.getMessage(), Output.BAD_INPUT, json);
       case NoSuchFileException missing ->
-          fail(missing.getFile() + ": no such file", Output.BAD_INPUT);
+          fail(missing.getFile() + ": no such file", Output.BAD_INPUT, json);
       case AccessDeniedException denied ->
-          fail(denied.getFile() + ": permission denied", Output.FAILED);
-      case IOException failure -> fail(failure.getMessage(), Output.FAILED);
-      case UncheckedIOException wrapper -> report(requireNonNull(wrapper.getCause()));
-      default -> throw error;
+          fail(denied.getFile() + ": permission denied", Output.FAILED, json);
+      case IOException failure -> fail(failure.getMessage(), Output.FAILED, json);
+      case UncheckedIOException wrapper -> report(requireNonNull(wrapper.getCause()), json);
+      default -> {
+        Output.problem(error.toString(), json);
+        throw error;
+      }
     };
   }
 
-  private static int fail(@Nullable String message, int exitCode) {
+  private static int fail(@Nullable String message, int exitCode, boolean json) throws IOException {
     Output.note("fabricwise: " + message);
+    Output.problem(message, json);
     return exitCode;
   }
 

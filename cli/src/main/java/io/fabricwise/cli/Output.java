@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.fabricwise.cli.text.AnswerText;
 import io.fabricwise.cli.text.Terminal;
 import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.api.Problem;
 import io.fabricwise.model.codec.Json;
 import java.io.BufferedWriter;
 import java.io.FileDescriptor;
@@ -14,6 +15,7 @@ import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Standard output: text for people, or with {@code --json} one JSON document and nothing else. */
@@ -22,6 +24,8 @@ final class Output {
   static final int FAILED = 1;
   static final int BAD_INPUT = 2;
   static final int INCOMPLETE = 3;
+
+  private static volatile boolean begun;
 
   @Option(names = "--json", description = "Print one JSON document.")
   boolean json;
@@ -35,12 +39,20 @@ final class Output {
     return exitCode(answer.complete());
   }
 
+  /** With {@code --json}, a command that fails before it has a document prints this one. */
+  static void problem(@Nullable String message, boolean json) throws IOException {
+    if (json && !begun) {
+      lines(List.of(Json.write(new Problem(String.valueOf(message)))));
+    }
+  }
+
   static int exitCode(boolean complete) {
     return complete ? DONE : INCOMPLETE;
   }
 
   /** Not through System.out, which would hide a full disk. */
   static void lines(List<String> lines) throws IOException {
+    begun = true;
     Writer out =
         new BufferedWriter(new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), UTF_8));
     for (String line : lines) {

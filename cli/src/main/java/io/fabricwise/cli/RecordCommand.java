@@ -56,11 +56,13 @@ final class RecordCommand implements Callable<Integer> {
             + ": "
             + refusal.reason());
     Output.note(
-        "Every line before line "
-            + refusal.line()
-            + " was saved ("
-            + acknowledged
-            + " acknowledged in all). "
+        (acknowledged == 0
+                ? "Nothing was acknowledged. "
+                : "Every line before line "
+                    + refusal.line()
+                    + " was saved ("
+                    + acknowledged
+                    + " acknowledged in all). ")
             + (refusal.bad() ? "Correct it and record" : "Record")
             + " the file again; lines that are already saved do no harm.");
     return refusal.bad() ? Output.BAD_INPUT : Output.FAILED;

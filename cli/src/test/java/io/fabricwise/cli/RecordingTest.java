@@ -259,6 +259,14 @@ class RecordingTest {
   }
 
   @Test
+  void aFailureIsOneJsonDocumentToo() throws Exception {
+    assertThat(shell.run("why", "17", "--json").exits(2).json().get("error").asText())
+        .contains("17 903");
+    assertThat(shell.run("status", "--jason", "--json").exits(2).json().get("error").asText())
+        .contains("--jason");
+  }
+
+  @Test
   void wrongUsageExitsTwoWithAReason() throws Exception {
     assertThat(shell.run("why", "17").exits(2).err()).contains("17 903");
     assertThat(shell.run("why", "17", "903", "--since", "soon").exits(2).err()).contains("'soon'");

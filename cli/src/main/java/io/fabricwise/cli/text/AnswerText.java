@@ -145,7 +145,12 @@ public final class AnswerText {
   }
 
   private static String what(Loss loss) {
-    return Words.share(loss.share())
+    // Only traffic can say how much a port carries.
+    boolean unweighed =
+        loss.evidence() == Loss.Evidence.PREDICTED
+            && loss.share() < 1
+            && loss.headers().stream().anyMatch(part -> part.contains("port"));
+    return (unweighed ? "some" : Words.share(loss.share()))
         + " of the packets "
         + Words.outcome(loss.symptom())
         + (loss.at().isEmpty() ? "" : " at " + Words.list(loss.at()));

@@ -27,7 +27,7 @@ public final class Listings {
     if (explanation.packet() != null) {
       lines.add(packet(explanation.packet()));
     } else if (explanation.roots().isEmpty() && explanation.complete()) {
-      lines.add("The device had never held that key by then.");
+      lines.add("The device had never held that key by then. Check that it has all its fields.");
     }
     lines.addAll(new ProofText(explanation.vertices()).trees(explanation.roots(), 0));
     return lines;
@@ -80,11 +80,12 @@ public final class Listings {
       lines.add(
           String.format(
               Locale.ROOT,
-              "rack %d to rack %d: %,d of %,d %s",
+              "rack %d to rack %d: %s %s",
               pair.racks().src(),
               pair.racks().dst(),
-              pair.lost(),
-              pair.sent(),
+              pair.lost() == 0
+                  ? "packets would be"
+                  : String.format(Locale.ROOT, "%,d of %,d", pair.lost(), pair.sent()),
               pair.drops().stream().map(Listings::drop).collect(Collectors.joining("; "))));
     }
     if (!list.idleIncluded()) {

@@ -18,6 +18,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 
 /** How single things are written, wherever they appear. */
 final class Words {
@@ -110,19 +111,19 @@ final class Words {
     devices.forEach(
         (reason, names) -> lines.add("INCOMPLETE: " + list(names) + ": " + reason(reason)));
     if (!lagging.isEmpty()) {
-      lines.add(
-          "Lagging: "
-              + list(
-                  lagging.stream()
-                      .map(
-                          each ->
-                              each.device()
-                                  + (each.completeThrough() == null
-                                      ? ""
-                                      : " (complete through " + time(each.completeThrough()) + ")"))
-                      .toList()));
+      lines.add(lagging(lagging));
     }
     return lines;
+  }
+
+  private static String lagging(List<Lagging> lagging) {
+    List<Instant> marks =
+        lagging.stream().map(Lagging::completeThrough).filter(Objects::nonNull).sorted().toList();
+    return "Lagging: "
+        + list(lagging.stream().map(Lagging::device).toList())
+        + (marks.size() < lagging.size()
+            ? ""
+            : " (complete through " + time(marks.getFirst()) + ")");
   }
 
   private static String reason(Reason reason) {

@@ -70,5 +70,5 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Limits on relations and loads, and fuzzing trusted input](limits-and-fuzzing.md)
 - [Metrics that cost a record nothing](metrics.md)
 - [Recording and exporting many lines](bulk-lines.md)
-- [The launcher's class archive](launcher-archive.md)
+- [Starting a command quickly](launcher-archive.md)
 - [The on-call page: its session, its build, and what it lists](on-call-page.md)

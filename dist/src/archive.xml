@@ -62,6 +62,7 @@
       <directory>..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>
+        <include>CHANGELOG.md</include>
         <include>README.md</include>
         <include>docs/**</include>
         <include>example/records.jsonl</include>

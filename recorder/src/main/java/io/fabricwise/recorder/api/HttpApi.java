@@ -38,7 +38,7 @@ public final class HttpApi implements AutoCloseable {
     Routes prompt = new Routes(server, streams, questions);
     Routes slow = new Routes(server, streams, bulk);
     Diagnoser diagnoser = new Diagnoser();
-    questionsApi = new QuestionsApi(history, diagnoser, onAnswer);
+    questionsApi = new QuestionsApi(history, diagnoser, onAnswer, streams.nodes().size());
     questionsApi.addTo(prompt);
     prompt.get("status", Set.of(), _ -> StatusReport.of(streams, history));
     new ListingsApi(history, diagnoser)

@@ -24,11 +24,11 @@ final class QuestionsApi implements AutoCloseable {
   private final Consumer<Answer> onAnswer;
   private final Drill drill;
 
-  QuestionsApi(ClusterHistory history, Diagnoser diagnoser, Consumer<Answer> onAnswer) {
+  QuestionsApi(ClusterHistory history, Diagnoser diagnoser, Consumer<Answer> onAnswer, int nodes) {
     this.onAnswer = onAnswer;
     this.history = history;
     this.diagnoser = diagnoser;
-    drill = new Drill(history, diagnoser, asked::sum);
+    drill = new Drill(history, diagnoser, asked::sum, nodes);
   }
 
   void addTo(Routes routes) {

@@ -39,6 +39,10 @@ public final class Drill implements AutoCloseable {
   private static final Duration PAUSE = Duration.ofMillis(10);
   private static final Duration IDLE = Duration.ofSeconds(1);
 
+  /** The more nodes share the real questions, the longer the gaps that are no lull. */
+  private static final Duration YIELD_PER_NODE = Duration.ofMillis(20);
+
+  private final int nodes;
   private final History history;
   private final Diagnoser diagnoser;
   private final LongSupplier realQuestions;
@@ -52,7 +56,8 @@ public final class Drill implements AutoCloseable {
   private int undecided;
 
   /** {@code realQuestions} counts those that the node has been asked. They are practice too. */
-  public Drill(History history, Diagnoser diagnoser, LongSupplier realQuestions) {
+  public Drill(History history, Diagnoser diagnoser, LongSupplier realQuestions, int nodes) {
+    this.nodes = nodes;
     this.diagnoser = diagnoser;
     this.history = history;
     this.realQuestions = realQuestions;
@@ -79,7 +84,7 @@ public final class Drill implements AutoCloseable {
       asked++;
       LOG.debug("A practice question failed", e);
     }
-    stepAfter(useful || inUse ? PAUSE.multipliedBy(inUse ? 10 : 1) : IDLE);
+    stepAfter(inUse ? YIELD_PER_NODE.multipliedBy(nodes) : useful ? PAUSE : IDLE);
   }
 
   private boolean hasRacks() {

@@ -42,6 +42,11 @@ public final class ClusterHistory implements History {
   private static final long CACHED_BYTES =
       Math.min(48 << 20, Runtime.getRuntime().maxMemory() / 32);
 
+  /**
+   * In one batch. A plane's spines all come due together, and one question must not pay for that.
+   */
+  private static final int MOST_WHOLE_TABLES = 8;
+
   private final Streams streams;
   private final Replicas replicas;
   private final Doubt doubt = new Doubt();
@@ -77,6 +82,7 @@ public final class ClusterHistory implements History {
     List<WantResult> first = new ArrayList<>();
     List<Waiting> waiting = new ArrayList<>();
     Set<String> asked = new HashSet<>();
+    List<Read.Select> wholes = new ArrayList<>();
     SelectCache.Standing known = null;
     for (int i = 0; i < results.length; i++) {
       Read<?> read = reads.get(i);
@@ -86,8 +92,13 @@ public final class ClusterHistory implements History {
         if (found != null && known.isCurrentFor(select, now)) {
           results[i] = found;
           continue;
-        } else if (found != null) {
+        } else if (found != null || isAmong(wholes, select)) {
           waiting.add(new Waiting(select, i, span));
+          continue;
+        } else if (wholes.size() < MOST_WHOLE_TABLES && selects.isDueWhole(known, select, now)) {
+          wholes.add(WholeTables.of(select, Math.max(now, select.until())));
+          first.add(new WantResult(select, wholes.getLast(), i, now));
+          asked.add(read.device());
           continue;
         }
       }
@@ -120,6 +131,15 @@ public final class ClusterHistory implements History {
 
   /** A select that the cache can answer, if its device's relation has still not changed. */
   private record Waiting(Read.Select select, int place, SelectCache.@Nullable Span span) {}
+
+  private static boolean isAmong(List<Read.Select> wholes, Read.Select select) {
+    for (Read.Select whole : wholes) {
+      if (whole.device().equals(select.device()) && whole.relation().equals(select.relation())) {
+        return true;
+      }
+    }
+    return false;
+  }
 
   /** One device's reads come in a row. */
   private SelectCache.@Nullable Standing standing(
@@ -275,9 +295,17 @@ public final class ClusterHistory implements History {
     private @Nullable LastChanges changes;
 
     WantResult(Read<?> read, int place, long now) {
+      this(
+          read,
+          read instanceof Read.Select select ? SelectCache.widened(select, now) : read,
+          place,
+          now);
+    }
+
+    WantResult(Read<?> read, Read<?> sent, int place, long now) {
       super(read.device());
       this.read = read;
-      this.sent = read instanceof Read.Select select ? SelectCache.widened(select, now) : read;
+      this.sent = sent;
       this.place = place;
       this.now = now;
     }
@@ -309,7 +337,10 @@ public final class ClusterHistory implements History {
 
     /** "Never heard of it" counts only from a replica that has checked with its peers. */
     Result<?> result() {
-      return certain || !best.coverage().lives().isEmpty() ? best : Result.unreachable();
+      boolean heard = !best.coverage().lives().isEmpty();
+      return certain || heard || doubt.wasJustChecked(best.coverage(), read, now)
+          ? best
+          : Result.unreachable();
     }
   }
 

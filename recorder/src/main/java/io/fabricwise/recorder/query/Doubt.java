@@ -34,12 +34,12 @@ final class Doubt {
     checks.put(new Stream(read.device(), read.stream()), new Check(coverage, now));
   }
 
-  /** Whether such a check has just found no more than this. */
+  /** Whether such a check has just found no more than this, which may be no such device. */
   boolean wasJustChecked(Coverage coverage, Read<?> read, long now) {
     Check check = checks.getIfPresent(new Stream(read.device(), read.stream()));
     return check != null
         && now - check.time() <= CHECK_LASTS
-        && !coverage.lives().isEmpty()
+        && coverage.reachable()
         && coverage.began() == check.coverage().began()
         && coverage.holes().equals(check.coverage().holes())
         && coverage.completeThrough() >= check.coverage().completeThrough();

@@ -39,6 +39,7 @@ final class SelectCache {
   /** Tuples are immutable, so threads may race here. */
   private final Tuple[] recentTuples = new Tuple[4096];
 
+  private final WholeTables wholeTables = new WholeTables();
   private final Cache<String, Standing> standings =
       Caffeine.newBuilder().maximumSize(MAX_DEVICES).executor(Runnable::run).build();
   private final Cache<Key, Span> spans =
@@ -78,6 +79,13 @@ final class SelectCache {
    * @param expiredBefore the floor when it was read, since a sweep changes what a select finds
    */
   record Span(long since, long until, List<StateRecord> items, long newest, long expiredBefore) {
+    boolean covers(Read.Select select, Standing standing) {
+      return since <= select.since()
+          && select.since() <= select.until()
+          && until >= Math.min(select.until(), standing.quietSince(select.relation()))
+          && expiredBefore == standing.coverage().expiredBefore();
+    }
+
     List<StateRecord> narrowedTo(Read.Select select, Coverage coverage) {
       boolean opensAlike =
           select.since() == since
@@ -139,20 +147,34 @@ final class SelectCache {
     if (standing.changes().of(select.relation()) == 0) {
       return new Result<>(List.of(), coverage);
     }
-    if (span == null
-        || select.since() < span.since()
-        || select.until() < select.since()
-        || span.until() < Math.min(select.until(), standing.quietSince(select.relation()))
-        || span.expiredBefore() != coverage.expiredBefore()) {
+    if (span != null && span.covers(select, standing)) {
+      return new Result<>(span.narrowedTo(select, coverage), coverage);
+    } else if (standing.changes().size(select.relation()) > WholeTables.MOST_RECORDS) {
       return null;
     }
-    return new Result<>(span.narrowedTo(select, coverage), coverage);
+    Span whole = lookUp(spans, new Key(standing, WholeTables.of(select, 0)));
+    if (whole == null || whole.since() != 0 || !whole.covers(select, standing)) {
+      return null;
+    }
+    List<StateRecord> items = select.among(whole.items(), coverage);
+    // The next one to ask is spared going through the table.
+    if (standing.quietSince(select.relation()) <= select.since()) {
+      keep(standing, select, items, false);
+    }
+    return new Result<>(items, coverage);
+  }
+
+  /** Whether a select that was not found should be answered by reading its whole relation. */
+  boolean isDueWhole(Standing standing, Read.Select select, long now) {
+    return select.since() <= select.until()
+        && (isPast(select, now) || standing.quietSince(select.relation()) < now - SLACK)
+        && wholeTables.isDueAfter(select, standing.changes().size(select.relation()));
   }
 
   /**
    * Takes a result that leaves no doubt about the select.
    *
-   * @param sent the select as {@link #widened}, which the result is of
+   * @param sent the select as {@link #widened} or made whole, which the result is of
    * @param changes as of the result or later
    */
   void keep(
@@ -171,16 +193,21 @@ final class SelectCache {
       standings.put(select.device(), heard);
     }
 
-    long quiet = heard.quietSince(select.relation());
-    long until = Math.min(sent.until(), mark);
+    keep(heard, sent, result.items(), isPast(select, askedAt));
+  }
+
+  private void keep(Standing heard, Read.Select sent, List<StateRecord> found, boolean isPast) {
+    Coverage coverage = heard.coverage();
+    long quiet = heard.quietSince(sent.relation());
+    long until = Math.min(sent.until(), coverage.completeThrough());
     boolean lasts = quiet <= until && (quiet <= sent.since() || sent.since() == 0);
-    if (changes.of(select.relation()) != 0
-        && (lasts || isPast(select, askedAt))
+    if (heard.changes().of(sent.relation()) != 0
+        && (lasts || isPast)
         && sent.since() <= until
         && Doubt.isKnown(coverage, sent.since(), until)) {
-      List<StateRecord> items = sharingTuples(result.items());
+      List<StateRecord> items = sharingTuples(found);
       spans.put(
-          new Key(heard, select),
+          new Key(heard, sent),
           new Span(
               Math.min(sent.since(), quiet),
               until,

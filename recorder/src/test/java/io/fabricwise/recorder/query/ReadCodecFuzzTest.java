@@ -84,6 +84,6 @@ class ReadCodecFuzzTest extends FuzzSuite {
             Map.of(RECORD, new Lookup.Found<>(record)),
             List.of(new Lookup.Found<>(packet), new Lookup.Missing<>(Reason.EXPIRED)),
             Set.of("tor-17"),
-            Map.of("tor-17", LastChanges.read(new Wire.In(new byte[] {2, 5, 8, 9, 2})))));
+            Map.of("tor-17", LastChanges.read(new Wire.In(new byte[] {2, 5, 8, 9, 2, 1, 7})))));
   }
 }

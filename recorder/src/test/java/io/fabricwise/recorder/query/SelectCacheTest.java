@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -100,6 +101,23 @@ class SelectCacheTest {
   }
 
   @Test
+  void aSmallTableThatIsAskedKeyByKeyIsReadWhole() {
+    IntStream.range(0, 40).forEach(key -> write("link", key, Op.INSERT));
+    IntStream.range(0, 30).forEach(key -> write("route", key, Op.INSERT));
+
+    for (int key = 0; key < 80; key++) {
+      KeyFilter one = KeyFilter.ALL.where("n", Value.of(key));
+      assertThat(cluster.read(Read.Select.at(DEVICE, "link", one, now)).items())
+          .hasSize(key < 40 ? 1 : 0);
+    }
+    assertThat(readsOfTheStore).isLessThan(10);
+
+    write("link", 50, Op.INSERT);
+    KeyFilter added = KeyFilter.ALL.where("n", Value.of(50));
+    assertThat(cluster.read(Read.Select.at(DEVICE, "link", added, now)).items()).hasSize(1);
+  }
+
+  @Test
   void aNewIncarnationDoesNotInheritTheOldOnesTables() {
     write("link", 1, Op.INSERT);
     assertThat(cluster.read(latest("link")).items()).hasSize(1);
@@ -140,7 +158,10 @@ class SelectCacheTest {
   private Read.Select select(Random random) {
     long until = now - (random.nextBoolean() ? 0 : random.nextLong(3 * SECOND));
     long since = random.nextInt(5) == 0 ? 0 : until - random.nextInt(2) * random.nextLong(SECOND);
-    KeyFilter filter = random.nextBoolean() ? KeyFilter.ALL : KeyFilter.ALL.where("n", Value.of(1));
+    KeyFilter filter =
+        random.nextBoolean()
+            ? KeyFilter.ALL
+            : KeyFilter.ALL.where("n", Value.of(random.nextInt(4)));
     return new Read.Select(
         DEVICE, RELATIONS.get(random.nextInt(4)), filter, since, until, random.nextInt(4) == 0);
   }

@@ -4,6 +4,7 @@ import io.fabricwise.model.codec.Wire;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,28 +12,45 @@ import org.jspecify.annotations.Nullable;
  * by a hash, so the time may be later than it need be, and never earlier. Immutable.
  */
 public final class LastChanges {
-  public static final LastChanges NONE = new LastChanges(new int[0], new long[0]);
+  public static final LastChanges NONE = new LastChanges(new int[0], new long[0], new int[0]);
+
+  /** Sizes are counted up to this. */
+  public static final int MANY = 1 << 13;
 
   private final int[] relations;
   private final long[] times;
+  private final int[] sizes;
 
-  private LastChanges(int[] relations, long[] times) {
+  private LastChanges(int[] relations, long[] times, int[] sizes) {
+    this.sizes = sizes;
     this.relations = relations;
     this.times = times;
   }
 
-  static LastChanges of(Int2LongMap timeOfRelation) {
+  static LastChanges of(Int2LongMap timeOfRelation, IntUnaryOperator sizeOfRelation) {
     int[] relations = timeOfRelation.keySet().toIntArray();
     Arrays.sort(relations);
     long[] times = new long[relations.length];
     Arrays.setAll(times, i -> timeOfRelation.get(relations[i]));
-    return new LastChanges(relations, times);
+    int[] sizes = new int[relations.length];
+    Arrays.setAll(sizes, i -> Math.min(MANY, sizeOfRelation.applyAsInt(relations[i])));
+    return new LastChanges(relations, times, sizes);
   }
 
   /** 0 if the device has never recorded the relation. */
   public long of(String relation) {
     int at = Arrays.binarySearch(relations, Terms.relationOf(relation));
     return at < 0 ? 0 : times[at];
+  }
+
+  /** About how many records the relation has ever had, or {@link #MANY}. Only a hint. */
+  public int size(String relation) {
+    return size(Terms.relationOf(relation));
+  }
+
+  private int size(int relation) {
+    int at = Arrays.binarySearch(relations, relation);
+    return at < 0 ? 0 : sizes[at];
   }
 
   /** The later of the two times, for each relation. */
@@ -43,7 +61,7 @@ public final class LastChanges {
     Int2LongMap both = new Int2LongOpenHashMap();
     addTo(both);
     other.addTo(both);
-    return of(both);
+    return of(both, relation -> size(relation) + other.size(relation));
   }
 
   void addTo(Int2LongMap timeOfRelation) {
@@ -56,7 +74,8 @@ public final class LastChanges {
   public boolean equals(@Nullable Object other) {
     return other instanceof LastChanges that
         && Arrays.equals(relations, that.relations)
-        && Arrays.equals(times, that.times);
+        && Arrays.equals(times, that.times)
+        && Arrays.equals(sizes, that.sizes);
   }
 
   @Override
@@ -65,6 +84,20 @@ public final class LastChanges {
   }
 
   public void writeTo(Wire.Out out) {
+    writeTimes(out);
+    for (int size : sizes) {
+      out.unsigned(size);
+    }
+  }
+
+  public static LastChanges read(Wire.In in) {
+    LastChanges changes = readTimes(in);
+    Arrays.setAll(changes.sizes, _ -> in.upTo(MANY));
+    return changes;
+  }
+
+  /** The stored form. The index knows the sizes anyway. */
+  void writeTimes(Wire.Out out) {
     out.unsigned(relations.length);
     for (int i = 0; i < relations.length; i++) {
       out.unsigned(relations[i]);
@@ -72,13 +105,13 @@ public final class LastChanges {
     }
   }
 
-  public static LastChanges read(Wire.In in) {
+  static LastChanges readTimes(Wire.In in) {
     int[] relations = new int[in.count()];
     long[] times = new long[relations.length];
     for (int i = 0; i < relations.length; i++) {
       relations[i] = (int) in.unsigned();
       times[i] = in.signed() + (i == 0 ? 0 : times[i - 1]);
     }
-    return new LastChanges(relations, times);
+    return new LastChanges(relations, times, new int[relations.length]);
   }
 }

@@ -3,6 +3,7 @@ package io.fabricwise.recorder.store.index;
 import io.fabricwise.model.Shape;
 import io.fabricwise.model.codec.Wire;
 import io.fabricwise.recorder.store.block.Rows;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntIterator;
@@ -16,6 +17,7 @@ import java.util.function.LongConsumer;
 final class OpenRun implements Terms.Sink {
   private final long firstSeq;
   private final Int2ObjectOpenHashMap<LongArrayList> columns = new Int2ObjectOpenHashMap<>();
+  private final Int2IntOpenHashMap rowsOfRelation = new Int2IntOpenHashMap(4);
   private int rows;
 
   OpenRun(long firstSeq) {
@@ -30,13 +32,19 @@ final class OpenRun implements Terms.Sink {
     return rows;
   }
 
+  int rowsOf(int relation) {
+    return rowsOfRelation.get(relation);
+  }
+
   /** Also notes the row's time under its relation. */
   void addRow(byte[] bytes, int from, int to, Int2LongMap timeOfRelation) {
     Wire.In in = new Wire.In(bytes, from, to - from);
     if (Rows.op(in).changesState()) {
       long time = Rows.time(in);
       Shape shape = in.shape();
-      timeOfRelation.mergeLong(Terms.relationOf(shape.relation()), time, Math::max);
+      int relation = Terms.relationOf(shape.relation());
+      timeOfRelation.mergeLong(relation, time, Math::max);
+      rowsOfRelation.addTo(relation, 1);
       if (shape.keySize() == 0) {
         add(Terms.column(shape.relation(), Terms.NO_FIELD), 0);
       }

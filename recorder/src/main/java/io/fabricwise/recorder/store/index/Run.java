@@ -99,6 +99,17 @@ final class Run implements Shelf.Cached {
     return 128 + 16 * columns.length + 8 * fences.length;
   }
 
+  /** About how many rows the relation has here: the size of its largest column. */
+  int rowsOf(int relation) {
+    int most = 0;
+    for (int i = 0; i < columns.length; i++) {
+      if (Terms.relationOf(columns[i]) == relation) {
+        most = Math.max(most, starts[i + 1] - starts[i]);
+      }
+    }
+    return most;
+  }
+
   /** Gives, in order, the seqs that pass every probe, and some that pass only the narrowest. */
   void find(List<Probe> probes, LongConsumer found) {
     List<Search> searches = new ArrayList<>(probes.size());

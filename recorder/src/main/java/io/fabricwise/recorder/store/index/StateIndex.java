@@ -5,6 +5,8 @@ import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.recorder.store.block.StateBlock;
 import io.fabricwise.recorder.store.shelf.Key;
 import io.fabricwise.recorder.store.shelf.Shelf;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -27,6 +29,7 @@ public final class StateIndex {
   private static final int LEAST_ROWS_BETWEEN_LIVE_SETS = 8192;
   private static final int ROWS_FOR_EACH_LIVE_ROW = 3;
   private static final int ROWS_FOR_EACH_BLOCK_READ = 128;
+  private static final int MOST_RUNS_COUNTED = 64;
 
   private final Shelf shelf;
   private final int stream;
@@ -35,6 +38,7 @@ public final class StateIndex {
   private List<RunId> runs = List.of();
   private OpenRun open = new OpenRun(1);
   private final Int2LongMap timeOfRelation = new Int2LongOpenHashMap(4);
+  private final Int2IntMap rowsInRuns = new Int2IntOpenHashMap(4);
   private long liveSetDue = LEAST_ROWS_BETWEEN_LIVE_SETS;
 
   private volatile long latestLiveSet;
@@ -50,7 +54,7 @@ public final class StateIndex {
   public synchronized void save(Wire.Out out) {
     out.unsigned(latestLiveSet);
     out.unsigned(liveSetDue);
-    LastChanges.of(timeOfRelation).writeTo(out);
+    LastChanges.of(timeOfRelation, _ -> 0).writeTimes(out);
     out.unsigned(runs.size());
     for (RunId run : runs) {
       out.unsigned(run.level());
@@ -62,7 +66,7 @@ public final class StateIndex {
   public synchronized void restore(Wire.In in) {
     latestLiveSet = in.unsigned();
     liveSetDue = in.unsigned();
-    LastChanges.read(in).addTo(timeOfRelation);
+    LastChanges.readTimes(in).addTo(timeOfRelation);
     List<RunId> restored = new ArrayList<>();
     long next = 1;
     for (int i = in.count(); i > 0; i--) {
@@ -99,6 +103,8 @@ public final class StateIndex {
     filling.writeTo(writer);
     writer.finish();
     replaceRuns(runs.size(), 0, id);
+    rowsInRuns.replaceAll(
+        (relation, known) -> Math.min(LastChanges.MANY, known + filling.rowsOf(relation)));
     open = new OpenRun(id.lastSeq() + 1);
     return true;
   }
@@ -116,11 +122,29 @@ public final class StateIndex {
     if (known.lastSeq() < lastSeq) {
       catchUp(rows, lastSeq);
       synchronized (this) {
-        known = new Indexed(open.firstSeq() + open.rows() - 1, LastChanges.of(timeOfRelation));
+        known =
+            new Indexed(
+                open.firstSeq() + open.rows() - 1, LastChanges.of(timeOfRelation, this::rowsOf));
         indexed = known;
       }
     }
     return known.changes();
+  }
+
+  private int rowsOf(int relation) {
+    if (!rowsInRuns.containsKey(relation)) {
+      // A long history is taken to be large, which spares reading all its runs.
+      int rows = runs.size() > MOST_RUNS_COUNTED ? LastChanges.MANY : 0;
+      for (int i = 0; i < runs.size() && rows < LastChanges.MANY; i++) {
+        rows += run(runs.get(i)).rowsOf(relation);
+      }
+      rowsInRuns.put(relation, rows);
+    }
+    return rowsInRuns.get(relation) + open.rowsOf(relation);
+  }
+
+  private Run run(RunId id) {
+    return shelf.get(id.header(), header -> new Run(shelf, id, header));
   }
 
   /**
@@ -153,7 +177,7 @@ public final class StateIndex {
         };
     for (RunId id : written) {
       if (id.firstSeq() <= lastSeq && !live.rulesOutAll(id.firstSeq(), id.lastSeq())) {
-        Run run = shelf.get(id.header(), header -> new Run(shelf, id, header));
+        Run run = run(id);
         if (probes.isEmpty()) {
           run.findAll(anyColumn, keep);
         } else {

@@ -44,8 +44,12 @@ final class Terms {
     return (relation.hashCode() * 0x9E3779B1) >>> FIELD_BITS;
   }
 
+  static int relationOf(int column) {
+    return column >>> FIELD_BITS;
+  }
+
   static boolean sameRelation(int column, int other) {
-    return column >>> FIELD_BITS == other >>> FIELD_BITS;
+    return relationOf(column) == relationOf(other);
   }
 
   static int offset(long posting) {

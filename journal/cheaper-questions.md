@@ -67,10 +67,33 @@ answered all 5,079 questions rightly, the slowest in 826 ms. It was also the fir
   Compiling without those guesses (`-XX:PerMethodTrapLimit=0`) gave a p99 of 641 ms against 669, in one run each.
 - Raising a run's priority did not shield it from other work on the machine, and a profile was wasted on that.
 
+## A second pass
+
+The same bench, on a history at a quarter of the change rate, asked 1,500 questions of five caches that began empty. Old and new ran side by side,
+and every answer hashed the same. A read from memory that no cache held took 160 ns on that machine, and explains most of the profile.
+
+| Step | CPU for a question | For one of the storm | Its calls to peers |
+|---|--:|--:|--:|
+| Before | 13.8 ms | 12.2 ms | 12.8 |
+| A question's traces share each switch's last run of the rules, and tables are kept by device | 12.7 | 11.2 | 12.8 |
+| A flat table in front of the store's cache; a first run guesses that links exist | 11.9 | 10.1 | 12.8 |
+| `glob` without wildcards is planned as an equality | | 9.1 | 12.7 |
+| Small relations are read whole | no change | 9.1 | 9.6 |
+
+- I removed code that held a sixth of the samples, and gained 8%. The cost was the first touch of each object, and it moved to the next code that touched them.
+- The storm's bug names one switch. One with a wildcard still scans all 6,000, which is 2 ms.
+- Reading small relations whole cut selects by 30 to 40% and calls by a quarter. The bench has no network, so it shows no gain in CPU. The size comes from the index's
+  headers, because storing it would have changed the format for a hint.
+- A live question costs twice what it does here. A sixth of that was hedges: with a median wait near the 40 ms after which a second node is asked, the
+  client spent its whole allowance. It now hedges that soon only on a node that is answering nothing, and picks the node with the fewest requests under way.
+- A question about an idle pair asks for sFlow samples. Where no such device exists, each one made its replica check with its peers, on the protocol's thread.
+- Less inlining halved the compiler's work, from 30 s to 16, and made compiled questions 5% slower. The parallel collector gained 2%.
+- Answers to one incident's questions could be shared, but only because the scenario's storm asks about one fixed moment. People would not, so that was not built.
+
 ## What is left
 
 The profile is flat, and mostly cache misses. Half of a healthy question is the way back. A route that an undo restores is derived again on
-each of 186 switches. A rule that picks switches by pattern scans all 6,000. Each is a tenth to a third of its kind of question.
+each of 186 switches. A rule that picks switches by a wildcard scans all 6,000. Each is a tenth to a third of its kind of question.
 
 ## Clients
 

@@ -65,6 +65,8 @@ final class Entries {
       packets += entry.packets;
       freed += entry.bytes.length + OVERHEAD;
       first = entry.next;
+      // An old entry that kept its link would keep all later ones alive through young collections.
+      entry.next = null;
     }
     last = size == 0 ? null : last;
     if (freed != 0) {

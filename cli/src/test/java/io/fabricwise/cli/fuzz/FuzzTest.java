@@ -96,8 +96,12 @@ class FuzzTest extends FuzzSuite {
 
   /** Whatever is accepted must also come back unchanged from a sealed block. */
   private static void record(byte[] input) {
-    assertThat(RecordCodec.encode(RecordCodec.decode(new RecordId("d", 1, 1), input)))
-        .isEqualTo(input);
+    var _ = RecordCodec.check(input);
+    assertThatCode(
+            () ->
+                assertThat(RecordCodec.encode(RecordCodec.decode(new RecordId("d", 1, 1), input)))
+                    .isEqualTo(input))
+        .doesNotThrowAnyException();
     CommonSkeletons common = new CommonSkeletons(List.of(), (_, _) -> {});
     StateBlockWriter writer = new StateBlockWriter(common);
     writer.add(input, 0, input.length);

@@ -7,6 +7,7 @@ import io.fabricwise.model.Cause;
 import io.fabricwise.model.Gaps;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Shape;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
@@ -25,6 +26,7 @@ public final class RecordCodec {
   public static final int MAX_CAUSES = 4096;
 
   private static final Op[] OPS = Op.values();
+  private static final RecordId ANY_ID = new RecordId("any", 1, 1);
 
   private RecordCodec() {}
 
@@ -88,6 +90,12 @@ public final class RecordCodec {
       Gaps.read(tuple);
     }
     return record;
+  }
+
+  /** Refuses just what {@link #decode} does, at a fraction of the cost. Gives the tuple's shape. */
+  public static Shape check(byte[] entry) {
+    Shape plain = PlainRecord.shapeOf(entry);
+    return plain != null ? plain : decode(ANY_ID, entry).tuple().shape();
   }
 
   public static Op op(byte[] entry) {

@@ -4,7 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.Op;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Shape;
 import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Tuple;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -54,6 +62,34 @@ class RecordCodecTest {
         .hasMessageContaining("not a record id");
     assertThatThrownBy(() -> read(LINE.replace("app-acl", "a/b"))).hasMessageContaining("no slash");
     assertThatThrownBy(() -> read(LINE + "}")).isInstanceOf(BadInputException.class);
+  }
+
+  @Test
+  void theQuickCheckAgreesWithDecodingWhicheverByteIsDamaged() {
+    RecordId id = new RecordId("tor-1", 1, 1);
+    Tuple route =
+        Tuple.of(
+            "route",
+            Map.of("dst", "10.3.0.0/16"),
+            Map.of("via", List.of("agg-1", 7), "up", true, "note", "10.3.0.0 16"));
+    byte[] whole =
+        RecordCodec.encode(new StateRecord(id, 1, Op.DERIVE, route, "rule", List.of(id), null));
+    assertThat(PlainRecord.shapeOf(whole)).isEqualTo(route.shape());
+
+    for (int change = 0; change < 256 * whole.length; change++) {
+      byte[] bytes = whole.clone();
+      bytes[change / 256] = (byte) change;
+      assertThat(unlessRefused(() -> RecordCodec.check(bytes)))
+          .isEqualTo(unlessRefused(() -> RecordCodec.decode(id, bytes).tuple().shape()));
+    }
+  }
+
+  private static Optional<Shape> unlessRefused(Supplier<Shape> read) {
+    try {
+      return Optional.of(read.get());
+    } catch (BadInputException refused) {
+      return Optional.empty();
+    }
   }
 
   @Property(tries = 20_000)

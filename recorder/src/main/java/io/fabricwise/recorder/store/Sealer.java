@@ -73,6 +73,9 @@ final class Sealer {
       }
       stream.advance(view.catalog(), catalog);
     }
+    if (all || kind == StreamKind.PACKETS) {
+      stream.trimTail();
+    }
   }
 
   /** The times of an extent, and its {@link Extent#detail}. */

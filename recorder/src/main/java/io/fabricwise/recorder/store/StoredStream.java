@@ -372,7 +372,11 @@ final class StoredStream implements StreamLog {
   }
 
   synchronized StreamView view() {
-    return new StreamView(this, catalog, tail.snapshot(), confirmed, index.latestLiveSet());
+    return viewOf(tail.snapshot());
+  }
+
+  private StreamView viewOf(Tail seen) {
+    return new StreamView(this, catalog, seen, confirmed, index.latestLiveSet());
   }
 
   /** The confirmed gap and restated records. */
@@ -384,9 +388,10 @@ final class StoredStream implements StreamLog {
     return gaps.subList(0, visible);
   }
 
+  /** Good until the sealer {@linkplain #advance advances}. */
   synchronized StreamView viewToSeal() {
     queued = false;
-    return view();
+    return viewOf(tail.glance());
   }
 
   /** Puts a catalog in place of the one it was made from, unless that was skipped or discarded. */
@@ -394,10 +399,16 @@ final class StoredStream implements StreamLog {
     if (!forgotten && from.floor().equals(catalog.floor())) {
       replaceCatalog(to);
       if (to.length() >= tail.firstSeq()) {
-        tail = tail.after(to.length());
+        tail = tail.dropThrough(to.length());
         countTail();
       }
     }
+  }
+
+  /** Gives back the room that the tail keeps for more entries. */
+  synchronized void trimTail() {
+    tail = tail.trimmed();
+    countTail();
   }
 
   /** Lets every extent expire that comes before the first to be kept. For the sealer's thread. */
@@ -493,24 +504,24 @@ final class StoredStream implements StreamLog {
 
   /** What must be saved before the journal is trimmed, or null if that has not changed. */
   byte @Nullable [] takeManifest() {
-    StreamView view;
+    Catalog sealed;
     synchronized (this) {
       if (!manifestUnsaved || forgotten) {
         return null;
       }
       manifestUnsaved = false;
-      view = view();
+      sealed = catalog;
     }
     Wire.Out out = new Wire.Out();
     out.unsigned(number);
     JournalRecord.writeIdentity(out, id, began);
-    view.catalog().write(out);
+    sealed.write(out);
     index.save(out);
     synchronized (this) {
       relations.save(out);
     }
     List<StateRecord> sealedGaps =
-        gaps().stream().filter(gap -> gap.id().seq() <= view.catalog().length()).toList();
+        gaps().stream().filter(gap -> gap.id().seq() <= sealed.length()).toList();
     out.unsigned(sealedGaps.size());
     for (StateRecord gap : sealedGaps) {
       out.unsigned(gap.id().seq());

@@ -18,6 +18,7 @@ final class Tail {
   private static final int POSITION = 2;
   private static final int SLOTS = 3;
   private static final int MOST_USUAL_BYTES = 48 << 10;
+  private static final int MOST_KEPT_BYTES = 64 << 10;
 
   private final long firstSeq;
   private final long hashBefore;
@@ -29,6 +30,9 @@ final class Tail {
   private long hash;
   private int usualBytes;
 
+  /** A reader may hold the arrays. */
+  private boolean lent;
+
   Tail(long firstSeq, long hashBefore) {
     this.firstSeq = firstSeq;
     this.hashBefore = hashBefore;
@@ -36,6 +40,12 @@ final class Tail {
   }
 
   Tail snapshot() {
+    lent = true;
+    return glance();
+  }
+
+  /** A snapshot that is good only until {@link #dropThrough}. */
+  Tail glance() {
     Tail copy = new Tail(firstSeq, hashBefore);
     copy.bytes = bytes;
     copy.slots = slots;
@@ -45,16 +55,30 @@ final class Tail {
     return copy;
   }
 
-  /** A copy of the entries after this one. */
-  Tail after(long seq) {
+  /**
+   * The entries after this one, in place of this tail. It keeps its arrays if it can: they live for
+   * seconds, and copying new ones out of the young generation was most of every collection's pause.
+   */
+  Tail dropThrough(long seq) {
+    return after(seq, !lent && bytes.length <= MOST_KEPT_BYTES);
+  }
+
+  /** The same entries, with no room to spare. */
+  Tail trimmed() {
+    return after(firstSeq - 1, false);
+  }
+
+  private Tail after(long seq, boolean inPlace) {
     Tail rest = new Tail(seq + 1, hashAt(seq));
     int cut = end(seq);
     rest.count = (int) (lastSeq() - seq);
     rest.size = size - cut;
     rest.hash = hash;
     rest.usualBytes = Math.min(cut + cut / 8, MOST_USUAL_BYTES);
-    rest.bytes = Arrays.copyOfRange(bytes, cut, end(lastSeq()));
-    rest.slots = Arrays.copyOfRange(slots, (count - rest.count) * SLOTS, count * SLOTS);
+    rest.bytes = inPlace ? bytes : new byte[rest.size];
+    rest.slots = inPlace ? slots : new long[rest.count * SLOTS];
+    System.arraycopy(bytes, cut, rest.bytes, 0, rest.size);
+    System.arraycopy(slots, (count - rest.count) * SLOTS, rest.slots, 0, rest.count * SLOTS);
     for (int i = 0; i < rest.count; i++) {
       rest.slots[i * SLOTS + BOUNDS] -= (long) cut << 32 | cut;
     }

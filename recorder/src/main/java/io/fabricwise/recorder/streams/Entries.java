@@ -4,8 +4,6 @@ import static io.fabricwise.model.Checks.require;
 
 import com.google.protobuf.ByteString;
 import io.fabricwise.model.Op;
-import io.fabricwise.model.RecordId;
-import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.codec.BlockHeader;
 import io.fabricwise.model.codec.RecordCodec;
@@ -18,7 +16,6 @@ import java.util.List;
 
 /** What the protocol needs to know about the bytes that it copies. */
 final class Entries {
-  private static final RecordId ANY_ID = new RecordId("peer", 1, 1);
 
   private Entries() {}
 
@@ -32,12 +29,9 @@ final class Entries {
     byte[] entry = batch.getEntries(index).toByteArray();
     return switch (Wires.kind(batch.getKind())) {
       case STATE -> {
-        RecordId id =
-            new RecordId(batch.getDevice(), batch.getIncarnation(), batch.getFirstSeq() + index);
-        StateRecord record = RecordCodec.decode(id, entry);
-        Pipeline.standard().checkKey(record.tuple().shape());
-        require(record.op() != Op.EXPIRED, "malformed entry: unknown op");
-        yield record.time();
+        Pipeline.standard().checkKey(RecordCodec.check(entry));
+        require(RecordCodec.op(entry) != Op.EXPIRED, "malformed entry: unknown op");
+        yield RecordCodec.time(entry);
       }
       case COUNTS, PACKETS -> {
         checkBlock(Wires.kind(batch.getKind()), entry);
@@ -55,7 +49,10 @@ final class Entries {
       byte[] bytes = entry.toByteArray();
       if (kind != StreamKind.STATE) {
         checkBlock(kind, bytes);
-      } else if (RecordCodec.decode(ANY_ID, bytes).op() == Op.EXPIRED) {
+        continue;
+      }
+      var _ = RecordCodec.check(bytes);
+      if (RecordCodec.op(bytes) == Op.EXPIRED) {
         Stub.read(bytes);
       }
     }

@@ -55,6 +55,9 @@ final class Fetcher {
     /** Owed since the fetch was sent, so its reply may be older than the debt. */
     final Set<StreamId> owedSince = new HashSet<>();
 
+    /** How many to ask for. Far behind, a few fill a reply, and naming more is wasted work. */
+    int streams = STREAMS_PER_FETCH;
+
     long fetchId;
     long sentAt;
     long notBefore = Long.MIN_VALUE;
@@ -185,7 +188,7 @@ final class Fetcher {
     queue.fetchId = 0;
     Fetch.Builder fetch = Fetch.newBuilder().setMaxBytes(maxBytes(queue));
     Iterator<Map.Entry<StreamId, Goal>> wanted = queue.wanted.entrySet().iterator();
-    while (wanted.hasNext() && queue.asked.size() < STREAMS_PER_FETCH) {
+    while (wanted.hasNext() && queue.asked.size() < queue.streams) {
       Map.Entry<StreamId, Goal> next = wanted.next();
       StreamId id = next.getKey();
       StreamLog log = replica.find(id);
@@ -217,6 +220,9 @@ final class Fetcher {
   }
 
   private void take(Errands queue, Copies copies) {
+    boolean cutShort = copies.getCopiesCount() < queue.asked.size();
+    int enough = 2 * (cutShort ? copies.getCopiesCount() + 1 : queue.streams);
+    queue.streams = Math.min(enough, STREAMS_PER_FETCH);
     queue.asked.clear();
     queue.fetchId = 0;
     copiedBytes += copies.getSerializedSize();

@@ -10,7 +10,8 @@ import static io.fabricwise.model.Times.SECOND;
  * node does not serve. Being needed does not make it ready: a node that stalls takes its peers for
  * dead, and whoever restarts the cluster would go on to stop the next.
  *
- * <p>A node that has been paused stays ready, but leaves the agents to the others in the same way.
+ * <p>A node that has been paused stays ready, and one that has much to copy becomes so in the end.
+ * Either is <em>recovering</em> until it has kept up, and stands by in the same way.
  */
 final class Readiness {
   private static final long STEADY_FOR = SECOND;
@@ -19,13 +20,16 @@ final class Readiness {
   private static final long PAUSE = SECOND;
   private static final long MOST_WAIT = 15 * SECOND;
 
+  /** If the whole cluster was paused, the others have said by then that they are recovering too. */
+  private static final long NEWS_OF_OTHERS = 200 * MILLISECOND;
+
   private final Host host;
   private final Peers peers;
   private long tickedAt;
   private long unmetAt;
   private long unsteadyAt;
   private long resumedAt;
-  private boolean resuming;
+  private boolean recovering;
   private volatile boolean sparingAgents;
   private volatile boolean ready;
   private volatile boolean standingBy;
@@ -53,16 +57,21 @@ final class Readiness {
     return sparingAgents;
   }
 
+  boolean isRecovering() {
+    return recovering;
+  }
+
   /** Follows each tick once the node is ready. */
   void watchForPause(boolean level) {
     long now = host.now();
     if (now - tickedAt > PAUSE) {
-      resuming = true;
+      recovering = true;
       resumedAt = now;
     }
     noteIfUnsteady(level, now);
-    resuming &= now - unsteadyAt < STEADY_FOR && now - resumedAt < MOST_WAIT;
-    sparingAgents = resuming && !isNeeded();
+    recovering &= now - unsteadyAt < STEADY_FOR && (!level || now - resumedAt < MOST_WAIT);
+    sparingAgents = recovering && !isNeeded();
+    standingBy = sparingAgents && now - resumedAt >= NEWS_OF_OTHERS;
   }
 
   /** A ping also passes through the network's threads, which the loop's own pace does not show. */
@@ -89,7 +98,9 @@ final class Readiness {
                 || peers.statuses().size() == 1
                 || now - unsteadyAt >= STEADY_FOR
                 || now - unmetAt >= MOST_WAIT);
-    standingBy = !ready && !isNeeded();
+    recovering = ready && !level;
+    resumedAt = unmetAt;
+    standingBy = (!ready || recovering) && !isNeeded();
   }
 
   private void noteIfUnsteady(boolean level, long now) {

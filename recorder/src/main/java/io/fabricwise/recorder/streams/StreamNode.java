@@ -137,7 +137,10 @@ public final class StreamNode implements Streams {
     standing.tick();
     gossip.tick(peers);
     boolean level = host.now() - levelAt < BACKLOG_GRACE;
-    heartbeat.tick(standing.hasCaughtUp() && level && isReady());
+    if (isReady()) {
+      readiness.watchForPause(level);
+    }
+    heartbeat.tick(standing.hasCaughtUp() && level && isReady() && !readiness.isRecovering());
     coordinator.tick();
     resender.tick();
     voter.tick();
@@ -148,8 +151,6 @@ public final class StreamNode implements Streams {
     if (!isReady()) {
       boolean met = clock.now() != 0 && standing.hasMetPeers();
       readiness.tick(met, level, replica.size() == 0 && behind == 0);
-    } else {
-      readiness.watchForPause(level);
     }
     gauges = new Gauges(intake.inFlightBytes(), behind, fetcher.copiedBytes(), arbiter.disputed());
   }
@@ -283,7 +284,7 @@ public final class StreamNode implements Streams {
     if (!node.equals(host.name())) {
       return host.network().send(node, link, message);
     }
-    host.loop().execute(() -> receive(node, message));
+    host.loop().execute(() -> receiveWellFormed(node, message));
     return true;
   }
 }

@@ -40,8 +40,7 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  */
 public final class Agent implements AutoCloseable {
-  private static final Duration FRAME_PERIOD = Duration.ofMillis(5);
-  private static final Duration BLOCK_PERIOD = Duration.ofMillis(20);
+  private static final Duration BLOCK_PERIOD = Duration.ofMillis(40);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
   private final ClusterClock clock;
@@ -106,9 +105,10 @@ public final class Agent implements AutoCloseable {
   public static Agent start(Transport transport, Placement placement, AgentOptions options) {
     Agent agent = polled(transport, placement, options);
     Runner runner = agent.shared.runner();
-    runner.start("agent-state", FRAME_PERIOD, agent.lanes.get(0)::poll, agent::fail);
-    runner.start("agent-blocks", BLOCK_PERIOD, agent::pollBlockLanes, agent::fail);
-    runner.start("agent-sealer", BLOCK_PERIOD, agent::tendDevices, agent::fail);
+    Lane state = agent.lanes.get(0);
+    runner.start("agent-state", state::period, state::poll, agent::fail);
+    runner.start("agent-blocks", () -> BLOCK_PERIOD, agent::pollBlockLanes, agent::fail);
+    runner.start("agent-sealer", () -> BLOCK_PERIOD, agent::tendDevices, agent::fail);
     return agent;
   }
 

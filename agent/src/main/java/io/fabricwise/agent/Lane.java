@@ -12,6 +12,8 @@ import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.wire.Batch;
 import io.fabricwise.wire.Frame;
 import io.fabricwise.wire.Refusal;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -47,6 +49,9 @@ final class Lane {
   private static final int WINDOW_BYTES = 4 << 20;
   private static final long PROBE_PERIOD = 200 * Times.MILLISECOND;
   private static final long LARGE_CLUSTER_PROBE_PERIOD = Times.SECOND;
+  private static final long LEAST_PERIOD = 5 * Times.MILLISECOND;
+  private static final long MOST_PERIOD = 15 * Times.MILLISECOND;
+  private static final long PERIOD_FOR_A_BATCH = 25;
   private static final int FULL_RATE_NODES = 8;
   private static final long SPACING_FOR_A_NODE = 600;
   private static final long MOST_SPACING = 30 * Times.MILLISECOND;
@@ -73,6 +78,7 @@ final class Lane {
   private final BitSet shardsInUse = new BitSet();
   private long heardAt;
   private long lastFrameId;
+  private int batchesInPoll;
 
   /** What may still be sent twice for being late. A tenth of what is acknowledged refills it. */
   private long hedgeBytes = WINDOW_BYTES;
@@ -168,6 +174,7 @@ final class Lane {
       return false;
     }
     long framesBefore = lastFrameId;
+    batchesInPoll = 0;
     boolean received = false;
     long ticks = clock.ticks();
     for (Link link : links) {
@@ -195,6 +202,15 @@ final class Lane {
       }
     }
     return received || lastFrameId != framesBefore;
+  }
+
+  /**
+   * How soon to poll again. A frame or a batch costs the recorders much the same whatever it holds,
+   * so a busy agent lets more gather.
+   */
+  synchronized Duration period() {
+    long micros = Math.min(LEAST_PERIOD + PERIOD_FOR_A_BATCH * batchesInPoll, MOST_PERIOD);
+    return Duration.of(micros, ChronoUnit.MICROS);
   }
 
   /**
@@ -362,6 +378,7 @@ final class Lane {
       }
     }
     if (!sent.isEmpty()) {
+      batchesInPoll += sent.size();
       tally.sentBytes.add(bytes);
       send(link, batches, new Link.Flight(sent, bytes, ticks));
     }

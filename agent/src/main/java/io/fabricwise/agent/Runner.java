@@ -7,6 +7,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Who drives an agent: its own threads, or, if none is started, whoever polls it or waits on it.
@@ -21,19 +22,20 @@ final class Runner {
     this.poll = poll;
   }
 
-  void start(String name, Duration period, Runnable task, Consumer<Throwable> onFailure) {
-    Thread thread = new Thread(() -> repeat(task, period.toNanos()), name);
+  /** The period is asked for after each run of the task. */
+  void start(String name, Supplier<Duration> period, Runnable task, Consumer<Throwable> onFailure) {
+    Thread thread = new Thread(() -> repeat(task, period), name);
     thread.setDaemon(true);
     thread.setUncaughtExceptionHandler((unused, cause) -> onFailure.accept(cause));
     threads.add(thread);
     thread.start();
   }
 
-  private void repeat(Runnable task, long periodNanos) {
+  private void repeat(Runnable task, Supplier<Duration> period) {
     while (!stopping) {
       long started = System.nanoTime();
       task.run();
-      LockSupport.parkNanos(started + periodNanos - System.nanoTime());
+      LockSupport.parkNanos(started + period.get().toNanos() - System.nanoTime());
     }
   }
 

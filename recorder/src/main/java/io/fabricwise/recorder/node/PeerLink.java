@@ -63,10 +63,11 @@ final class PeerLink implements AutoCloseable {
 
   private int patienceMillis(PeerMessage message) {
     if (message.hasPropose() || message.hasConfirm()) {
-      return link == Link.PACKETS ? 10 : 2;
+      return link == Link.PACKETS ? 20 : 5;
     }
-    // The votes of one sync are queued one by one.
-    return message.hasVotes() ? 1 : 0;
+    // Just under the spacing of syncs, so that the votes of each go at once and take the rest
+    // along.
+    return message.hasVotes() ? 3 : 0;
   }
 
   boolean isEmpty() {

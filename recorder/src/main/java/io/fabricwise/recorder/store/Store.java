@@ -91,8 +91,8 @@ public final class Store implements StreamStore, AutoCloseable {
     resources.register(shelf::close);
     registry = new Registry(shelf);
     Replay replay = new Replay(registry);
-    openLane(Lane.STATE, folder.journal(), Duration.ofMillis(2), replay);
-    openLane(Lane.PACKETS, folder.packets(), Duration.ofMillis(10), replay);
+    openLane(Lane.STATE, folder.journal(), Duration.ofMillis(4), replay);
+    openLane(Lane.PACKETS, folder.packets(), Duration.ofMillis(20), replay);
     note = replay.note();
     if (damagedBytes() > 0) {
       // The note would tell the peers that this disk still holds all that it voted for.

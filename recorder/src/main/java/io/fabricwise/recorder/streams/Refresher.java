@@ -33,13 +33,18 @@ final class Refresher {
 
   private static final long SURVEY_INTERVAL = 100 * MILLISECOND;
 
+  /** No question's read names more devices. A survey of them all, as by status, takes its turn. */
+  private static final int MOST_URGENT_DEVICES = 512;
+
+  /** Looking at a device takes about a microsecond, on the thread that all recording waits for. */
+  private static final long REST_FOR_A_DEVICE = 40;
+
   /** Where one replica's streams of one device ended when it was asked. */
   private record Report(Map<StreamId, Extent> ends, boolean caughtUp) {}
 
   private static final class Refresh {
     final long id;
     final Set<StreamKind> kinds;
-    final long startedAt;
     final long deadline;
     final Consumer<Set<String>> done;
 
@@ -48,13 +53,23 @@ final class Refresher {
 
     final Set<String> uncertain = new TreeSet<>();
     long surveyedAt;
+    long lookAt = Long.MIN_VALUE;
+    long pursueAt;
 
     Refresh(long id, Set<StreamKind> kinds, long now, long timeout, Consumer<Set<String>> done) {
       this.id = id;
       this.kinds = kinds;
-      this.startedAt = now;
+      this.pursueAt = now + PATIENCE;
       this.deadline = now + timeout;
       this.done = done;
+    }
+
+    boolean isUrgent() {
+      return open.size() <= MOST_URGENT_DEVICES;
+    }
+
+    long rest() {
+      return isUrgent() ? 0 : open.size() * REST_FOR_A_DEVICE;
     }
 
     Lane lane() {
@@ -148,7 +163,10 @@ final class Refresher {
       return;
     }
     for (Refresh refresh : List.copyOf(refreshes.values())) {
-      refresh.open.keySet().removeIf(device -> isSettled(refresh, device));
+      if (host.now() >= Math.min(refresh.lookAt, refresh.deadline)) {
+        refresh.open.keySet().removeIf(device -> isSettled(refresh, device));
+        refresh.lookAt = host.now() + refresh.rest();
+      }
       if (refresh.open.isEmpty() || host.now() >= refresh.deadline) {
         refreshes.remove(refresh.id);
         refresh.uncertain.addAll(refresh.open.keySet());
@@ -159,11 +177,16 @@ final class Refresher {
 
   void tick() {
     for (Refresh refresh : refreshes.values()) {
-      if (host.now() - refresh.surveyedAt >= SURVEY_INTERVAL) {
+      if (host.now() - refresh.surveyedAt >= SURVEY_INTERVAL + refresh.rest()) {
         survey(refresh);
       }
-      if (host.now() - refresh.startedAt >= PATIENCE) {
-        refresh.open.values().forEach(reports -> reports.forEach(this::pursue));
+      if (host.now() >= refresh.pursueAt) {
+        refresh.pursueAt = host.now() + refresh.rest();
+        for (Map<String, Report> reports : refresh.open.values()) {
+          reports.forEach(
+              (node, report) ->
+                  report.ends().forEach((id, end) -> pursue(node, id, end, refresh.isUrgent())));
+        }
       }
     }
   }
@@ -223,19 +246,18 @@ final class Refresher {
     reports.put(node, new Report(ends, report.caughtUp()));
   }
 
-  private void pursue(String node, Report report) {
-    report
-        .ends()
-        .forEach(
-            (id, end) -> {
-              if (!Extent.confirmed(replica.find(id)).covers(end)) {
-                stragglers.hurry(id);
-                for (String peer :
-                    node.equals(host.name()) ? host.peersOf(id.device()) : List.of(node)) {
-                  fetcher.wantNow(peer, id, Goal.confirmedThrough(end));
-                }
-              }
-            });
+  private void pursue(String node, StreamId id, Extent end, boolean urgent) {
+    if (Extent.confirmed(replica.find(id)).covers(end)) {
+      return;
+    }
+    Goal goal = Goal.confirmedThrough(end);
+    List<String> sources = node.equals(host.name()) ? host.peersOf(id.device()) : List.of(node);
+    if (urgent) {
+      stragglers.hurry(id);
+      sources.forEach(peer -> fetcher.wantNow(peer, id, goal));
+    } else {
+      sources.forEach(peer -> fetcher.want(peer, id, goal));
+    }
   }
 
   /** True once the device is certain, or cannot become so with the nodes that are up. */

@@ -2,10 +2,13 @@ package io.fabricwise.simulator.run.fault;
 
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.Questions;
+import io.fabricwise.model.api.NodeList;
+import io.fabricwise.model.codec.Json;
 import io.fabricwise.simulator.scenario.RecorderFault;
 import io.fabricwise.simulator.scenario.RecorderFault.Kind;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /** Times the recorders' returns from faults, and keeps the slowest. NaN until there is one. */
@@ -49,7 +52,9 @@ public final class Recovery {
 
   private static boolean isUp(Questions itself, String node) throws InterruptedException {
     try {
-      return Questions.await(itself.status()).nodes().stream()
+      // Not status, which would read every device four times a second.
+      byte[] reply = Questions.await(itself.get("nodes", Map.of()));
+      return Json.readReply(reply, NodeList.class).nodes().stream()
           .anyMatch(one -> one.name().equals(node) && one.state().equals("up"));
     } catch (IOException notYet) {
       return false;

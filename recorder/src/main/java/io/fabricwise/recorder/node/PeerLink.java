@@ -76,7 +76,9 @@ final class PeerLink implements AutoCloseable {
 
   /** Opens the connection, unless it is open or has just failed. */
   void connect(long now) {
-    if (call == null && now >= retryAt) {
+    // Pings find a peer that is back. Each attempt on a dead one costs the loop a millisecond.
+    long leisure = link == Link.STATE || !queue.isEmpty() ? 0 : 10 * RETRY;
+    if (call == null && now >= retryAt + leisure) {
       retryAt = now + RETRY;
       channel.resetConnectBackoff();
       call = new Call();

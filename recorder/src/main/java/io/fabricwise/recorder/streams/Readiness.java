@@ -20,6 +20,9 @@ final class Readiness {
   private static final long PAUSE = SECOND;
   private static final long MOST_WAIT = 15 * SECOND;
 
+  /** In streams. A few may stay behind for good, as in a dispute, and that is no load. */
+  private static final int FAR_BEHIND = 64;
+
   /** If the whole cluster was paused, the others have said by then that they are recovering too. */
   private static final long NEWS_OF_OTHERS = 200 * MILLISECOND;
 
@@ -62,14 +65,16 @@ final class Readiness {
   }
 
   /** Follows each tick once the node is ready. */
-  void watchForPause(boolean level) {
+  void watchForPause(boolean level, int streamsBehind) {
     long now = host.now();
     if (now - tickedAt > PAUSE) {
       recovering = true;
       resumedAt = now;
     }
     noteIfUnsteady(level, now);
-    recovering &= now - unsteadyAt < STEADY_FOR && (!level || now - resumedAt < MOST_WAIT);
+    recovering &=
+        now - unsteadyAt < STEADY_FOR
+            && (streamsBehind > FAR_BEHIND || now - resumedAt < MOST_WAIT);
     sparingAgents = recovering && !isNeeded();
     standingBy = sparingAgents && now - resumedAt >= NEWS_OF_OTHERS;
   }

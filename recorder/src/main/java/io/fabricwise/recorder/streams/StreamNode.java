@@ -138,7 +138,7 @@ public final class StreamNode implements Streams {
     gossip.tick(peers);
     boolean level = host.now() - levelAt < BACKLOG_GRACE;
     if (isReady()) {
-      readiness.watchForPause(level);
+      readiness.watchForPause(level, behind);
     }
     heartbeat.tick(standing.hasCaughtUp() && level && isReady() && !readiness.isRecovering());
     coordinator.tick();

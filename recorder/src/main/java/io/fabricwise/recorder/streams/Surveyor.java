@@ -1,6 +1,7 @@
 package io.fabricwise.recorder.streams;
 
 import static io.fabricwise.model.Times.MILLISECOND;
+import static io.fabricwise.model.Times.SECOND;
 
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.StreamId;
@@ -31,6 +32,7 @@ final class Surveyor {
   private static final int SHARDS_PER_FIRST_PAGE = 64;
 
   private static final long PAGE_INTERVAL = 150 * MILLISECOND;
+  private static final long INTERVAL_FOR_A_HEAD = MILLISECOND;
   private static final long TIMEOUT = 500 * MILLISECOND;
 
   /** A new map reaches every node within about this time. */
@@ -124,7 +126,8 @@ final class Surveyor {
         lags.add(new Lag(from, id, goal, host.now() + GRACE));
       }
     }
-    pass.notBefore = host.now() + (standing.unsurveyed(from, 1).isEmpty() ? PAGE_INTERVAL : 0);
+    long rest = Math.clamp(heads.getHeadsCount() * INTERVAL_FOR_A_HEAD, PAGE_INTERVAL, SECOND);
+    pass.notBefore = host.now() + (standing.unsurveyed(from, 1).isEmpty() ? rest : 0);
     ask(from, pass);
   }
 

@@ -4,6 +4,7 @@ import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fabricwise.recorder.streams.Streams;
 import org.junit.jupiter.api.Test;
 
 /** A node that is catching up after a pause would be slow to acknowledge. */
@@ -25,6 +26,30 @@ class ResumeTest extends Story {
     time.runFor(600 * MILLISECOND);
 
     assertThat(attempt(c, entries(1, 1))).isEmpty();
+  }
+
+  @Test
+  void itTurnsQuestionsAwayAndSaysThatItHasNotCaughtUp() {
+    pause(c);
+    time.runFor(300 * MILLISECOND);
+    assertThat(c.node().isStandingBy()).isTrue();
+    assertThat(a.node().nodes()).contains(new Streams.NodeStatus(c.name, true, false));
+
+    time.runFor(2 * SECOND);
+    assertThat(c.node().isStandingBy()).isFalse();
+    assertThat(a.node().nodes()).allMatch(Streams.NodeStatus::caughtUp);
+  }
+
+  @Test
+  void noneTurnsQuestionsAwayIfAllWerePaused() {
+    cluster.machines.forEach(Machine::pause);
+    time.runFor(3 * SECOND);
+    cluster.machines.forEach(Machine::resume);
+
+    for (int step = 0; step < 200; step++) {
+      time.runFor(10 * MILLISECOND);
+      assertThat(cluster.machines).noneMatch(machine -> machine.node().isStandingBy());
+    }
   }
 
   private void pause(Machine machine) {

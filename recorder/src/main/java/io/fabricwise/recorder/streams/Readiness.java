@@ -11,7 +11,8 @@ import static io.fabricwise.model.Times.SECOND;
  * dead, and whoever restarts the cluster would go on to stop the next.
  *
  * <p>A node that has been paused stays ready, and one that has much to copy becomes so in the end.
- * Either is <em>recovering</em> until it has kept up, and stands by in the same way.
+ * Either is <em>recovering</em> until it has kept up. It leaves the agents to the others meanwhile,
+ * and just after a pause the questions too.
  */
 final class Readiness {
   private static final long STEADY_FOR = SECOND;
@@ -76,7 +77,7 @@ final class Readiness {
         now - unsteadyAt < STEADY_FOR
             && (streamsBehind > FAR_BEHIND || now - resumedAt < MOST_WAIT);
     sparingAgents = recovering && !isNeeded();
-    standingBy = sparingAgents && now - resumedAt >= NEWS_OF_OTHERS;
+    standingBy = sparingAgents && now - resumedAt >= NEWS_OF_OTHERS && now - resumedAt < MOST_WAIT;
   }
 
   /** A ping also passes through the network's threads, which the loop's own pace does not show. */
@@ -105,7 +106,7 @@ final class Readiness {
                 || now - unmetAt >= MOST_WAIT);
     recovering = ready && !level;
     resumedAt = unmetAt;
-    standingBy = (!ready || recovering) && !isNeeded();
+    standingBy = !ready && !isNeeded();
   }
 
   private void noteIfUnsteady(boolean level, long now) {

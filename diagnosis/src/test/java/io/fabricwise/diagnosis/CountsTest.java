@@ -55,6 +55,40 @@ class CountsTest {
   }
 
   @Test
+  void secondsOfLossShowInAWindowOfDays() {
+    int end = 2 * 86_400 + 600;
+    // The loss lies across the edge between two of the days that are read.
+    for (int second = 0; second < end - 1; second++) {
+      fabric.traffic(second, 100, second >= 598 && second < 603 ? 50 : 100);
+    }
+
+    Answer answer = askAboutAllOf(end);
+
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.loss())
+        .extracting(Loss::symptom, Loss::share, Loss::began, Loss::ended)
+        .containsExactly(Outcome.SILENT, 0.5, instant(598), instant(603));
+    assertThat(answer.context().traffic().sent()).isEqualTo(100L * (end - 1));
+    assertThat(answer.context().traffic().delivered()).isEqualTo(100L * (end - 1) - 250);
+  }
+
+  @Test
+  void aWindowWithTooManyLossySecondsIsIncomplete() {
+    int end = 6 * 86_400;
+    for (int second = 0; second < end - 1; second++) {
+      fabric.traffic(second, 10_000, 9_999);
+    }
+
+    assertThat(askAboutAllOf(end).missing())
+        .containsExactly(new Missing("tor-0", Reason.TOO_LARGE));
+  }
+
+  private Answer askAboutAllOf(double seconds) {
+    return new Diagnoser()
+        .why(fabric.through(seconds), Question.of("0", "2").during(instant(0), instant(seconds)));
+  }
+
+  @Test
   void aShortFaultInsideASilentLossDoesNotLendItItsSymptom() {
     Tuple discard = TinyFabric.route("pinned", rack(2), "discard", "");
     fabric.derive("tor-0", discard, fabric.at(4.2).addLine(13));

@@ -36,9 +36,16 @@ public final class PairCounts {
   /** This long without a packet, after some, is a source that stopped sending. */
   private static final long STOPPED = 3 * Times.SECOND;
 
+  /** The most that is read at once, so that no reply grows with the window. */
+  private static final long SLICE = Times.DAY;
+
+  /** A part of the window, and how much of each switch's counts was known when it was read. */
+  private record Slice(long since, long until, Map<String, Coverage> coverage) {}
+
   private final Sweep sweep;
-  private final Map<String, Coverage> coverage = new LinkedHashMap<>();
+  private final List<Slice> slices = new ArrayList<>();
   private final List<Interval> intervals;
+  private final long leftOutBefore;
 
   public PairCounts(History history, RackPair pair, Sweep sweep) {
     this(history, pair, sweep, enders(sweep));
@@ -46,23 +53,49 @@ public final class PairCounts {
 
   PairCounts(History history, RackPair pair, Sweep sweep, Set<String> devices) {
     this.sweep = sweep;
-    List<Read.Traffic> reads =
-        devices.stream()
-            .map(device -> new Read.Traffic(device, pair, sweep.since(), sweep.until()))
-            .toList();
-    Iterator<Result<Counts.PairRow>> results = history.<Counts.PairRow>read(reads).iterator();
+    Intervals found = new Intervals(sweep);
     List<Interval.Row> rows = new ArrayList<>();
+    long since = sweep.since();
+    for (long more = Math.max(0, sweep.until() - since - 1) / SLICE; more >= 0; more--) {
+      Slice slice = read(history, pair, devices, since, sweep.until() - more * SLICE, rows);
+      slices.add(slice);
+      List<Interval> read = Interval.of(rows);
+      // The next slice may add to the last interval.
+      long open = more == 0 || read.isEmpty() ? Long.MAX_VALUE : read.removeLast().from;
+      rows.removeIf(row -> row.counts().from() < open);
+      for (Interval interval : read) {
+        if (interval.within(sweep.since(), closedBy(sweep.until())) && isKnown(interval, slice)) {
+          found.add(interval);
+        }
+      }
+      since = slice.until() + 1;
+    }
+    intervals = found.finish();
+    leftOutBefore = found.leftOutBefore();
+  }
+
+  /** Adds the rows that no earlier slice has. */
+  private Slice read(
+      History history,
+      RackPair pair,
+      Set<String> devices,
+      long since,
+      long until,
+      List<Interval.Row> rows) {
+    List<Read.Traffic> reads =
+        devices.stream().map(device -> new Read.Traffic(device, pair, since, until)).toList();
+    Iterator<Result<Counts.PairRow>> results = history.<Counts.PairRow>read(reads).iterator();
+    Slice slice = new Slice(since, until, new LinkedHashMap<>());
     for (String device : devices) {
       Result<Counts.PairRow> result = results.next();
-      coverage.put(device, result.coverage());
-      result.items().forEach(row -> rows.add(new Interval.Row(device, row)));
+      slice.coverage().put(device, result.coverage());
+      for (Counts.PairRow row : result.items()) {
+        if (slices.isEmpty() || row.from() >= since) {
+          rows.add(new Interval.Row(device, row));
+        }
+      }
     }
-    intervals =
-        Interval.of(rows).stream()
-            .filter(
-                interval ->
-                    interval.within(sweep.since(), closedBy(sweep.until())) && isKnown(interval))
-            .toList();
+    return slice;
   }
 
   private static Set<String> enders(Sweep sweep) {
@@ -86,8 +119,8 @@ public final class PairCounts {
    * A switch that died takes its last counts with it, so its silence leaves an interval unknown, if
    * packets ended there in it.
    */
-  private boolean isKnown(Interval interval) {
-    for (Map.Entry<String, Coverage> stream : coverage.entrySet()) {
+  private boolean isKnown(Interval interval, Slice slice) {
+    for (Map.Entry<String, Coverage> stream : slice.coverage().entrySet()) {
       String device = stream.getKey();
       boolean doubtful =
           stream
@@ -109,7 +142,7 @@ public final class PairCounts {
    * False for a source that records no counts at all. Its answers are predicted from the tables.
    */
   public boolean areKept() {
-    Coverage source = requireNonNull(coverage.get(sweep.route().source()));
+    Coverage source = requireNonNull(slices.getLast().coverage().get(sweep.route().source()));
     return !source.reachable() || !source.lives().isEmpty();
   }
 
@@ -119,22 +152,29 @@ public final class PairCounts {
 
   /** Notes the counts that are lacking from a moment to the end of the window. */
   public void need(long from, Needs needs) {
-    if (areKept()) {
-      coverage.forEach((device, known) -> need(device, known, from, needs));
+    if (!areKept()) {
+      return;
+    }
+    if (from < leftOutBefore) {
+      needs.add(new Missing(sweep.route().source(), Reason.TOO_LARGE));
+    }
+    long closed = closedBy(sweep.until());
+    for (Slice slice : slices) {
+      long start = Math.max(from, slice.since());
+      long end = Math.min(closed, slice.until() + Counts.INTERVAL_MICROS);
+      if (start < end) {
+        slice.coverage().forEach((device, known) -> need(device, known, start, end, needs));
+      }
     }
   }
 
-  void need(String device, Coverage known, long from, Needs needs) {
-    long closed = closedBy(sweep.until());
-    if (from < closed) {
-      sweep
-          .unknown(device, known, from, closed + Counts.GRACE_MICROS)
-          .ifPresent(
-              reason ->
-                  needs.add(
-                      new Missing(device, reason),
-                      reason == Reason.LAGGING ? latestEnd(known) : 0));
-    }
+  private void need(String device, Coverage known, long from, long end, Needs needs) {
+    sweep
+        .unknown(device, known, from, end + Counts.GRACE_MICROS)
+        .ifPresent(
+            reason ->
+                needs.add(
+                    new Missing(device, reason), reason == Reason.LAGGING ? latestEnd(known) : 0));
   }
 
   /** The packets sent in the intervals that lie wholly in {@code [from, end)}. */

@@ -73,6 +73,16 @@ class CountsTest {
   }
 
   @Test
+  void aLongSilentLossIsPlacedWhereItIsAtTheEnd() {
+    for (int second = 0; second < 4_000; second += 2) {
+      fabric.traffic(second, 100, 50);
+      fabric.transit(second < 2_000 ? "spine-0-0" : "spine-1-0", second, 50, 0);
+    }
+
+    assertThat(askAboutAllOf(4_001).loss().at()).containsExactly("spine-1-0");
+  }
+
+  @Test
   void aWindowWithTooManyLossySecondsIsIncomplete() {
     int end = 6 * 86_400;
     for (int second = 0; second < end - 1; second++) {

@@ -32,6 +32,9 @@ import java.util.TreeMap;
 public final class UnexplainedLoss {
   private static final int MAX_PLACES = 64;
 
+  /** A long run is placed by this many of its last intervals, since every switch has each. */
+  private static final int INTERVALS_TO_PLACE = 900;
+
   /** Around a leak, packets may vanish uncounted for this long: in flight, or into a dead port. */
   private static final long UNNOTICED = 50 * Times.MILLISECOND;
 
@@ -231,40 +234,57 @@ public final class UnexplainedLoss {
    * off.
    */
   private List<String> place(Run run, Set<String> switches) {
-    int bucket = Counts.bucketOf(pair.src(), pair.dst());
-    List<Read.Transit> reads =
-        switches.stream()
-            .map(device -> new Read.Transit(device, bucket, run.began(), run.lastSeen() - 1))
-            .toList();
-    List<Result<Counts.TransitRow>> results = history.read(reads);
-    long[] received =
-        results.stream()
-            .mapToLong(
-                result -> result.items().stream().mapToLong(Counts.TransitRow::received).sum())
-            .toArray();
-    long[] vanished =
-        results.stream()
-            .mapToLong(
-                result ->
-                    result.items().stream().mapToLong(row -> row.received() - row.handled()).sum())
-            .toArray();
+    List<Interval> latest =
+        run.intervals.subList(
+            Math.max(0, run.intervals.size() - INTERVALS_TO_PLACE), run.intervals.size());
+    long lost = latest.stream().mapToLong(this::unexplained).sum();
+    List<String> devices = List.copyOf(switches);
+    long[] received = new long[devices.size()];
+    long[] vanished = new long[devices.size()];
+    sumTransit(devices, latest, received, vanished);
     double background =
         Math.clamp(
-            (double) (Arrays.stream(vanished).sum() - run.lost)
+            (double) (Arrays.stream(vanished).sum() - lost)
                 / Math.max(1, Arrays.stream(received).sum()),
             0,
             LossRuns.FLOOR);
     Map<String, Double> excess = new HashMap<>();
-    for (int i = 0; i < reads.size(); i++) {
+    for (int i = 0; i < devices.size(); i++) {
       double expected = background * received[i];
-      excess.put(reads.get(i).device(), vanished[i] - expected - 3 * Math.sqrt(expected));
+      excess.put(devices.get(i), vanished[i] - expected - 3 * Math.sqrt(expected));
     }
-    double notable = 0.1 * Math.min((double) run.lost, Collections.max(excess.values()));
+    double notable = 0.1 * Math.min((double) lost, Collections.max(excess.values()));
     return switches.stream()
         .filter(device -> notable > 0 && requireNonNull(excess.get(device)) >= notable)
         .sorted(Comparator.comparingDouble((String device) -> -requireNonNull(excess.get(device))))
         .limit(MAX_PLACES)
         .sorted()
         .toList();
+  }
+
+  /** In slices: a pair that seldom sends has few intervals in a span where switches have many. */
+  private void sumTransit(
+      List<String> devices, List<Interval> intervals, long[] received, long[] vanished) {
+    int bucket = Counts.bucketOf(pair.src(), pair.dst());
+    long began = intervals.getFirst().from;
+    long end = intervals.getLast().to;
+    long slice =
+        INTERVALS_TO_PLACE
+            * intervals.stream().mapToLong(each -> each.to - each.from).max().orElse(1);
+    for (long since = began; since < end; since += slice) {
+      List<Read.Transit> reads = new ArrayList<>();
+      for (String device : devices) {
+        reads.add(new Read.Transit(device, bucket, since, Math.min(end, since + slice) - 1));
+      }
+      List<Result<Counts.TransitRow>> results = history.read(reads);
+      for (int i = 0; i < devices.size(); i++) {
+        for (Counts.TransitRow row : results.get(i).items()) {
+          if (since == began || row.from() >= since) {
+            received[i] += row.received();
+            vanished[i] += row.received() - row.handled();
+          }
+        }
+      }
+    }
   }
 }

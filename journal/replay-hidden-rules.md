@@ -65,14 +65,24 @@ needlessly incomplete. Now the whole app must have declared nothing and written 
 It is not doubted within one app, or for a deploy from before the loss (seeds 16008280 and 16003870, 2 of
 500 incidents with several faults): a harmless later version of a buggy app looks just the same.
 
-A dormant bug is blamed on the version under which it first shows. An earlier version may have had it, but
-doubting that would make every such bug incomplete in an app with two deploys. It is doubted only when the
-later version declared its changes and the earlier one did not.
+A dormant bug was at first blamed on the version under which it showed, which was wrong whenever a harmless version came
+between (`RandomCausesTest` seeds 200870 and 302730). The records fit either, so it is now doubted if an earlier version declared no
+change, unless that version had the same inputs and got them right. The price is an incomplete answer where the harmless version came first.
 
 Could such answers at least stop saying confirmed? The test would be a replay that counts on a rule whose app was
 since deployed and declared no change. It catches three of the four known seeds (not 16003870, deployed before the
 loss), and also 50 of 500 mixed incidents, none of which was answered wrongly. A flag that is false for one
 answer in ten, to warn of one in 2,000, says nothing, so `confirmed` stays and the limit is stated.
+
+That the five known seeds cannot be decided was only an argument, so I built their twins: the same scenario with the
+harm taken out of the deploy. Each pair has equal state records and different causes (`UnseenBugsTest`). What was left to choose:
+
+| Option | Outcome |
+|---|---|
+| Doubt a rule that has never made a tuple for this destination under the new version | Not built. Every harmless deploy of routing or ECMP after a cut looks so. It also leaves 16008280, whose twin is the scenario format's own "later version that keeps the bug" |
+| Doubt a deploy that re-issued nothing | Not built. It would score, since the simulator's harmless deploys re-issue, but says nothing about real controllers |
+| Count the twin's answer as right | No: the engineer's undo would still fail |
+| Name the version that is taken on trust, beside the causes | Chosen. It costs no read, is there in all five, and was in 23 of 280 mixed incidents |
 
 Three nearby cases could be decided or doubted:
 
@@ -96,6 +106,8 @@ These were a larger source of wrong answers: 7 of 500 incidents of that kind, an
   recorded, but would have moved during a link failure and been refused. Looking on every switch would add a read
   for each to every question, so it is done where the undo reaches a route's inputs. A moved announcement now pays
   what a deleted one did.
+- A route's fate was replayed only if the same replay gave the recorded one. A dead switch records none, so its full table
+  took every route once it was revived (seed 60001393, 1 of 2,000).
 
 Seed 13004593 looked like one more, and was not: replay had it right. Of two steering lines lifted during the loss,
 only the later was named, by a rule meant for those lifted before it.

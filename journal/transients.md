@@ -71,6 +71,17 @@ switches one by one, so the last moment shows one switch of three. The same trig
 of the repair, and the diagnosis is made just before it.
 
 That moment was 20 ms before the repair, so that changes made together count as one. A second fault made in those 20 ms was
-missed (1 in about 12,000), so the step back now stops at a failure or a line of another revision. It still passes over an
+missed (1 in about 12,000), so the step back now stops at a failure or a line of another revision. It still passed over an
 earlier undoing (1 in 9,000, seed 10008444). A shorter step would hide that in virtual time, where a change takes no time,
-and would split changes that are made together in real time, so I left it.
+and would split changes that are made together in real time. Revisions tell the two apart, so a fault is diagnosed again
+if two of its causes are lines that different revisions undid. For that the simulator gives one revision to the edits of one
+second. My first version also did so for a line that was written and removed at once, and the removal went unnamed (seed 63000175).
+
+## Just after a failure
+
+`impact` asked nothing in the 100 ms after a failure, lest a replay blame it for its transient, and so missed a deploy that
+mattered for 91 ms (seed 41000038). It now asks, and only disregards that failure. It also asks as a spell begins, since in seed
+61000211 a second fault hid the first after 1 ms.
+
+A replay excused any member that had been dead for under 250 ms. On a revived switch that hid a bug which kept it, and the switch's
+death was named (seed 61000397). No update can be on its way to such a member, so it is excused only until the controllers have acted.

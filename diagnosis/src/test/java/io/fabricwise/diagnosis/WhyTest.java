@@ -445,6 +445,18 @@ class WhyTest {
   }
 
   @Test
+  void aReplayMayCrossASwitchThatWasAboutToDie() {
+    RecordId line = fabric.at(2).addLine(99);
+    fabric.derive("tor-0", TinyFabric.deny(TinyFabric.rack(2), 0), line);
+    fabric.loseSpineAtFiveSeconds();
+
+    Answer answer = ask(20, WHY.during(null, instant(4.9)));
+
+    assertThat(answer.causes()).extracting(RootCause::vertex).containsExactly(line);
+    assertThat(answer.missing()).isEmpty();
+  }
+
+  @Test
   void aSwitchThatRestatesItsTablesLosesNothingButLeavesAGap() {
     fabric.at(3).silence("spine-1-1");
     fabric.at(5).restart("spine-1-1", 3);

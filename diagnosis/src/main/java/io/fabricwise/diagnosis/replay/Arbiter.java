@@ -95,7 +95,7 @@ final class Arbiter {
     Derivation was = both[0];
     Derivation derived = reliable(both[1], actual == null ? null : was, rules);
     Fact now = derived == null ? null : derived.fact();
-    if (was != null && now == null && record != null && isHeldByABug(record, was)) {
+    if (was != null && now == null && actual != null && isHeldByABug(actual)) {
       return actual;
     } else if (Derivation.agrees(was, actual)) {
       mended |= derived != null && toMend.contains(past.rulebook().named(derived.rule()));
@@ -117,12 +117,13 @@ final class Arbiter {
   }
 
   /** Whether a tuple is the work of a broken rule that stays, though a sound one derives it too. */
-  private boolean isHeldByABug(StateRecord record, Derivation sound) {
-    Rulebook.Named maker = past.rulebook().ruleOf(record);
+  private boolean isHeldByABug(Fact actual) {
+    StateRecord record = past.distrust().bugs().isEmpty() ? null : past.recordOf(actual);
+    Rulebook.Named maker = record == null ? null : past.rulebook().ruleOf(record);
     return maker != null
         && past.distrust().isBroken(maker)
         && !toMend.contains(maker)
-        && !maker.equals(past.rulebook().named(sound.rule()));
+        && Derivation.at(reads, Rulebook.inForce(List.of(maker)), actual.place(), recorded) == null;
   }
 
   private boolean isOfOtherRule(@Nullable Fact actual, Derivation derived) {

@@ -90,7 +90,7 @@ final class Overtaking {
         leak.branch().last().choices().stream()
             .filter(entry -> entry.id() != null && entry.id().device().equals(device))
             .toList();
-    if (own.size() < 2 || sweep.silence(device).contains(leak.settled())) {
+    if (own.size() < 2 || isDeadWhenSettled(device)) {
       return false;
     }
     List<Result<StateRecord>> found =
@@ -108,6 +108,16 @@ final class Overtaking {
                 .toList());
     return found.stream().flatMap(each -> each.items().stream()).noneMatch(v -> v.op().removes())
         && isKnown(device, found.getFirst().coverage());
+  }
+
+  /** The switch's death may be what ended the leak, and lie after the end of the window. */
+  private boolean isDeadWhenSettled(String device) {
+    return sweep.silence(device).contains(leak.settled())
+        || (later.source() instanceof Source.Event event
+            && event.event().equals(Source.Event.SWITCH_DOWN)
+            && isFailure(later)
+            && event.devices().contains(device)
+            && later.time() > sweep.until());
   }
 
   /** Whether everything that the failure set off had happened well before the later change. */

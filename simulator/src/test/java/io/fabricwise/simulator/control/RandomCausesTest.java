@@ -35,7 +35,7 @@ class RandomCausesTest {
   @ParameterizedTest
   @MethodSource("seeds")
   // Once wrong: full tables whose changes take several records, and two bugs on one key.
-  @ValueSource(longs = {200861, 201791, 201886, 201322, 303093, 303757})
+  @ValueSource(longs = {200861, 201791, 201886, 201322, 303093, 303757, 400069})
   void namesTheChangesWhoseUndoingEndsTheLoss(long seed) {
     RandomIncident incident = new RandomIncident(seed);
     RecordedRehearsal recorded = new RecordedRehearsal(incident.without(Set.of()));

@@ -69,6 +69,11 @@ class HardSeedsTest {
   }
 
   @Test
+  void aSwitchThatDiesJustAfterTheWindowIsNotMissing() throws IOException {
+    assertThat(why(61000457, 0, 2, 3.7).missing()).isEmpty();
+  }
+
+  @Test
   void aPermitIsNotTooNarrowForPassingARewrittenAddress() throws IOException {
     Answer answer = why(21000064, 13, 1, 2.52);
 

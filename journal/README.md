@@ -35,6 +35,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Leaderless streams against a Raft group for each shard](streams-or-raft.md)
 - [A template for each hop, for each path, or reset on update](template-schemes.md)
 - [Backups](backups.md)
+- [Keeping stored data readable](stored-formats.md)
 
 ## Diagnosis
 

@@ -79,3 +79,13 @@ From the diffs of 4ee804d and c910c6d.
   is not wrong now rests on one story.
 - A writer that has been replaced may now have its claim refused for good. That is right, since its successor may get there first, but any reason
   was accepted. Since 49eb502 only `WHY_SUPERSEDED` is.
+
+## Cloned writers, and claims while a node is down
+
+Seeds in which rivals share a claim broke no safety check in 5,000. But 3 of the first 1,000 stood still with no disk lost: a node that took over from one marked as
+lost went on abstaining after that one had returned and agreed with it. It now decides. Fewer than 1 in 1,000 still stall, mostly where its own suffix contradicts
+the old node's, since it does not remember whether it voted for that suffix.
+
+With one node down, a zombie's mark on one survivor and its successor's claim on the other stopped both writers. Letting the tentative claim give way is unsafe:
+the dead node may have locked it, and a lock must rule out its rivals. The claim is now refused, and the agent takes the next number. Questions
+that need the disputed part are still incomplete until the node returns. `PitfallTest#anEmptiedNodeSides*` had expected "busy" for such a claim in its set-up. It now expects the refusal, and that the replica holds the claim.

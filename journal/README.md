@@ -68,6 +68,7 @@ One file for each key decision: the problem, the options with their numbers, the
 ## Access and commands
 
 - [Credentials and revocation](credentials.md)
+- [Which Java types a release promises](promised-api.md)
 - [Limits on relations and loads, and fuzzing trusted input](limits-and-fuzzing.md)
 - [Metrics that cost a record nothing](metrics.md)
 - [Recording and exporting many lines](bulk-lines.md)

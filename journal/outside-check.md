@@ -1,7 +1,7 @@
 # The outside check
 
 The seeded simulation passed 10,000 seeds, but it shares its authors' assumptions, and has no JIT, no
-thread pools and no CPU. So a second check was written from the brief and the docs, without reading
+thread pools and no CPU. So a second check was written from the promises and the docs, without reading
 the code. [docs/promises.md](../docs/promises.md) describes it.
 
 ## Choices

@@ -10,6 +10,7 @@ import com.linecorp.armeria.server.ServerBuilder;
 import io.fabricwise.client.Channels;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.LocalCluster;
+import io.fabricwise.client.access.Authority;
 import io.fabricwise.client.access.Grant;
 import io.fabricwise.client.access.Role;
 import io.fabricwise.wire.Frame;
@@ -97,6 +98,18 @@ class ConnectionsTest {
     assertThat(status(Channels.http(theirs))).isEqualTo("well");
     leaked.forEach(HttpClient::close);
     await().atMost(PATIENCE).until(() -> status(http()).equals("well"));
+  }
+
+  @Test
+  void aCredentialWithAClaimOfALaterReleaseIsRefused() throws Exception {
+    // Each claim begins with the cluster's id, so this puts an unknown word after the real one.
+    Authority later =
+        Authority.open(cluster.path().resolve("authority"), cluster.id() + ":format:2");
+    later
+        .issue(new Grant("admin", Role.ADMIN, List.of()), null, Duration.ofDays(1))
+        .write(cluster.credential());
+
+    assertThat(status(http())).contains("a later release issued this credential");
   }
 
   private HttpClient http() {

@@ -141,7 +141,8 @@ final class Arbiter {
       return derived;
     }
     List<Rulebook.Named> others = new ArrayList<>(rules);
-    others.remove(past.rulebook().named(derived.rule()));
+    // Not by its name, which the texts of two rules may share.
+    others.removeIf(named -> derived.rule().equals(named.without(undone)));
     List<DeclaredRule> texts = Rulebook.without(undone, others);
     return reliable(Derivation.at(reads, texts, derived.fact().place(), replayed), was, others);
   }

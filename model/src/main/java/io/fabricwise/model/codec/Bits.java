@@ -126,10 +126,6 @@ final class Bits {
       }
     }
 
-    long bits() {
-      return 8L * position + pendingBits;
-    }
-
     int size() {
       return position + (pendingBits + 7) / 8;
     }

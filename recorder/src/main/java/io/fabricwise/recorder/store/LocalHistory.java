@@ -94,13 +94,13 @@ public final class LocalHistory implements History {
       lives.add(
           new Coverage.Life(
               stream.id().incarnation(), stream.began(), through, view.confirmed().length()));
-      long floor = Math.max(view.catalog().floor().time(), stream.sweptBefore());
+      long floor = Math.max(view.catalog().floor().time(), stream.swept().time());
       expiredBefore = Math.max(expiredBefore, floor == Catalog.Floor.UNKNOWN ? through + 1 : floor);
     }
     List<StateRecord> gaps = new ArrayList<>();
     for (StoredStream stream : registry.of(device)) {
       if (stream.id().kind() == StreamKind.STATE) {
-        gaps.addAll(stream.gaps());
+        gaps.addAll(stream.gaps().records());
       }
     }
     return Coverage.of(kind, lives, gaps, expiredBefore);
@@ -177,7 +177,7 @@ public final class LocalHistory implements History {
   private static long sweptBefore(List<StreamView> views) {
     long sum = 0;
     for (StreamView view : views) {
-      sum += view.stream().sweptBefore();
+      sum += view.stream().swept().time();
     }
     return sum;
   }

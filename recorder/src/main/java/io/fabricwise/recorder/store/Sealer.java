@@ -111,7 +111,7 @@ final class Sealer {
             runningTime.seconds());
     switch (kind) {
       case STATE -> {
-        view.stream().saveSweptBefore();
+        view.stream().swept().save();
         catalog.shelf().put(view.key(extent), stateBlock(tail, first, last));
       }
       case COUNTS ->
@@ -165,7 +165,7 @@ final class Sealer {
       } else {
         writer.add(entry, 0, entry.length);
         if (Stub.isAt(entry, 0)) {
-          stream.noteSwept(Stub.read(entry));
+          stream.swept().raiseTo(Stub.read(entry));
         }
       }
       previous = entry;
@@ -178,7 +178,7 @@ final class Sealer {
               checkSame(Arrays.equals(row, from, to, entry, 0, entry.length));
             });
     // The shelf saves writes in order, so no crash leaves a record gone and its time not expired.
-    stream.saveSweptBefore();
+    stream.swept().save();
     stream.catalog().shelf().replace(stream.view().key(extent), block);
   }
 

@@ -3,13 +3,10 @@ package io.fabricwise.recorder.store;
 import static io.fabricwise.model.Checks.check;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ImmutableList;
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
-import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.codec.RecordCodec;
@@ -44,6 +41,7 @@ final class StoredStream implements StreamLog {
   private final StreamId id;
   private final long began;
   private final StateIndex index;
+  private final SweptFloor swept;
 
   // Written under the lock by the protocol's thread, which alone may read them without it.
   private long length;
@@ -56,16 +54,14 @@ final class StoredStream implements StreamLog {
   private final RelationSet relations = new RelationSet();
   private Tail tail;
   private long countedTailBytes;
-  private List<StateRecord> gaps = List.of();
+  private GapRecords gaps = GapRecords.NONE;
   private long progressPosition;
   private boolean progressUnsaved;
   private boolean manifestUnsaved = true;
   private boolean queued;
 
   private @Nullable Stub lastStub;
-  private long sweptBeforeSaved;
 
-  private volatile long sweptBefore;
   private volatile boolean forgotten;
   private volatile boolean damaged;
   private volatile Catalog catalog;
@@ -78,6 +74,7 @@ final class StoredStream implements StreamLog {
     this.id = id;
     this.began = began;
     index = new StateIndex(registry.shelf, number);
+    swept = new SweptFloor(registry.shelf, number);
     hash = StreamHash.first(began);
     catalog = Catalog.empty(registry.shelf, number, hash);
     tail = new Tail(1, hash);
@@ -266,11 +263,10 @@ final class StoredStream implements StreamLog {
       if (op.changesState()) {
         relations.add(in, tail.bytes());
       } else if (op == Op.GAP || op == Op.RESTATED) {
-        StateRecord gap = RecordCodec.decode(recordId(length), tail.entry(length));
-        gaps = ImmutableList.<StateRecord>builder().addAll(gaps).add(gap).build();
+        gaps = gaps.plus(RecordCodec.decode(recordId(length), tail.entry(length)));
       } else if (op == Op.EXPIRED) {
         lastStub = Stub.read(tail.entry(length));
-        noteSwept(lastStub);
+        swept.raiseTo(lastStub);
       }
     }
   }
@@ -286,7 +282,7 @@ final class StoredStream implements StreamLog {
   synchronized void dropAfter(long seq) {
     if (seq < length) {
       tail.truncate(seq);
-      gaps = gaps.stream().filter(gap -> gap.id().seq() <= seq).toList();
+      gaps = gaps.through(seq);
       followTail();
     }
   }
@@ -359,6 +355,10 @@ final class StoredStream implements StreamLog {
     return index;
   }
 
+  SweptFloor swept() {
+    return swept;
+  }
+
   CommonSkeletons skeletons() {
     return registry.skeletons;
   }
@@ -380,12 +380,8 @@ final class StoredStream implements StreamLog {
   }
 
   /** The confirmed gap and restated records. */
-  synchronized List<StateRecord> gaps() {
-    int visible = gaps.size();
-    while (visible > 0 && gaps.get(visible - 1).id().seq() > confirmed.length()) {
-      visible--;
-    }
-    return gaps.subList(0, visible);
+  synchronized GapRecords gaps() {
+    return gaps.through(confirmed.length());
   }
 
   /** Good until the sealer {@linkplain #advance advances}. */
@@ -417,28 +413,6 @@ final class StoredStream implements StreamLog {
     if (before.first() < before.end() && !kept.test(before.get(before.first()))) {
       advance(before, before.startingAt(before.firstWhere(kept)));
     }
-  }
-
-  /** The time before which a sweep has left the state incomplete, or 0. */
-  long sweptBefore() {
-    return sweptBefore;
-  }
-
-  synchronized void noteSwept(Stub stub) {
-    sweptBefore = Math.max(sweptBefore, stub.floor());
-  }
-
-  /** Comes before any block with stubs is written. */
-  synchronized void saveSweptBefore() {
-    long floor = sweptBefore;
-    if (floor > sweptBeforeSaved) {
-      registry.shelf.put(sweptKey(), Longs.toByteArray(floor));
-      sweptBeforeSaved = floor;
-    }
-  }
-
-  private Key sweptKey() {
-    return new Key(Key.Type.SWEPT_BEFORE, number, 0);
   }
 
   void mended() {
@@ -520,13 +494,7 @@ final class StoredStream implements StreamLog {
     synchronized (this) {
       relations.save(out);
     }
-    List<StateRecord> sealedGaps =
-        gaps().stream().filter(gap -> gap.id().seq() <= sealed.length()).toList();
-    out.unsigned(sealedGaps.size());
-    for (StateRecord gap : sealedGaps) {
-      out.unsigned(gap.id().seq());
-      out.bytes(RecordCodec.encode(gap));
-    }
+    gaps().through(sealed.length()).write(out);
     return out.toBytes();
   }
 
@@ -535,13 +503,8 @@ final class StoredStream implements StreamLog {
     catalog = Catalog.read(registry.shelf, number, in);
     index.restore(in);
     relations.restore(in);
-    byte[] floor = registry.shelf.find(sweptKey());
-    sweptBefore = floor == null ? 0 : Longs.fromByteArray(floor);
-    ImmutableList.Builder<StateRecord> saved = ImmutableList.builder();
-    for (int i = in.count(); i > 0; i--) {
-      saved.add(RecordCodec.decode(recordId(in.unsigned()), in.bytes()));
-    }
-    gaps = saved.build();
+    swept.restore();
+    gaps = GapRecords.read(in, this::recordId);
     tail = new Tail(catalog.length() + 1, catalog.hash());
     manifestUnsaved = false;
     followTail();

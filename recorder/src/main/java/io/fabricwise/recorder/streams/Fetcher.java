@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Copies from the peers what this replica lacks. Each peer has three queues of wanted streams (for
@@ -31,16 +32,11 @@ import java.util.function.Consumer;
  */
 final class Fetcher {
   private static final int STREAMS_PER_FETCH = 256;
-  private static final int STATE_BYTES = 256 << 10;
-  private static final int PACKET_BYTES = 1 << 20;
 
   /** A hole may name any stream. Beyond this many, real ones are left for a survey to find. */
   private static final int MAX_BACKLOG = 200_000;
 
   private static final long TIMEOUT = SECOND;
-
-  /** Between full fetches: 25 MB/s of state and 100 MB/s of packets from each peer, at most. */
-  private static final long PACE = 10 * MILLISECOND;
 
   /** How long a fetch keeps its streams from being asked of another peer as well. */
   private static final long CLAIM = 100 * MILLISECOND;
@@ -77,6 +73,7 @@ final class Fetcher {
   private final Arbiter arbiter;
   private final Consumer<StreamId> onCopied;
   private final List<Errands> queues = new ArrayList<>();
+  private final List<Pace> paces;
   private long copiedBytes;
 
   Fetcher(
@@ -94,6 +91,7 @@ final class Fetcher {
     this.adopter = adopter;
     this.arbiter = arbiter;
     this.onCopied = onCopied;
+    paces = Stream.of(Lane.values()).map(lane -> new Pace(lane, host.now())).toList();
   }
 
   void want(String peer, StreamId id, Goal goal) {
@@ -186,7 +184,7 @@ final class Fetcher {
     queue.asked.clear();
     queue.owedSince.clear();
     queue.fetchId = 0;
-    Fetch.Builder fetch = Fetch.newBuilder().setMaxBytes(maxBytes(queue));
+    Fetch.Builder fetch = Fetch.newBuilder().setMaxBytes(pace(queue.lane).bytes);
     Iterator<Map.Entry<StreamId, Goal>> wanted = queue.wanted.entrySet().iterator();
     while (wanted.hasNext() && queue.asked.size() < queue.streams) {
       Map.Entry<StreamId, Goal> next = wanted.next();
@@ -209,7 +207,7 @@ final class Fetcher {
       }
     }
     if (queue.asked.isEmpty()) {
-      queue.notBefore = host.now() + (queue.wanted.isEmpty() ? 0 : PACE);
+      queue.notBefore = host.now() + (queue.wanted.isEmpty() ? 0 : pace(queue.lane).interval());
       return;
     }
     queue.fetchId = host.random().nextLong();
@@ -236,8 +234,9 @@ final class Fetcher {
       take(queue, id, copy, copies.getRun());
       onCopied.accept(id);
     }
-    boolean full = copies.getSerializedSize() >= maxBytes(queue);
-    long resumeAt = queue.urgent || (!full && queue.wanted.isEmpty()) ? 0 : PACE;
+    boolean full = copies.getSerializedSize() >= pace(queue.lane).bytes;
+    long resumeAt =
+        queue.urgent || (!full && queue.wanted.isEmpty()) ? 0 : pace(queue.lane).interval();
     // The next fetch waits for this one's sync, so copying never outruns the disk.
     host.afterSync(
         packets ? Lane.PACKETS : Lane.STATE,
@@ -282,8 +281,12 @@ final class Fetcher {
     return false;
   }
 
-  private static int maxBytes(Errands queue) {
-    return queue.lane == Lane.PACKETS ? PACKET_BYTES : STATE_BYTES;
+  Pace pace(Lane lane) {
+    return paces.get(lane.ordinal());
+  }
+
+  void tick() {
+    paces.forEach(pace -> pace.tick(host.now()));
   }
 
   private Errands queue(String peer, Lane lane, boolean urgent) {

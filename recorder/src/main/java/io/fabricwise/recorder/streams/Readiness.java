@@ -22,7 +22,7 @@ final class Readiness {
   private static final long MOST_WAIT = 15 * SECOND;
 
   /** In streams. A few may stay behind for good, as in a dispute, and that is no load. */
-  private static final int FAR_BEHIND = 64;
+  static final int FAR_BEHIND = 64;
 
   /** If the whole cluster was paused, the others have said by then that they are recovering too. */
   private static final long NEWS_OF_OTHERS = 200 * MILLISECOND;
@@ -59,6 +59,11 @@ final class Readiness {
   /** Safe on any thread. */
   boolean isSparingAgents() {
     return sparingAgents;
+  }
+
+  /** Whether it is catching up while all the others serve. */
+  boolean isSpared() {
+    return sparingAgents || standingBy;
   }
 
   boolean isRecovering() {

@@ -81,10 +81,14 @@ final class Stragglers {
     return !asideUntil.isEmpty() && asideUntil.containsKey(device);
   }
 
-  void tick(Fetcher fetcher) {
+  /**
+   * A node that is {@code farBehind} its peers looks at few. They have long confirmed and sealed
+   * what it would propose, and would unpack a block for each comparison.
+   */
+  void tick(Fetcher fetcher, boolean farBehind) {
     asideUntil.values().removeIf(until -> until <= host.now());
     for (int looks = 0;
-        looks < LOOKS_PER_TICK
+        looks < (farBehind ? 1 : LOOKS_PER_TICK)
             && !watched.isEmpty()
             && watched.firstEntry().getValue().dueAt() <= host.now();
         looks++) {

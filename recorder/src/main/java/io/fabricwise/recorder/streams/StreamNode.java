@@ -147,7 +147,8 @@ public final class StreamNode implements Streams {
 
     surveyor.tick();
     refresher.tick();
-    stragglers.tick(fetcher);
+    fetcher.tick();
+    stragglers.tick(fetcher, behind > Readiness.FAR_BEHIND && readiness.isSpared());
     if (!isReady()) {
       boolean met = clock.now() != 0 && standing.hasMetPeers();
       readiness.tick(met, level, replica.size() == 0 && behind == 0);

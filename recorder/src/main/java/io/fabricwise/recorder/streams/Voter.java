@@ -81,6 +81,7 @@ final class Voter {
       send(from, votes);
       return;
     }
+    fetcher.pace(lane).onProposed(proposal.getBatchesList());
     replica.prefetch(proposal.getBatchesList());
     Verdict.@Nullable Held[] held = new Verdict.Held[proposal.getBatchesCount()];
     for (int i = 0; i < held.length; i++) {

@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** All that one question read, so that the same diagnosis can be repeated with no cluster. */
@@ -45,13 +46,32 @@ public final class Evidence implements History {
   record Contents(
       int evidenceFormat,
       @Nullable Question question,
-      @Nullable Answer answer,
+      @Nullable SavedAnswer answer,
       long now,
       SortedMap<RecordId, StateRecord> records,
       SortedMap<RecordId, Reason> missing,
       SortedMap<String, Result<StateRecord>> state,
       SortedMap<String, Result<Counts.PairRow>> traffic,
       SortedMap<String, Result<Counts.TransitRow>> transit) {}
+
+  /** It is shown without a diagnosis, so only its checksum stands between damage and the user. */
+  record SavedAnswer(String json, long crc) {
+    static SavedAnswer of(Answer answer) {
+      String json = Json.write(answer);
+      return new SavedAnswer(json, crcOf(json));
+    }
+
+    Answer read() {
+      require(json != null && crcOf(json) == crc, "the answer in this evidence is damaged");
+      return Json.read(json.getBytes(UTF_8), Answer.class);
+    }
+
+    private static long crcOf(String json) {
+      CRC32C crc = new CRC32C();
+      crc.update(json.getBytes(UTF_8));
+      return crc.getValue();
+    }
+  }
 
   private final @Nullable History source;
   private final Contents contents;
@@ -75,7 +95,7 @@ public final class Evidence implements History {
     Question question = requireNonNull(evidence.contents.question());
     Answer again = new Diagnoser().why(evidence, question);
     return evidence.fellShort()
-        ? new Outcome(question, requireNonNull(evidence.contents.answer()), false)
+        ? new Outcome(question, requireNonNull(evidence.contents.answer()).read(), false)
         : new Outcome(question, again, true);
   }
 
@@ -104,7 +124,7 @@ public final class Evidence implements History {
             new Contents(
                 FORMAT,
                 question,
-                answer,
+                SavedAnswer.of(answer),
                 contents.now(),
                 contents.records(),
                 contents.missing(),

@@ -124,6 +124,8 @@ class WhyTest {
     earlier.putObject("traffic");
     assertThat(Evidence.repeat(Json.write(earlier).getBytes(UTF_8)))
         .isEqualTo(new Evidence.Outcome(WHY, answer, false));
+    byte[] damaged = Json.write(earlier).replace("observed", "predicted").getBytes(UTF_8);
+    assertThatThrownBy(() -> Evidence.repeat(damaged)).hasMessageContaining("is damaged");
     assertThat(Json.read(Json.write(answer).getBytes(UTF_8), Answer.class)).isEqualTo(answer);
     JsonNode json = Json.parse(Json.write(answer));
     assertThat(json.path("complete").booleanValue()).isTrue();

@@ -107,12 +107,17 @@ class StoredDataTest {
 
   @Test
   void itsEvidenceAndItsCertificatesAreRead() throws IOException {
-    JsonNode answer =
-        Json.MAPPER.valueToTree(Evidence.repeat(Files.readAllBytes(fixture.evidence())).answer());
+    byte[] whole = Files.readAllBytes(fixture.evidence());
+    // Without its reads, the answer that was saved is shown.
+    ObjectNode lacking = (ObjectNode) Json.tree(whole);
+    lacking.putObject("state");
 
-    assertThat(answer.get("complete").asBoolean()).isTrue();
-    assertThat(answer.get("causes").findValuesAsText("file")).containsExactly("acl.conf");
-    assertThat(answer.get("causes").findValuesAsText("line")).containsExactly("12");
+    for (byte[] file : List.of(whole, Json.write(lacking).getBytes(UTF_8))) {
+      JsonNode answer = Json.MAPPER.valueToTree(Evidence.repeat(file).answer());
+      assertThat(answer.get("complete").asBoolean()).isTrue();
+      assertThat(answer.get("causes").findValuesAsText("file")).containsExactly("acl.conf");
+      assertThat(answer.get("causes").findValuesAsText("line")).containsExactly("12");
+    }
     assertThat(withNewPortsAndKeys(ClusterFolder.read(fixture.cluster())).authority().issued())
         .extracting(Authority.Issued::grant)
         .filteredOn(new Grant("recorder-0", Role.NODE, List.of())::equals)

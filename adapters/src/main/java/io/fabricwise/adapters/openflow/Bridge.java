@@ -42,7 +42,9 @@ final class Bridge {
   private final Map<String, Held<Group>> groups = new LinkedHashMap<>();
   private final Set<String> down = new HashSet<>();
   private final Map<String, Cause> lastEvent = new HashMap<>();
+  private final Map<Flow.Key, Flow> arpFlows = new LinkedHashMap<>();
   private List<Tuple> deafPorts = List.of();
+  private List<Tuple> droppedArp = List.of();
   private int warnings;
 
   Bridge(
@@ -98,6 +100,8 @@ final class Bridge {
                   : origins.ofAdding(flow, before == null ? null : before.entry());
       put(device, flow, List.of(), origin);
     }
+    droppedArp = List.of();
+    recordArp(device);
     // Last, so that all of the above counts as the first recorded state.
     translation.entrance().forEach(route -> device.insert(route, Source.INVENTORY));
     device.restated();
@@ -131,11 +135,30 @@ final class Bridge {
         put(device, flow, before.tuples(), origins.ofAdding(flow, before.entry()));
       }
     }
+    if (!news.ports.isEmpty() || news.flows.stream().anyMatch(update -> isArp(update.flow()))) {
+      recordArp(device);
+    }
+  }
+
+  private static boolean isArp(Flow flow) {
+    return flow.key().match().ethType() == Match.ARP;
+  }
+
+  private void recordArp(Device device) {
+    List<Tuple> dropped = translation.droppedArp(arpFlows.values());
+    if (droppedArp.isEmpty() && !dropped.isEmpty()) {
+      log.accept(name + ": a flow drops ARP; answers about its ports' packets are incomplete");
+    }
+    replace(device, droppedArp, dropped, INSTALL, List.of());
+    droppedArp = dropped;
   }
 
   private void put(Device device, Flow flow, List<Tuple> before, List<Cause> origin) {
     List<Tuple> tuples = translation.of(flow);
     flows.put(flow.key(), new Held<>(flow, tuples, origin));
+    if (isArp(flow)) {
+      arpFlows.put(flow.key(), flow);
+    }
     replace(device, before, tuples, INSTALL, origin);
     if (tuples.getFirst().find(Translation.UNMODELLED) != null && warnings++ < MAX_WARNINGS) {
       log.accept(
@@ -151,6 +174,7 @@ final class Bridge {
 
   private void remove(Device device, Flow.Key key) {
     Held<Flow> gone = flows.remove(key);
+    arpFlows.remove(key);
     if (gone != null) {
       replace(device, gone.tuples(), List.of(), INSTALL, origins.ofRemoving(gone.entry()));
     }

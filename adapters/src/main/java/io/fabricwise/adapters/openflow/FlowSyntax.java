@@ -38,7 +38,7 @@ final class FlowSyntax {
           Map.entry("tcp6", List.of(Match.IPV6, Match.TCP)),
           Map.entry("udp6", List.of(Match.IPV6, Match.UDP)),
           Map.entry("sctp6", List.of(Match.IPV6, Match.SCTP)),
-          Map.entry("arp", List.of(0x0806, Match.ANY)));
+          Map.entry("arp", List.of(Match.ARP, Match.ANY)));
 
   private record Word(String name, String value) {
     @Override

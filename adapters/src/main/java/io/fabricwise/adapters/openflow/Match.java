@@ -23,6 +23,7 @@ record Match(
     List<String> rest) {
   static final int ANY = -1;
   static final int IPV4 = 0x0800;
+  static final int ARP = 0x0806;
   static final int IPV6 = 0x86dd;
   static final int TCP = 6;
   static final int UDP = 17;

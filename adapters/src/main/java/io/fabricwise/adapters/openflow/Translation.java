@@ -7,6 +7,7 @@ import io.fabricwise.model.Prefix;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Tuple;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -208,6 +209,26 @@ final class Translation {
     return bucket.effect().kind() == Kind.OUTPUT ? wiring.nextHop(bucket.effect().target()) : "";
   }
 
+  /**
+   * Hosts that cannot resolve an address send nothing, so where ARP is dropped the IP flows prove
+   * nothing. A drop below the flows that let ARP through is taken for the end of their list.
+   */
+  List<Tuple> droppedArp(Collection<Flow> arpFlows) {
+    Map<Integer, Integer> highestPass = new HashMap<>();
+    arpFlows.stream()
+        .filter(flow -> flow.effect().kind() != Kind.DROP)
+        .forEach(flow -> highestPass.merge(flow.key().table(), flow.key().priority(), Math::max));
+    return arpFlows.stream()
+        .filter(flow -> flow.effect().kind() == Kind.DROP)
+        .map(Flow::key)
+        .filter(key -> key.priority() >= highestPass.getOrDefault(key.table(), 0))
+        .map(key -> new Match.Builder().build().onPort(key.match().inPort()))
+        .distinct()
+        .map(match -> new Flow.Key(0, ABOVE_EVERY_FLOW, match))
+        .flatMap(key -> of(new Flow(key, 0, Effect.unmodelled("a flow that drops ARP"))).stream())
+        .toList();
+  }
+
   /** A port that is set to receive nothing acts as a flow above all others. */
   List<Tuple> deafPorts() {
     List<Tuple> tuples = new ArrayList<>();
@@ -217,7 +238,9 @@ final class Translation {
         tuples.addAll(
             of(
                 new Flow(
-                    new Flow.Key(0, ABOVE_EVERY_FLOW, match), 0, new Effect.Builder().build())));
+                    new Flow.Key(0, ABOVE_EVERY_FLOW + 1, match),
+                    0,
+                    new Effect.Builder().build())));
       }
     }
     return tuples;

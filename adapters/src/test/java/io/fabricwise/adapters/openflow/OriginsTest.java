@@ -192,6 +192,19 @@ class OriginsTest {
   }
 
   @Test
+  void whereArpIsDroppedNothingIsCalledDelivered() throws Exception {
+    startHealthy();
+    String pass = "priority=5,arp,actions=flood";
+    rig.program("b", List.of(TO_RACK, pass, "priority=1,arp,actions=drop"));
+    rig.awaitRecorded();
+    assertThat(rig.live.why(PAIR).verdict()).isEqualTo(Verdict.NO_FAULT);
+
+    rig.program("b", List.of(TO_RACK, pass, "priority=9,arp,arp_tpa=10.0.2.7,actions=drop"));
+    rig.awaitRecorded();
+    assertThat(rig.live.why(PAIR).missing()).containsExactly(new Missing("b", Reason.UNMODELLED));
+  }
+
+  @Test
   void aDropAboveALearningSwitchIsOnlyALikelyCause() throws Exception {
     startHealthy();
     rig.program("a", List.of("priority=0,actions=NORMAL"));

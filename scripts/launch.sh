@@ -68,6 +68,10 @@ launch() {
   sim | bench)
     jvm_options="$jvm_options -XX:-G1UseAdaptiveIHOP -XX:InitiatingHeapOccupancyPercent=75"
     ;;
+  # A node's caches do the same.
+  serve)
+    jvm_options="$jvm_options -XX:-G1UseAdaptiveIHOP -XX:InitiatingHeapOccupancyPercent=55"
+    ;;
   # These end before most compiling would pay for itself.
   why | explain | packets | changes | losses | impact | status | ui | device | node | credential | --*)
     jvm_options="$jvm_options -XX:TieredStopAtLevel=1 -XX:CompileThresholdScaling=10"

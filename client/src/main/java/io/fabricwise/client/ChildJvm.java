@@ -28,6 +28,9 @@ public final class ChildJvm {
             // Huge pages exist only on Linux.
             "-XX:+IgnoreUnrecognizedVMOptions",
             "-XX:+UseTransparentHugePages",
+            // A node's caches fill its heap to where G1 would by default mark it without pause.
+            "-XX:-G1UseAdaptiveIHOP",
+            "-XX:InitiatingHeapOccupancyPercent=55",
             "-XX:+ExitOnOutOfMemoryError"));
     // The class path is the same, so this process's class archive serves the child too.
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()

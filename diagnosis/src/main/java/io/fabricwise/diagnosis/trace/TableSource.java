@@ -8,8 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The whole fabric's tables at one moment. Besides the switches' own relations, a trace reads
- * {@code switch_down} on the monitors. It reads ahead, so some probes turn out not to matter:
- * {@link Trace#probes} has those that did.
+ * {@code switch_down} on the monitors. It reads ahead, so some probes turn out not to matter.
  */
 public interface TableSource {
   /**

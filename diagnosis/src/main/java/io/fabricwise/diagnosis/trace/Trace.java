@@ -5,11 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.Decision;
 import io.fabricwise.rules.forwarding.HeaderSpace;
-import io.fabricwise.rules.forwarding.Search;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -63,19 +61,6 @@ public record Trace(
   /** The switches that the packets reach, source first. */
   public Set<String> switches() {
     return reached.switches();
-  }
-
-  /** Every look into a table that the trace depends on. */
-  public Set<Probe> probes() {
-    Set<Probe> probes = new LinkedHashSet<>(monitorProbes);
-    for (List<Decision> decisions : ways().values()) {
-      for (Decision decision : decisions) {
-        for (Search search : decision.searches()) {
-          probes.add(new Probe(decision.device(), search.relation(), search.filter()));
-        }
-      }
-    }
-    return probes;
   }
 
   /** The delivered path that stays longest with a failing one, which may be of another trace. */

@@ -18,11 +18,14 @@ final class Connections {
 
   private static final long HEAP_BYTES_FOR_EACH = 64 << 10;
 
+  /** An incident brings a burst of questions, which should not begin with handshakes. */
+  private static final Duration IDLE_FOR = Duration.ofMinutes(5);
+
   private final int most;
   private final Duration pingEvery;
   private final Multiset<String> bySerial = HashMultiset.create();
 
-  /** {@code pingEvery} must be under Armeria's idle timeout of 15 s, or it sends no pings. */
+  /** {@code pingEvery} must be under the idle timeout, or Armeria sends no pings. */
   Connections(int most, Duration pingEvery) {
     this.most = most;
     this.pingEvery = pingEvery;
@@ -39,7 +42,7 @@ final class Connections {
 
   void limit(ServerBuilder server) {
     // A connection with a call open is never idle, and a machine that lost power never closes it.
-    server.maxNumConnections(most).pingInterval(pingEvery);
+    server.maxNumConnections(most).idleTimeout(IDLE_FOR).pingInterval(pingEvery);
   }
 
   /** A whole fabric's agents may share one credential. */

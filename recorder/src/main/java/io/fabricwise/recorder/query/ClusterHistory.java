@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -50,6 +51,7 @@ public final class ClusterHistory implements History {
   private final Streams streams;
   private final Replicas replicas;
   private final Doubt doubt = new Doubt();
+  private final Map<Read.Select, SharedFetch.UnderWay> underWay = new ConcurrentHashMap<>();
   private final SelectCache selects = new SelectCache();
   private final Cache<RecordId, StateRecord> cache =
       Caffeine.newBuilder()
@@ -78,55 +80,73 @@ public final class ClusterHistory implements History {
   public <T> List<Result<T>> read(List<? extends Read<? extends T>> reads) {
     long now = now();
     Result<?>[] results = new Result<?>[reads.size()];
-    // One read brings a device's standing up to date, which may then answer its other reads.
-    List<WantResult> first = new ArrayList<>();
+    SharedFetch shared = new SharedFetch(underWay);
+    List<Waiting> waiting;
+    try (shared) {
+      waiting = firstPass(reads, results, shared, now);
+    }
+    shared.awaitOthers();
+    secondPass(waiting, results, now);
+    return (List<Result<T>>) (List<?>) Arrays.asList(results);
+  }
+
+  /** Returns the selects that the cache will probably answer after this. */
+  private List<Waiting> firstPass(
+      List<? extends Read<?>> reads, Result<?>[] results, SharedFetch shared, long now) {
+    List<WantResult> wants = new ArrayList<>();
     List<Waiting> waiting = new ArrayList<>();
-    Set<String> asked = new HashSet<>();
+    List<Waiting> leftToOthers = new ArrayList<>();
     List<Read.Select> wholes = new ArrayList<>();
     SelectCache.Standing known = null;
     for (int i = 0; i < results.length; i++) {
-      Read<?> read = reads.get(i);
-      if (read instanceof Read.Select select && (known = standing(select, known)) != null) {
-        SelectCache.Span span = selects.span(known, select);
-        Result<?> found = selects.find(known, span, select);
-        if (found != null && known.isCurrentFor(select, now)) {
-          results[i] = found;
-          continue;
-        } else if (found != null || isAmong(wholes, select)) {
-          waiting.add(new Waiting(select, i, span));
-          continue;
-        } else if (wholes.size() < MOST_WHOLE_TABLES && selects.isDueWhole(known, select, now)) {
-          wholes.add(WholeTables.of(select, Math.max(now, select.until())));
-          first.add(new WantResult(select, wholes.getLast(), i, now));
-          asked.add(read.device());
-          continue;
-        }
+      if (!(reads.get(i) instanceof Read.Select select)
+          || (known = standing(select, known)) == null) {
+        wants.add(new WantResult(reads.get(i), i, now));
+        continue;
       }
-      first.add(new WantResult(read, i, now));
-      asked.add(read.device());
+      SelectCache.Span span = selects.span(known, select);
+      Result<?> found = selects.find(known, span, select);
+      if (found != null && known.isCurrentFor(select, now)) {
+        results[i] = found;
+      } else if (found != null || isAmong(wholes, select)) {
+        waiting.add(new Waiting(select, i, span));
+      } else if (wholes.size() < MOST_WHOLE_TABLES && selects.isDueWhole(known, select, now)) {
+        wholes.add(WholeTables.of(select, Math.max(now, select.until())));
+        wants.add(new WantResult(select, wholes.getLast(), i, now));
+      } else if (SelectCache.isPast(select, now)
+          && shared.leavesToAnother(select, SelectCache.widened(select, now))) {
+        leftToOthers.add(new Waiting(select, i, null));
+      } else {
+        wants.add(new WantResult(select, i, now));
+      }
     }
+    // One read brings a device's standing up to date, which may then answer its other reads.
+    Set<String> asked = new HashSet<>();
+    wants.forEach(want -> asked.add(want.device));
     waiting.removeIf(
         each ->
             asked.add(each.select().device())
-                && first.add(new WantResult(each.select(), each.place(), now)));
-    fetch(first, results);
-    List<WantResult> second = new ArrayList<>();
-    known = null;
+                && wants.add(new WantResult(each.select(), each.place(), now)));
+    fetch(wants, results);
+    waiting.addAll(leftToOthers);
+    return waiting;
+  }
+
+  private void secondPass(List<Waiting> waiting, Result<?>[] results, long now) {
+    List<WantResult> wants = new ArrayList<>();
+    SelectCache.Standing known = null;
     for (Waiting each : waiting) {
       Read.Select select = each.select();
       known = standing(select, known);
-      Result<?> found =
-          known != null && known.isCurrentFor(select, now)
-              ? selects.find(known, each.span(), select)
-              : null;
-      if (found == null) {
-        second.add(new WantResult(select, each.place(), now));
-      } else {
-        results[each.place()] = found;
+      if (known != null && known.isCurrentFor(select, now)) {
+        SelectCache.Span span = each.span() == null ? selects.span(known, select) : each.span();
+        results[each.place()] = selects.find(known, span, select);
+      }
+      if (results[each.place()] == null) {
+        wants.add(new WantResult(select, each.place(), now));
       }
     }
-    fetch(second, results);
-    return (List<Result<T>>) (List<?>) Arrays.asList(results);
+    fetch(wants, results);
   }
 
   /** A select that the cache can answer, if its device's relation has still not changed. */

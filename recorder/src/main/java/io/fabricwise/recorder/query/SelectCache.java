@@ -119,7 +119,7 @@ final class SelectCache {
   }
 
   /** A window that ends about now will not be asked for again. */
-  private static boolean isPast(Read.Select select, long now) {
+  static boolean isPast(Read.Select select, long now) {
     return select.since() <= select.until() && select.until() < now - SLACK;
   }
 

@@ -48,6 +48,7 @@ class SelectCacheTest {
 
   private long now = 100 * SECOND;
   private int readsOfTheStore;
+  private Runnable beforeFetch = () -> {};
   private Store store;
   private LocalHistory local;
   private ClusterHistory cluster;
@@ -66,6 +67,7 @@ class SelectCacheTest {
                 new Replica() {
                   @Override
                   public CompletableFuture<Reply> fetch(Request request) {
+                    beforeFetch.run();
                     readsOfTheStore += request.refresh() ? 0 : request.reads().size();
                     return replica.fetch(request);
                   }
@@ -115,6 +117,29 @@ class SelectCacheTest {
     write("link", 50, Op.INSERT);
     KeyFilter added = KeyFilter.ALL.where("n", Value.of(50));
     assertThat(cluster.read(Read.Select.at(DEVICE, "link", added, now)).items()).hasSize(1);
+  }
+
+  @Test
+  void aQuestionThatIsStuckOnAReplicaDoesNotHoldUpAnotherThatWantsTheSame() throws Exception {
+    IntStream.range(0, 400).forEach(key -> write("route", key, Op.INSERT));
+    assertThat(cluster.read(latest("link")).items()).isEmpty();
+    KeyFilter one = KeyFilter.ALL.where("n", Value.of(1));
+    Read.Select past = Read.Select.at(DEVICE, "route", one, now - 10 * SECOND);
+    CompletableFuture<Void> reached = new CompletableFuture<>();
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    beforeFetch =
+        () -> {
+          if (reached.complete(null)) {
+            released.join();
+          }
+        };
+
+    var stuck = CompletableFuture.supplyAsync(() -> cluster.read(past), Thread::startVirtualThread);
+    reached.join();
+
+    assertThat(cluster.read(past).items()).hasSize(1);
+    released.complete(null);
+    assertThat(stuck.get().items()).hasSize(1);
   }
 
   @Test

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks a run's questions through the public API, each at its moment. */
 final class Asker implements AutoCloseable {
-  private static final int CONNECTIONS_OPENED = 20;
+  private static final int CONNECTIONS_OPENED = 100;
   private static final int FAULTS_TIMED = 10;
   private static final double RETRY_SECONDS = 0.1;
   private static final double GIVE_UP_SECONDS = 9;
@@ -65,6 +65,7 @@ final class Asker implements AutoCloseable {
                     "-Xlog:disable",
                     "-XX:+DisplayVMOutputToStderr",
                     "-Xmx1g",
+                    "-Djdk.httpclient.keepalive.timeout=300",
                     "-XX:ParallelGCThreads=2",
                     Engineer.class.getName(),
                     cluster.path().toString(),

@@ -35,7 +35,7 @@ import java.util.stream.Stream;
  */
 final class Engineer {
   static final Duration HEDGE_AFTER = Duration.ofMillis(40);
-  private static final Duration KEEP_OPEN_EVERY = Duration.ofMillis(500);
+  private static final Duration WARM_UP_EVERY = Duration.ofMillis(500);
 
   /** A question to ask at a second of the run. Its window is in cluster time. */
   record Order(double at, int src, int dst, long since, long until) {
@@ -121,10 +121,10 @@ final class Engineer {
     for (int i = 0, count = in.readInt(); i < count; i++) {
       Order order = Order.read(in);
       long due = startNanos + Math.round(order.at() * 1e9);
-      // Nodes close idle connections, and this process's own cold start is no wait for them.
-      while (i == 0 && due - System.nanoTime() > 2 * KEEP_OPEN_EVERY.toNanos()) {
+      // This process's own cold start is no wait for the recorders.
+      while (i == 0 && due - System.nanoTime() > 2 * WARM_UP_EVERY.toNanos()) {
         var _ = useConnections();
-        Thread.sleep(KEEP_OPEN_EVERY);
+        Thread.sleep(WARM_UP_EVERY);
       }
       Thread.sleep(Duration.ofNanos(due - System.nanoTime()));
       int index = i;

@@ -86,6 +86,9 @@ public final class Recorders {
                 Math.round(2.0 * scenario.recorders().coresEach()),
                 1,
                 Runtime.getRuntime().availableProcessors()));
+    // And its compilers, which would then take four cores after a restart.
+    options.add(
+        "-XX:CICompilerCount=" + Math.clamp(Math.round(scenario.recorders().coresEach()), 2, 12));
     return options;
   }
 

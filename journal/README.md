@@ -30,6 +30,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Moving shards without a leader on the data path](moving-shards.md)
 - [Repairing a damaged store](repair.md)
 - [Reading one pair's counts](counts-series.md)
+- [What half an hour, a month and twice the load showed](long-runs.md)
 - [What the data path costs](data-path.md)
 - [Stalls on cold processes](cold-starts.md)
 - [Leaderless streams against a Raft group for each shard](streams-or-raft.md)

@@ -10,6 +10,8 @@ rows. In `CountsBenchmark` that took 9.2 ms of CPU, and a question reads two ToR
 **Roll-up** into minutes and hours would also make 30 days affordable, and was not built. Diagnosis uses only intervals
 that lie wholly inside the window, so a silent loss within a rolled-up hour would come back as a complete `no_fault`.
 Replicas also cut their blocks at different places, and would have to roll up alike to give the same answer.
+Keeping only the series of old counts would change no answer and take about a quarter of the space. It was not built either: replicas copy and check the agents' own blocks, so
+a refilled node would lose those days.
 
 **A cache** was not tried: with thousands of ToRs, most questions are the first about theirs.
 

@@ -29,6 +29,22 @@ A simulated year was swept to 30 days on three real nodes. A deny line, a delete
 undeclared bug, all 8 to 12 months old, and an old pinned route with a new link failure, were each still blamed in a
 complete answer, and a window in the expired part said `expired`.
 
+## At full load
+
+Arithmetic before the first long run showed two flaws. One thread, a node at a time, would need about five seconds for each second of Tallgrass. And over half of the
+simulator's changes install or remove a tenant's entry under a key that never returns, so they would all have stayed, and the disk would have filled whatever the age.
+
+Every node now works at once, on two threads, and reads only the parts of a row that it needs. A mark of 260 million records on three busy local nodes took 112 s.
+
+| For keys that are gone | Why not, or result |
+|---|---|
+| Forget every old removal | A route withdrawn last year is the cause of today's blackhole, and diagnosis would take it for one that never existed |
+| Keep the latest so many | The same, unless every answer that finds no removal becomes incomplete |
+| Forget those that no rack's packets can match | Built. With 30 days swept to 10, 137 million of about 150 million old changes went, and a node's state from 3.5 to 1.8 GiB |
+
+An entry and its removal go in different sweeps. A backup or a refill that read the entry before a sweep and the removal after it would otherwise show the entry as live.
+That writes each block twice, and is much of why sweeps [lengthen under an unbroken peak](../docs/performance.md#half-an-hour).
+
 ## Age
 
 By date alone, history loaded today and dated last year vanishes at once, and so does everything after the clocks jump.

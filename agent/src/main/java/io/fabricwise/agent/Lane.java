@@ -80,9 +80,6 @@ final class Lane {
   private long lastFrameId;
   private int batchesInPoll;
 
-  @SuppressWarnings("unused") // It keeps the compiler from dropping the loads.
-  private int prefetched;
-
   /** What may still be sent twice for being late. A tenth of what is acknowledged refills it. */
   private long hedgeBytes = WINDOW_BYTES;
 
@@ -200,9 +197,6 @@ final class Lane {
     long spacing = frameSpacing();
     for (Link link : links) {
       boolean due = ticks - link.sentAt() >= spacing;
-      if (due && link.unansweredBytes() < WINDOW_BYTES) {
-        link.waiting.forEach(outbox -> prefetched += outbox.prefetch());
-      }
       while (due && !link.waiting.isEmpty() && link.unansweredBytes() < WINDOW_BYTES) {
         sendFrame(link, horizon);
       }
@@ -244,9 +238,6 @@ final class Lane {
     }
     Map<Integer, Refusal> refusals = new HashMap<>();
     reply.message().getRefusalsList().forEach(each -> refusals.put(each.getBatch(), each));
-    for (Outbox.Sent sent : flight.batches) {
-      prefetched += sent.outbox().prefetch();
-    }
     int putOff = 0;
     for (int i = 0; i < flight.batches.size(); i++) {
       Outbox.Sent sent = flight.batches.get(i);

@@ -216,16 +216,6 @@ final class Outbox {
     return new Sent(this, lastSeq, through, bytes + 32);
   }
 
-  /**
-   * Touches what sending or acknowledging a batch will need. Called for many streams in a short
-   * loop, and without the lock, their cache misses overlap. What it reads may be stale.
-   */
-  int prefetch() {
-    Entries.Entry first = entries.first();
-    int end = first == null ? 0 : first.bytes[first.bytes.length - 1];
-    return id.device().length() + end + (int) (sentAt + last);
-  }
-
   private boolean isAllInMemory() {
     return entries.size() == last - acknowledged;
   }

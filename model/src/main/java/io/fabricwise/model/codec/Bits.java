@@ -20,17 +20,6 @@ final class Bits {
     return 64 - Long.numberOfLeadingZeros(value);
   }
 
-  /** A value and its width, which is at most {@link #WORD}, for {@link Out#putAll}. */
-  static long field(long value, int width) {
-    return value << 6 | width;
-  }
-
-  /** The field that {@link Out#number} writes for a value of up to 49 bits. */
-  static long numberField(long value) {
-    int width = width(value);
-    return field(value << 7 | width, width + 7);
-  }
-
   static BadInputException malformed(String why) {
     return new BadInputException("malformed block: " + why);
   }
@@ -57,28 +46,6 @@ final class Bits {
       position += bits >>> 3;
       pending = word >>> (bits & ~7);
       pendingBits = bits & 7;
-    }
-
-    /** Like {@link #put} for each {@link #field}, but with the writer's state in registers. */
-    void putAll(long[] fields, int count) {
-      if (position + 8L * (count + 1) > bytes.length) {
-        bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, position + 8 * (count + 1)));
-      }
-      byte[] into = bytes;
-      int at = position;
-      long word = pending;
-      int bits = pendingBits;
-      for (int i = 0; i < count; i++) {
-        word |= fields[i] >>> 6 << bits;
-        bits += (int) fields[i] & 63;
-        LONGS.set(into, at, word);
-        at += bits >>> 3;
-        word >>>= bits & ~7;
-        bits &= 7;
-      }
-      position = at;
-      pending = word;
-      pendingBits = bits;
     }
 
     void putWide(long value, int width) {
@@ -124,6 +91,10 @@ final class Bits {
         int width = (int) Math.min(left, WORD);
         put(source.get(width), width);
       }
+    }
+
+    long bits() {
+      return 8L * position + pendingBits;
     }
 
     int size() {

@@ -45,14 +45,6 @@ public final class PacketBlockWriter {
     final Column starts = new Column();
     final Column firstIds = new Column();
     private byte[] kinds = new byte[0];
-    private long[] fields = new long[256];
-
-    long[] fields(int size) {
-      if (fields.length < size) {
-        fields = new long[size];
-      }
-      return fields;
-    }
 
     byte[] kinds(int size) {
       if (kinds.length < size) {
@@ -76,14 +68,10 @@ public final class PacketBlockWriter {
     log.put(train.ipId(0) | (step ^ 1L) << 16 | (long) train.length(size - 1) << 17, 34);
     Scratch scratch = SCRATCH.get();
     byte[] kinds = scratch.kinds(size);
-    long[] fields = scratch.fields(2 * size);
-    int count = code(train, step, kinds, fields);
-    long bits = 0;
-    for (int i = 0; i < count; i++) {
-      bits += fields[i] & 63;
-    }
-    log.number(bits);
-    log.putAll(fields, count);
+    scratch.open.clear();
+    code(train, step, kinds, scratch.open);
+    log.number(scratch.open.bits());
+    log.append(scratch.open.reader(), scratch.open.bits());
     log.bytes(kinds, size);
     trains++;
     packets += size;
@@ -92,8 +80,7 @@ public final class PacketBlockWriter {
   }
 
   // Gaps and lengths are random, so this loop does arithmetic where a branch would be mispredicted.
-  private int code(Train train, int step, byte[] kinds, long[] fields) {
-    int count = 0;
+  private void code(Train train, int step, byte[] kinds, Bits.Out open) {
     long time = train.time(0);
     int ipId = train.ipId(0) - step;
     for (int i = 0; i < train.size(); i++) {
@@ -105,20 +92,18 @@ public final class PacketBlockWriter {
       int notUsual = -(length ^ usualLength) >>> 31;
       int neither = notUsual & -(length ^ nextUsualLength) >>> 31;
       int lengthClass = notUsual + neither + (neither & (2047 - length) >>> 31);
-      fields[count++] =
-          Bits.field(
-              (gap & ((1L << gapBits) - 1)) | (long) (length & -neither) << gapBits,
-              gapBits + PacketBlock.LENGTH_BITS[lengthClass]);
+      open.put(
+          (gap & ((1L << gapBits) - 1)) | (long) (length & -neither) << gapBits,
+          gapBits + PacketBlock.LENGTH_BITS[lengthClass]);
       int kind = gapWidth | lengthClass << PacketBlock.LENGTH_SHIFT;
       int idStep = (train.ipId(i) - ipId) & 0xFFFF;
       ipId = train.ipId(i);
       if (idStep != step) {
         kind |= PacketBlock.ID_JUMPS;
-        fields[count++] = Bits.numberField(idStep);
+        open.number(idStep);
       }
       kinds[i] = (byte) kind;
     }
-    return count;
   }
 
   public int packets() {

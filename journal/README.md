@@ -32,6 +32,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Reading one pair's counts](counts-series.md)
 - [What half an hour, a month and twice the load showed](long-runs.md)
 - [What the data path costs](data-path.md)
+- [Messages, and the cost of catching up](catching-up.md)
 - [Stalls on cold processes](cold-starts.md)
 - [Leaderless streams against a Raft group for each shard](streams-or-raft.md)
 - [A template for each hop, for each path, or reset on update](template-schemes.md)

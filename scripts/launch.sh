@@ -67,6 +67,8 @@ launch() {
   case ${1:-} in
   sim | bench)
     jvm_options="$jvm_options -XX:-G1UseAdaptiveIHOP -XX:InitiatingHeapOccupancyPercent=75"
+    # Its pauses count in acknowledgements, and what outlives two collections lives on.
+    jvm_options="$jvm_options -XX:MaxTenuringThreshold=1 -XX:MaxGCPauseMillis=50"
     ;;
   # A node's caches do the same.
   serve)

@@ -46,7 +46,8 @@ public record Scenario(
 
   /** Whether the recorders must still hold one moment at another, with a little time to ask. */
   public boolean keeps(double moment, double at) {
-    return at - moment < 0.95 * retentionSeconds.orElse(Double.POSITIVE_INFINITY);
+    double kept = retentionSeconds.orElse(Double.POSITIVE_INFINITY);
+    return at - moment < kept - Math.min(5, kept / 20);
   }
 
   /** The change with this id. */

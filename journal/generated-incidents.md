@@ -72,11 +72,13 @@ that needed some luck, so I ran the next 4,000 as well. With the known wrong ans
 |---|---|---|---|---|---|---|
 | 20000000 | 2,000 | `a9c67b0` | 1,994 | 1 | 5 | 0 |
 | 20002000 | 4,000 | `a9c67b0` | 3,995 | 0 | 4 | 1 |
-| 40000000, published | 2,000 | `382f105` | 1,996 | 0 | 3 | 1 |
+| 40000000 | 2,000 | `382f105` | 1,996 | 0 | 3 | 1 |
+| 50000000, published | 2,000 | `8558dce` | 1,997 | 0 | 2 | 1 |
 
-The last run's wrong answer is again a bug that changed no record. The fixes were each for one seed in thousands, so these
+The third run's wrong answer is again a bug that changed no record. The fourth's was a new [transient](transients.md#just-after-a-failure),
+after 4,500 development seeds in a row had given none; I fixed it and did not draw again. The fixes were each for one seed in thousands, so these
 totals cannot show them; `HardSeedsTest` does. The lists from 21000000 gave 194 exact, 5 incomplete and 1 wrong, where a
-virtual IP made a permit look too narrow. With that fixed, those from 41000000 gave 197, 2 and 1, and are published.
+virtual IP made a permit look too narrow. With that fixed, those from 41000000 gave 197, 2 and 1. Those from 51000000 gave 196, 2 and 2, and are published.
 
 The excuse for loss within convergence was too wide: it covered a spell of any length if a failure came just before its
 end. It was narrowed after those runs. None of the 2,000 answers had used it, and the lists, judged again, came out the same.
@@ -109,6 +111,7 @@ change, with a test that the wider rule fails: accepted.
 **A steering line in place of one undo (3ba4290): accepted, though it allows more.** The old truth was wrong for seed 16009969. Its route was removed
 0.26 s before the loss, and the [definition](../docs/causes.md) names such a line. A rerun must confirm the swap, and a whole smallest set must still be named.
 But the oracle, old and new, accepts a removal of any age, where the definition allows one second. It cannot catch an answer that blames an old one.
+It now allows one second too, except for a route on the switch that loses the packets, and no answer has been caught by that.
 
 **Drafts with a million paths (ea8a58e): accepted.** They used to end the survey with no verdict, and they are dropped before diagnosis is asked, so its
 answers cannot select them. Nobody counts them, and so nothing here shows that diagnosis says `too_large` for them.

@@ -85,3 +85,8 @@ mattered for 91 ms (seed 41000038). It now asks, and only disregards that failur
 
 A replay excused any member that had been dead for under 250 ms. On a revived switch that hid a bug which kept it, and the switch's
 death was named (seed 61000397). No update can be on its way to such a member, so it is excused only until the controllers have acted.
+
+The next unseen seeds found three more. Disregarding only the failure was too little: a shutdown that came 2 ms before routing would
+have acted was listed (51000073), so later changes are disregarded too. A recorded member was still excused for 250 ms although a bug
+kept it (51000107), so the record is now read on for 2 s, or the window ends before the failure. And a tuple that was restated 0.8 s
+after a failure, when its other reason went, made the controllers seem still at work, and a fault a transient (50001017).

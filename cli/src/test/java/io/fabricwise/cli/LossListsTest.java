@@ -31,9 +31,11 @@ class LossListsTest {
   @ParameterizedTest(name = "{1}")
   @CsvSource({
     "41000038, a bug matters only between two failures 91 ms apart",
-    "61000211, a shutdown matters only for the millisecond before its link fails"
+    "61000211, a shutdown matters only for the millisecond before its link fails",
+    "51000073, a shutdown comes 2 ms before routing would have done the same",
+    "51000107, an undo uncovers a member that has just died and that a bug will keep"
   })
-  void aChangeThatMatteredBrieflyHasItsImpact(long seed, String story) {
+  void impactIsExactJustAfterAFailure(long seed, String story) {
     assertThat(Survey.ofLists(seed, 1, EnumSet.allOf(Kind.class), GenerateCommand::list).misses())
         .as(story)
         .isEmpty();

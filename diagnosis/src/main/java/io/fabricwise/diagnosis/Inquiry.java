@@ -3,10 +3,10 @@ package io.fabricwise.diagnosis;
 import io.fabricwise.diagnosis.proof.Ancestry;
 import io.fabricwise.diagnosis.proof.Proof;
 import io.fabricwise.diagnosis.spell.Convergence;
+import io.fabricwise.diagnosis.spell.HiddenTransients;
 import io.fabricwise.diagnosis.spell.Leak;
 import io.fabricwise.diagnosis.spell.Marks;
 import io.fabricwise.diagnosis.spell.Needs;
-import io.fabricwise.diagnosis.spell.Reaction;
 import io.fabricwise.diagnosis.spell.Route;
 import io.fabricwise.diagnosis.spell.Spell;
 import io.fabricwise.diagnosis.spell.Sweep;
@@ -19,9 +19,7 @@ import io.fabricwise.diagnosis.trace.TableSource;
 import io.fabricwise.diagnosis.trace.Trace;
 import io.fabricwise.diagnosis.trace.WorkingFlow;
 import io.fabricwise.model.RecordId;
-import io.fabricwise.model.Relations;
 import io.fabricwise.model.Source;
-import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.CauseRelation;
@@ -35,7 +33,6 @@ import io.fabricwise.model.answer.Verdict;
 import io.fabricwise.model.answer.Vertex;
 import io.fabricwise.model.answer.Window;
 import io.fabricwise.model.history.Reason;
-import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.model.packet.RackPair;
 import io.fabricwise.rules.forwarding.Decision;
 import io.fabricwise.rules.forwarding.Entry;
@@ -57,11 +54,6 @@ import org.jspecify.annotations.Nullable;
 final class Inquiry {
   /** The way back is broken if it lost packets at one site for all of this time. */
   private static final long WAY_BACK_SPAN = 2 * Times.SECOND;
-
-  private static final long REROUTING = 250 * Times.MILLISECOND;
-
-  /** How long a change may take from one controller to the next. */
-  private static final long ONE_STEP = 20 * Times.MILLISECOND;
 
   private final Marks history;
   private final CauseFinder finder;
@@ -173,7 +165,10 @@ final class Inquiry {
     Long began = flows.began(spell, unused);
     Set<Site> harmless = losses.transientAt(moment);
     harmless.addAll(unused);
-    Incident.Retracer retracer = retracer(sweep, moment, spell.sitesAt(moment), harmless);
+    HiddenTransients hidden =
+        new HiddenTransients(
+            history, ancestry, sweep, scope.inventory().controlPlane(), moment, needs);
+    Incident.Retracer retracer = retracer(sweep, hidden, spell.sitesAt(moment), harmless);
     Trace whole = retracer.over(retracer.recordedAt(moment));
     Set<Site> sites = spell.sitesAt(moment);
     Trace trace =
@@ -255,15 +250,14 @@ final class Inquiry {
   }
 
   private Incident.Retracer retracer(
-      Sweep sweep, long moment, Set<Site> faulty, Set<Site> harmless) {
+      Sweep sweep, HiddenTransients hidden, Set<Site> faulty, Set<Site> harmless) {
     return new Incident.Retracer() {
       @Override
       public Trace over(TableSource tables) {
         Trace trace = scope.route().tracer(tables).trace().ignoring(harmless);
         return trace.ignoring(
             trace.failing().stream()
-                .filter(
-                    branch -> !faulty.contains(branch.site()) && justDied(sweep, branch, moment))
+                .filter(branch -> !faulty.contains(branch.site()) && hidden.include(branch))
                 .map(Branch::site)
                 .collect(Collectors.toSet()));
       }
@@ -273,31 +267,6 @@ final class Inquiry {
         return sweep.timelines().at(time);
       }
     };
-  }
-
-  /**
-   * Whether a branch ends at a member that routing has had no time to remove. A fault further up
-   * hides such a transient, and a replay that ends the fault uncovers it.
-   */
-  private boolean justDied(Sweep sweep, Branch branch, long moment) {
-    List<Entry> choices = branch.last().choices();
-    RecordId death = choices.size() < 2 ? null : choices.getLast().id();
-    return branch.outcome() == Outcome.DEAD_NEXT_HOP
-        && death != null
-        && choices.getFirst().tuple().relation().equals(Relations.MEMBER)
-        && ancestry.records(List.of(death)).getFirst() instanceof Ancestry.Link.To(StateRecord down)
-        && moment - down.time() < REROUTING
-        && !isKeptByTheRules(sweep, branch.last(), down, moment);
-  }
-
-  /**
-   * A member that replay derives has no update on its way to it. If the controllers have acted on
-   * its death, they have left it there.
-   */
-  private boolean isKeptByTheRules(Sweep sweep, Decision hop, StateRecord death, long moment) {
-    return (hop.choices().getFirst().id() == null || sweep.silence(hop.device()).contains(moment))
-        && new Reaction(history, ancestry, scope.inventory().controlPlane())
-            .hadBegun(death, moment - ONE_STEP);
   }
 
   private static Verdict verdict(Findings findings, List<Missing> missing) {

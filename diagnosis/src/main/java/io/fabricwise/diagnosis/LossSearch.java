@@ -221,16 +221,14 @@ public final class LossSearch {
           diagnoser.why(
               history, question(traced.pair().racks()).during(since, Times.instant(moment)));
       missing.addAll(answer.missing());
-      // So soon after a failure, a replay may blame it for its transient.
-      List<RecordId> young =
+      // So soon after a failure, a replay may blame it, or what followed it, for its transient.
+      long young =
           failures.stream()
               .filter(failure -> rerouting(failure).contains(moment))
-              .map(StateRecord::id)
-              .toList();
-      answer.causes().stream()
-          .filter(
-              cause -> !young.contains(cause.vertex()) || moment == Times.of(plan.window().until()))
-          .forEach(causes::add);
+              .filter(_ -> moment < Times.of(plan.window().until()))
+              .mapToLong(StateRecord::time)
+              .reduce(Long.MAX_VALUE, Math::min);
+      answer.causes().stream().filter(cause -> Times.of(cause.time()) < young).forEach(causes::add);
     }
     return causes;
   }

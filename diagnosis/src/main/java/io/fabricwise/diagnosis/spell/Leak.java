@@ -32,6 +32,8 @@ public record Leak(
     List<StateRecord> endedBy) {
   public static final long OPEN = Long.MAX_VALUE;
 
+  static final long DEAD_MEMBER_SETTLES = 2 * Times.SECOND;
+
   /** A sweep's leaks, in order of beginning. */
   public static List<Leak> of(Sweep sweep) {
     List<Leak> leaks = new ArrayList<>();
@@ -139,7 +141,7 @@ public record Leak(
     // An entry that drops was put there on purpose; only its neighbours in the update can lag.
     return switch (site.outcome()) {
       case ACL_DENY, DISCARD -> 250 * Times.MILLISECOND;
-      default -> isDeadMember() ? 2 * Times.SECOND : Times.SECOND;
+      default -> isDeadMember() ? DEAD_MEMBER_SETTLES : Times.SECOND;
     };
   }
 }

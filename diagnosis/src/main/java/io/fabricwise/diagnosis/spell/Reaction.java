@@ -8,9 +8,12 @@ import io.fabricwise.diagnosis.replay.Reads;
 import io.fabricwise.diagnosis.replay.Rulebooks;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Tuple;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,12 +26,12 @@ import java.util.stream.Stream;
  * What the controllers did about one change. Records point only to their causes, so the declared
  * rules say where to look for the effects, and their triggers say which are this change's.
  */
-public final class Reaction {
+final class Reaction {
   private final History history;
   private final Ancestry ancestry;
   private final List<String> controllers;
 
-  public Reaction(History history, Ancestry ancestry, List<String> controllers) {
+  Reaction(History history, Ancestry ancestry, List<String> controllers) {
     this.history = history;
     this.ancestry = ancestry;
     this.controllers = controllers;
@@ -52,7 +55,7 @@ public final class Reaction {
   }
 
   /** Whether by some time the controllers had acted on the failure behind a record. */
-  public boolean hadBegun(StateRecord effect, long time) {
+  boolean hadBegun(StateRecord effect, long time) {
     return Origins.of(ancestry, List.of(effect)).get(effect.id())
             instanceof Link.To(StateRecord failure)
         && failure.time() <= time
@@ -94,7 +97,7 @@ public final class Reaction {
             .toList();
     List<StateRecord> later =
         history.<StateRecord>read(selects).stream()
-            .flatMap(result -> result.items().stream())
+            .flatMap(result -> withoutRestatements(result.items()).stream())
             .filter(record -> record.time() >= change.time() && !record.causes().isEmpty())
             .toList();
     Map<RecordId, Link> origins = Origins.of(ancestry, later);
@@ -104,5 +107,20 @@ public final class Reaction {
                 origins.get(record.id()) instanceof Link.To(StateRecord origin)
                     && origin.id().equals(change.id()))
         .toList();
+  }
+
+  /** A tuple that loses one reason may be recorded again for an older one, which is no new act. */
+  private static List<StateRecord> withoutRestatements(List<StateRecord> versions) {
+    Map<Tuple.Key, StateRecord> last = new HashMap<>();
+    List<StateRecord> changes = new ArrayList<>();
+    for (StateRecord version : versions) {
+      StateRecord before = last.put(version.tuple().key(), version);
+      if (before == null
+          || before.op().adds() != version.op().adds()
+          || !before.tuple().equals(version.tuple())) {
+        changes.add(version);
+      }
+    }
+    return changes;
   }
 }

@@ -35,6 +35,7 @@ class HardSeedsTest {
     "16009969, a removed route can stand in for one undo of three",
     "10008444, another revision removes one of two faults 4 ms before the other",
     "63000175, a permit is written and removed in the first state",
+    "50001017, a repair elsewhere restates what a failure had caused",
     "60001393, a dead switch's full table would have refused the route"
   })
   void theAnswerIsRight(long seed, String story) {

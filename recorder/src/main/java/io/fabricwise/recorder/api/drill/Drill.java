@@ -36,6 +36,8 @@ public final class Drill implements AutoCloseable {
   private static final int MOST_QUESTIONS = 600;
   private static final int MOST_UNDECIDED = 30;
   private static final long WINDOW = 10 * Times.SECOND;
+  private static final long PAST = 3 * Times.SECOND;
+  private static final PretendedFault.Kind[] FAULTS = PretendedFault.Kind.values();
   private static final Duration PAUSE = Duration.ofMillis(10);
   private static final Duration IDLE = Duration.ofSeconds(1);
 
@@ -108,7 +110,9 @@ public final class Drill implements AutoCloseable {
     Tuple dst = racks.get(random.nextInt(racks.size()));
     String tor = src.text("switch");
     Coverage known = history.read(ClusterHistory.coverageOf(tor, 0)).coverage();
-    long until = Math.max(known.completeThrough(), known.began());
+    // Recent and past windows are read in different ways.
+    boolean healthy = asked % 3 == 0;
+    long until = Math.max(known.completeThrough() - (healthy ? 0 : PAST), known.began());
     long since = Math.max(known.began(), until - WINDOW);
     boolean decidable = since < until;
     if (known.lives().isEmpty() || (!decidable && undecided++ >= MOST_UNDECIDED)) {
@@ -117,11 +121,12 @@ public final class Drill implements AutoCloseable {
     asked++;
     Question question =
         Question.of(Long.toString(src.number("rack")), Long.toString(dst.number("rack")))
-            .during(Times.instant(since), Times.instant(until));
+            .during(Times.instant(since), Times.instant(healthy ? history.now() : until));
     History seen =
-        asked % 3 == 0
+        healthy
             ? history
-            : new PretendedFault(history, tor, since + (until - since) / 4, asked % 3 == 1);
+            : new PretendedFault(
+                history, tor, since + (until - since) / 4, FAULTS[random.nextInt(FAULTS.length)]);
     var _ = Json.write(diagnoser.why(seen, question));
     return decidable;
   }

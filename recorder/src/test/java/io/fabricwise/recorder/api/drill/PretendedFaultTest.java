@@ -46,9 +46,10 @@ class PretendedFaultTest {
         Question.of("0", "1")
             .during(Times.instant(T + 10 * SECOND), Times.instant(T + 20 * SECOND));
 
-    var pretended = new PretendedFault(history, "tor-0", T + 12 * SECOND, true);
-
-    assertThat(new Diagnoser().why(pretended, question).verdict()).isEqualTo(Verdict.CAUSE);
+    for (var kind : List.of(PretendedFault.Kind.DELETED, PretendedFault.Kind.DENIED)) {
+      var pretended = new PretendedFault(history, "tor-0", T + 12 * SECOND, kind);
+      assertThat(new Diagnoser().why(pretended, question).verdict()).isEqualTo(Verdict.CAUSE);
+    }
     assertThat(new Diagnoser().why(history, question).verdict()).isEqualTo(Verdict.NO_FAULT);
   }
 

@@ -88,7 +88,8 @@ public final class Recorders {
                 Runtime.getRuntime().availableProcessors()));
     // And its compilers, which would then take four cores after a restart.
     options.add(
-        "-XX:CICompilerCount=" + Math.clamp(Math.round(scenario.recorders().coresEach()), 2, 12));
+        "-XX:CICompilerCount="
+            + Math.clamp(Math.round(scenario.recorders().coresEach()) - 1, 2, 12));
     return options;
   }
 

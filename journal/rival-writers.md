@@ -87,5 +87,5 @@ lost went on abstaining after that one had returned and agreed with it. It now d
 the old node's, since it does not remember whether it voted for that suffix.
 
 With one node down, a zombie's mark on one survivor and its successor's claim on the other stopped both writers. Letting the tentative claim give way is unsafe:
-the dead node may have locked it, and a lock must rule out its rivals. The claim is now refused, and the agent takes the next number. Questions
-that need the disputed part are still incomplete until the node returns. `PitfallTest#anEmptiedNodeSides*` had expected "busy" for such a claim in its set-up. It now expects the refusal, and that the replica holds the claim.
+the dead node may have locked it, and a lock must rule out its rivals. Refusing the claim, so that the agent takes the next number, was tried and
+undone: seed 3175 then stopped an agent that had no rival. The takeover waits for the node.

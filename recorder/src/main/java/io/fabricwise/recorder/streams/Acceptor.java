@@ -10,6 +10,7 @@ import io.fabricwise.recorder.store.StreamLog.Suffix;
 import io.fabricwise.recorder.store.Stub;
 import io.fabricwise.recorder.store.shelf.ShelfException;
 import io.fabricwise.wire.Batch;
+import io.fabricwise.wire.Kind;
 import io.fabricwise.wire.Refusal;
 import io.fabricwise.wire.peer.Rank;
 import java.util.List;
@@ -35,8 +36,14 @@ final class Acceptor {
 
   /** The batch has passed {@link BatchCheck}. */
   Verdict offer(Batch batch) {
+    boolean claim =
+        batch.getKind() == Kind.KIND_STATE
+            && batch.getFirstSeq() == 1
+            && batch.getEntriesCount() == 0
+            && batch.getCompleteThrough() == 0
+            && batch.getBegan() > 1;
     try {
-      return Wires.isClaim(batch) ? claim(batch) : fit(batch);
+      return claim ? claim(batch) : fit(batch);
     } catch (ShelfException damage) {
       // Only comparing a resend reads old blocks, and nothing has been written by then.
       LOG.error("{}: cannot compare a resent batch", Wires.id(batch), damage);

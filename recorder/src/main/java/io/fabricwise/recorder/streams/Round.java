@@ -226,11 +226,7 @@ final class Round {
       Refusal refusal = refusals[i];
       // One replica that reports a hole may only be behind.
       if (!decided[i] && holes[i] < shard(i).quorum()) {
-        // A disputed claim would wait for the third replica. Its writer can take another number.
-        refusal =
-            Wires.isClaim(batches.get(i)) && objections.containsKey(i)
-                ? objections(i).getFirst().getRefusal()
-                : busy(batches.get(i), busyBecause);
+        refusal = busy(batches.get(i), busyBecause);
       }
       if (refusal != null) {
         all.add(refusal.toBuilder().setBatch(i).build());

@@ -90,13 +90,4 @@ final class Wires {
         .setIncarnation(id.incarnation())
         .setKindValue(id.kind().ordinal());
   }
-
-  /** Whether the batch only asks for its incarnation's number. */
-  static boolean isClaim(Batch batch) {
-    return batch.getKind() == Kind.KIND_STATE
-        && batch.getFirstSeq() == 1
-        && batch.getEntriesCount() == 0
-        && batch.getCompleteThrough() == 0
-        && batch.getBegan() > 1;
-  }
 }

@@ -149,9 +149,7 @@ class PitfallTest extends Story {
                 : message;
     save(b, entries(1, 2).setBegan(T));
     b.wipe();
-    assertThat(attempt(c, batch(DEVICE, 1).setBegan(T + 9 * SECOND)).orElseThrow().getWhy())
-        .isEqualTo(Refusal.Why.WHY_SUPERSEDED);
-    assertThat(c.log(STREAM).began).isEqualTo(T + 9 * SECOND);
+    assertThat(isBusy(attempt(c, batch(DEVICE, 1).setBegan(T + 9 * SECOND)))).isTrue();
     a.pause();
     cluster.network.filter = (_, _, message) -> message;
     b.start();

@@ -63,26 +63,6 @@ class RivalsTest extends Story {
   }
 
   @Test
-  void aSuccessorThatRacesAZombieNeedNotWaitForAKilledNode() {
-    claim();
-    b.kill();
-    Batch.Builder successor = batch(DEVICE, 1).setIncarnation(2).setBegan(T + 5 * SECOND);
-    Batch.Builder zombie = entries(1, 1).setCompleteThrough(T + 6 * SECOND).setClaimed(true);
-    cluster.network.filter = (_, _, message) -> carriesEntries(message) ? null : message;
-    assertThat(isBusy(attempt(a, zombie))).isTrue();
-    assertThat(isBusy(attempt(c, successor))).isTrue();
-    cluster.network.filter = (_, _, message) -> message;
-
-    assertThat(refusal(c, successor).getWhy()).isEqualTo(Refusal.Why.WHY_SUPERSEDED);
-    save(c, batch(DEVICE, 1).setIncarnation(3).setBegan(T + 7 * SECOND));
-    save(c, batch(DEVICE, 1, entry(8)).setIncarnation(3).setClaimed(true));
-
-    b.start();
-    settle();
-    assertThat(isCertain(b)).isTrue();
-  }
-
-  @Test
   void aRaceWhileANodeIsDownIsDecidedWhenItReturnsEmpty() {
     claim();
     b.wipe();

@@ -1,7 +1,7 @@
 package io.fabricwise.recorder.upkeep;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
-import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.collect.Lists;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.Relations;
@@ -13,29 +13,44 @@ import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Result;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds on the addresses that packets between racks can be sent to: the racks' own, and what
- * switches rewrite those to. A table entry for any other address bears on no question.
+ * switches rewrite those to. A table entry for any other address bears on no question, unless a
+ * rule reads it.
  *
- * @param bounds for each family that is in use, the narrowest prefix that holds them all
+ * @param bounds for each family that is in use, a prefix that holds them all
+ * @param premises the relations that declared rules may read
  */
-record Destinations(List<Prefix> bounds) {
+record Destinations(List<Prefix> bounds, Set<String> premises) {
   /** The key field that holds the addresses which an entry is for. */
   static final String FIELD = "dst";
 
-  static final Destinations ANY = new Destinations(List.of(Prefix.ANY_V4, Prefix.ANY_V6));
+  static final Destinations ANY = new Destinations(List.of(Prefix.ANY_V4, Prefix.ANY_V6), Set.of());
 
   private static final int SELECTS_AT_ONCE = 128;
+
+  // A rack may be listed long after its routes, and is then most likely in the others' block.
+  private static final int BLOCK_BITS_V4 = 8;
+  private static final int BLOCK_BITS_V6 = 16;
+
+  /** Finds functions too, which only keeps more, and needs no declarations as the parser does. */
+  private static final Pattern ATOM = Pattern.compile("(\\w+)\\s*\\(");
 
   /** As of any time that is still recorded. With no racks, nothing is ruled out. */
   static Destinations read(History history, List<String> devices) throws IOException {
     Read.Select racks =
         new Read.Select(
             Relations.INVENTORY_DEVICE, Relations.RACK, KeyFilter.ALL, 0, history.now());
-    Destinations found = new Destinations(List.of()).with(history, List.of(racks), "prefix");
+    Destinations found =
+        new Destinations(List.of(), premises(history, devices))
+            .with(history, List.of(racks), "prefix");
     if (found.bounds.isEmpty()) {
       return ANY;
     }
@@ -44,6 +59,22 @@ record Destinations(List<Prefix> bounds) {
       found = found.with(history, found.rewrites(devices, history.now()), "to");
     }
     return found;
+  }
+
+  private static Set<String> premises(History history, List<String> devices) throws IOException {
+    long now = history.now();
+    List<Read.Select> rules =
+        devices.stream()
+            .map(device -> new Read.Select(device, Relations.RULE, KeyFilter.ALL, 0, now))
+            .toList();
+    Set<String> premises = new HashSet<>();
+    for (StateRecord rule : readAll(history, rules)) {
+      String text = Objects.toString(rule.tuple().find("text"), "");
+      ATOM.matcher(text.substring(text.indexOf(":-") + 1))
+          .results()
+          .forEach(atom -> premises.add(atom.group(1)));
+    }
+    return premises;
   }
 
   private List<Read.Select> rewrites(List<String> devices, long now) {
@@ -62,22 +93,30 @@ record Destinations(List<Prefix> bounds) {
   private Destinations with(History history, List<Read.Select> selects, String field)
       throws IOException {
     List<Prefix> wider = new ArrayList<>(bounds);
+    for (StateRecord record : readAll(history, selects)) {
+      Prefix prefix = prefixOf(record.tuple().find(field));
+      // A flow that leaves the destination alone says so with a length of 0.
+      if (prefix != null
+          && (prefix.length() > 0 || !record.tuple().relation().equals(Relations.FLOW))) {
+        int blockBits = prefix.v6() ? BLOCK_BITS_V6 : BLOCK_BITS_V4;
+        widen(wider, prefix.withLength(Math.min(prefix.length(), blockBits)));
+      }
+    }
+    return new Destinations(wider, premises);
+  }
+
+  private static List<StateRecord> readAll(History history, List<Read.Select> selects)
+      throws IOException {
+    List<StateRecord> records = new ArrayList<>();
     for (List<Read.Select> some : Lists.partition(selects, SELECTS_AT_ONCE)) {
       for (Result<StateRecord> result : history.<StateRecord>read(some)) {
         if (!result.coverage().reachable()) {
           throw new IOException("cannot read where packets may be sent");
         }
-        for (StateRecord record : result.items()) {
-          Prefix prefix = prefixOf(record.tuple().find(field));
-          // A flow that leaves the destination alone says so with a length of 0.
-          if (prefix != null
-              && (prefix.length() > 0 || !record.tuple().relation().equals(Relations.FLOW))) {
-            widen(wider, prefix);
-          }
-        }
+        records.addAll(result.items());
       }
     }
-    return new Destinations(wider);
+    return records;
   }
 
   private static void widen(List<Prefix> bounds, Prefix prefix) {
@@ -92,23 +131,27 @@ record Destinations(List<Prefix> bounds) {
     bounds.add(prefix);
   }
 
-  /** Whether the value is a prefix, and no packet between racks can be sent to it. */
-  boolean excludes(@Nullable Value value) {
+  /** Whether the value is a prefix that no rack's packets can have, and no rule may read it. */
+  boolean excludes(String relation, @Nullable Value value) {
     Prefix prefix = prefixOf(value);
-    return prefix != null && prefix.length() > 0 && bounds.stream().noneMatch(prefix::overlaps);
+    return prefix != null
+        && prefix.length() > 0
+        && !premises.contains(relation)
+        && bounds.stream().noneMatch(prefix::overlaps);
   }
 
   private static @Nullable Prefix prefixOf(@Nullable Value value) {
     return value == null ? null : KeyFilter.prefixOf(value);
   }
 
-  @JsonValue
-  List<String> toJson() {
+  @JsonProperty("bounds")
+  List<String> boundsAsText() {
     return bounds.stream().map(Prefix::toString).toList();
   }
 
-  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-  static Destinations fromJson(List<String> json) {
-    return new Destinations(json.stream().map(Prefix::parse).toList());
+  @JsonCreator
+  static Destinations fromJson(
+      @JsonProperty("bounds") List<String> bounds, @JsonProperty("premises") Set<String> premises) {
+    return new Destinations(bounds.stream().map(Prefix::parse).toList(), premises);
   }
 }

@@ -133,7 +133,8 @@ final class Marker {
 
   /** Any other key's last old version is a root, so a young record that cites it is safe. */
   private static boolean mayBeForgotten(Cause.ByKey cause, Destinations destinations) {
-    return destinations.excludes(cause.key().fields().get(Destinations.FIELD));
+    return destinations.excludes(
+        cause.key().relation(), cause.key().fields().get(Destinations.FIELD));
   }
 
   private void resolve(

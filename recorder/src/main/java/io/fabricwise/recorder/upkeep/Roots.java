@@ -100,7 +100,9 @@ final class Roots {
       slots.set(at + LAST, place);
     }
     goneForGood.set(
-        at / SLOTS, row.op().removes() && destinations.excludes(row.keyField(Destinations.FIELD)));
+        at / SLOTS,
+        row.op().removes()
+            && destinations.excludes(row.relation(), row.keyField(Destinations.FIELD)));
     return true;
   }
 

@@ -146,6 +146,80 @@ class RetentionTest {
     }
   }
 
+  @Test
+  void aRackThatIsListedAfterTheSweepStillHasItsWithdrawalBlamed() throws Exception {
+    try (SupervisedCluster cluster = new SupervisedCluster(directory, "min_stay = 1s")) {
+      String firstState = firstState();
+      inventory("tor-1", Tuple.of("attached", Map.of("prefix", rack(2)), Map.of()));
+      lines.derive("tor-1", route(2, "local", ""));
+      installAndWithdraw("tor-0", route(2, "group", "across"), 20);
+      recordAndAwaitForgetting(cluster, firstState);
+
+      inventory(
+          "inventory",
+          Tuple.of("rack", Map.of("rack", 2, "prefix", rack(2)), Map.of("switch", "tor-1")));
+      cluster.record(A, lines.take());
+
+      assertThat(linesBlamed(cluster, "0", "2")).containsExactly("20");
+    }
+  }
+
+  @Test
+  void aRemovedPremiseIsStillBlamedWhateverItsAddress() throws Exception {
+    try (SupervisedCluster cluster = new SupervisedCluster(directory, "min_stay = 1s")) {
+      String firstState = firstState();
+      for (String text :
+          List.of(
+              "tunnel(dst: prefix).",
+              "steer(rack: prefix, end: prefix).",
+              "route(table: text, dst: prefix, name: text | action: text, via: text).")) {
+        String name = text.substring(0, text.indexOf('('));
+        lines.derive(
+            "app",
+            Tuple.of("declaration", Map.of("relation", name), Map.of("text", "relation " + text)));
+      }
+      String rule =
+          """
+          steered: route(@S, "pinned", R, "te", "group", "across") :-
+              steer(@S, R, E), tunnel(@S, E).\
+          """;
+      lines.derive("app", Tuple.of("rule", Map.of("name", "steered"), Map.of("text", rule)));
+      installAndWithdraw("tor-1", Tuple.of("tunnel", Map.of("dst", to(192)), Map.of()), 30);
+      inventory("tor-1", Tuple.of("steer", Map.of("rack", rack(0), "end", to(192)), Map.of()));
+      lines.add("tor-1", Op.UNDERIVE, route(0, "group", "across"), null, line(31));
+      recordAndAwaitForgetting(cluster, firstState);
+
+      assertThat(linesBlamed(cluster, "1", "0")).containsExactly("30", "31");
+    }
+  }
+
+  private void installAndWithdraw(String device, Tuple entry, int line) {
+    lines.time += DAY;
+    lines.derive(device, entry, line(line));
+    lines.time += DAY;
+    lines.add(device, Op.UNDERIVE, entry, null, line(Op.DELETE, line));
+    lines.time += DAY;
+  }
+
+  private void recordAndAwaitForgetting(SupervisedCluster cluster, String firstState)
+      throws Exception {
+    List<List<RecordId>> ofTenants =
+        List.of(comeAndGo("tor-0", to(203)), comeAndGo("tor-1", to(203)));
+    lines.time = now - HOUR;
+    cluster.record(A, firstState + lines.take());
+    for (String node : List.of(A, B, C)) {
+      for (List<RecordId> ofATenant : ofTenants) {
+        eventually().until(() -> held(cluster, node, ofATenant).isEmpty());
+      }
+    }
+  }
+
+  private List<String> linesBlamed(SupervisedCluster cluster, String src, String dst) {
+    Question question =
+        Question.of(src, dst).during(Times.instant(now - 3 * HOUR), Times.instant(now - 2 * HOUR));
+    return Json.tree(cluster.ask(A).why(question).join()).path("causes").findValuesAsText("line");
+  }
+
   private List<RecordId> comeAndGo(String device, Prefix dst) {
     return List.of(
         lines.derive(device, entry(dst)), lines.add(device, Op.UNDERIVE, entry(dst), null));
@@ -159,7 +233,7 @@ class RetentionTest {
   }
 
   private static Prefix to(int network) {
-    return Prefix.parse("10.0." + network + ".1/32");
+    return Prefix.parse(network + ".0.0.1/32");
   }
 
   private static List<RecordId> held(SupervisedCluster cluster, String node, List<RecordId> ids) {
@@ -355,11 +429,15 @@ class RetentionTest {
   }
 
   private RecordId line(int number) {
+    return line(Op.INSERT, number);
+  }
+
+  private RecordId line(Op op, int number) {
     return lines.add(
         "config",
-        Op.INSERT,
+        op,
         Tuple.of("line", Map.of("line", number), Map.of()),
-        new Source.Line("net.conf", number, "r" + number, "ops", "line " + number));
+        new Source.Line("net.conf", number, op + "-" + number, "ops", "line " + number));
   }
 
   private static Prefix rack(int rack) {

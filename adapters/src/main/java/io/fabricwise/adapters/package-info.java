@@ -3,4 +3,7 @@
  * what it hears onto the standard forwarding relations, and states a gap for whatever it may have
  * missed.
  */
+@NullMarked
 package io.fabricwise.adapters;
+
+import org.jspecify.annotations.NullMarked;

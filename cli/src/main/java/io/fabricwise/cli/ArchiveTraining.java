@@ -2,9 +2,9 @@ package io.fabricwise.cli;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
-import io.fabricwise.client.LocalCluster;
-import io.fabricwise.client.Questions;
+import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.recorder.node.Recorder;
 import io.fabricwise.recorder.store.StoreOptions;
 import io.fabricwise.recorder.streams.Clocks;
@@ -25,7 +25,7 @@ public final class ArchiveTraining {
     String name = cluster.names().getFirst();
     int exitCode;
     try (var _ = new Recorder(cluster, name, StoreOptions.DEFAULTS, Clocks.SYSTEM, _ -> {})) {
-      Questions node = Questions.to(cluster);
+      ClusterApi node = ClusterApi.to(cluster);
       for (int tries = 0;
           tries < 600 && node.status().handle((status, _) -> status == null).join();
           tries++) {

@@ -3,8 +3,8 @@ package io.fabricwise.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.fabricwise.client.LocalCluster;
-import io.fabricwise.client.Questions;
+import io.fabricwise.client.ClusterApi;
+import io.fabricwise.client.local.LocalCluster;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -89,14 +89,14 @@ class AdapterCommandsTest {
   }
 
   private static String awaitRecord(Shell shell, String device, String text) {
-    Questions questions = Questions.to(shell.cluster().folder());
+    ClusterApi api = ClusterApi.to(shell.cluster().folder());
     return await()
         .atMost(Duration.ofSeconds(60))
         .ignoreExceptions()
         .until(
             () ->
                 new String(
-                    Questions.await(questions.get("export", Map.of("device", device))),
+                    ClusterApi.await(api.get("export", Map.of("device", device))),
                     StandardCharsets.UTF_8),
             page -> page.contains(text));
   }

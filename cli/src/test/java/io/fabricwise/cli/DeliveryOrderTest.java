@@ -3,9 +3,9 @@ package io.fabricwise.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
-import io.fabricwise.client.LocalCluster;
-import io.fabricwise.client.Questions;
+import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.diagnosis.Diagnoser;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Question;
@@ -58,7 +58,7 @@ class DeliveryOrderTest {
 
       for (ClusterFolder.Node node : nodes.nodes()) {
         for (Map.Entry<Question, Answer> each : expected.entrySet()) {
-          byte[] reply = Questions.await(Questions.to(nodes).only(node).why(each.getKey()));
+          byte[] reply = ClusterApi.await(ClusterApi.to(nodes).only(node).why(each.getKey()));
           JsonNode given = Json.read(reply, JsonNode.class);
           JsonNode wanted = Json.parse(Json.write(each.getValue()));
           for (String field : List.of("missing", "verdict", "loss", "causes", "vertices")) {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.fabricwise.client.Questions;
+import io.fabricwise.client.ClusterApi;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -63,13 +63,13 @@ class DemoTest {
   }
 
   private static void awaitFreshRecords(Shell shell) {
-    Questions questions = Questions.to(shell.cluster().folder());
-    Instant killedAt = questions.status().join().time();
+    ClusterApi api = ClusterApi.to(shell.cluster().folder());
+    Instant killedAt = api.status().join().time();
     await()
         .atMost(Duration.ofSeconds(60))
         .until(
             () ->
-                questions.status().join().devices().stream()
+                api.status().join().devices().stream()
                     .allMatch(device -> device.completeThrough().isAfter(killedAt)));
   }
 

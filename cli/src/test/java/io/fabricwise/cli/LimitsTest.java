@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
 import io.fabricwise.client.Channels;
-import io.fabricwise.client.LocalCluster;
-import io.fabricwise.client.Questions;
+import io.fabricwise.client.ClusterApi;
+import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.diagnosis.proof.Ancestry;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.api.Recorded;
@@ -51,12 +51,12 @@ class LimitsTest {
 
   @TempDir static Path folder;
   private static LocalCluster cluster;
-  private static Questions node;
+  private static ClusterApi node;
 
   @BeforeAll
   static void start() throws Exception {
     cluster = start(folder.resolve("shared"));
-    node = Questions.to(cluster.folder());
+    node = ClusterApi.to(cluster.folder());
   }
 
   private static LocalCluster start(Path path) throws Exception {
@@ -281,7 +281,7 @@ class LimitsTest {
   void streamsOfANode() throws Exception {
     LocalCluster own = start(folder.resolve("crowded"));
     try {
-      Questions crowded = Questions.to(own.folder());
+      ClusterApi crowded = ClusterApi.to(own.folder());
       int limit = HEAP_MIB * 128;
       assertThat(crowded.record(lines(limit, n -> line("d" + n, 1, "")).getBytes(UTF_8)).join())
           .isEqualTo(new Recorded(limit, null));

@@ -6,11 +6,11 @@ import static org.awaitility.Awaitility.await;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.AgentOptions;
 import io.fabricwise.agent.Device;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
-import io.fabricwise.client.LocalCluster;
 import io.fabricwise.client.Members;
-import io.fabricwise.client.Questions;
 import io.fabricwise.client.access.Credential;
+import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Tuple;
@@ -62,11 +62,11 @@ class NodesTest {
       List<Device> devices =
           List.copyOf(
               agent.devices(IntStream.range(0, 48).mapToObj(i -> "tor-" + i).toList()).values());
-      Questions questions = Questions.to(stale);
+      ClusterApi api = ClusterApi.to(stale);
       AtomicBoolean running = new AtomicBoolean(true);
       CompletableFuture<Integer> load =
           CompletableFuture.supplyAsync(
-              () -> recordAndAsk(devices, questions, running), task -> new Thread(task).start());
+              () -> recordAndAsk(devices, api, running), task -> new Thread(task).start());
       try {
         shell.run("node", "add", "d").exits(0);
         awaitAll(members, node -> node.shards() == 192 && node.moving() == 0);
@@ -88,7 +88,7 @@ class NodesTest {
       }
       assertThat(load.join()).as("records read back").isPositive();
       assertThat(agent.flush(LIMIT)).isTrue();
-      Questions later = Questions.to(ClusterFolder.read(stale.path()));
+      ClusterApi later = ClusterApi.to(ClusterFolder.read(stale.path()));
       for (Device device : devices) {
         assertThat(exported(later, device.name())).isEqualTo(device.lastSeq());
       }
@@ -123,8 +123,7 @@ class NodesTest {
   }
 
   /** Every acknowledged record must be found at once. Returns how many were asked for. */
-  private static int recordAndAsk(
-      List<Device> devices, Questions questions, AtomicBoolean running) {
+  private static int recordAndAsk(List<Device> devices, ClusterApi api, AtomicBoolean running) {
     int asked = 0;
     for (int round = 0; running.get(); round++) {
       Tuple tuple = Tuple.of("route", Map.of("number", Value.of(round)), Map.of());
@@ -135,17 +134,16 @@ class NodesTest {
           .pollInterval(Duration.ofMillis(20))
           .until(() -> device.acknowledgedSeq() == device.lastSeq());
       RecordId id = new RecordId(device.name(), device.incarnation(), device.acknowledgedSeq());
-      assertThat(questions.explain(id.toString()).join().missing()).as("%s", id).isEmpty();
+      assertThat(api.explain(id.toString()).join().missing()).as("%s", id).isEmpty();
       asked++;
     }
     return asked;
   }
 
-  private static long exported(Questions questions, String device) {
+  private static long exported(ClusterApi api, String device) {
     long records = 0;
     for (RecordId from = new RecordId(device, 1, 1); from != null; ) {
-      byte[] json =
-          questions.get("export", Map.of("device", device, "from", from.toString())).join();
+      byte[] json = api.get("export", Map.of("device", device, "from", from.toString())).join();
       ExportPage page = Json.read(json, ExportPage.class);
       assertThat(page.incomplete()).as(device).isNull();
       records += page.lines().stream().filter(line -> line.has("seq")).count();

@@ -6,9 +6,9 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
-import io.fabricwise.client.LocalCluster;
-import io.fabricwise.client.Questions;
+import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.model.answer.Verdict;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.history.Reason;
@@ -51,7 +51,7 @@ class OpenApiTest {
           .filteredOn(path -> !path.matches("/|/page\\..*|/v1/peer/.*|/fabricwise\\..*"))
           .hasSameElementsAs(api.get("paths").propertyStream().map(Map.Entry::getKey).toList());
 
-      Questions server = Questions.to(cluster);
+      ClusterApi server = ClusterApi.to(cluster);
       await()
           .atMost(Duration.ofSeconds(60))
           .ignoreExceptions()
@@ -69,7 +69,7 @@ class OpenApiTest {
                 .toList();
         if (!names.isEmpty()) {
           String route = path.getKey().substring("/v1/".length());
-          assertThatThrownBy(() -> Questions.await(server.get(route, Map.of("other", ""))), route)
+          assertThatThrownBy(() -> ClusterApi.await(server.get(route, Map.of("other", ""))), route)
               .hasMessageEndingWith("this route takes " + names);
         }
       }

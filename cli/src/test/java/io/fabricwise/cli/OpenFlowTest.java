@@ -8,7 +8,7 @@ import static org.junit.jupiter.api.Assumptions.abort;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fabricwise.adapters.lab.Bench;
 import io.fabricwise.adapters.lab.ovs.OpenVswitch;
-import io.fabricwise.client.Questions;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Question;
@@ -34,7 +34,7 @@ class OpenFlowTest {
 
   @TempDir Path folder;
   private Shell shell;
-  private Questions questions;
+  private ClusterApi api;
   private Bench bench;
   private OpenVswitch ovs;
 
@@ -63,7 +63,7 @@ class OpenFlowTest {
     try (Bench scratch = new Bench()) {
       bench = scratch;
       shell.run("cluster", "up").exits(0);
-      questions = Questions.to(shell.cluster().folder());
+      api = ClusterApi.to(shell.cluster().folder());
       ovs = OpenVswitch.unplugged(bench);
       ovs.vsctl(
           OpenVswitch.bridge("sw")
@@ -167,7 +167,7 @@ class OpenFlowTest {
     assertThat(recorded().gaps())
         .anyMatch(gap -> !gap.from().isAfter(moment) && gap.to().isAfter(moment));
     Answer answer =
-        Json.read(questions.why(Question.of("1", "2").during(moment, moment)).join(), Answer.class);
+        Json.read(api.why(Question.of("1", "2").during(moment, moment)).join(), Answer.class);
     assertThat(answer.missing()).contains(new Missing("sw", Reason.GAP));
   }
 
@@ -179,7 +179,7 @@ class OpenFlowTest {
           .atMost(Duration.ofSeconds(90))
           .until(
               () ->
-                  questions.status().join().devices().stream()
+                  api.status().join().devices().stream()
                       .filter(
                           device ->
                               device.device().equals("sw") && device.completeThrough() != null)
@@ -191,11 +191,11 @@ class OpenFlowTest {
   }
 
   private Instant now() {
-    return questions.status().join().time();
+    return api.status().join().time();
   }
 
   private Status.Device recorded() {
-    return questions.status().join().devices().stream()
+    return api.status().join().devices().stream()
         .filter(device -> device.device().equals("sw"))
         .findFirst()
         .orElseThrow();

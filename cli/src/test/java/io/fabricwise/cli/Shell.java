@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fabricwise.client.ClusterFolder;
-import io.fabricwise.client.LocalCluster;
+import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.model.codec.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.fabricwise.cli.Backbone.Stated;
-import io.fabricwise.client.Questions;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
@@ -46,7 +46,7 @@ class StanfordTest {
   private long time = Times.of(Instant.now()) - 24 * 3600 * Times.SECOND;
   private int pairsDrawn;
   private Backbone backbone;
-  private Questions questions;
+  private ClusterApi api;
 
   @Test
   void theBadEntryIsNamedAmongTwentyChanges() throws Exception {
@@ -61,7 +61,7 @@ class StanfordTest {
     Shell shell = new Shell(folder);
     try {
       shell.run("cluster", "up").exits(0);
-      questions = Questions.to(shell.cluster().folder());
+      api = ClusterApi.to(shell.cluster().folder());
       backbone.tuples.forEach(each -> write(Op.INSERT, each));
       shell
           .run("record", Files.write(folder.resolve("backbone.jsonl"), settled()).toString())
@@ -162,7 +162,7 @@ class StanfordTest {
         Question.of("" + src, "" + dst)
             .during(Times.instant(since), Times.instant(time))
             .narrowed(PORT, null, null);
-    return Json.read(questions.why(question).join(), Answer.class);
+    return Json.read(api.why(question).join(), Answer.class);
   }
 
   private void write(Op op, Stated stated) {
@@ -196,10 +196,7 @@ class StanfordTest {
   private void send() {
     List<String> lines = settled();
     assertThat(
-            questions
-                .record(String.join("\n", lines).getBytes(StandardCharsets.UTF_8))
-                .join()
-                .refusal())
+            api.record(String.join("\n", lines).getBytes(StandardCharsets.UTF_8)).join().refusal())
         .isNull();
   }
 }

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.net.HostAndPort;
-import io.fabricwise.client.ChildJvm;
 import io.fabricwise.client.ClusterFolder;
-import io.fabricwise.client.LocalCluster;
 import io.fabricwise.client.access.Authority;
 import io.fabricwise.client.access.Grant;
 import io.fabricwise.client.access.Role;
+import io.fabricwise.client.local.ChildJvm;
+import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.simulator.hosts.Hosts;
 import io.fabricwise.simulator.run.Demo;

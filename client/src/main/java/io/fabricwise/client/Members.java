@@ -21,7 +21,7 @@ public final class Members {
 
   private static final long POLL_MILLIS = 200;
 
-  private final Questions questions;
+  private final ClusterApi api;
   private final Consumer<String> progress;
   private ClusterFolder folder;
   private String lastNote = "";
@@ -29,7 +29,7 @@ public final class Members {
   public Members(ClusterFolder folder, Consumer<String> progress) {
     this.folder = folder;
     this.progress = progress;
-    questions = Questions.to(folder);
+    api = ClusterApi.to(folder);
   }
 
   /** With the newest map that has been seen. */
@@ -39,11 +39,11 @@ public final class Members {
 
   /** Asks for the present map. */
   public ClusterFolder refresh() throws IOException, InterruptedException {
-    return learn(Questions.await(questions.get("map", Map.of())));
+    return learn(ClusterApi.await(api.get("map", Map.of())));
   }
 
   public NodeList list() throws IOException, InterruptedException {
-    return list(questions);
+    return list(api);
   }
 
   public void add(ClusterMap.Member member) throws IOException, InterruptedException {
@@ -68,11 +68,11 @@ public final class Members {
 
   /** Waits until each of the node's shards is whole on three nodes, and then has it stop. */
   public void stopWhenSafe(String name) throws InterruptedException, IOException {
-    Questions itself = questions.only(folder.node(name));
+    ClusterApi itself = api.only(folder.node(name));
     long run = self(name).run();
     while (true) {
       try {
-        Questions.await(itself.post("nodes/stop", new byte[0]));
+        ClusterApi.await(itself.post("nodes/stop", new byte[0]));
         return;
       } catch (IOException refused) {
         // The reply can be lost in the stop itself. If the node is gone, asking again fails.
@@ -107,7 +107,7 @@ public final class Members {
   }
 
   private NodeList.Node self(String name) throws IOException, InterruptedException {
-    return find(list(questions.only(folder.node(name))), name).orElseThrow();
+    return find(list(api.only(folder.node(name))), name).orElseThrow();
   }
 
   // A node with an older map would describe the time before the change.
@@ -123,15 +123,15 @@ public final class Members {
     return list.nodes().stream().filter(node -> node.name().equals(name)).findFirst();
   }
 
-  private static NodeList list(Questions from) throws IOException, InterruptedException {
-    return Json.readReply(Questions.await(from.get("nodes", Map.of())), NodeList.class);
+  private static NodeList list(ClusterApi from) throws IOException, InterruptedException {
+    return Json.readReply(ClusterApi.await(from.get("nodes", Map.of())), NodeList.class);
   }
 
   private void change(String verb, Object body) throws IOException, InterruptedException {
     long deadline = System.nanoTime() + LEADER_LIMIT.toNanos();
     while (true) {
       try {
-        learn(Questions.await(questions.post("nodes/" + verb, Json.write(body).getBytes(UTF_8))));
+        learn(ClusterApi.await(api.post("nodes/" + verb, Json.write(body).getBytes(UTF_8))));
         return;
       } catch (IOException refused) {
         if (System.nanoTime() - deadline > 0) {

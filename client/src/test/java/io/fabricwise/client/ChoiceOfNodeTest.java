@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
+import io.fabricwise.client.local.LocalCluster;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -49,36 +50,36 @@ class ChoiceOfNodeTest {
     servers.add(server);
   }
 
-  private Questions toThreeWithOneFrozen(Duration hedgeAfter) throws IOException {
+  private ClusterApi toThreeWithOneFrozen(Duration hedgeAfter) throws IOException {
     ClusterFolder folder = LocalCluster.create(directory, 3);
     for (String name : folder.names()) {
       serve(folder, name, !servers.isEmpty());
     }
-    return Questions.to(folder).hedgingAfter(hedgeAfter);
+    return ClusterApi.to(folder).hedgingAfter(hedgeAfter);
   }
 
-  private static String ask(Questions questions) throws Exception {
-    return new String(questions.get("status", Map.of()).get(30, TimeUnit.SECONDS), UTF_8);
+  private static String ask(ClusterApi api) throws Exception {
+    return new String(api.get("status", Map.of()).get(30, TimeUnit.SECONDS), UTF_8);
   }
 
   @Test
   void aNodeWithARequestUnderWayIsPassedOverForAnIdleOne() throws Exception {
-    Questions questions = toThreeWithOneFrozen(Duration.ofHours(1));
+    ClusterApi api = toThreeWithOneFrozen(Duration.ofHours(1));
     while (!frozenWasAsked.isDone()) {
-      CompletableFuture.anyOf(questions.get("status", Map.of()), frozenWasAsked).join();
+      CompletableFuture.anyOf(api.get("status", Map.of()), frozenWasAsked).join();
     }
 
     for (int turn = 0; turn < 6; turn++) {
-      assertThat(ask(questions)).isEqualTo("1");
+      assertThat(ask(api)).isEqualTo("1");
     }
   }
 
   @Test
   void aRequestToAFrozenNodeIsAnsweredByAnother() throws Exception {
-    Questions questions = toThreeWithOneFrozen(Duration.ofMillis(20));
+    ClusterApi api = toThreeWithOneFrozen(Duration.ofMillis(20));
 
     while (!frozenWasAsked.isDone()) {
-      assertThat(ask(questions)).isEqualTo("1");
+      assertThat(ask(api)).isEqualTo("1");
     }
   }
 }

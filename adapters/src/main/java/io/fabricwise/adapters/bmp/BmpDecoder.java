@@ -1,10 +1,10 @@
 package io.fabricwise.adapters.bmp;
 
 import static io.fabricwise.model.Checks.require;
-import static io.fabricwise.model.codec.Bytes.take;
+import static io.fabricwise.model.codec.NetworkBytes.take;
 
 import io.fabricwise.model.Prefix;
-import io.fabricwise.model.codec.Bytes;
+import io.fabricwise.model.codec.NetworkBytes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,22 +46,24 @@ final class BmpDecoder {
 
   private static Prefix address(ByteBuffer message, int flags) {
     boolean v6 = (flags & IPV6) != 0;
-    return Bytes.address(take(message, 16).position(v6 ? 0 : 12), v6);
+    return NetworkBytes.address(take(message, 16).position(v6 ? 0 : 12), v6);
   }
 
   private static BmpMessage update(Prefix peer, int flags, ByteBuffer message) {
     take(message, 16);
-    ByteBuffer update = take(message, Bytes.u16(message) - 18);
+    ByteBuffer update = take(message, NetworkBytes.u16(message) - 18);
     require(update.get() == 2, "BMP route monitoring must hold a BGP UPDATE");
-    List<Prefix> withdrawn = prefixes(take(update, Bytes.u16(update)));
-    ByteBuffer attributes = take(update, Bytes.u16(update));
+    List<Prefix> withdrawn = prefixes(take(update, NetworkBytes.u16(update)));
+    ByteBuffer attributes = take(update, NetworkBytes.u16(update));
     List<Prefix> announced = prefixes(update);
     List<Long> asPath = List.of();
     while (attributes.hasRemaining()) {
       boolean extended = (attributes.get() & EXTENDED_LENGTH) != 0;
       int type = attributes.get();
       ByteBuffer value =
-          take(attributes, extended ? Bytes.u16(attributes) : Byte.toUnsignedInt(attributes.get()));
+          take(
+              attributes,
+              extended ? NetworkBytes.u16(attributes) : Byte.toUnsignedInt(attributes.get()));
       if (type == AS_PATH) {
         asPath = asPath(value, (flags & SHORT_AS_NUMBERS) != 0);
       } else if (type == MP_REACH && isIpv4Unicast(value)) {

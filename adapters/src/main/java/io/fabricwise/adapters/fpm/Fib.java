@@ -12,7 +12,7 @@ import io.fabricwise.adapters.fpm.NextHops.Ids;
 import io.fabricwise.adapters.fpm.NextHops.Port;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Prefix;
-import io.fabricwise.model.codec.Bytes;
+import io.fabricwise.model.codec.NetworkBytes;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
@@ -174,7 +174,7 @@ public final class Fib {
     }
     List<Hop> hops = new ArrayList<>();
     while (paths.hasRemaining()) {
-      ByteBuffer path = take(paths, Bytes.u16(paths) - 2);
+      ByteBuffer path = take(paths, NetworkBytes.u16(paths) - 2);
       take(path, 6);
       hops.add(inline(attributes(path)));
     }
@@ -266,7 +266,7 @@ public final class Fib {
   private static Map<Integer, ByteBuffer> attributes(ByteBuffer from) {
     Map<Integer, ByteBuffer> attributes = new HashMap<>();
     while (from.hasRemaining()) {
-      int length = Bytes.u16(from);
+      int length = NetworkBytes.u16(from);
       // The top two bits of a type are flags.
       attributes.put(from.getShort() & 0x3fff, take(from, length - 4));
       take(from, Math.min(-length & 3, from.remaining()));
@@ -276,12 +276,12 @@ public final class Fib {
 
   /** Netlink's numbers are in the router's byte order, and its addresses in the network's. */
   private static ByteBuffer take(ByteBuffer from, int length) {
-    return Bytes.take(from, length).order(ByteOrder.LITTLE_ENDIAN);
+    return NetworkBytes.take(from, length).order(ByteOrder.LITTLE_ENDIAN);
   }
 
   private static Prefix address(ByteBuffer rest) {
     int length = rest.remaining();
     require(length == 4 || length == 16, "an address cannot have %d bytes", length);
-    return Bytes.address(rest.slice(), length == 16);
+    return NetworkBytes.address(rest.slice(), length == 16);
   }
 }

@@ -1,7 +1,7 @@
 package io.fabricwise.adapters.frr;
 
 import io.fabricwise.model.Prefix;
-import io.fabricwise.model.codec.Bytes;
+import io.fabricwise.model.codec.NetworkBytes;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -50,7 +50,7 @@ final class Doorway implements Closeable {
   private synchronized void admit(SocketChannel channel) throws IOException {
     InetSocketAddress remote = (InetSocketAddress) channel.getRemoteAddress();
     byte[] bits = remote.getAddress().getAddress();
-    Prefix address = Bytes.address(ByteBuffer.wrap(bits), bits.length == 16);
+    Prefix address = NetworkBytes.address(ByteBuffer.wrap(bits), bits.length == 16);
     String router = routers.get(address);
     if (router == null || !server.isOpen()) {
       channel.close();

@@ -4,4 +4,7 @@
  * it. Any other difference is recorded with no origin, so that it can make an answer incomplete but
  * not wrong.
  */
+@NullMarked
 package io.fabricwise.adapters.frr;
+
+import org.jspecify.annotations.NullMarked;

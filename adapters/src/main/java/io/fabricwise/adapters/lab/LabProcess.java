@@ -1,8 +1,8 @@
 package io.fabricwise.adapters.lab;
 
-import io.fabricwise.client.ChildJvm;
 import io.fabricwise.client.ClusterFolder;
-import io.fabricwise.client.LocalCluster;
+import io.fabricwise.client.local.ChildJvm;
+import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.codec.Json;
 import java.io.IOException;

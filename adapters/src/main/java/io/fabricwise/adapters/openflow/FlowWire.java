@@ -2,7 +2,7 @@ package io.fabricwise.adapters.openflow;
 
 import io.fabricwise.adapters.openflow.Effect.Kind;
 import io.fabricwise.model.Prefix;
-import io.fabricwise.model.codec.Bytes;
+import io.fabricwise.model.codec.NetworkBytes;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
@@ -54,10 +54,10 @@ final class FlowWire {
   private FlowWire() {}
 
   static Match match(ByteBuffer whole) {
-    Bytes.skip(whole, 2);
-    int length = Bytes.u16(whole);
-    ByteBuffer in = Bytes.take(whole, length - 4);
-    Bytes.skip(whole, -length & 7);
+    NetworkBytes.skip(whole, 2);
+    int length = NetworkBytes.u16(whole);
+    ByteBuffer in = NetworkBytes.take(whole, length - 4);
+    NetworkBytes.skip(whole, -length & 7);
     Match.Builder match = new Match.Builder();
     while (in.hasRemaining()) {
       int header = in.getInt();
@@ -86,10 +86,10 @@ final class FlowWire {
       return false;
     }
     switch (field) {
-      case IN_PORT -> match.inPort = Bytes.u32Text(in);
-      case ETH_TYPE -> match.ethType = Bytes.u16(in);
+      case IN_PORT -> match.inPort = NetworkBytes.u32Text(in);
+      case ETH_TYPE -> match.ethType = NetworkBytes.u16(in);
       case IP_PROTO -> match.protocol = in.get() & 0xff;
-      case TCP_DST, UDP_DST, SCTP_DST -> match.port = Bytes.u16(in);
+      case TCP_DST, UDP_DST, SCTP_DST -> match.port = NetworkBytes.u16(in);
       default -> {
         return false;
       }
@@ -98,8 +98,8 @@ final class FlowWire {
   }
 
   private static @Nullable Prefix prefix(ByteBuffer in, boolean v6, boolean masked) {
-    Prefix address = Bytes.address(in, v6);
-    return masked ? underMask(address, Bytes.address(in, v6)) : address;
+    Prefix address = NetworkBytes.address(in, v6);
+    return masked ? underMask(address, NetworkBytes.address(in, v6)) : address;
   }
 
   /** Null if the mask has holes. */
@@ -114,12 +114,12 @@ final class FlowWire {
   static Effect instructions(ByteBuffer in) {
     Effect.Builder effect = new Effect.Builder();
     while (in.hasRemaining()) {
-      int type = Bytes.u16(in);
-      ByteBuffer body = Bytes.take(in, Bytes.u16(in) - 4);
+      int type = NetworkBytes.u16(in);
+      ByteBuffer body = NetworkBytes.take(in, NetworkBytes.u16(in) - 4);
       switch (type) {
         case GOTO_TABLE -> effect.send(Kind.GOTO, Integer.toString(body.get() & 0xff));
         case APPLY_ACTIONS, WRITE_ACTIONS -> {
-          Bytes.skip(body, 4);
+          NetworkBytes.skip(body, 4);
           actions(body, type == WRITE_ACTIONS, effect);
         }
         case WRITE_METADATA, CLEAR_ACTIONS -> {}
@@ -140,11 +140,11 @@ final class FlowWire {
    */
   private static void actions(ByteBuffer in, boolean deferred, Effect.Builder effect) {
     while (in.hasRemaining()) {
-      int type = Bytes.u16(in);
-      ByteBuffer body = Bytes.take(in, Bytes.u16(in) - 4);
+      int type = NetworkBytes.u16(in);
+      ByteBuffer body = NetworkBytes.take(in, NetworkBytes.u16(in) - 4);
       switch (type) {
-        case OUTPUT -> effect.send(Kind.OUTPUT, Bytes.u32Text(body));
-        case GROUP -> effect.send(Kind.GROUP, Bytes.u32Text(body));
+        case OUTPUT -> effect.send(Kind.OUTPUT, NetworkBytes.u32Text(body));
+        case GROUP -> effect.send(Kind.GROUP, NetworkBytes.u32Text(body));
         case SET_FIELD -> setField(body, deferred, effect);
         case EXPERIMENTER -> extension(body, deferred, effect);
         case DEC_TTL, SET_QUEUE -> {}
@@ -157,7 +157,7 @@ final class FlowWire {
     int header = in.getInt();
     int field = header >>> 9;
     if ((field == IPV4_DST || field == IPV6_DST) && !isMasked(header) && !deferred) {
-      effect.rewrite(Bytes.address(in, field == IPV6_DST));
+      effect.rewrite(NetworkBytes.address(in, field == IPV6_DST));
     } else if (!steersNothing(field)) {
       effect.unknown("set_field " + Integer.toHexString(header));
     }
@@ -165,13 +165,13 @@ final class FlowWire {
 
   private static void extension(ByteBuffer in, boolean deferred, Effect.Builder effect) {
     int vendor = in.getInt();
-    int type = Bytes.u16(in);
+    int type = NetworkBytes.u16(in);
     if (vendor != NICIRA) {
       effect.unknown("an action of vendor " + Integer.toHexString(vendor));
-    } else if (type == NX_RESUBMIT && !deferred && Bytes.u16(in) == NX_SAME_PORT) {
+    } else if (type == NX_RESUBMIT && !deferred && NetworkBytes.u16(in) == NX_SAME_PORT) {
       effect.send(Kind.GOTO, Integer.toString(in.get() & 0xff));
     } else if (type == NX_LOAD) {
-      Bytes.skip(in, 2);
+      NetworkBytes.skip(in, 2);
       if (!steersNothing(in.getInt() >>> 9)) {
         effect.unknown("load");
       }

@@ -4,7 +4,7 @@ import static io.fabricwise.model.Checks.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fabricwise.model.BadInputException;
-import io.fabricwise.model.codec.Bytes;
+import io.fabricwise.model.codec.NetworkBytes;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -115,15 +115,15 @@ final class Messages {
   static void read(byte[] message, News news) {
     try {
       ByteBuffer in = ByteBuffer.wrap(message);
-      Bytes.skip(in, HEADER_BYTES);
+      NetworkBytes.skip(in, HEADER_BYTES);
       switch (type(message)) {
         case ERROR ->
             throw new BadInputException(
                 "the switch refused a request (error type %d, code %d): it must speak OpenFlow 1.4, with the flow monitor"
-                    .formatted(Bytes.u16(in), Bytes.u16(in)));
+                    .formatted(NetworkBytes.u16(in), NetworkBytes.u16(in)));
         case MULTIPART_REPLY -> readList(in, news);
         case PORT_STATUS -> {
-          boolean deleted = Bytes.take(in, 8).get() == PORT_DELETED;
+          boolean deleted = NetworkBytes.take(in, 8).get() == PORT_DELETED;
           Port port = port(in);
           news.ports.add(deleted ? port.deleted() : port);
         }
@@ -136,7 +136,7 @@ final class Messages {
   }
 
   private static void readList(ByteBuffer in, News news) {
-    switch (Bytes.u16(Bytes.take(in, 8))) {
+    switch (NetworkBytes.u16(NetworkBytes.take(in, 8))) {
       case PORT_DESC -> {
         while (in.hasRemaining()) {
           news.ports.add(port(in));
@@ -145,13 +145,13 @@ final class Messages {
       case GROUP_DESC -> {
         List<Group> groups = news.groups == null ? new ArrayList<>() : news.groups;
         while (in.hasRemaining()) {
-          groups.add(group(Bytes.take(in, Bytes.u16(in) - 2)));
+          groups.add(group(NetworkBytes.take(in, NetworkBytes.u16(in) - 2)));
         }
         news.groups = groups;
       }
       case FLOW_MONITOR -> {
         while (in.hasRemaining()) {
-          update(Bytes.take(in, Bytes.u16(in) - 2), news);
+          update(NetworkBytes.take(in, NetworkBytes.u16(in) - 2), news);
         }
       }
       default -> {}
@@ -159,11 +159,11 @@ final class Messages {
   }
 
   private static void update(ByteBuffer in, News news) {
-    int event = Bytes.u16(in);
+    int event = NetworkBytes.u16(in);
     news.paused |= event == PAUSED;
     if (event <= FLOW_MODIFIED) {
-      int table = Bytes.take(in, 6).get() & 0xff;
-      int priority = Bytes.u16(Bytes.take(in, 6));
+      int table = NetworkBytes.take(in, 6).get() & 0xff;
+      int priority = NetworkBytes.u16(NetworkBytes.take(in, 6));
       long cookie = in.getLong();
       Flow.Key key = new Flow.Key(table, priority, FlowWire.match(in));
       news.flows.add(
@@ -172,10 +172,10 @@ final class Messages {
   }
 
   private static Port port(ByteBuffer whole) {
-    String number = Bytes.u32Text(whole);
-    ByteBuffer in = Bytes.take(whole, Bytes.u16(whole) - 6);
-    Bytes.skip(in, 10);
-    String name = UTF_8.decode(Bytes.take(in, 16)).toString().split("\0", -1)[0];
+    String number = NetworkBytes.u32Text(whole);
+    ByteBuffer in = NetworkBytes.take(whole, NetworkBytes.u16(whole) - 6);
+    NetworkBytes.skip(in, 10);
+    String name = UTF_8.decode(NetworkBytes.take(in, 16)).toString().split("\0", -1)[0];
     int config = in.getInt();
     int state = in.getInt();
     // A port with carrier is still not live when BFD, CFM or LACP finds its link dead.
@@ -185,17 +185,17 @@ final class Messages {
   }
 
   private static Group group(ByteBuffer in) {
-    int number = Bytes.take(in, 2).get() & 0xff;
-    String id = Bytes.u32Text(in);
+    int number = NetworkBytes.take(in, 2).get() & 0xff;
+    String id = NetworkBytes.u32Text(in);
     require(number < Group.Type.values().length, "group %s has the unknown type %d", id, number);
     Group.Type type = Group.Type.values()[number];
     List<Group.Bucket> buckets = new ArrayList<>();
     while (in.hasRemaining()) {
-      ByteBuffer bucket = Bytes.take(in, Bytes.u16(in) - 2);
-      int weight = Bytes.u16(bucket);
+      ByteBuffer bucket = NetworkBytes.take(in, NetworkBytes.u16(in) - 2);
+      int weight = NetworkBytes.u16(bucket);
       int watched = bucket.getInt();
       // Whether a group or the controller is live is not followed, so the bucket may be in use.
-      boolean opaque = Bytes.take(bucket, 8).getInt() != ANY || watched == CONTROLLER;
+      boolean opaque = NetworkBytes.take(bucket, 8).getInt() != ANY || watched == CONTROLLER;
       if (weight > 0 || type != Group.Type.SELECT) {
         buckets.add(
             opaque

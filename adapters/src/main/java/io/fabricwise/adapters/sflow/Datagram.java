@@ -4,8 +4,8 @@ import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Prefix;
-import io.fabricwise.model.codec.Bytes;
 import io.fabricwise.model.codec.IpPacket;
+import io.fabricwise.model.codec.NetworkBytes;
 import io.fabricwise.model.packet.Header;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -30,13 +30,13 @@ record Datagram(Prefix agent, long subAgent, List<Sample> samples) {
       require(in.getInt() == 5, "not an sFlow version 5 datagram");
       int family = in.getInt();
       require(family == 1 || family == 2, "an sFlow agent has no IP address");
-      Prefix agent = Bytes.address(in, family == 2);
+      Prefix agent = NetworkBytes.address(in, family == 2);
       long subAgent = Integer.toUnsignedLong(in.getInt());
-      Bytes.skip(in, 8);
+      NetworkBytes.skip(in, 8);
       List<Sample> samples = new ArrayList<>();
       for (int left = in.getInt(); left > 0; left--) {
         int format = in.getInt();
-        ByteBuffer body = Bytes.take(in, in.getInt());
+        ByteBuffer body = NetworkBytes.take(in, in.getInt());
         if (format == FLOW_SAMPLE || format == EXPANDED_FLOW_SAMPLE) {
           sample(body, format == EXPANDED_FLOW_SAMPLE).ifPresent(samples::add);
         }
@@ -48,13 +48,13 @@ record Datagram(Prefix agent, long subAgent, List<Sample> samples) {
   }
 
   private static Optional<Sample> sample(ByteBuffer in, boolean expanded) {
-    Bytes.skip(in, expanded ? 12 : 8);
+    NetworkBytes.skip(in, expanded ? 12 : 8);
     long rate = Integer.toUnsignedLong(in.getInt());
-    Bytes.skip(in, expanded ? 16 : 12);
-    int output = expanded ? Bytes.take(in, 8).getInt() : in.getInt() >>> 30;
+    NetworkBytes.skip(in, expanded ? 16 : 12);
+    int output = expanded ? NetworkBytes.take(in, 8).getInt() : in.getInt() >>> 30;
     for (int left = in.getInt(); left > 0; left--) {
       int format = in.getInt();
-      ByteBuffer record = Bytes.take(in, in.getInt());
+      ByteBuffer record = NetworkBytes.take(in, in.getInt());
       if (format == PACKET_HEADER) {
         return packet(record).map(ip -> new Sample(ip.header(), rate, output == DISCARDED));
       }
@@ -63,8 +63,8 @@ record Datagram(Prefix agent, long subAgent, List<Sample> samples) {
   }
 
   private static Optional<IpPacket> packet(ByteBuffer record) {
-    int protocol = Bytes.take(record, 12).getInt();
-    ByteBuffer bytes = Bytes.take(record, record.getInt());
+    int protocol = NetworkBytes.take(record, 12).getInt();
+    ByteBuffer bytes = NetworkBytes.take(record, record.getInt());
     return switch (protocol) {
       case 1 -> IpPacket.inEthernet(bytes);
       case 11, 12 -> IpPacket.bare(bytes);

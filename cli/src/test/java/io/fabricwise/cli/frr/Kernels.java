@@ -2,9 +2,9 @@ package io.fabricwise.cli.frr;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
-import io.fabricwise.adapters.frr.lab.Plan;
-import io.fabricwise.adapters.frr.lab.Routers;
-import io.fabricwise.client.Questions;
+import io.fabricwise.adapters.lab.frr.Plan;
+import io.fabricwise.adapters.lab.frr.Routers;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
@@ -33,12 +33,12 @@ final class Kernels {
 
   private Kernels() {}
 
-  static List<String> disagreements(Routers routers, Questions questions)
+  static List<String> disagreements(Routers routers, ClusterApi api)
       throws IOException, InterruptedException {
     List<String> found = new ArrayList<>();
     for (String router : Plan.ROUTERS) {
       JsonNode kernel = Json.parse(routers.ip(router, "-json route show"));
-      Tables tables = recorded(router, questions);
+      Tables tables = recorded(router, api);
       for (Prefix address : ADDRESSES) {
         List<String> predicted =
             Pipeline.standard()
@@ -85,11 +85,11 @@ final class Kernels {
     return Prefix.parse(route.get("dst").asText());
   }
 
-  static List<StateRecord> export(String router, Questions questions)
+  static List<StateRecord> export(String router, ClusterApi api)
       throws IOException, InterruptedException {
     List<StateRecord> records = new ArrayList<>();
     for (Map<String, String> next = Map.of("device", router); next != null; ) {
-      ExportPage page = Json.read(Questions.await(questions.get("export", next)), ExportPage.class);
+      ExportPage page = Json.read(ClusterApi.await(api.get("export", next)), ExportPage.class);
       page.lines().stream()
           .filter(line -> !RecordJson.isProgress(line))
           .forEach(line -> records.add(RecordJson.record(line)));
@@ -98,9 +98,9 @@ final class Kernels {
     return records;
   }
 
-  private static Tables recorded(String router, Questions questions)
+  private static Tables recorded(String router, ClusterApi api)
       throws IOException, InterruptedException {
-    List<StateRecord> records = export(router, questions);
+    List<StateRecord> records = export(router, api);
     Map<Tuple.Key, StateRecord> live = new HashMap<>();
     for (StateRecord record : records) {
       if (record.id().incarnation() == records.getLast().id().incarnation()) {

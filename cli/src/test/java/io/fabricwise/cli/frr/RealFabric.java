@@ -1,19 +1,19 @@
 package io.fabricwise.cli.frr;
 
-import static io.fabricwise.adapters.frr.lab.Fault.SOURCE;
-import static io.fabricwise.adapters.frr.lab.Fault.TARGET;
+import static io.fabricwise.adapters.lab.frr.Fault.SOURCE;
+import static io.fabricwise.adapters.lab.frr.Fault.TARGET;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.fabricwise.adapters.frr.lab.FrrLab;
-import io.fabricwise.adapters.frr.lab.Plan;
-import io.fabricwise.adapters.frr.lab.Routers;
 import io.fabricwise.adapters.lab.Bench;
+import io.fabricwise.adapters.lab.frr.FrrLab;
+import io.fabricwise.adapters.lab.frr.Plan;
+import io.fabricwise.adapters.lab.frr.Routers;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.AgentOptions;
-import io.fabricwise.client.LocalCluster;
-import io.fabricwise.client.Questions;
+import io.fabricwise.client.ClusterApi;
+import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Verdict;
 import io.fabricwise.model.codec.Json;
@@ -34,7 +34,7 @@ import org.junit.jupiter.api.TestInstance;
 abstract class RealFabric {
   final Map<String, List<Process>> daemons = new HashMap<>();
   Routers routers;
-  Questions questions;
+  ClusterApi api;
 
   private final Plan.Style style;
   private Bench bench;
@@ -52,7 +52,7 @@ abstract class RealFabric {
             LocalCluster.create(bench.folder().resolve("cluster"), 1), List.of("-Xmx512m"));
     bench.keep(cluster::down);
     cluster.up();
-    questions = Questions.to(cluster.folder());
+    api = ClusterApi.to(cluster.folder());
     routers = new Routers(bench, style);
     routers.record(bench.keep(Agent.connect(cluster.folder(), new AgentOptions())), _ -> {});
     for (String router : Plan.ROUTERS) {
@@ -72,11 +72,11 @@ abstract class RealFabric {
     await()
         .pollDelay(Duration.ZERO)
         .atMost(Duration.ofSeconds(60))
-        .untilAsserted(() -> assertThat(Kernels.disagreements(routers, questions)).isEmpty());
+        .untilAsserted(() -> assertThat(Kernels.disagreements(routers, api)).isEmpty());
   }
 
   Instant now() {
-    return questions.status().join().time();
+    return api.status().join().time();
   }
 
   /** The very first that shows the new loss, so that no wrong answer is waited out. */
@@ -91,7 +91,6 @@ abstract class RealFabric {
   Answer askUntil(Predicate<Answer> wanted) {
     return await()
         .atMost(Duration.ofSeconds(60))
-        .until(
-            () -> Json.read(Questions.await(questions.why(FrrLab.QUESTION)), Answer.class), wanted);
+        .until(() -> Json.read(ClusterApi.await(api.why(FrrLab.QUESTION)), Answer.class), wanted);
   }
 }

@@ -1,13 +1,13 @@
 package io.fabricwise.cli.frr;
 
-import static io.fabricwise.adapters.frr.lab.Fault.SOURCE;
-import static io.fabricwise.adapters.frr.lab.Fault.TARGET;
+import static io.fabricwise.adapters.lab.frr.Fault.SOURCE;
+import static io.fabricwise.adapters.lab.frr.Fault.TARGET;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.fabricwise.adapters.frr.lab.Plan;
-import io.fabricwise.adapters.frr.lab.Step;
 import io.fabricwise.adapters.lab.Bench;
+import io.fabricwise.adapters.lab.frr.Plan;
+import io.fabricwise.adapters.lab.frr.Step;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.RootCause;
 import java.io.IOException;

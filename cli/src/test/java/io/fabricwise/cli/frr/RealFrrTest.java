@@ -1,16 +1,16 @@
 package io.fabricwise.cli.frr;
 
-import static io.fabricwise.adapters.frr.lab.Fault.SOURCE;
-import static io.fabricwise.adapters.frr.lab.Fault.TARGET;
-import static io.fabricwise.adapters.frr.lab.Step.Edit.add;
+import static io.fabricwise.adapters.lab.frr.Fault.SOURCE;
+import static io.fabricwise.adapters.lab.frr.Fault.TARGET;
+import static io.fabricwise.adapters.lab.frr.Step.Edit.add;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
-import io.fabricwise.adapters.frr.lab.Fault;
-import io.fabricwise.adapters.frr.lab.FrrLab;
-import io.fabricwise.adapters.frr.lab.Plan;
-import io.fabricwise.adapters.frr.lab.Step;
 import io.fabricwise.adapters.lab.Bench;
+import io.fabricwise.adapters.lab.frr.Fault;
+import io.fabricwise.adapters.lab.frr.FrrLab;
+import io.fabricwise.adapters.lab.frr.Plan;
+import io.fabricwise.adapters.lab.frr.Step;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.answer.Answer;
@@ -129,7 +129,7 @@ class RealFrrTest extends RealFabric {
     Bench.await(
         "a gap, and the table again",
         () ->
-            Kernels.export("leaf-2", questions).stream()
+            Kernels.export("leaf-2", api).stream()
                 .filter(record -> record.id().incarnation() == 2)
                 .map(StateRecord::op)
                 .toList()

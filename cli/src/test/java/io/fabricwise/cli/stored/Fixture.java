@@ -3,9 +3,9 @@ package io.fabricwise.cli.stored;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
-import io.fabricwise.client.LocalCluster;
-import io.fabricwise.client.Questions;
+import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.model.codec.Json;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -27,7 +27,7 @@ record Fixture(Path folder) {
 
   /** A request, and some fields of the reply that the release which wrote the fixture gave. */
   record Reading(String path, Map<String, String> parameters, JsonNode expected) {
-    JsonNode ask(Questions node) {
+    JsonNode ask(ClusterApi node) {
       return Json.tree(node.get(path, parameters).join());
     }
   }

@@ -13,11 +13,11 @@ import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.AgentOptions;
 import io.fabricwise.agent.Device;
 import io.fabricwise.cli.stored.Fixture.Reading;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.Config;
-import io.fabricwise.client.LocalCluster;
 import io.fabricwise.client.Members;
-import io.fabricwise.client.Questions;
+import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Source;
@@ -74,14 +74,14 @@ class FixtureWriter {
 
   private final List<Reading> readings = new ArrayList<>();
   private ClusterFolder cluster;
-  private Questions anyNode;
+  private ClusterApi anyNode;
 
   @Test
   void write(@TempDir Path folder) throws Exception {
     Path zip = Fixture.KEPT.resolve(System.getProperty("fixture.name", "0.1.0") + ".zip");
     Fixture fixture = new Fixture(folder);
     cluster = LocalCluster.create(fixture.cluster(), 3);
-    anyNode = Questions.to(cluster);
+    anyNode = ClusterApi.to(cluster);
     LocalCluster nodes = Fixture.processes(cluster, 0);
     try {
       writeSealedPart(nodes, fixture);

@@ -10,14 +10,14 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.MoreFiles;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.AgentOptions;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
-import io.fabricwise.client.LocalCluster;
 import io.fabricwise.client.Members;
-import io.fabricwise.client.Questions;
 import io.fabricwise.client.access.Authority;
 import io.fabricwise.client.access.Credential;
 import io.fabricwise.client.access.Grant;
 import io.fabricwise.client.access.Role;
+import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.diagnosis.Evidence;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.ClusterMap;
@@ -76,9 +76,9 @@ class StoredDataTest {
     start(cluster);
 
     for (ClusterFolder.Node node : cluster.nodes()) {
-      assertReadings(Questions.to(cluster).only(node));
+      assertReadings(ClusterApi.to(cluster).only(node));
     }
-    Questions anyNode = Questions.to(cluster);
+    ClusterApi anyNode = ClusterApi.to(cluster);
     assertThat(anyNode.post("revocations", "{\"serials\": []}".getBytes(UTF_8)).join())
         .asString(UTF_8)
         .contains("5e71a1");
@@ -102,7 +102,7 @@ class StoredDataTest {
     new Restore(fixture.backup(), (_, _) -> {}).into(cluster, cluster.names());
 
     start(cluster);
-    assertReadings(Questions.to(cluster));
+    assertReadings(ClusterApi.to(cluster));
   }
 
   @Test
@@ -194,7 +194,7 @@ class StoredDataTest {
     return cluster;
   }
 
-  private void assertReadings(Questions node) throws IOException {
+  private void assertReadings(ClusterApi node) throws IOException {
     assertThat(fixture.readings())
         .isNotEmpty()
         .allSatisfy(

@@ -107,15 +107,15 @@ final class Explorer {
   }
 
   /** Follows every lead as far as what is at hand allows, then fetches for all of them at once. */
-  private Map<Lead, Inquiry> follow(World world, List<Lead> roots) {
-    Map<Lead, Inquiry> followed = new HashMap<>();
+  private Map<Lead, LeadFollower> follow(World world, List<Lead> roots) {
+    Map<Lead, LeadFollower> followed = new HashMap<>();
     Set<Lead> seen = new HashSet<>(roots);
     Deque<Lead> ready = new ArrayDeque<>(roots);
     while (!ready.isEmpty()) {
       List<Lead> waiting = new ArrayList<>();
       while (!ready.isEmpty()) {
         Lead lead = ready.pop();
-        Inquiry inquiry = new Inquiry(past, world, bugs, recent);
+        LeadFollower inquiry = new LeadFollower(past, world, bugs, recent);
         if (past.reads().attempt(() -> inquiry.follow(lead))) {
           followed.put(lead, inquiry);
           inquiry.next.stream().filter(seen::add).forEach(ready::add);
@@ -133,7 +133,8 @@ final class Explorer {
   }
 
   /** Walks the results again, breadth first, since the order in which they came is not fixed. */
-  private static Candidates gather(List<Lead> roots, Map<Lead, Inquiry> followed, String last) {
+  private static Candidates gather(
+      List<Lead> roots, Map<Lead, LeadFollower> followed, String last) {
     Map<Lead, List<RecordId>> trails = new HashMap<>();
     roots.forEach(root -> trails.put(root, List.of()));
     Map<Change, Candidates.Candidate> changes = new HashMap<>();
@@ -144,9 +145,9 @@ final class Explorer {
     boolean undeclared = false;
     for (Deque<Lead> queue = new ArrayDeque<>(roots); !queue.isEmpty(); ) {
       Lead lead = queue.pop();
-      Inquiry inquiry = requireNonNull(followed.get(lead));
+      LeadFollower inquiry = requireNonNull(followed.get(lead));
       List<RecordId> trail = requireNonNull(trails.get(lead));
-      for (Inquiry.Reached reached : inquiry.changes) {
+      for (LeadFollower.Reached reached : inquiry.changes) {
         changes
             .computeIfAbsent(
                 reached.change(),

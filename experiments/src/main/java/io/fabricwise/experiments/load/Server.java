@@ -1,6 +1,6 @@
 package io.fabricwise.experiments.load;
 
-import io.fabricwise.client.LocalCluster;
+import io.fabricwise.client.local.LocalCluster;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;

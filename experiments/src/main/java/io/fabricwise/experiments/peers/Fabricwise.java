@@ -6,9 +6,9 @@ import static java.util.stream.Collectors.groupingBy;
 
 import io.fabricwise.agent.GrpcTransport;
 import io.fabricwise.agent.Transport;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
-import io.fabricwise.client.LocalCluster;
-import io.fabricwise.client.Questions;
+import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.experiments.load.Tallgrass;
 import io.fabricwise.model.Placement;
 import io.fabricwise.model.RecordId;
@@ -45,7 +45,7 @@ public final class Fabricwise implements Peer {
   private final Duration batchEvery;
   private final LocalCluster cluster;
   private final Placement placement;
-  private final Questions questions;
+  private final ClusterApi api;
   private final Function<List<StateRecord>, List<Batch>> frames;
   private final Map<String, Link> links = new HashMap<>();
 
@@ -63,7 +63,7 @@ public final class Fabricwise implements Peer {
       cluster.down();
       throw e;
     }
-    questions = Questions.to(nodes);
+    api = ClusterApi.to(nodes);
     nodes.nodes().forEach(this::skipPractice);
     var transport = new GrpcTransport(nodes);
     nodes.names().forEach(node -> links.put(node, new Link(transport, node)));
@@ -72,7 +72,7 @@ public final class Fabricwise implements Peer {
   /** A new node's own practice questions would count as ingest CPU. Any others take their place. */
   private void skipPractice(ClusterFolder.Node node) {
     for (int i = 0; i < PRACTICE_QUESTIONS; i++) {
-      questions.only(node).get("why", Map.of()).handle((_, _) -> node).join();
+      api.only(node).get("why", Map.of()).handle((_, _) -> node).join();
     }
   }
 
@@ -163,7 +163,7 @@ public final class Fabricwise implements Peer {
 
   @Override
   public List<RecordId> walk(RecordId root) throws IOException, InterruptedException {
-    var answer = Questions.await(questions.explain(root.toString()));
+    var answer = ClusterApi.await(api.explain(root.toString()));
     checkState(answer.complete(), "%s misses %s", root, answer.missing());
     return answer.vertices().stream().map(Vertex::id).toList();
   }

@@ -3,8 +3,8 @@ package io.fabricwise.experiments.raft;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.groupingBy;
 
-import io.fabricwise.client.ChildJvm;
-import io.fabricwise.client.LocalCluster;
+import io.fabricwise.client.local.ChildJvm;
+import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.experiments.load.Frames;
 import io.fabricwise.experiments.load.Server;
 import io.fabricwise.experiments.load.Store;

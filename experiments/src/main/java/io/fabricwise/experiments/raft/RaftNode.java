@@ -1,6 +1,6 @@
 package io.fabricwise.experiments.raft;
 
-import io.fabricwise.client.LocalCluster;
+import io.fabricwise.client.local.LocalCluster;
 import java.io.File;
 import java.io.IOException;
 import java.util.List;

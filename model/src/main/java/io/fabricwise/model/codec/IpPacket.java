@@ -26,7 +26,7 @@ public record IpPacket(Header header, int id) {
     if (frame.remaining() < length) {
       return Optional.empty();
     }
-    int type = Short.toUnsignedInt(Bytes.take(frame, length).getShort(typeAt));
+    int type = Short.toUnsignedInt(NetworkBytes.take(frame, length).getShort(typeAt));
     while ((type == 0x8100 || type == 0x88a8) && frame.remaining() >= 4) {
       type = frame.getInt() & 0xffff;
     }
@@ -45,20 +45,21 @@ public record IpPacket(Header header, int id) {
   }
 
   private static IpPacket v4(ByteBuffer in, int headerBytes) {
-    Bytes.skip(in, 3);
-    int id = Bytes.u16(in);
+    NetworkBytes.skip(in, 3);
+    int id = NetworkBytes.u16(in);
     boolean laterFragment = (in.getShort() & 0x1fff) != 0;
-    int protocol = Bytes.take(in, 4).get(1) & 0xff;
-    Prefix src = Bytes.address(in, false);
-    Prefix dst = Bytes.address(in, false);
-    Bytes.skip(in, laterFragment ? in.remaining() : Math.min(in.remaining(), headerBytes - 20));
+    int protocol = NetworkBytes.take(in, 4).get(1) & 0xff;
+    Prefix src = NetworkBytes.address(in, false);
+    Prefix dst = NetworkBytes.address(in, false);
+    NetworkBytes.skip(
+        in, laterFragment ? in.remaining() : Math.min(in.remaining(), headerBytes - 20));
     return new IpPacket(header(src, dst, protocol, in), id);
   }
 
   private static IpPacket v6(ByteBuffer in) {
-    int protocol = Bytes.take(in, 7).get(5) & 0xff;
-    Prefix src = Bytes.address(in, true);
-    Prefix dst = Bytes.address(in, true);
+    int protocol = NetworkBytes.take(in, 7).get(5) & 0xff;
+    Prefix src = NetworkBytes.address(in, true);
+    Prefix dst = NetworkBytes.address(in, true);
     return new IpPacket(header(src, dst, protocol, in), 0);
   }
 

@@ -2,7 +2,7 @@ package io.fabricwise.recorder.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.fabricwise.client.Questions;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.access.PrivateFiles;
 import io.fabricwise.model.api.Revoked;
 import io.fabricwise.model.codec.Json;
@@ -36,11 +36,11 @@ public final class Revocations implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("revocations").daemon().factory());
   private final Path file;
-  private final Supplier<List<Questions>> peers;
+  private final Supplier<List<ClusterApi>> peers;
   private volatile Set<String> serials = Set.of();
   private volatile boolean current;
 
-  public Revocations(Path file, Supplier<List<Questions>> peers) throws IOException {
+  public Revocations(Path file, Supplier<List<ClusterApi>> peers) throws IOException {
     this.file = file;
     this.peers = peers;
     if (Files.exists(file)) {
@@ -83,7 +83,7 @@ public final class Revocations implements AutoCloseable {
 
   private void gossip() {
     try {
-      List<Questions> others = peers.get();
+      List<ClusterApi> others = peers.get();
       if (!current) {
         current = exchangeWithMost(others);
       } else if (!others.isEmpty()) {
@@ -94,15 +94,15 @@ public final class Revocations implements AutoCloseable {
     }
   }
 
-  private boolean exchangeWithMost(List<Questions> others) {
+  private boolean exchangeWithMost(List<ClusterApi> others) {
     return exchange(others, (others.size() + 1) / 2);
   }
 
-  private boolean exchange(List<Questions> others, int needed) {
+  private boolean exchange(List<ClusterApi> others, int needed) {
     byte[] known = Json.write(all()).getBytes(UTF_8);
     Semaphore done = new Semaphore(0);
     AtomicInteger answered = new AtomicInteger();
-    for (Questions peer : others) {
+    for (ClusterApi peer : others) {
       var _ =
           peer.post("peer/revocations", known)
               .thenAccept(reply -> merge(Json.read(reply, Revoked.class)))

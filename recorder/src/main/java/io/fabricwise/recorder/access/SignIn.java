@@ -7,7 +7,7 @@ import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
-import io.fabricwise.model.api.Link;
+import io.fabricwise.model.api.SignInLink;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.Map;
@@ -39,7 +39,7 @@ final class SignIn {
     Sessions.Ticket ticket = sessions.issue(Gate.callerOf(context));
     return Replies.json(
         HttpStatus.OK,
-        new Link(
+        new SignInLink(
             "https://" + request.authority() + "/#ticket=" + ticket.secret(), ticket.expires()));
   }
 

@@ -11,7 +11,7 @@ import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.QueryParams;
 import com.linecorp.armeria.server.ServerBuilder;
-import io.fabricwise.client.Questions;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.Placement;
 import io.fabricwise.model.api.NodeList;
@@ -19,8 +19,8 @@ import io.fabricwise.model.codec.Json;
 import io.fabricwise.recorder.cluster.Report;
 import io.fabricwise.recorder.keepers.MapKeeper;
 import io.fabricwise.recorder.query.Workers;
-import io.fabricwise.recorder.streams.StreamNode;
 import io.fabricwise.recorder.streams.Streams;
+import io.fabricwise.recorder.streams.member.StreamNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -54,7 +54,7 @@ public final class NodesApi implements AutoCloseable {
   public void addTo(ServerBuilder server) {
     server.decorator(
         (next, context, request) -> {
-          context.setAdditionalResponseHeader(Questions.MAP_HEADER, node.map().version());
+          context.setAdditionalResponseHeader(ClusterApi.MAP_HEADER, node.map().version());
           return next.serve(context, request);
         });
     server.route().get("/v1/map").build((_, _) -> json(HttpStatus.OK, node.map()));

@@ -12,7 +12,7 @@ import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
-import io.fabricwise.client.Questions;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.access.Grant;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.recorder.access.Gate;
@@ -86,7 +86,7 @@ public final class Routes {
           HttpResponse answer = handler.apply(given);
           return wasCutOff || !Majority.isHeardBy(streams)
               ? answer.mapHeaders(
-                  headers -> headers.toBuilder().add(Questions.CUT_OFF_HEADER, "true").build())
+                  headers -> headers.toBuilder().add(ClusterApi.CUT_OFF_HEADER, "true").build())
               : answer;
         });
   }

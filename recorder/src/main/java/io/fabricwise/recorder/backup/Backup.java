@@ -5,8 +5,8 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.hash.HashingOutputStream;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
-import io.fabricwise.client.Questions;
 import io.fabricwise.client.access.PrivateFiles;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.StreamKind;
@@ -50,8 +50,8 @@ public final class Backup {
   private static final Duration PAUSE = Duration.ofMillis(250);
 
   private final ClusterFolder cluster;
-  private final Questions anyNode;
-  private final Map<List<String>, Questions> holders = new ConcurrentHashMap<>();
+  private final ClusterApi anyNode;
+  private final Map<List<String>, ClusterApi> holders = new ConcurrentHashMap<>();
   private final Path folder;
   private final Set<StreamKind> kinds;
   private final Progress progress;
@@ -64,9 +64,9 @@ public final class Backup {
   /** Entries of other kinds are left out, and count as expired in a restored cluster. */
   public Backup(ClusterFolder cluster, Path folder, Set<StreamKind> kinds, Progress progress)
       throws IOException, InterruptedException {
-    this.anyNode = Questions.to(cluster).hedgingAfter(HEDGE_AFTER);
+    this.anyNode = ClusterApi.to(cluster).hedgingAfter(HEDGE_AFTER);
     this.cluster =
-        cluster.with(Json.read(Questions.await(anyNode.get("map", Map.of())), ClusterMap.class));
+        cluster.with(Json.read(ClusterApi.await(anyNode.get("map", Map.of())), ClusterMap.class));
     this.folder = folder;
     this.kinds = kinds;
     this.progress = progress;
@@ -74,7 +74,7 @@ public final class Backup {
 
   public Summary take() throws IOException, InterruptedException {
     require(isVacant(folder), "%s is not an empty folder: give each backup its own", folder);
-    Status status = Questions.await(anyNode.status());
+    Status status = ClusterApi.await(anyNode.status());
     if (!status.complete()) {
       throw new IOException("too few nodes answer to list every device: see `fabricwise status`");
     }
@@ -155,13 +155,13 @@ public final class Backup {
   /** Asks the device's nodes, and then any, since its shard may have moved. */
   private byte[] get(String device, String path, Map<String, String> parameters)
       throws IOException, InterruptedException {
-    Questions nodes =
+    ClusterApi nodes =
         holders.computeIfAbsent(
             cluster.map().shardOf(device).nodes(),
             names -> anyNode.only(names.stream().map(cluster::node).toList()));
     for (long deadline = System.nanoTime() + PATIENCE.toNanos(); ; nodes = anyNode) {
       try {
-        return Questions.await(nodes.get("backup/" + path, parameters));
+        return ClusterApi.await(nodes.get("backup/" + path, parameters));
       } catch (IOException failure) {
         if (System.nanoTime() > deadline) {
           throw new IOException("cannot copy " + device + ": " + failure.getMessage(), failure);
@@ -178,7 +178,7 @@ public final class Backup {
         List<T> results = new ArrayList<>();
         for (Future<T> result :
             IntStream.range(0, count).mapToObj(i -> threads.submit(() -> task.run(i))).toList()) {
-          results.add(Questions.await(result));
+          results.add(ClusterApi.await(result));
         }
         return results;
       } finally {

@@ -8,7 +8,7 @@ import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.Placement;
 import io.fabricwise.recorder.cluster.Membership;
 import io.fabricwise.recorder.cluster.Planner;
-import io.fabricwise.recorder.streams.StreamNode;
+import io.fabricwise.recorder.streams.member.StreamNode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;

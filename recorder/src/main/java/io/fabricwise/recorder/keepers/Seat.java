@@ -4,7 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.recorder.cluster.Report;
-import io.fabricwise.recorder.streams.StreamNode;
+import io.fabricwise.recorder.streams.member.StreamNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

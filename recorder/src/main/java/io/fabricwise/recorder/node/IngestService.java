@@ -4,7 +4,7 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import io.fabricwise.client.access.Grant;
 import io.fabricwise.recorder.access.Gate;
 import io.fabricwise.recorder.monitoring.Metrics;
-import io.fabricwise.recorder.streams.StreamNode;
+import io.fabricwise.recorder.streams.member.StreamNode;
 import io.fabricwise.wire.Batch;
 import io.fabricwise.wire.Frame;
 import io.fabricwise.wire.FrameReply;

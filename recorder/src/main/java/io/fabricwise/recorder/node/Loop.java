@@ -1,7 +1,7 @@
 package io.fabricwise.recorder.node;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.fabricwise.recorder.streams.StreamNode;
+import io.fabricwise.recorder.streams.member.StreamNode;
 import java.time.Duration;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;

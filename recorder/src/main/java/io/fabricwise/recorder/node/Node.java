@@ -26,7 +26,7 @@ import io.fabricwise.recorder.monitoring.Metrics;
 import io.fabricwise.recorder.store.StreamStore;
 import io.fabricwise.recorder.streams.Clocks;
 import io.fabricwise.recorder.streams.Host;
-import io.fabricwise.recorder.streams.StreamNode;
+import io.fabricwise.recorder.streams.member.StreamNode;
 import io.fabricwise.wire.Frame;
 import io.fabricwise.wire.IngestGrpc;
 import io.fabricwise.wire.peer.Envelope;

@@ -1,6 +1,6 @@
 package io.fabricwise.recorder.node;
 
-import io.fabricwise.recorder.streams.StreamNode;
+import io.fabricwise.recorder.streams.member.StreamNode;
 import io.fabricwise.wire.peer.Closed;
 import io.fabricwise.wire.peer.Envelope;
 import io.fabricwise.wire.peer.PeerGrpc;

@@ -1,8 +1,8 @@
 package io.fabricwise.recorder.node;
 
 import com.google.common.io.Closer;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
-import io.fabricwise.client.Questions;
 import io.fabricwise.client.Retention;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.recorder.access.Gate;
@@ -24,7 +24,7 @@ import io.fabricwise.recorder.store.LocalHistory;
 import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.store.StoreOptions;
 import io.fabricwise.recorder.streams.Clocks;
-import io.fabricwise.recorder.streams.StreamNode;
+import io.fabricwise.recorder.streams.member.StreamNode;
 import io.fabricwise.recorder.upkeep.Upkeep;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -92,7 +92,7 @@ public final class Recorder implements AutoCloseable {
       ClusterFolder.save(known.map(), data);
     }
     Supplier<ClusterFolder> current = () -> folder.with(known.map());
-    Questions anyone = Questions.to(folder);
+    ClusterApi anyone = ClusterApi.to(folder);
     Revocations revocations =
         new Revocations(
             data.resolve("revoked.json"),

@@ -2,7 +2,7 @@ package io.fabricwise.recorder.rehearsal;
 
 import com.linecorp.armeria.server.ServerBuilder;
 import io.fabricwise.client.ClusterFolder;
-import io.fabricwise.client.RehearsedFault;
+import io.fabricwise.client.local.RehearsedFault;
 import io.fabricwise.recorder.store.StoreOptions;
 import io.netty.handler.ssl.SniHandler;
 import java.io.IOException;

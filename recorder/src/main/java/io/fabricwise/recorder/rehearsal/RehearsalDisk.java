@@ -3,8 +3,8 @@ package io.fabricwise.recorder.rehearsal;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.primitives.Longs;
-import io.fabricwise.client.RehearsedFault;
-import io.fabricwise.client.RehearsedFault.Kind;
+import io.fabricwise.client.local.RehearsedFault;
+import io.fabricwise.client.local.RehearsedFault.Kind;
 import io.fabricwise.recorder.store.journal.Disk;
 import java.io.IOException;
 import java.io.RandomAccessFile;

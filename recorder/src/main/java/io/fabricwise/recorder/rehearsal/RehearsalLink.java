@@ -2,10 +2,10 @@ package io.fabricwise.recorder.rehearsal;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.fabricwise.client.RehearsedFault;
-import io.fabricwise.client.RehearsedFault.Kind;
 import io.fabricwise.client.access.Grant;
 import io.fabricwise.client.access.Role;
+import io.fabricwise.client.local.RehearsedFault;
+import io.fabricwise.client.local.RehearsedFault.Kind;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;

@@ -24,37 +24,37 @@ public record Host(
     Executor loop,
     Executor reader) {
 
-  long now() {
+  public long now() {
     return clocks.monotonic();
   }
 
-  ClusterMap map() {
+  public ClusterMap map() {
     return known.map();
   }
 
-  List<String> replicasOf(String device) {
+  public List<String> replicasOf(String device) {
     return map().shardOf(device).nodes();
   }
 
   /** Whether this node holds the device or is copying it. */
-  boolean keeps(String device) {
+  public boolean keeps(String device) {
     return map().shardOf(device).involves(name);
   }
 
   /** The other replicas of a device. */
-  List<String> peersOf(String device) {
+  public List<String> peersOf(String device) {
     return replicasOf(device).stream().filter(node -> !node.equals(name)).toList();
   }
 
-  List<String> peers() {
+  public List<String> peers() {
     return map().names().stream().filter(node -> !node.equals(name)).toList();
   }
 
-  void afterSync(Lane lane, Runnable task) {
+  public void afterSync(Lane lane, Runnable task) {
     store.sync(lane, () -> loop.execute(task));
   }
 
-  void afterSyncOfBothLanes(Runnable task) {
+  public void afterSyncOfBothLanes(Runnable task) {
     afterSync(Lane.STATE, () -> afterSync(Lane.PACKETS, task));
   }
 }

@@ -6,7 +6,7 @@
  * before it votes. Every queue is bounded.
  *
  * <p>Nothing here starts a thread, sleeps or reads a global clock: {@link
- * io.fabricwise.recorder.streams.StreamNode} is given its {@link
+ * io.fabricwise.recorder.streams.member.StreamNode} is given its {@link
  * io.fabricwise.recorder.streams.Host}, so a seeded simulation runs the same code as a recorder.
  */
 @NullMarked

@@ -2,7 +2,7 @@ package io.fabricwise.recorder.upkeep;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fabricwise.client.Questions;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.diagnosis.proof.Ancestry;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.RecordId;
@@ -62,7 +62,7 @@ final class Marker {
     Set<String> unsure;
     try {
       // Not with join: a node that is stopping never replies, and interrupts instead.
-      unsure = Questions.await(streams.refresh(devices, Set.of(StreamKind.STATE), REFRESH_MICROS));
+      unsure = ClusterApi.await(streams.refresh(devices, Set.of(StreamKind.STATE), REFRESH_MICROS));
     } catch (InterruptedException stopping) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("the node is stopping");

@@ -3,10 +3,10 @@ package io.fabricwise.recorder.access;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.client.ClusterFolder;
-import io.fabricwise.client.LocalCluster;
 import io.fabricwise.client.access.Credential;
 import io.fabricwise.client.access.Grant;
 import io.fabricwise.client.access.Role;
+import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.fuzz.FuzzSuite;
 import io.fabricwise.fuzz.Target;
 import java.nio.file.Files;

@@ -6,15 +6,15 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Sets;
 import io.fabricwise.client.Channels;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
-import io.fabricwise.client.LocalCluster;
-import io.fabricwise.client.Questions;
 import io.fabricwise.client.access.Credential;
 import io.fabricwise.client.access.Grant;
 import io.fabricwise.client.access.Role;
-import io.fabricwise.model.api.Link;
+import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.model.api.Recorded;
 import io.fabricwise.model.api.Revoked;
+import io.fabricwise.model.api.SignInLink;
 import io.fabricwise.model.api.Status;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.recorder.node.Recorder;
@@ -102,7 +102,7 @@ class GateTest {
 
   private static void revoke(ClusterFolder holder) throws IOException {
     String serial = Credential.serial(Credential.readCertificate(holder.credential()));
-    Questions.to(cluster)
+    ClusterApi.to(cluster)
         .post("revocations", Json.write(new Revoked(new TreeSet<>(Set.of(serial)))).getBytes(UTF_8))
         .join();
   }
@@ -187,7 +187,7 @@ class GateTest {
     String line =
         "{\"device\":\"%s\",\"incarnation\":1,\"time\":\"2026-01-01T00:00:00Z\",\"op\":\"progress\"}\n";
     Recorded recorded =
-        Questions.to(device)
+        ClusterApi.to(device)
             .record((line.formatted("tor-17") + line.formatted("tor-170")).getBytes(UTF_8))
             .join();
     assertThat(recorded)
@@ -229,7 +229,7 @@ class GateTest {
                 .build());
     assertThat(reply.get(30, TimeUnit.SECONDS).getRefusals(0).getMessage())
         .contains("may not write");
-    assertThat(Questions.to(cluster).status().join().devices())
+    assertThat(ClusterApi.to(cluster).status().join().devices())
         .extracting(Status.Device::device)
         .containsExactly("tor-17");
 
@@ -300,11 +300,11 @@ class GateTest {
     ClusterFolder admin = holder(Role.ADMIN);
     String url =
         Json.read(
-                Questions.to(admin)
+                ClusterApi.to(admin)
                     .only(cluster.node("recorder-0"))
                     .post("links", new byte[0])
                     .join(),
-                Link.class)
+                SignInLink.class)
             .url();
     assertThat(url).startsWith(cluster.node("recorder-0").url() + "/#ticket=");
     String ticket = "Bearer " + url.split("=")[1];

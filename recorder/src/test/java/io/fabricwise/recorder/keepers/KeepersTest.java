@@ -8,14 +8,14 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import io.fabricwise.client.ClusterFolder;
-import io.fabricwise.client.LocalCluster;
 import io.fabricwise.client.Members;
+import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.recorder.cluster.Report;
 import io.fabricwise.recorder.node.Recorder;
 import io.fabricwise.recorder.store.StoreOptions;
 import io.fabricwise.recorder.streams.Clocks;
-import io.fabricwise.recorder.streams.StreamNode;
+import io.fabricwise.recorder.streams.member.StreamNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

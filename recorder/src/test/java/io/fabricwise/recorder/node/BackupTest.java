@@ -7,7 +7,7 @@ import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.Config;
-import io.fabricwise.client.LocalCluster;
+import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StreamKind;

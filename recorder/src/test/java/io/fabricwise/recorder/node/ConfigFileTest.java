@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.Config;
-import io.fabricwise.client.LocalCluster;
 import io.fabricwise.client.Retention;
+import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.model.Times;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.sun.management.ThreadMXBean;
-import io.fabricwise.client.Questions;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
@@ -86,7 +86,7 @@ class GrowthTest {
       addLine.accept(lines, device);
     }
     byte[] body = lines.take().getBytes(UTF_8);
-    Questions node = cluster.ask("recorder-0");
+    ClusterApi node = cluster.ask("recorder-0");
     node.status().join();
     return () -> {
       assertThat(node.record(body).join().refusal()).isNull();
@@ -157,7 +157,7 @@ class GrowthTest {
       lines.derive("chain", SMALL, first.withSeq(seq));
     }
     cluster.record("recorder-0", lines.take());
-    Questions node = cluster.ask("recorder-0");
+    ClusterApi node = cluster.ask("recorder-0");
 
     assertLinear(
         "vertices of a proof",

@@ -15,10 +15,10 @@ import com.google.protobuf.ByteString;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.AgentOptions;
 import io.fabricwise.agent.Device;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
-import io.fabricwise.client.LocalCluster;
-import io.fabricwise.client.Questions;
-import io.fabricwise.client.RehearsedFault;
+import io.fabricwise.client.local.LocalCluster;
+import io.fabricwise.client.local.RehearsedFault;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
@@ -27,7 +27,7 @@ import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.recorder.store.StoreOptions;
 import io.fabricwise.recorder.streams.Clocks;
-import io.fabricwise.recorder.streams.StreamNode;
+import io.fabricwise.recorder.streams.member.StreamNode;
 import io.fabricwise.recorder.streams.simulation.Batches;
 import io.fabricwise.wire.Batch;
 import io.fabricwise.wire.FrameReply;
@@ -141,7 +141,8 @@ class NodeTest {
       assertThat(second.flush(LIMIT)).isTrue();
     }
 
-    assertThat(Questions.await(Questions.to(folder).explain("tor-17/1/500")).vertices()).hasSize(1);
+    assertThat(ClusterApi.await(ClusterApi.to(folder).explain("tor-17/1/500")).vertices())
+        .hasSize(1);
   }
 
   @Test
@@ -152,20 +153,20 @@ class NodeTest {
         .atMost(LIMIT)
         .until(() -> streams("recorder-0").nodes().stream().filter(node -> node.up()).count() == 1);
     assertThat(append(batch("config", 1, record(T, "first"))).getRefusalsList()).isEmpty();
-    Questions anyNode = Questions.to(folder).hedgingAfter(LIMIT);
-    Questions isolated = anyNode.only(folder.node("recorder-0"));
-    Questions.await(anyNode.only(folder.node("recorder-1")).explain("config/1/1"));
-    Questions.await(anyNode.only(folder.node("recorder-2")).explain("config/1/1"));
+    ClusterApi anyNode = ClusterApi.to(folder).hedgingAfter(LIMIT);
+    ClusterApi isolated = anyNode.only(folder.node("recorder-0"));
+    ClusterApi.await(anyNode.only(folder.node("recorder-1")).explain("config/1/1"));
+    ClusterApi.await(anyNode.only(folder.node("recorder-2")).explain("config/1/1"));
 
-    assertThat(Questions.await(isolated.explain("config/1/1")).missing())
+    assertThat(ClusterApi.await(isolated.explain("config/1/1")).missing())
         .containsExactly(new Missing("config", Reason.UNREACHABLE));
     for (int turn = 0; turn < 3; turn++) {
-      assertThat(Questions.await(anyNode.explain("config/1/1")).missing()).isEmpty();
+      assertThat(ClusterApi.await(anyNode.explain("config/1/1")).missing()).isEmpty();
     }
 
     cut.end(faults);
     awaitCaughtUp();
-    assertThat(Questions.await(isolated.explain("config/1/1")).missing()).isEmpty();
+    assertThat(ClusterApi.await(isolated.explain("config/1/1")).missing()).isEmpty();
   }
 
   @Test
@@ -176,7 +177,7 @@ class NodeTest {
         """
         {"device":"a","incarnation":1,"seq":1,"time":"2020-01-01T00:00:00Z","op":"insert","relation":"r","key":{},"value":{}}
         """;
-    var reply = Questions.to(folder).only(folder.node("recorder-2")).record(line.getBytes(UTF_8));
+    var reply = ClusterApi.to(folder).only(folder.node("recorder-2")).record(line.getBytes(UTF_8));
     await().atMost(LIMIT).until(() -> reply.isDone() || isLoadingRecords());
 
     assertTimeoutPreemptively(LIMIT, running.remove("recorder-2")::close);

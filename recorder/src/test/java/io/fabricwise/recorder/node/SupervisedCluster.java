@@ -6,17 +6,17 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.Config;
-import io.fabricwise.client.LocalCluster;
-import io.fabricwise.client.Questions;
+import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.answer.Explanation;
 import io.fabricwise.model.api.Status;
 import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.store.StoreOptions;
 import io.fabricwise.recorder.streams.Clocks;
-import io.fabricwise.recorder.streams.StreamNode;
+import io.fabricwise.recorder.streams.member.StreamNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -110,8 +110,8 @@ final class SupervisedCluster implements AutoCloseable {
     return running.get(name).running().store();
   }
 
-  Questions ask(String name) {
-    return Questions.to(folder).only(folder.node(name));
+  ClusterApi ask(String name) {
+    return ClusterApi.to(folder).only(folder.node(name));
   }
 
   Status status(String name) {

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import io.fabricwise.client.RehearsedFault;
-import io.fabricwise.client.RehearsedFault.Kind;
+import io.fabricwise.client.local.RehearsedFault;
+import io.fabricwise.client.local.RehearsedFault.Kind;
 import io.fabricwise.recorder.store.journal.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;

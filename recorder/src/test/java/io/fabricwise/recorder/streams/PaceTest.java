@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.fabricwise.recorder.store.StreamStore.Lane;
+import io.fabricwise.recorder.streams.catchup.Pace;
 import io.fabricwise.wire.Batch;
 import java.util.Collections;
 import java.util.List;

@@ -6,4 +6,7 @@
  * <p>During a commit every row and rule is flagged as present in the state before it, the state
  * after it, or both, so either state can be queried without a copy.
  */
+@NullMarked
 package io.fabricwise.rules.engine;
+
+import org.jspecify.annotations.NullMarked;

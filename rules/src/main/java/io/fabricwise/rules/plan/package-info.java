@@ -6,4 +6,7 @@
  * <em>frame</em> is a {@code Value[]} with a slot for each variable and constant of one rule.
  * Everything else here is immutable, and may be shared between threads.
  */
+@NullMarked
 package io.fabricwise.rules.plan;
+
+import org.jspecify.annotations.NullMarked;

@@ -5,8 +5,8 @@ import static java.nio.ByteOrder.BIG_ENDIAN;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.fabricwise.model.BadInputException;
-import io.fabricwise.model.codec.Bytes;
 import io.fabricwise.model.codec.IpPacket;
+import io.fabricwise.model.codec.NetworkBytes;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -104,7 +104,7 @@ public final class Capture implements Closeable {
     } else if (type == SIMPLE_PACKET) {
       return packet(source(0), body.getInt(), body.slice());
     } else if (type == ENHANCED_PACKET || type == OLD_PACKET) {
-      Interface source = source(type == OLD_PACKET ? Bytes.u16(body) : body.getInt());
+      Interface source = source(type == OLD_PACKET ? NetworkBytes.u16(body) : body.getInt());
       body.position(Math.min(4, body.limit()));
       long ticks = (long) body.getInt() << 32 | Integer.toUnsignedLong(body.getInt());
       // A double cannot hold today's date in nanoseconds.
@@ -113,7 +113,7 @@ public final class Capture implements Closeable {
           whole == source.ticksPerMicro() ? ticks / whole : (long) (ticks / source.ticksPerMicro());
       lastMicros += source.offsetMicros();
       int captured = body.getInt();
-      return packet(source, body.getInt(), Bytes.take(body, captured));
+      return packet(source, body.getInt(), NetworkBytes.take(body, captured));
     }
     return Optional.empty();
   }
@@ -128,13 +128,13 @@ public final class Capture implements Closeable {
   }
 
   private static Interface describe(ByteBuffer body) {
-    int linkType = Bytes.u16(body);
-    Bytes.skip(body, 6);
+    int linkType = NetworkBytes.u16(body);
+    NetworkBytes.skip(body, 6);
     double ticksPerSecond = 1e6;
     long offsetSeconds = 0;
     while (body.hasRemaining()) {
-      int option = Bytes.u16(body);
-      ByteBuffer value = Bytes.take(body, (Bytes.u16(body) + 3) & ~3);
+      int option = NetworkBytes.u16(body);
+      ByteBuffer value = NetworkBytes.take(body, (NetworkBytes.u16(body) + 3) & ~3);
       if (option == RESOLUTION_OPTION) {
         byte resolution = value.get();
         ticksPerSecond = Math.pow(resolution < 0 ? 2 : 10, resolution & 0x7f);

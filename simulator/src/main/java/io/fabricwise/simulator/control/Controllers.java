@@ -31,8 +31,8 @@ import io.fabricwise.simulator.scenario.Incident;
 import io.fabricwise.simulator.scenario.Names;
 import io.fabricwise.simulator.scenario.Question;
 import io.fabricwise.simulator.scenario.Scenario;
+import io.fabricwise.simulator.scenario.Seconds;
 import io.fabricwise.simulator.scenario.Span;
-import io.fabricwise.simulator.scenario.Times;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -171,7 +171,7 @@ public final class Controllers implements ControlPlane {
   }
 
   private void at(double seconds, Runnable action) {
-    if (seconds < Times.NEVER) {
+    if (seconds < Seconds.NEVER) {
       steps.add(new Due(seconds, action));
     }
   }
@@ -196,7 +196,7 @@ public final class Controllers implements ControlPlane {
 
   private void planFailure(Change change, List<PhysicalEvents.Part> parts) {
     double delay = scenario.fabric().convergeMillis() / 1000 * SETTLE_SHARE;
-    boolean settled = change.at() == Times.INITIAL || delay == 0;
+    boolean settled = change.at() == Seconds.INITIAL || delay == 0;
     plan(change, () -> events.fail(parts, settled), () -> events.repair(parts));
     if (!settled) {
       at(change.at() + delay, () -> events.settle(parts));
@@ -228,14 +228,14 @@ public final class Controllers implements ControlPlane {
     } else {
       workers.commit(0, first, engines::apply);
     }
-    advanceTo(Times.INITIAL);
+    advanceTo(Seconds.INITIAL);
     engines.fillTables();
   }
 
   @Override
   public double nextStepSeconds() {
     int next = stepsTaken;
-    return next < steps.size() ? steps.get(next).seconds() : Times.NEVER;
+    return next < steps.size() ? steps.get(next).seconds() : Seconds.NEVER;
   }
 
   @Override

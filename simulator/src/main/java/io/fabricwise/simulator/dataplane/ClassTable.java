@@ -22,8 +22,8 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
  *
  * <p>Written under the switch's lock, and read without it. A copy of a group is never overwritten.
  */
-final class ClassTable {
-  static final int UNKNOWN = -1;
+public final class ClassTable {
+  public static final int UNKNOWN = -1;
 
   private static final VarHandle CELL = MethodHandles.arrayElementVarHandle(long[].class);
   private static final long[] EMPTY = {0};
@@ -35,7 +35,7 @@ final class ClassTable {
   private static final int GROWTH = 512;
 
   /** Every switch's array, by its number, so that a hop need not go by way of the switch. */
-  static final class All {
+  public static final class All {
     private final AtomicReferenceArray<long[]> tables;
     private final int[] firstRacks;
     private final int racks;
@@ -49,7 +49,7 @@ final class ClassTable {
     }
 
     /** Adds the switch's hop to the path and returns the next switch, or else {@link #UNKNOWN}. */
-    int cross(int number, int dst, int hash, Path path) {
+    public int cross(int number, int dst, int hash, Path path) {
       long[] cells = tables.get(number);
       long known = isEmpty(cells) ? 0 : read(cells, classIndex(number, dst));
       long slot = read(cells, slotIndex(known, hash));
@@ -62,13 +62,13 @@ final class ClassTable {
     }
 
     /** Where a switch has the class of a destination, or 0. */
-    int classIndex(int number, int dst) {
+    public int classIndex(int number, int dst) {
       int rack = Addresses.rackOf(dst);
       return rack < 0 || rack >= racks ? 0 : firstRacks[number] + rack;
     }
 
     /** Any cell, or 0 if there is none. */
-    long peek(int number, int index) {
+    public long peek(int number, int index) {
       long[] cells = tables.get(number);
       return index < cells.length ? cells[index] : 0;
     }
@@ -100,7 +100,7 @@ final class ClassTable {
   }
 
   /** Where a class has the member that a hash picks, or 0. */
-  static int slotIndex(long known, int hash) {
+  public static int slotIndex(long known, int hash) {
     int place = (int) known & PLACE;
     int members = place & MOST_MEMBERS;
     return known >>> 32 == 0 || members == 0
@@ -108,7 +108,7 @@ final class ClassTable {
         : (place >>> SIZE_BITS) + Math.floorMod(hash, members);
   }
 
-  static int exitIndex(long slot) {
+  public static int exitIndex(long slot) {
     return slot == 0 ? 0 : 1 + Group.low(slot);
   }
 

@@ -133,37 +133,37 @@ public final class DataPlane implements Network {
     }
   }
 
-  Fabric fabric() {
+  public Fabric fabric() {
     return fabric;
   }
 
-  NumberedName name(int number) {
+  public NumberedName name(int number) {
     return names[number];
   }
 
-  ClassTable.All plainClasses() {
+  public ClassTable.All plainClasses() {
     return plainClasses;
   }
 
-  Switch at(int number) {
+  public Switch at(int number) {
     return requireNonNull(switches[number]);
   }
 
   /** Null for another share's switch. */
-  @Nullable Switch find(int number) {
+  public @Nullable Switch find(int number) {
     return switches[number];
   }
 
   /** The numbers of this share's switches, in order. */
-  int[] own() {
+  public int[] own() {
     return own;
   }
 
-  Hosts hosts() {
+  public Hosts hosts() {
     return hosts;
   }
 
-  int shareOf(int number) {
+  public int shareOf(int number) {
     return layout.shareOf(number);
   }
 }

@@ -11,4 +11,4 @@ import org.jspecify.annotations.Nullable;
  * @param outcome null if it goes on to the switch numbered {@code next}
  * @param rewrittenTo its destination from here on, if that changes
  */
-record Pass(Hop hop, @Nullable Outcome outcome, int next, @Nullable Prefix rewrittenTo) {}
+public record Pass(Hop hop, @Nullable Outcome outcome, int next, @Nullable Prefix rewrittenTo) {}

@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** A flow's hops so far, as numbers in one array that is reused. One thread's. */
-final class Path {
+public final class Path {
   private static final int SWITCH = 0;
   private static final int INCARNATION = 1;
   private static final int TEMPLATE = 2;
@@ -21,11 +21,11 @@ final class Path {
   private long[] cells = new long[5 * FIELDS];
   private int length;
 
-  void clear() {
+  public void clear() {
     length = 0;
   }
 
-  int length() {
+  public int length() {
     return length;
   }
 
@@ -35,7 +35,7 @@ final class Path {
     cells[at + 1] = link;
   }
 
-  void add(int number, Hop hop) {
+  public void add(int number, Hop hop) {
     List<Long> choices = hop.choices();
     int at = append(number, hop.template().incarnation(), hop.template().seq(), choices.size());
     for (int i = 0; i < choices.size(); i++) {
@@ -59,27 +59,27 @@ final class Path {
     return at + FIRST_CHOICE;
   }
 
-  int switchAt(int hop) {
+  public int switchAt(int hop) {
     return (int) cells[FIELDS * hop + SWITCH];
   }
 
-  long incarnation(int hop) {
+  public long incarnation(int hop) {
     return cells[FIELDS * hop + INCARNATION];
   }
 
-  long template(int hop) {
+  public long template(int hop) {
     return cells[FIELDS * hop + TEMPLATE];
   }
 
-  int choices(int hop) {
+  public int choices(int hop) {
     return (int) cells[FIELDS * hop + CHOICES];
   }
 
-  long choice(int hop, int index) {
+  public long choice(int hop, int index) {
     return cells[FIELDS * hop + FIRST_CHOICE + index];
   }
 
-  void writeTo(Wire.Out out) {
+  public void writeTo(Wire.Out out) {
     out.unsigned(length);
     for (int hop = 0; hop < length; hop++) {
       for (int field = 0; field < FIRST_CHOICE + choices(hop); field++) {
@@ -88,7 +88,7 @@ final class Path {
     }
   }
 
-  void readFrom(Wire.In in) {
+  public void readFrom(Wire.In in) {
     clear();
     for (long left = in.unsigned(); left > 0; left--) {
       int at = append((int) in.unsigned(), in.unsigned(), in.unsigned(), (int) in.unsigned());

@@ -22,7 +22,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A switch: tables that record their changes, and the forwarding rules behind a cache. */
-final class Switch implements SwitchTables {
+public final class Switch implements SwitchTables {
   private static final int NO_RACK = -1;
 
   private final Fabric fabric;
@@ -53,11 +53,11 @@ final class Switch implements SwitchTables {
     this.classes = new ClassCache(fabric.racks(), plain);
   }
 
-  Reporter reporter() {
+  public Reporter reporter() {
     return reporter;
   }
 
-  boolean isOn() {
+  public boolean isOn() {
     return on;
   }
 
@@ -180,7 +180,7 @@ final class Switch implements SwitchTables {
   }
 
   /** As {@link #pass}, for a caller that has looked among the plain classes itself. */
-  Pass passUnplain(int src, int dst, int port, int hash) {
+  public Pass passUnplain(int src, int dst, int port, int hash) {
     Pass known = classes.find(src, dst, port, hash);
     return known != null ? known : decide(src, dst, port, hash);
   }

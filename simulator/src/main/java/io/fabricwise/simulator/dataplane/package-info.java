@@ -1,7 +1,6 @@
 /**
- * Switches and traffic. Each hop is decided by that switch's own tables, and every change, packet
- * and count is recorded through the agent. Time is an argument, so the same code runs live and in
- * virtual time.
+ * The switches. Each hop is decided by that switch's own tables, and every change is recorded
+ * through the agent.
  */
 @NullMarked
 package io.fabricwise.simulator.dataplane;

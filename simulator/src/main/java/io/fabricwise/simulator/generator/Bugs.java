@@ -5,8 +5,8 @@ import static io.fabricwise.simulator.generator.Draft.rack;
 import static io.fabricwise.simulator.generator.Faults.waiting;
 
 import io.fabricwise.simulator.generator.Draft.Hop;
+import io.fabricwise.simulator.scenario.Seconds;
 import io.fabricwise.simulator.scenario.Span;
-import io.fabricwise.simulator.scenario.Times;
 
 /** Ways to break a draft's pair with the bugs that a scenario can name. */
 final class Bugs {
@@ -19,7 +19,7 @@ final class Bugs {
 
   /** An undeclared bug in the first version leaves no trace of a change, so none is made. */
   static void deploy(Draft d, Span when, String app, String bug, boolean declared) {
-    boolean hidden = !declared && when.from() > Times.INITIAL && d.leftAlone.add(app);
+    boolean hidden = !declared && when.from() > Seconds.INITIAL && d.leftAlone.add(app);
     d.deploy(when, app, bug + (hidden ? ", declared: false" : ""));
   }
 
@@ -47,7 +47,7 @@ final class Bugs {
       deploy(d, lasting(d.time(0.5, when.from())), app, bug + during);
     } else {
       deploy(d, when, app, bug);
-      if (when.from() > 1 && when.to() == Times.NEVER && d.oneIn(3)) {
+      if (when.from() > 1 && when.to() == Seconds.NEVER && d.oneIn(3)) {
         d.deploy(lasting(when.from() + d.time(0.1, 3)), app, "");
       }
     }

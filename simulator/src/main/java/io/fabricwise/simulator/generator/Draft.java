@@ -6,8 +6,8 @@ import io.fabricwise.simulator.scenario.Names;
 import io.fabricwise.simulator.scenario.Scenario;
 import io.fabricwise.simulator.scenario.ScenarioException;
 import io.fabricwise.simulator.scenario.ScenarioReader;
+import io.fabricwise.simulator.scenario.Seconds;
 import io.fabricwise.simulator.scenario.Span;
-import io.fabricwise.simulator.scenario.Times;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -109,13 +109,13 @@ final class Draft {
   double before(double time) {
     double first = -historySeconds;
     if (time - 0.01 <= first || oneIn(5)) {
-      return Times.INITIAL;
+      return Seconds.INITIAL;
     }
     return time(oneIn(2) ? first : Math.max(first, time - 1), time - 0.005);
   }
 
   static Span lasting(double time) {
-    return new Span(time, Times.NEVER);
+    return new Span(time, Seconds.NEVER);
   }
 
   List<String> path() {
@@ -189,7 +189,7 @@ final class Draft {
             .formatted(
                 id,
                 text(when.from()),
-                when.to() == Times.NEVER ? "" : "until: " + text(when.to()) + ", ",
+                when.to() == Seconds.NEVER ? "" : "until: " + text(when.to()) + ", ",
                 fields));
     return id;
   }
@@ -281,7 +281,7 @@ final class Draft {
   }
 
   static String text(double number) {
-    return number == Times.INITIAL
+    return number == Seconds.INITIAL
         ? "initial"
         : BigDecimal.valueOf(Math.round(number * 1e6), 6).stripTrailingZeros().toPlainString();
   }

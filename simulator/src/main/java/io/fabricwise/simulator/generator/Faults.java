@@ -6,8 +6,8 @@ import static io.fabricwise.simulator.generator.Draft.rack;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.simulator.fabric.Addresses;
 import io.fabricwise.simulator.generator.Draft.Hop;
+import io.fabricwise.simulator.scenario.Seconds;
 import io.fabricwise.simulator.scenario.Span;
-import io.fabricwise.simulator.scenario.Times;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -118,7 +118,7 @@ final class Faults {
       app = "tenant";
       line = Lines.member(set, rack(d.dst));
     }
-    if (when.to() == Times.NEVER && d.oneIn(3)) {
+    if (when.to() == Seconds.NEVER && d.oneIn(3)) {
       d.config(new Span(permitted, when.from()), app, line);
     } else {
       d.remove(when, d.config(lasting(permitted), app, line));

@@ -2,7 +2,7 @@ package io.fabricwise.simulator.generator;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.fabricwise.simulator.generator.Faults.Fault;
-import io.fabricwise.simulator.scenario.Times;
+import io.fabricwise.simulator.scenario.Seconds;
 import java.util.Locale;
 import java.util.function.Predicate;
 
@@ -32,9 +32,10 @@ public enum Kind {
   MUTATION((d, when) -> Mutations.plant(d, when, true), says("cause")),
   UNDECLARED_MUTATION((d, when) -> Mutations.plant(d, when, false), says("cause")),
   OLD_CAUSE(Faults::longAgo, says("cause")),
-  REPAIRED(Faults::repaired, finding -> finding.share() > 0 && finding.spell().to() < Times.NEVER),
+  REPAIRED(
+      Faults::repaired, finding -> finding.share() > 0 && finding.spell().to() < Seconds.NEVER),
   FLAPPING(Faults::flapping, says("cause")),
-  NEVER_WORKED((d, _) -> Faults.any(d, Draft.lasting(Times.INITIAL)), says("never_worked")),
+  NEVER_WORKED((d, _) -> Faults.any(d, Draft.lasting(Seconds.INITIAL)), says("never_worked")),
   SILENT_LOSS(Faults::silent, Kind::showsInCounts),
   STOPPED_SOURCE(Faults::stopSource, _ -> true),
   NO_TRAFFIC(Faults::noTraffic, _ -> true),

@@ -17,8 +17,8 @@ import io.fabricwise.simulator.scenario.Change;
 import io.fabricwise.simulator.scenario.Incident;
 import io.fabricwise.simulator.scenario.Scenario;
 import io.fabricwise.simulator.scenario.ScenarioException;
+import io.fabricwise.simulator.scenario.Seconds;
 import io.fabricwise.simulator.scenario.Span;
-import io.fabricwise.simulator.scenario.Times;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -92,7 +92,7 @@ final class Mutations {
   private static boolean hurts(Draft d, Scenario sound, String app, Rule mutant) {
     var bug = new Bug(mutant.name(), new Bug.Rewrite(mutant.text()), true, Span.ALWAYS);
     var deploy =
-        new Change("slip", 100, Times.NEVER, new Change.Deploy(app, "2", Optional.of(bug)));
+        new Change("slip", 100, Seconds.NEVER, new Change.Deploy(app, "2", Optional.of(bug)));
     Scenario faulty =
         sound.withIncidents(List.of(new Incident("", sound.changes(), List.of(deploy), List.of())));
     var oracle = new Oracle(faulty, d.src, d.dst);

@@ -9,9 +9,9 @@ import io.fabricwise.simulator.generator.Walk.Way;
 import io.fabricwise.simulator.scenario.Change;
 import io.fabricwise.simulator.scenario.Match;
 import io.fabricwise.simulator.scenario.Scenario;
+import io.fabricwise.simulator.scenario.Seconds;
 import io.fabricwise.simulator.scenario.Span;
 import io.fabricwise.simulator.scenario.Statement;
-import io.fabricwise.simulator.scenario.Times;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -72,7 +72,7 @@ public final class Oracle {
 
   /** Whether the fabric has a path for the pair when nothing is wrong. */
   boolean isJoined() {
-    return cures(undos(Times.INITIAL), Times.INITIAL);
+    return cures(undos(Seconds.INITIAL), Seconds.INITIAL);
   }
 
   /** Empty if there is loss that no three undos end, as when the fabric itself has no path. */
@@ -85,11 +85,12 @@ public final class Oracle {
       return Optional.of(Finding.NO_FAULT);
     }
     double began = last;
-    while (began > Times.INITIAL && !losses(timeline.lowerKey(began)).isEmpty()) {
+    while (began > Seconds.INITIAL && !losses(timeline.lowerKey(began)).isEmpty()) {
       began = timeline.lowerKey(began);
     }
     Double next = timeline.higherKey(last);
-    return explain(last, new Span(began, next == null || next >= window.to() ? Times.NEVER : next));
+    return explain(
+        last, new Span(began, next == null || next >= window.to() ? Seconds.NEVER : next));
   }
 
   private Optional<Finding> explain(double moment, Span spell) {
@@ -114,7 +115,7 @@ public final class Oracle {
       boolean fromTheStart =
           cures.stream()
               .flatMap(List::stream)
-              .allMatch(undo -> undo.change().at() == Times.INITIAL && !undo.ofRemoval());
+              .allMatch(undo -> undo.change().at() == Seconds.INITIAL && !undo.ofRemoval());
       verdict = fromTheStart ? "never_worked" : "cause";
     }
     return Optional.of(

@@ -1,8 +1,8 @@
 package io.fabricwise.simulator.generator;
 
 import io.fabricwise.simulator.generator.Walk.Way;
+import io.fabricwise.simulator.scenario.Seconds;
 import io.fabricwise.simulator.scenario.Span;
-import io.fabricwise.simulator.scenario.Times;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -69,7 +69,7 @@ final class PairTruth {
    * earlier part of it would not have been.
    */
   private void addCauses(Oracle oracle, Span state, boolean scored, boolean last) {
-    Optional<Finding> finding = oracle.find(new Span(Times.INITIAL, state.to()));
+    Optional<Finding> finding = oracle.find(new Span(Seconds.INITIAL, state.to()));
     boolean converged = oracle.reruns().hasConverged(Math.nextDown(state.to()));
     causesUnknown |= finding.isEmpty() && oracle.isJoined();
     finding.ifPresent(

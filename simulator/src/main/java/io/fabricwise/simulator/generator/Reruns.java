@@ -8,9 +8,9 @@ import io.fabricwise.simulator.scenario.Change;
 import io.fabricwise.simulator.scenario.FabricSpec;
 import io.fabricwise.simulator.scenario.Incident;
 import io.fabricwise.simulator.scenario.Scenario;
+import io.fabricwise.simulator.scenario.Seconds;
 import io.fabricwise.simulator.scenario.Span;
 import io.fabricwise.simulator.scenario.Tables;
-import io.fabricwise.simulator.scenario.Times;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -52,7 +52,7 @@ final class Reruns {
     var real = new PlainNetwork(fabric);
     controllers = load(scenario.changes(), Set.of(), instant, false);
     Controllers slow = load(scenario.changes(), Set.of(), real, true);
-    for (double now = Times.INITIAL; now < Times.NEVER; now = after(now)) {
+    for (double now = Seconds.INITIAL; now < Seconds.NEVER; now = after(now)) {
       controllers.advanceTo(now);
       double end = Math.nextDown(after(now));
       slow.advanceTo(end);
@@ -96,7 +96,7 @@ final class Reruns {
       if (undo.ofRemoval()) {
         changes.set(
             changes.indexOf(change),
-            new Change(change.id(), change.at(), Times.NEVER, change.action()));
+            new Change(change.id(), change.at(), Seconds.NEVER, change.action()));
       } else {
         omitted.add(change.id());
       }

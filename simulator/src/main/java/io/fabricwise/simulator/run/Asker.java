@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.fabricwise.client.ChildJvm;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
-import io.fabricwise.client.Questions;
+import io.fabricwise.client.local.ChildJvm;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.codec.Json;
@@ -42,7 +42,7 @@ final class Asker implements AutoCloseable {
 
   private final Playback playback;
   private final Simulation simulation;
-  private final Questions questions;
+  private final ClusterApi api;
   private final ClusterFolder cluster;
   private final Tally tally;
   private volatile @Nullable Process engineer;
@@ -51,7 +51,7 @@ final class Asker implements AutoCloseable {
   Asker(Playback playback, ClusterFolder cluster, Tally tally) {
     this.playback = playback;
     this.simulation = playback.simulation;
-    this.questions = Questions.to(cluster).hedgingAfter(Engineer.HEDGE_AFTER);
+    this.api = ClusterApi.to(cluster).hedgingAfter(Engineer.HEDGE_AFTER);
     this.cluster = cluster;
     this.tally = tally;
   }
@@ -221,11 +221,11 @@ final class Asker implements AutoCloseable {
             Optional.of(fault.truth()),
             Leeway.NONE);
     CompletableFuture<byte[]> reply =
-        questions.why(simulation.question(fault.src(), fault.dst(), window));
+        api.why(simulation.question(fault.src(), fault.dst(), window));
     try {
       return tally
           .scorer()
-          .score(asked, Leeway.NONE, Json.read(Questions.await(reply), JsonNode.class))
+          .score(asked, Leeway.NONE, Json.read(ClusterApi.await(reply), JsonNode.class))
           .right();
     } catch (IOException | BadInputException notYet) {
       return false;

@@ -1,9 +1,9 @@
 package io.fabricwise.simulator.run;
 
-import io.fabricwise.client.ChildJvm;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
-import io.fabricwise.client.LocalCluster;
-import io.fabricwise.client.Questions;
+import io.fabricwise.client.local.ChildJvm;
+import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.TrafficChart;
@@ -129,7 +129,7 @@ public final class Demo {
     try (var playback = new Playback(Plan.of(scenario), cluster)) {
       playback.load(System.out::println);
       playback.start();
-      if (awaitLoss(playback, Questions.to(cluster))) {
+      if (awaitLoss(playback, ClusterApi.to(cluster))) {
         Files.writeString(cluster.path().resolve(BROKEN_FILE), "");
       }
       playback.until(scenario.durationSeconds());
@@ -141,7 +141,7 @@ public final class Demo {
    * Waits until a question would look past the fault. On a busy machine the fault comes late, and a
    * window ends early for devices that are behind. False if the run ends first.
    */
-  private static boolean awaitLoss(Playback playback, Questions recorders)
+  private static boolean awaitLoss(Playback playback, ClusterApi recorders)
       throws IOException, InterruptedException {
     boolean running = playback.until(BREAKS_AT);
     while (running && playback.simulation.nextStepSeconds() <= BREAKS_AT) {
@@ -156,11 +156,11 @@ public final class Demo {
     return running;
   }
 
-  private static boolean isRecordedThrough(Instant time, Questions recorders)
+  private static boolean isRecordedThrough(Instant time, ClusterApi recorders)
       throws IOException, InterruptedException {
     TrafficChart chart =
         Json.read(
-            Questions.await(recorders.get("traffic", QuestionParameters.of(QUESTION))),
+            ClusterApi.await(recorders.get("traffic", QuestionParameters.of(QUESTION))),
             TrafficChart.class);
     return chart.complete() && !chart.window().until().isBefore(time);
   }

@@ -2,8 +2,8 @@ package io.fabricwise.simulator.run;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
-import io.fabricwise.client.Questions;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Question;
 import java.io.BufferedInputStream;
@@ -84,13 +84,13 @@ final class Engineer {
   /** The simulator may be slow to read, which must not hold up the next answer. */
   private final ExecutorService writer = Executors.newSingleThreadExecutor();
 
-  private final Questions questions;
+  private final ClusterApi api;
 
   private final int connections;
 
   private Engineer(ClusterFolder cluster, int connections) {
     this.connections = connections;
-    questions = Questions.to(cluster).hedgingAfter(HEDGE_AFTER);
+    api = ClusterApi.to(cluster).hedgingAfter(HEDGE_AFTER);
   }
 
   /** The arguments are the cluster's folder, and how many connections to open ahead. */
@@ -103,12 +103,12 @@ final class Engineer {
   }
 
   private List<CompletableFuture<byte[]>> useConnections() {
-    return Stream.generate(() -> questions.get("map", Map.of())).limit(connections).toList();
+    return Stream.generate(() -> api.get("map", Map.of())).limit(connections).toList();
   }
 
   private void connect() throws IOException, InterruptedException {
     for (var reply : useConnections()) {
-      Questions.await(reply);
+      ClusterApi.await(reply);
     }
     out.write(0);
     out.flush();
@@ -129,8 +129,7 @@ final class Engineer {
       Thread.sleep(Duration.ofNanos(due - System.nanoTime()));
       int index = i;
       var _ =
-          questions
-              .why(order.question())
+          api.why(order.question())
               .whenComplete(
                   (answer, error) -> {
                     double waitMillis = (System.nanoTime() - due) / 1e6;

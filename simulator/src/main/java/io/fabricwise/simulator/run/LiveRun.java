@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fabricwise.agent.AgentStats;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
-import io.fabricwise.client.Questions;
 import io.fabricwise.model.Placement;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.api.Status;
@@ -174,8 +174,8 @@ final class LiveRun {
 
   private void askCluster(Figures figures, DiskUse before, Gauges.Sum totals)
       throws IOException, InterruptedException {
-    Questions questions = Questions.to(cluster);
-    Status status = Questions.await(questions.status());
+    ClusterApi api = ClusterApi.to(cluster);
+    Status status = ClusterApi.await(api.status());
     // The agents know the gaps in counts and packets; only the recorders know what a crash left
     // out.
     long gapMicros = totals.ofAgents(AgentStats::gapMicros);
@@ -186,7 +186,7 @@ final class LiveRun {
       }
     }
     figures.put("gap_seconds", (double) gapMicros / Times.SECOND);
-    NaiveCapture naive = NaiveCapture.measure(questions, auditor.foundPackets());
+    NaiveCapture naive = NaiveCapture.measure(api, auditor.foundPackets());
     figures.put("naive_vertices_per_packet", naive.vertices());
     figures.put("naive_bytes_per_packet", naive.bytes());
     if (!usage.seesAll()) {

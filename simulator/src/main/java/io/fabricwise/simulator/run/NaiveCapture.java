@@ -1,6 +1,6 @@
 package io.fabricwise.simulator.run;
 
-import io.fabricwise.client.Questions;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Times;
@@ -17,13 +17,13 @@ import java.util.List;
  * the means over a sample of real packets.
  */
 record NaiveCapture(double vertices, double bytes) {
-  static NaiveCapture measure(Questions questions, List<PacketId> packets)
+  static NaiveCapture measure(ClusterApi api, List<PacketId> packets)
       throws IOException, InterruptedException {
     double trees = 0;
     double vertices = 0;
     double bytes = 0;
     for (PacketId packet : packets) {
-      Explanation tree = Questions.await(questions.explain(packet.toString()));
+      Explanation tree = ClusterApi.await(api.explain(packet.toString()));
       if (tree.complete()) {
         trees++;
         vertices += tree.vertices().size();

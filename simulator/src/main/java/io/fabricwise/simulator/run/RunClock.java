@@ -2,8 +2,8 @@ package io.fabricwise.simulator.run;
 
 import static io.fabricwise.model.Checks.require;
 
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
-import io.fabricwise.client.Questions;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.api.Status;
 import io.fabricwise.simulator.control.Controllers;
@@ -39,7 +39,7 @@ public final class RunClock {
 
   /** A clock by the cluster's time, whose first state comes after any earlier run's last mark. */
   static RunClock on(ClusterFolder cluster, Plan plan) throws IOException, InterruptedException {
-    Status status = Questions.await(Questions.to(cluster).status());
+    Status status = ClusterApi.await(ClusterApi.to(cluster).status());
     long now = Times.of(status.time());
     long initial = new RunClock(plan.scenario(), now).initialTime();
     long wait = 0;

@@ -2,10 +2,10 @@ package io.fabricwise.simulator.run;
 
 import io.fabricwise.model.Times;
 import io.fabricwise.model.packet.Counts;
-import io.fabricwise.simulator.dataplane.Crossings;
 import io.fabricwise.simulator.hosts.Call;
 import io.fabricwise.simulator.hosts.Call.Nothing;
 import io.fabricwise.simulator.hosts.Codec;
+import io.fabricwise.simulator.traffic.Crossings;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;

@@ -6,8 +6,8 @@ import java.util.Optional;
 /**
  * Something that happens to the network.
  *
- * @param at when; {@link Times#INITIAL} if it is part of the first state
- * @param until when it is undone; {@link Times#NEVER} if it stays
+ * @param at when; {@link Seconds#INITIAL} if it is part of the first state
+ * @param until when it is undone; {@link Seconds#NEVER} if it stays
  */
 public record Change(String id, double at, double until, Action action) {
   public Span span() {

@@ -71,7 +71,7 @@ final class IncidentReader {
   private Change change(Fields f) {
     String id = id(f, "change");
     double at = f.need("at").time();
-    double until = f.or("until", Times.NEVER, Yaml::time);
+    double until = f.or("until", Seconds.NEVER, Yaml::time);
     if (until < at) {
       throw f.error("change '" + id + "' is undone before it is made");
     }

@@ -279,7 +279,7 @@ public final class ScenarioReader {
   private static RecorderFault fault(Fields f) {
     RecorderFault.Kind kind = f.need("kind").oneOf(RecorderFault.Kind.class);
     double at = f.need("at").time();
-    double until = f.or("until", Times.NEVER, Yaml::time);
+    double until = f.or("until", Seconds.NEVER, Yaml::time);
     if (until < at) {
       throw f.error("the fault ends before it begins");
     }

@@ -2,7 +2,7 @@ package io.fabricwise.simulator.scenario;
 
 /** The seconds from {@code from} up to, but not including, {@code to}. */
 public record Span(double from, double to) {
-  public static final Span ALWAYS = new Span(Times.INITIAL, Times.NEVER);
+  public static final Span ALWAYS = new Span(Seconds.INITIAL, Seconds.NEVER);
 
   public boolean contains(double seconds) {
     return from <= seconds && seconds < to;

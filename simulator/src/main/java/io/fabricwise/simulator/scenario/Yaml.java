@@ -120,7 +120,7 @@ record Yaml(String file, String name, Node node) {
   }
 
   double time() {
-    return text().equals("initial") ? Times.INITIAL : within(-1e9, 1e9);
+    return text().equals("initial") ? Seconds.INITIAL : within(-1e9, 1e9);
   }
 
   boolean flag() {

@@ -8,8 +8,8 @@ import io.fabricwise.simulator.fabric.Fabric;
 import io.fabricwise.simulator.scenario.Change;
 import io.fabricwise.simulator.scenario.Link;
 import io.fabricwise.simulator.scenario.ScenarioReader;
+import io.fabricwise.simulator.scenario.Seconds;
 import io.fabricwise.simulator.scenario.Statement;
-import io.fabricwise.simulator.scenario.Times;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -74,7 +74,7 @@ class RoutingTest {
     Rehearsal run =
         randomRun(new SplittableRandom(seed), workers(seed), List.of("drain", "shutdown"));
     SplittableRandom random = new SplittableRandom(seed);
-    while (run.control.nextStepSeconds() < Times.NEVER) {
+    while (run.control.nextStepSeconds() < Seconds.NEVER) {
       List<List<Integer>> pairs =
           Stream.generate(
                   () ->

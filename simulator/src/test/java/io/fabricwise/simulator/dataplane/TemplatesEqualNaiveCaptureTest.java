@@ -29,6 +29,7 @@ import io.fabricwise.rules.forwarding.Ports;
 import io.fabricwise.simulator.fabric.Addresses;
 import io.fabricwise.simulator.fabric.Fabric;
 import io.fabricwise.simulator.scenario.ScenarioReader;
+import io.fabricwise.simulator.traffic.Journey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

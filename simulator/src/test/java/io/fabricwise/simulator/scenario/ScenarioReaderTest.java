@@ -66,8 +66,8 @@ class ScenarioReaderTest {
         .isEqualTo(
             new Change(
                 "twin",
-                Times.INITIAL,
-                Times.NEVER,
+                Seconds.INITIAL,
+                Seconds.NEVER,
                 new Change.WriteLine(
                     "te.conf", 5, new Statement.Announce(2, Optional.of("tor-5")))));
     var omission = new Bug.OmitsRoute(Names.of("tor-1", "agg-?-0"), Match.rack(3));

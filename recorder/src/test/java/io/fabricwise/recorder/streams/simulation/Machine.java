@@ -9,7 +9,7 @@ import io.fabricwise.recorder.cluster.KnownMap;
 import io.fabricwise.recorder.streams.Clocks;
 import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.Network;
-import io.fabricwise.recorder.streams.StreamNode;
+import io.fabricwise.recorder.streams.member.StreamNode;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;

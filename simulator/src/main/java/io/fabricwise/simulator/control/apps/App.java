@@ -16,7 +16,7 @@ import io.fabricwise.simulator.control.engines.Engines;
 import io.fabricwise.simulator.control.engines.Step;
 import io.fabricwise.simulator.scenario.Bug;
 import io.fabricwise.simulator.scenario.Change;
-import io.fabricwise.simulator.scenario.Times;
+import io.fabricwise.simulator.scenario.Seconds;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -51,7 +51,7 @@ public final class App {
   }
 
   public void start() {
-    run(List.of(recordVersion()), Times.INITIAL);
+    run(List.of(recordVersion()), Seconds.INITIAL);
   }
 
   /** Returns the record of the deploy. */

@@ -1,8 +1,8 @@
 package io.fabricwise.simulator.run.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
-import io.fabricwise.client.Questions;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Times;
@@ -14,8 +14,8 @@ import io.fabricwise.model.api.Status;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.packet.PacketId;
 import io.fabricwise.simulator.dataplane.Reporter.Written;
-import io.fabricwise.simulator.dataplane.Sender.Sample;
 import io.fabricwise.simulator.scenario.MustHold.Promise;
+import io.fabricwise.simulator.traffic.Sender.Sample;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -34,14 +34,14 @@ public final class Promises {
   private static final Duration RETRY = Duration.ofMillis(200);
   private static final int EXAMPLES_KEPT = 1000;
 
-  private final Questions anyNode;
+  private final ClusterApi anyNode;
   private final Map<Promise, List<String>> examples = new EnumMap<>(Promise.class);
   private final Map<Promise, Integer> broken = new EnumMap<>(Promise.class);
   private final Map<Promise, Integer> checks = new EnumMap<>(Promise.class);
   private volatile List<ClusterFolder.Node> nodes;
 
   public Promises(ClusterFolder cluster) {
-    this.anyNode = Questions.to(cluster);
+    this.anyNode = ClusterApi.to(cluster);
     this.nodes = cluster.nodes();
   }
 
@@ -50,7 +50,7 @@ public final class Promises {
     List<ClusterFolder.Node> live = new ArrayList<>();
     for (ClusterFolder.Node node : nodes) {
       try {
-        Questions.await(anyNode.only(node).get("nodes", Map.of()));
+        ClusterApi.await(anyNode.only(node).get("nodes", Map.of()));
         live.add(node);
       } catch (IOException e) {
         note(Promise.DURABLE, node.name() + " cannot be checked after the run: " + e.getMessage());
@@ -83,11 +83,11 @@ public final class Promises {
     }
   }
 
-  private static String whyNotVisible(Questions nodes, Written written)
+  private static String whyNotVisible(ClusterApi nodes, Written written)
       throws InterruptedException {
     RecordId id = written.id();
     try {
-      Explanation found = Questions.await(nodes.explain(id.toString()));
+      Explanation found = ClusterApi.await(nodes.explain(id.toString()));
       return found.vertices().stream()
               .anyMatch(vertex -> vertex.id().equals(id) && vertex.tuple().equals(written.tuple()))
           ? ""
@@ -103,7 +103,7 @@ public final class Promises {
    */
   public void checkLagging(Supplier<List<String>> silent) throws InterruptedException {
     try {
-      Status status = Questions.await(anyNode.status());
+      Status status = ClusterApi.await(anyNode.status());
       Instant stale = status.time().minus(Duration.ofSeconds(FRESH_SECONDS));
       List<String> unreported = new ArrayList<>(silent.get());
       for (Status.Device device : status.devices()) {
@@ -127,7 +127,7 @@ public final class Promises {
   public void checkCounts(Map<String, Long> acknowledged) throws InterruptedException {
     Map<String, Long> held = new HashMap<>();
     try {
-      Questions.await(anyNode.status())
+      ClusterApi.await(anyNode.status())
           .devices()
           .forEach(device -> held.put(device.device(), device.records()));
     } catch (IOException e) {
@@ -185,7 +185,8 @@ public final class Promises {
 
   private PacketList packets(Question question) throws IOException, InterruptedException {
     return Json.read(
-        Questions.await(anyNode.get("packets", QuestionParameters.of(question))), PacketList.class);
+        ClusterApi.await(anyNode.get("packets", QuestionParameters.of(question))),
+        PacketList.class);
   }
 
   /** A complete answer must repeat on every node, when asked with the window that it stated. */
@@ -203,7 +204,8 @@ public final class Promises {
     for (ClusterFolder.Node node : everyNode()) {
       String which = "question " + planned.id() + ", asked again on " + node.name() + ", ";
       try {
-        JsonNode second = Json.read(Questions.await(anyNode.only(node).why(again)), JsonNode.class);
+        JsonNode second =
+            Json.read(ClusterApi.await(anyNode.only(node).why(again)), JsonNode.class);
         String difference = Proofs.difference(first, second);
         note(Promise.DETERMINISTIC, difference.isEmpty() ? "" : which + "has " + difference);
       } catch (IOException | BadInputException e) {

@@ -1,7 +1,7 @@
 package io.fabricwise.simulator.run.fault;
 
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
-import io.fabricwise.client.Questions;
 import io.fabricwise.model.Placement;
 import java.io.IOException;
 
@@ -9,10 +9,10 @@ import java.io.IOException;
 public record DiskUse(double state, double counts, double packets, long total) {
   /** First has the nodes seal what is in their journals, so that it counts in its final form. */
   public static DiskUse of(ClusterFolder cluster) throws IOException, InterruptedException {
-    Questions nodes = Questions.to(cluster);
+    ClusterApi nodes = ClusterApi.to(cluster);
     for (var sealed :
         cluster.nodes().stream().map(node -> nodes.only(node).post("seal", new byte[0])).toList()) {
-      Questions.await(sealed);
+      ClusterApi.await(sealed);
     }
     double copies = Math.min(Placement.COPIES, cluster.nodes().size());
     return new DiskUse(

@@ -2,8 +2,8 @@ package io.fabricwise.simulator.run.fault;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
-import io.fabricwise.client.LocalCluster;
-import io.fabricwise.client.RehearsedFault;
+import io.fabricwise.client.local.LocalCluster;
+import io.fabricwise.client.local.RehearsedFault;
 import io.fabricwise.simulator.scenario.Clocks;
 import io.fabricwise.simulator.scenario.RecorderFault;
 import io.fabricwise.simulator.scenario.RecorderFault.Kind;

@@ -1,7 +1,7 @@
 package io.fabricwise.simulator.run.fault;
 
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
-import io.fabricwise.client.Questions;
 import io.fabricwise.model.api.NodeList;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.simulator.scenario.RecorderFault;
@@ -33,7 +33,7 @@ public final class Recovery {
   void await(
       RecorderFault fault, String node, long hitNanos, long startedNanos, BooleanSupplier killed)
       throws InterruptedException {
-    Questions itself = Questions.to(cluster).only(cluster.node(node));
+    ClusterApi itself = ClusterApi.to(cluster).only(cluster.node(node));
     boolean up = isUp(itself, node);
     for (; !up && since(startedNanos) < LIMIT.toSeconds(); up = isUp(itself, node)) {
       if (killed.getAsBoolean()) {
@@ -50,10 +50,10 @@ public final class Recovery {
     }
   }
 
-  private static boolean isUp(Questions itself, String node) throws InterruptedException {
+  private static boolean isUp(ClusterApi itself, String node) throws InterruptedException {
     try {
       // Not status, which would read every device four times a second.
-      byte[] reply = Questions.await(itself.get("nodes", Map.of()));
+      byte[] reply = ClusterApi.await(itself.get("nodes", Map.of()));
       return Json.readReply(reply, NodeList.class).nodes().stream()
           .anyMatch(one -> one.name().equals(node) && one.state().equals("up"));
     } catch (IOException notYet) {

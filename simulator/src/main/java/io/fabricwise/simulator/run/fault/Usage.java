@@ -1,6 +1,6 @@
 package io.fabricwise.simulator.run.fault;
 
-import io.fabricwise.client.LocalCluster;
+import io.fabricwise.client.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

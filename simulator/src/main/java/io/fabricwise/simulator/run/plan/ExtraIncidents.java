@@ -8,9 +8,9 @@ import io.fabricwise.simulator.scenario.Names;
 import io.fabricwise.simulator.scenario.Question;
 import io.fabricwise.simulator.scenario.Scenario;
 import io.fabricwise.simulator.scenario.ScenarioException;
+import io.fabricwise.simulator.scenario.Seconds;
 import io.fabricwise.simulator.scenario.Span;
 import io.fabricwise.simulator.scenario.Statement;
-import io.fabricwise.simulator.scenario.Times;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -101,7 +101,7 @@ public final class ExtraIncidents {
         };
     Span between = scenario.extraIncidents().between();
     double at = between.from() + random.nextDouble() * between.seconds();
-    double until = number % 2 == 1 ? at + random.nextDouble(10, 60) : Times.NEVER;
+    double until = number % 2 == 1 ? at + random.nextDouble(10, 60) : Seconds.NEVER;
     var change = new Change(id, at, until, write(fault.file(), fault.statement()));
     List<Change> decoys =
         List.of(
@@ -126,7 +126,7 @@ public final class ExtraIncidents {
 
   private Change decoy(String id, double near, String file, Statement statement) {
     double at = near + random.nextDouble(-DECOY_SECONDS, DECOY_SECONDS);
-    return new Change(id, at, Times.NEVER, write(file, statement));
+    return new Change(id, at, Seconds.NEVER, write(file, statement));
   }
 
   private Change.WriteLine write(String file, Statement statement) {

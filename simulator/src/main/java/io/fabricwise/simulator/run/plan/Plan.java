@@ -1,11 +1,11 @@
 package io.fabricwise.simulator.run.plan;
 
 import io.fabricwise.model.packet.RackPair;
-import io.fabricwise.simulator.dataplane.ActivePairs;
 import io.fabricwise.simulator.fabric.Fabric;
 import io.fabricwise.simulator.run.plan.ExtraIncidents.Extra;
 import io.fabricwise.simulator.scenario.Question;
 import io.fabricwise.simulator.scenario.Scenario;
+import io.fabricwise.simulator.traffic.ActivePairs;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;

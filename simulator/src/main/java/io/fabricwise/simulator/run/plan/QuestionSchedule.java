@@ -1,7 +1,6 @@
 package io.fabricwise.simulator.run.plan;
 
 import io.fabricwise.model.packet.RackPair;
-import io.fabricwise.simulator.dataplane.ActivePairs;
 import io.fabricwise.simulator.fabric.Fabric;
 import io.fabricwise.simulator.run.plan.ExtraIncidents.Extra;
 import io.fabricwise.simulator.scenario.Change;
@@ -13,6 +12,7 @@ import io.fabricwise.simulator.scenario.QuestionLoad;
 import io.fabricwise.simulator.scenario.Scenario;
 import io.fabricwise.simulator.scenario.ScenarioException;
 import io.fabricwise.simulator.scenario.Span;
+import io.fabricwise.simulator.traffic.ActivePairs;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;

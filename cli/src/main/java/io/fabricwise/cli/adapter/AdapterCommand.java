@@ -1,0 +1,46 @@
+package io.fabricwise.cli.adapter;
+
+import io.fabricwise.agent.Agent;
+import io.fabricwise.agent.AgentOptions;
+import io.fabricwise.cli.common.FolderOption;
+import io.fabricwise.cli.common.Output;
+import io.fabricwise.client.ClusterFolder;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "adapter",
+    description = "Records real switches, routers or configuration until it is stopped.",
+    subcommands = {
+      SflowAdapterCommand.class,
+      OpenFlowAdapterCommand.class,
+      ConfigAdapterCommand.class,
+      FrrAdapterCommand.class
+    })
+public final class AdapterCommand {
+  abstract static class Run implements Callable<Integer> {
+    @Mixin FolderOption folder = new FolderOption();
+
+    /** Starts the adapter's threads, which closing the result ends. */
+    abstract AutoCloseable start(Agent agent) throws IOException, InterruptedException;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      Agent agent = Agent.connect(ClusterFolder.read(folder.path()), new AgentOptions());
+      AutoCloseable adapter = start(agent);
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(adapter, agent)));
+      Thread.currentThread().join();
+      return Output.DONE;
+    }
+
+    private static void stop(AutoCloseable adapter, Agent agent) {
+      try (agent) {
+        adapter.close();
+      } catch (Exception e) {
+        Output.note("fabricwise: the adapter did not stop cleanly: " + e);
+      }
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package io.fabricwise.cli.adapter;
+
+import static io.fabricwise.model.Checks.require;
+
+import io.fabricwise.adapters.config.ConfigWatcher;
+import io.fabricwise.adapters.frr.FrrAdapter;
+import io.fabricwise.adapters.inventory.Inventory;
+import io.fabricwise.agent.Agent;
+import io.fabricwise.cli.common.Output;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "frr",
+    description = "Records FRR routers' tables (FPM) and BGP routes (BMP), joined to their files.")
+final class FrrAdapterCommand extends AdapterCommand.Run {
+  @Parameters(index = "0", paramLabel = "INVENTORY", description = "The racks, links and routers.")
+  Path inventory = Path.of("");
+
+  @Parameters(
+      index = "1",
+      paramLabel = "CONFIGS",
+      description = "A folder or git repository with ROUTER.conf or ROUTER/frr.conf for each.")
+  Path configs = Path.of("");
+
+  @Option(
+      names = "--listen",
+      paramLabel = "ADDRESS",
+      description = "This machine's address on the management network (default: loopback).")
+  InetAddress address = InetAddress.getLoopbackAddress();
+
+  @Option(names = "--fpm-port", paramLabel = "PORT", description = "Default: 2620.")
+  int fpmPort = FrrAdapter.FPM_PORT;
+
+  @Option(names = "--bmp-port", paramLabel = "PORT", description = "Default: 1790.")
+  int bmpPort = FrrAdapter.BMP_PORT;
+
+  @Mixin ConfigOptions config = new ConfigOptions();
+
+  @Override
+  AutoCloseable start(Agent agent) throws IOException {
+    Inventory fabric = Inventory.read(inventory);
+    ConfigWatcher.Opener files = config.opener(configs);
+    FrrAdapter adapter =
+        FrrAdapter.start(agent, fabric, files, listen(fpmPort), listen(bmpPort), Output::note);
+    Output.note(
+        "Listening on %s, port %d for FPM and %d for BMP. Ctrl-C stops."
+            .formatted(address.getHostAddress(), fpmPort, bmpPort));
+    return adapter;
+  }
+
+  private ServerSocketChannel listen(int port) throws IOException {
+    require(port >= 1 && port <= 65_535, "a port is 1 to 65535, not %d", port);
+    try {
+      return ServerSocketChannel.open().bind(new InetSocketAddress(address, port));
+    } catch (BindException e) {
+      throw new IOException(
+          "cannot listen on %s port %d: %s"
+              .formatted(address.getHostAddress(), port, e.getMessage()),
+          e);
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package io.fabricwise.cli.adapter;
+
+import io.fabricwise.adapters.inventory.Inventory;
+import io.fabricwise.adapters.openflow.OpenFlowAdapter;
+import io.fabricwise.agent.Agent;
+import io.fabricwise.cli.common.Output;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "openflow",
+    description = "Records the flows, groups and ports of Open vSwitch bridges.",
+    footer = "%nExample: fabricwise adapter openflow inventory.txt --flows /etc/flows")
+final class OpenFlowAdapterCommand extends AdapterCommand.Run {
+  @Parameters(paramLabel = "INVENTORY", description = "The file of racks, links and switches.")
+  Path inventory;
+
+  @Option(
+      names = "--flows",
+      paramLabel = "DIR",
+      description = "A folder or git repository of SWITCH.flows and SWITCH.groups files.")
+  @Nullable Path flows;
+
+  @Override
+  AutoCloseable start(Agent agent) throws IOException, InterruptedException {
+    return OpenFlowAdapter.start(agent, Inventory.read(inventory), flows, Output::note);
+  }
+}

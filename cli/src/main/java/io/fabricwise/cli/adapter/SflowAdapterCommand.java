@@ -1,0 +1,39 @@
+package io.fabricwise.cli.adapter;
+
+import static io.fabricwise.model.Checks.require;
+
+import io.fabricwise.adapters.inventory.Inventory;
+import io.fabricwise.adapters.sflow.SflowAdapter;
+import io.fabricwise.agent.Agent;
+import io.fabricwise.cli.common.Output;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "sflow",
+    description = "Records sFlow samples, which answers show beside the predicted loss.",
+    footer = "%nExample: fabricwise adapter sflow inventory.txt --listen 192.0.2.10")
+final class SflowAdapterCommand extends AdapterCommand.Run {
+  @Parameters(paramLabel = "INVENTORY", description = "The file of racks, links and switches.")
+  Path inventory;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "ADDRESS",
+      description = "Where to listen (default: 127.0.0.1).")
+  String listen = "127.0.0.1";
+
+  @Option(names = "--port", paramLabel = "N", description = "The UDP port (default: 6343).")
+  int port = 6343;
+
+  @Override
+  AutoCloseable start(Agent agent) throws IOException {
+    require(port >= 0 && port <= 65_535, "a port is 0 to 65535, not %d", port);
+    return new SflowAdapter(
+        agent, Inventory.read(inventory), new InetSocketAddress(listen, port), Output::note);
+  }
+}

@@ -1,0 +1,92 @@
+package io.fabricwise.cli.ask;
+
+import static io.fabricwise.model.Checks.require;
+
+import io.fabricwise.cli.common.Output;
+import io.fabricwise.cli.common.Target;
+import io.fabricwise.client.ClusterApi;
+import io.fabricwise.diagnosis.Evidence;
+import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.Question;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "why",
+    description = "Says why packets from one rack stopped reaching another.",
+    footer = "%nExample: fabricwise why 17 903 --since 10m")
+public final class WhyCommand implements Callable<Integer> {
+  @Mixin PairOptions pair = new PairOptions();
+  @Mixin Target target = new Target();
+  @Mixin Output output = new Output();
+
+  @Option(names = "--proof", description = "Also print every record of the proof.")
+  boolean proof;
+
+  @Option(
+      names = "--working",
+      arity = "2",
+      paramLabel = "RACK",
+      description = "Compare with the flow between these two racks.")
+  List<String> working = new ArrayList<>();
+
+  @Option(
+      names = "--working-at",
+      paramLabel = "T",
+      description = "Compare with the flow as it was at this time.")
+  @Nullable String workingAt;
+
+  @Option(names = "--save", paramLabel = "FILE", description = "Also write the evidence to a file.")
+  @Nullable Path save;
+
+  @Option(
+      names = "--from",
+      paramLabel = "FILE",
+      description = "Diagnose saved evidence, with no cluster.")
+  @Nullable Path from;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (!working.isEmpty()) {
+      pair.put("working_src", working.get(0));
+      pair.put("working_dst", working.get(1));
+    }
+    pair.put("working_at", workingAt);
+    if (from != null) {
+      require(
+          save == null && Set.of("src", "dst").containsAll(pair.parameters.keySet()),
+          "saved evidence holds its own question: give --from without other options");
+      return output.answer(diagnose(Files.readAllBytes(from)), proof);
+    } else if (save != null) {
+      byte[] evidence = target.talk(any -> ClusterApi.await(any.get("evidence", pair.checked())));
+      Files.write(save, evidence);
+      return output.answer(diagnose(evidence), proof);
+    }
+    return output.answer(target.get("why", pair.checked(), Answer.class), proof);
+  }
+
+  private Answer diagnose(byte[] evidence) {
+    Evidence.Outcome saved = Evidence.repeat(evidence);
+    Question question = saved.question();
+    require(
+        pair.parameters.isEmpty()
+            || (question.src().equals(pair.parameters.get("src"))
+                && question.dst().equals(pair.parameters.get("dst"))),
+        "the evidence is about %s to %s",
+        question.src(),
+        question.dst());
+    if (!saved.repeated()) {
+      Output.note("This is the answer as it was saved: this release needs more to repeat it.");
+    }
+    return saved.answer();
+  }
+}

@@ -1,0 +1,59 @@
+package io.fabricwise.cli.operate;
+
+import io.fabricwise.cli.common.FolderOption;
+import io.fabricwise.cli.common.Output;
+import io.fabricwise.cli.common.ProgressNotes;
+import io.fabricwise.client.ClusterFolder;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.recorder.backup.Backup;
+import io.fabricwise.recorder.backup.Summary;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "backup",
+    description = "Copies a running cluster's changes, counts and packets into a new folder.",
+    footer = "%nExample: fabricwise backup /backups/monday")
+public final class BackupCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "FOLDER", description = "A new or empty folder.")
+  Path backup = Path.of("");
+
+  @Option(
+      names = "--no-packets",
+      description = "Leave out single packets, which are most of the bytes. `why` needs none.")
+  boolean noPackets;
+
+  @Mixin FolderOption folder = new FolderOption();
+  @Mixin Output output = new Output();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ProgressNotes progress = new ProgressNotes();
+    Summary summary =
+        new Backup(
+                ClusterFolder.read(folder.path()),
+                backup,
+                EnumSet.range(StreamKind.STATE, noPackets ? StreamKind.COUNTS : StreamKind.PACKETS),
+                (done, total) -> progress.percent("Copying", done, total))
+            .take();
+    output.print(summary, () -> List.of("Saved " + describe(summary)));
+    return Output.DONE;
+  }
+
+  static String describe(Summary summary) {
+    return String.format(
+        Locale.ROOT,
+        "%,d devices in %,.1f MiB, with all that was acknowledged before %s",
+        summary.devices(),
+        summary.bytes() / (double) (1 << 20),
+        summary.takenAt());
+  }
+}

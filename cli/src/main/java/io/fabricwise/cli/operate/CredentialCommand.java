@@ -1,0 +1,192 @@
+package io.fabricwise.cli.operate;
+
+import static io.fabricwise.model.Checks.require;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fabricwise.cli.common.FolderOption;
+import io.fabricwise.cli.common.Output;
+import io.fabricwise.client.ClusterApi;
+import io.fabricwise.client.ClusterFolder;
+import io.fabricwise.client.access.Authority;
+import io.fabricwise.client.access.Credential;
+import io.fabricwise.client.access.Grant;
+import io.fabricwise.client.access.Role;
+import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.api.Revoked;
+import io.fabricwise.model.codec.Json;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "credential",
+    description = "Issues, rotates and revokes credentials. Nothing needs a restart.")
+public final class CredentialCommand {
+  @Command(
+      name = "issue",
+      description = "Writes a cluster folder for a person or a device to use with --cluster.",
+      footer =
+          "%nExample: fabricwise credential issue pod-7 --role device --devices 'tor-7*,agg-7-*' --out pod-7")
+  int issue(
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(
+              names = "--role",
+              required = true,
+              paramLabel = "ROLE",
+              description = "device, reader, monitor or admin.")
+          String role,
+      @Option(
+              names = "--devices",
+              split = ",",
+              paramLabel = "PATTERN",
+              description = "The devices that it may write, with * and ?.")
+          @Nullable List<String> devices,
+      @Option(
+              names = "--out",
+              required = true,
+              paramLabel = "DIR",
+              description = "A new folder for it.")
+          Path out,
+      @Mixin Life life,
+      @Mixin FolderOption folder,
+      @Mixin Output output)
+      throws IOException {
+    ClusterFolder cluster = ClusterFolder.read(folder.path());
+    Grant grant = new Grant(name, Role.parse(role), Objects.requireNonNullElse(devices, List.of()));
+    require(grant.role() != Role.NODE, "a node gets its credential when it joins the cluster");
+    require(!ClusterFolder.existsAt(out), "%s already holds a credential", out);
+    require(
+        cluster.authority().issued().stream()
+            .map(Authority.Issued::grant)
+            .noneMatch(other -> other.name().equals(name) && !other.equals(grant)),
+        "the name '%s' is taken by a credential with other rights",
+        name);
+    cluster.share(out, cluster.authority().issue(grant, null, life.duration()));
+    output.print(
+        Map.of("folder", out.toString()),
+        () -> List.of("Wrote " + out + ". Its holder passes it as --cluster."));
+    return Output.DONE;
+  }
+
+  @Command(
+      name = "rotate",
+      description = "Replaces a credential's file with a new one, and revokes the old.")
+  int rotate(
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(
+              names = "--out",
+              paramLabel = "DIR",
+              description = "The holder's folder (default: the cluster's own).")
+          @Nullable Path out,
+      @Mixin Life life,
+      @Mixin FolderOption folder,
+      @Mixin Output output)
+      throws IOException, InterruptedException {
+    ClusterFolder cluster = ClusterFolder.read(folder.path());
+    ClusterFolder holder = out == null ? cluster : ClusterFolder.read(out);
+    boolean isNode = cluster.names().contains(name);
+    Path file = (isNode ? holder.asNode(name) : holder).credential();
+    X509Certificate old = Credential.readCertificate(file);
+    Grant grant =
+        Grant.of(old, cluster.id())
+            .filter(held -> held.name().equals(name))
+            .orElseThrow(
+                () ->
+                    new BadInputException(
+                        file
+                            + " is not the credential '"
+                            + name
+                            + "': name its folder with --out"));
+    require(
+        !revoke(cluster, List.of()).serials().contains(Credential.serial(old)),
+        "'%s' has been revoked: issue a new credential",
+        name);
+    cluster
+        .authority()
+        .issue(grant, isNode ? cluster.node(name).host() : null, life.duration())
+        .write(file);
+    revoke(cluster, List.of(Credential.serial(old)));
+    output.print(
+        Map.of("file", file.toString()),
+        () -> List.of("Wrote " + file + ", and revoked what it held."));
+    return Output.DONE;
+  }
+
+  @Command(
+      name = "revoke",
+      description = "Revokes every credential of this name, and closes their connections.")
+  int revoke(
+      @Parameters(paramLabel = "NAME") String name,
+      @Mixin FolderOption folder,
+      @Mixin Output output)
+      throws IOException, InterruptedException {
+    ClusterFolder cluster = ClusterFolder.read(folder.path());
+    List<String> serials = cluster.authority().serialsOf(name);
+    require(!serials.isEmpty(), "no credential is named '%s'", name);
+    require(
+        !serials.contains(Credential.serial(Credential.readCertificate(cluster.credential()))),
+        "that would lock this folder out: rotate '%s' instead",
+        name);
+    revoke(cluster, serials);
+    output.print(Map.of("revoked", serials), () -> List.of("Revoked " + name + "."));
+    return Output.DONE;
+  }
+
+  @Command(name = "list", description = "Lists the credentials that have not been revoked.")
+  int list(@Mixin FolderOption folder, @Mixin Output output)
+      throws IOException, InterruptedException {
+    ClusterFolder cluster = ClusterFolder.read(folder.path());
+    Set<String> revoked = revoke(cluster, List.of()).serials();
+    List<Authority.Issued> live =
+        cluster.authority().issued().stream()
+            .filter(each -> !revoked.contains(each.serial()))
+            .toList();
+    output.print(
+        Map.of("credentials", live),
+        () ->
+            live.stream()
+                .map(
+                    each ->
+                        each.grant().name()
+                            + "  "
+                            + each.grant().role().word()
+                            + "  until "
+                            + each.expires()
+                            + "  "
+                            + String.join(",", each.grant().devices()))
+                .toList());
+    return Output.DONE;
+  }
+
+  /** Returns all the revocations so far. */
+  static Revoked revoke(ClusterFolder cluster, List<String> serials)
+      throws IOException, InterruptedException {
+    byte[] request = Json.write(new Revoked(new TreeSet<>(serials))).getBytes(UTF_8);
+    return Json.readReply(
+        ClusterApi.await(ClusterApi.to(cluster).post("revocations", request)), Revoked.class);
+  }
+
+  static final class Life {
+    @Option(
+        names = "--days",
+        paramLabel = "N",
+        description = "How long it is valid (default: 730).")
+    long days = Authority.DEFAULT_LIFE.toDays();
+
+    Duration duration() {
+      require(days >= 1 && days <= 7300, "--days is 1 to 7300");
+      return Duration.ofDays(days);
+    }
+  }
+}

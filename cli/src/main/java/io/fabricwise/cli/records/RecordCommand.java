@@ -1,0 +1,121 @@
+package io.fabricwise.cli.records;
+
+import com.google.common.primitives.Bytes;
+import io.fabricwise.cli.common.Output;
+import io.fabricwise.cli.common.ProgressNotes;
+import io.fabricwise.cli.common.Target;
+import io.fabricwise.client.ClusterApi;
+import io.fabricwise.model.api.Recorded;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "record",
+    description = "Records JSON Lines. Recording the same lines again is harmless.",
+    footer = "%nExample: fabricwise record history.jsonl")
+public final class RecordCommand implements Callable<Integer> {
+  private static final int CHUNK_BYTES = 4 << 20;
+
+  @Parameters(paramLabel = "FILE", description = "The file, or - for standard input.")
+  String file = "";
+
+  @Mixin Target target = new Target();
+  @Mixin Output output = new Output();
+
+  private final ProgressNotes progress = new ProgressNotes();
+  private long linesSent;
+  private long acknowledged;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    return target.talk(this::record);
+  }
+
+  private int record(ClusterApi api) throws IOException, InterruptedException {
+    Recorded.Refusal refusal;
+    try (InputStream in = file.equals("-") ? System.in : Files.newInputStream(Path.of(file))) {
+      refusal = sendAll(in, api);
+    }
+    output.print(
+        new Recorded(acknowledged, refusal),
+        () -> List.of("Acknowledged " + acknowledged + " lines."));
+    if (refusal == null) {
+      return Output.DONE;
+    }
+    Output.note(
+        "fabricwise: "
+            + (file.equals("-") ? "standard input" : file)
+            + ", line "
+            + refusal.line()
+            + ": "
+            + refusal.reason());
+    Output.note(
+        (acknowledged == 0
+                ? "Nothing was acknowledged. "
+                : "Every line before line "
+                    + refusal.line()
+                    + " was saved ("
+                    + acknowledged
+                    + " acknowledged in all). ")
+            + (refusal.bad() ? "Correct it and record" : "Record")
+            + " the file again; lines that are already saved do no harm.");
+    return refusal.bad() ? Output.BAD_INPUT : Output.FAILED;
+  }
+
+  /**
+   * Sends whole lines as soon as the input pauses, so that a pipe which stays open is recorded too.
+   */
+  private Recorded.@Nullable Refusal sendAll(InputStream in, ClusterApi api)
+      throws IOException, InterruptedException {
+    byte[] buffer = new byte[CHUNK_BYTES];
+    int held = 0;
+    for (int read = 0; read >= 0; ) {
+      read = in.read(buffer, held, buffer.length - held);
+      held += Math.max(read, 0);
+      if (read >= 0 && held < buffer.length && file.equals("-") && in.available() > 0) {
+        continue;
+      }
+      int whole = read < 0 ? held : Bytes.lastIndexOf(Arrays.copyOf(buffer, held), (byte) '\n') + 1;
+      if (whole == 0 && held == buffer.length) {
+        return new Recorded.Refusal(
+            linesSent + 1, "a line may take " + CHUNK_BYTES + " bytes", true);
+      }
+      Recorded.Refusal refusal = whole == 0 ? null : send(Arrays.copyOf(buffer, whole), api);
+      if (refusal != null) {
+        return refusal;
+      }
+      held -= whole;
+      System.arraycopy(buffer, whole, buffer, 0, held);
+    }
+    return null;
+  }
+
+  private Recorded.@Nullable Refusal send(byte[] lines, ClusterApi api)
+      throws InterruptedException {
+    Recorded recorded;
+    try {
+      recorded = ClusterApi.await(api.record(lines));
+    } catch (IOException e) {
+      return new Recorded.Refusal(linesSent + 1, String.valueOf(e.getMessage()), false);
+    }
+    acknowledged += recorded.acknowledged();
+    progress.note(() -> "Acknowledged " + acknowledged + " lines so far");
+    Recorded.Refusal refusal = recorded.refusal();
+    if (refusal != null) {
+      return new Recorded.Refusal(linesSent + refusal.line(), refusal.reason(), refusal.bad());
+    }
+    for (byte each : lines) {
+      linesSent += each == '\n' ? 1 : 0;
+    }
+    return null;
+  }
+}

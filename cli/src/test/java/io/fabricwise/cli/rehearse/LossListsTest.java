@@ -1,0 +1,69 @@
+package io.fabricwise.cli.rehearse;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.model.answer.LossList;
+import io.fabricwise.simulator.generator.Judge.Grade;
+import io.fabricwise.simulator.generator.Kind;
+import io.fabricwise.simulator.generator.Survey;
+import java.util.EnumSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A quick share of {@code fabricwise sim generate --lists}. */
+class LossListsTest {
+  @Test
+  void theListsHoldExactlyThePairsOfTheTruth() {
+    Set<Kind> kinds =
+        EnumSet.of(
+            Kind.PINNED_ROUTE,
+            Kind.OMITS_ROUTE,
+            Kind.OLD_CAUSE,
+            Kind.FLAPPING,
+            Kind.SILENT_LOSS,
+            Kind.HEALTHY);
+
+    assertThat(Survey.ofLists(0, kinds.size(), kinds, GenerateCommand::list).misses()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "{1}")
+  @CsvSource({
+    "41000038, a bug matters only between two failures 91 ms apart",
+    "61000211, a shutdown matters only for the millisecond before its link fails",
+    "51000073, a shutdown comes 2 ms before routing would have done the same",
+    "51000107, an undo uncovers a member that has just died and that a bug will keep"
+  })
+  void impactIsExactJustAfterAFailure(long seed, String story) {
+    assertThat(Survey.ofLists(seed, 1, EnumSet.allOf(Kind.class), GenerateCommand::list).misses())
+        .as(story)
+        .isEmpty();
+  }
+
+  @Test
+  void aListThatLacksAPairIsWrong() {
+    Survey survey =
+        Survey.ofLists(
+            0,
+            1,
+            EnumSet.of(Kind.DISCARD),
+            (history, question, changes) ->
+                GenerateCommand.list(history, question, changes).stream()
+                    .map(LossListsTest::withoutItsWorstPair)
+                    .toList());
+
+    assertThat(survey.total()).containsEntry(Grade.WRONG, 1);
+    assertThat(survey.misses().getFirst().reason())
+        .contains("losses lacks", "impact of [c1] lacks");
+  }
+
+  private static LossList withoutItsWorstPair(LossList list) {
+    return new LossList(
+        list.missing(),
+        list.window(),
+        false,
+        list.idleIncluded(),
+        list.pairs().stream().skip(1).toList());
+  }
+}

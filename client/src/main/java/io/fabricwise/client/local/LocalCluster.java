@@ -1,0 +1,197 @@
+package io.fabricwise.client.local;
+
+import io.fabricwise.client.Channels;
+import io.fabricwise.client.ClusterFolder;
+import io.fabricwise.client.access.PrivateFiles;
+import io.fabricwise.model.ClusterMap;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+
+/**
+ * A cluster whose nodes are processes on this machine. They outlive the process that starts them.
+ */
+public final class LocalCluster {
+  public static final String HOST = "127.0.0.1";
+
+  private static final String NODE_MAIN = "io.fabricwise.recorder.node.NodeMain";
+  private static final Duration START_LIMIT = Duration.ofMinutes(5);
+  private static final Duration STOP_LIMIT = Duration.ofSeconds(30);
+
+  private final ClusterFolder folder;
+  private final List<String> jvmOptions;
+
+  public record Running(String name, long pid, URI url, String dataDir) {}
+
+  /** Options are for the nodes' JVMs, such as a heap size. */
+  public LocalCluster(ClusterFolder folder, List<String> jvmOptions) {
+    this.folder = folder;
+    this.jvmOptions = List.copyOf(jvmOptions);
+  }
+
+  /** Writes a new cluster's folder, with free loopback ports. Starts nothing. */
+  public static ClusterFolder create(Path path, int count) throws IOException {
+    return ClusterFolder.create(
+        path, ClusterMap.first(members(count), ClusterMap.DEFAULT_REPLACE_AFTER_SECONDS), null);
+  }
+
+  /** Nodes on free loopback ports. */
+  public static List<ClusterMap.Member> members(int count) {
+    List<ClusterMap.Member> nodes = new ArrayList<>();
+    while (nodes.size() < count) {
+      nodes.add(another("recorder-" + nodes.size(), nodes));
+    }
+    return nodes;
+  }
+
+  /** A node on a loopback port that is free, and that none of the others has. */
+  public static ClusterMap.Member another(String name, List<ClusterMap.Member> others) {
+    while (true) {
+      // Below the range that outgoing connections draw from, so that a stopped node's port stays
+      // free.
+      int port = ThreadLocalRandom.current().nextInt(10_000, 32_000);
+      if (others.stream().noneMatch(node -> node.port() == port) && isFree(port)) {
+        return new ClusterMap.Member(name, HOST, port);
+      }
+    }
+  }
+
+  private static boolean isFree(int port) {
+    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return socket.isBound();
+    } catch (IOException inUse) {
+      return false;
+    }
+  }
+
+  public ClusterFolder folder() {
+    return folder;
+  }
+
+  /** Starts whichever nodes are not running, and returns when all serve. */
+  public List<Running> up() throws IOException, InterruptedException {
+    for (String name : folder.names()) {
+      start(name);
+    }
+    List<Running> running = new ArrayList<>();
+    for (String name : folder.names()) {
+      running.add(awaitServing(name));
+    }
+    return running;
+  }
+
+  /** Starts a node unless it is running, and does not wait for it. */
+  public void start(String name) throws IOException {
+    if (process(name).isPresent()) {
+      return;
+    }
+    PrivateFiles.createFolders(folder.dataDir(name));
+    List<String> arguments = new ArrayList<>(jvmOptions);
+    arguments.addAll(List.of(NODE_MAIN, folder.path().toString(), name));
+    ChildJvm.start(arguments, folder.logFile(name), pidFile(name));
+  }
+
+  public Running awaitServing(String name) throws IOException, InterruptedException {
+    URI url = folder.node(name).url();
+    HttpClient http = Channels.http(folder);
+    HttpRequest ready =
+        HttpRequest.newBuilder(url.resolve("/ready")).timeout(Duration.ofSeconds(2)).build();
+    long deadline = System.nanoTime() + START_LIMIT.toNanos();
+    while (System.nanoTime() < deadline) {
+      Optional<ProcessHandle> process = process(name);
+      if (process.isEmpty()) {
+        throw new IOException(
+            name
+                + " stopped while starting: "
+                + lastComplaint(name)
+                + " (see "
+                + folder.logFile(name)
+                + ")");
+      }
+      if (answers(http, ready)) {
+        return new Running(name, process.get().pid(), url, folder.dataDir(name).toString());
+      }
+      Thread.sleep(50);
+    }
+    throw new IOException(
+        name
+            + " is not serving after "
+            + START_LIMIT.toSeconds()
+            + " s: see "
+            + folder.logFile(name));
+  }
+
+  private String lastComplaint(String name) throws IOException {
+    try (Stream<String> log = Files.lines(folder.logFile(name))) {
+      return log.filter(
+              line -> !line.isBlank() && !line.stripLeading().matches("at .*|\\.\\.\\. .*"))
+          .reduce("", (earlier, later) -> later);
+    }
+  }
+
+  private static boolean answers(HttpClient http, HttpRequest request) throws InterruptedException {
+    try {
+      return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() == 200;
+    } catch (IOException notListeningYet) {
+      return false;
+    }
+  }
+
+  public Optional<ProcessHandle> process(String name) throws IOException {
+    return ChildJvm.find(pidFile(name));
+  }
+
+  /** Ends a node as a crash would, and waits until it is gone. */
+  public void kill(String name) throws IOException, InterruptedException {
+    ChildJvm.stop(List.of(pidFile(name)), Duration.ZERO);
+  }
+
+  /** Stops a node cleanly, if it runs on this machine. */
+  public void stop(String name) throws IOException, InterruptedException {
+    ChildJvm.stop(List.of(pidFile(name)), STOP_LIMIT);
+  }
+
+  public void pause(String name) throws IOException, InterruptedException {
+    signal(name, "STOP");
+  }
+
+  public void resume(String name) throws IOException, InterruptedException {
+    signal(name, "CONT");
+  }
+
+  private void signal(String name, String signal) throws IOException, InterruptedException {
+    ProcessHandle process =
+        process(name).orElseThrow(() -> new IOException(name + " is not running"));
+    if (new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid()).start().waitFor()
+        != 0) {
+      throw new IOException("could not send SIG" + signal + " to " + name);
+    }
+  }
+
+  /** Stops every node, and the simulated fabric if one was left running. Keeps the data. */
+  public void down() throws IOException, InterruptedException {
+    ChildJvm.stop(List.of(fabricPidFile()), STOP_LIMIT);
+    ChildJvm.stop(folder.names().stream().map(this::pidFile).toList(), STOP_LIMIT);
+  }
+
+  /** Where a fabric that records into this cluster notes its process, for {@link #down}. */
+  public Path fabricPidFile() {
+    return folder.path().resolve("fabric.pid");
+  }
+
+  private Path pidFile(String name) {
+    return folder.path().resolve(name).resolve("node.pid");
+  }
+}

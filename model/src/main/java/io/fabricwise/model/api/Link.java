@@ -1,6 +1,0 @@
-package io.fabricwise.model.api;
-
-import java.time.Instant;
-
-/** A link that signs a reader in to the page, once. */
-public record Link(String url, Instant expires) {}

@@ -1,0 +1,177 @@
+package io.fabricwise.recorder.streams.catchup;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.fabricwise.model.StreamId;
+import io.fabricwise.recorder.store.Mark;
+import io.fabricwise.recorder.store.StreamHash;
+import io.fabricwise.recorder.store.StreamLog;
+import io.fabricwise.recorder.store.StreamLog.Confirmed;
+import io.fabricwise.recorder.streams.replica.Acceptor;
+import io.fabricwise.recorder.streams.replica.Entries;
+import io.fabricwise.recorder.streams.replica.Fit;
+import io.fabricwise.recorder.streams.replica.Ranking;
+import io.fabricwise.recorder.streams.replica.Replica;
+import io.fabricwise.recorder.streams.replica.StreamEnd;
+import io.fabricwise.recorder.streams.replica.WireForms;
+import io.fabricwise.wire.Batch;
+import io.fabricwise.wire.peer.Copy;
+import io.fabricwise.wire.peer.Head;
+import io.fabricwise.wire.peer.Rank;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes in what a peer holds of a stream. What the peer has confirmed wins over anything
+ * unconfirmed here. What it has not confirmed is only offered, like any batch.
+ */
+public final class Adopter {
+  private static final Logger LOG = LoggerFactory.getLogger(Adopter.class);
+
+  private final Replica replica;
+  private final Acceptor acceptor;
+  private final Set<StreamId> split = new HashSet<>();
+
+  public Adopter(Replica replica) {
+    this.replica = replica;
+    // A peer's tail may have been acknowledged, so no limit turns it away.
+    this.acceptor = new Acceptor(replica, Long.MAX_VALUE);
+  }
+
+  /** Confirms what this replica holds already, if the peer has confirmed the same. */
+  void adopt(Head head) {
+    StreamLog log = replica.find(WireForms.id(head));
+    if (!StreamEnd.confirmed(log).covers(StreamEnd.confirmed(head))
+        && StreamEnd.written(log).length() >= head.getConfirmedLength()) {
+      adoptConfirmed(Copy.newBuilder().setHead(head).build());
+    }
+  }
+
+  /** What the peer still holds beyond this replica. */
+  enum Rest {
+    NOTHING,
+    MORE,
+    CONFLICTS
+  }
+
+  Rest adopt(Copy copy) {
+    long withdrawals = replica.withdrawals();
+    if (!StreamEnd.NONE.covers(StreamEnd.confirmed(copy.getHead()))) {
+      adoptConfirmed(copy);
+    }
+    boolean conflicts = copy.hasTail() && !offerTail(copy);
+    // The tail was cut to follow what this replica held, so after a withdrawal it must ask again.
+    if (withdrawals != replica.withdrawals()) {
+      return Rest.MORE;
+    }
+    return conflicts ? Rest.CONFLICTS : copy.getComplete() ? Rest.NOTHING : Rest.MORE;
+  }
+
+  private void adoptConfirmed(Copy copy) {
+    Head head = copy.getHead();
+    StreamId id = WireForms.id(head);
+    StreamLog log = replica.find(id);
+    if (log != null && log.began() != head.getBegan()) {
+      if (!log.confirmed().isNothing()) {
+        reportSplit(id);
+        return;
+      }
+      replica.discard(log);
+      log = null;
+    }
+    if (log == null) {
+      log = replica.create(id, head.getBegan());
+    }
+    if (copy.hasHashAfterExpired()
+        && log.canExpire()
+        && log.confirmed().length() < copy.getFirstSeq() - 1) {
+      replica.truncate(log, new Mark(log.confirmed().length(), 0));
+      log.skipTo(copy.getFirstSeq() - 1, copy.getHashAfterExpired());
+    }
+    adoptEntries(log, copy.getFirstSeq(), copy.getEntriesList());
+    long length = head.getConfirmedLength();
+    if (log.confirmed().length() <= length && length <= log.length()) {
+      if (log.hashAt(length) == head.getConfirmedHash()) {
+        replica.confirm(log, length, Mark.NONE);
+      } else if (log.confirmed().length() == length) {
+        reportSplit(id);
+        return;
+      }
+    }
+    adoptMark(log, new Mark(head.getConfirmedMarkSeq(), head.getConfirmedMarkTime()));
+    replica.yieldToConfirmed(requireNonNull(replica.device(id.device())));
+  }
+
+  private void adoptEntries(StreamLog log, long firstSeq, List<ByteString> entries) {
+    long next = log.confirmed().length() + 1;
+    long last = firstSeq + entries.size() - 1;
+    if (firstSeq > next || last < next) {
+      return;
+    }
+    long differs =
+        Acceptor.firstDifference(
+            log, next, entries.subList((int) (next - firstSeq), entries.size()));
+    if (differs != 0) {
+      LOG.info("{}: dropping unconfirmed entries from {} for confirmed ones", log.id(), differs);
+      ByteString winner = entries.get((int) (differs - firstSeq));
+      replica.truncate(log, Entries.markBefore(log.id().kind(), differs, winner));
+    }
+    if (last > log.length()) {
+      List<ByteString> fresh = entries.subList((int) (log.length() + 1 - firstSeq), entries.size());
+      if (Entries.coveredFrom(log.id().kind(), fresh.getFirst()) <= log.mark().time()) {
+        replica.lowerMark(
+            log, Entries.markBefore(log.id().kind(), log.length() + 1, fresh.getFirst()));
+      }
+      replica.append(log, fresh);
+    }
+    replica.confirm(log, last, Mark.NONE);
+  }
+
+  // A mark is believed only by a replica that holds its records.
+  private void adoptMark(StreamLog log, Mark mark) {
+    Confirmed confirmed = log.confirmed();
+    if (mark.seq() <= confirmed.length() && mark.time() > confirmed.mark().time()) {
+      if (Acceptor.latestMarkAt(log, confirmed.length()) < mark.time()) {
+        replica.truncate(log, new Mark(confirmed.length(), 0));
+      }
+      replica.raiseMark(log, mark);
+      replica.confirm(log, mark.seq(), mark);
+    }
+  }
+
+  private boolean offerTail(Copy copy) {
+    Batch tail = copy.getTail();
+    StreamLog log = replica.find(WireForms.id(tail));
+    // The tail of a losing writer must not be grafted onto the winner's prefix.
+    if (log != null && !continues(log, tail, copy.getHashBeforeTail())) {
+      return false;
+    }
+    // The hash has shown that all before the tail is the peer's too, so it takes the same rank.
+    boolean plain = log == null || Ranking.isPlain(log);
+    if (acceptor.offer(plain ? tail : tail.toBuilder().clearClaimed().build())
+        instanceof Fit.Held held) {
+      Ranking.promote(held.log(), tail.getClaimed() ? Rank.RANK_FIRM : copy.getRank(), held.mark());
+      return true;
+    }
+    return false;
+  }
+
+  private static boolean continues(StreamLog log, Batch tail, long hashBefore) {
+    long seq = tail.getFirstSeq() - 1;
+    long hash = hashBefore;
+    for (int i = 0; seq < log.confirmed().length() && i < tail.getEntriesCount(); i++, seq++) {
+      hash = StreamHash.next(hash, tail.getEntries(i));
+    }
+    return seq < log.confirmed().length() || (seq <= log.length() && log.hashAt(seq) == hash);
+  }
+
+  private void reportSplit(StreamId id) {
+    if (split.add(id)) {
+      LOG.error("{}: a peer has confirmed other entries than this node; keeping both", id);
+    }
+  }
+}

@@ -1,0 +1,306 @@
+package io.fabricwise.recorder.streams.catchup;
+
+import static io.fabricwise.model.Times.MILLISECOND;
+import static io.fabricwise.model.Times.SECOND;
+
+import io.fabricwise.model.ClusterMap;
+import io.fabricwise.model.StreamId;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.recorder.store.StreamLog;
+import io.fabricwise.recorder.store.StreamStore.Lane;
+import io.fabricwise.recorder.store.StreamStore.Room;
+import io.fabricwise.recorder.streams.Host;
+import io.fabricwise.recorder.streams.Network.Link;
+import io.fabricwise.recorder.streams.peers.Peers;
+import io.fabricwise.recorder.streams.replica.Replica;
+import io.fabricwise.recorder.streams.replica.StreamEnd;
+import io.fabricwise.recorder.streams.replica.WireForms;
+import io.fabricwise.wire.peer.Copies;
+import io.fabricwise.wire.peer.Copy;
+import io.fabricwise.wire.peer.Fetch;
+import io.fabricwise.wire.peer.PeerMessage;
+import io.fabricwise.wire.peer.Rank;
+import io.fabricwise.wire.peer.Wanted;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Copies from the peers what this replica lacks. Each peer has three queues of wanted streams (for
+ * questions, for state and for packets), and each queue has one bounded fetch out at a time.
+ */
+public final class Fetcher {
+  private static final int STREAMS_PER_FETCH = 256;
+
+  /** A hole may name any stream. Beyond this many, real ones are left for a survey to find. */
+  private static final int MAX_BACKLOG = 200_000;
+
+  private static final long TIMEOUT = SECOND;
+
+  /** How long a fetch keeps its streams from being asked of another peer as well. */
+  private static final long CLAIM = 100 * MILLISECOND;
+
+  private static final class Errands {
+    final String peer;
+    final Lane lane;
+    final boolean urgent;
+    final LinkedHashMap<StreamId, Goal> wanted = new LinkedHashMap<>();
+    final Set<StreamId> asked = new HashSet<>();
+
+    /** Owed since the fetch was sent, so its reply may be older than the debt. */
+    final Set<StreamId> owedSince = new HashSet<>();
+
+    /** How many to ask for. Far behind, a few fill a reply, and naming more is wasted work. */
+    int streams = STREAMS_PER_FETCH;
+
+    long fetchId;
+    long sentAt;
+    long notBefore = Long.MIN_VALUE;
+
+    Errands(String peer, Lane lane, boolean urgent) {
+      this.peer = peer;
+      this.lane = lane;
+      this.urgent = urgent;
+    }
+  }
+
+  private final Host host;
+  private final Replica replica;
+  private final Peers peers;
+  private final Standing standing;
+  private final Adopter adopter;
+  private final Arbiter arbiter;
+  private final Consumer<StreamId> onCopied;
+  private final List<Errands> queues = new ArrayList<>();
+  private final List<Pace> paces;
+  private long copiedBytes;
+
+  public Fetcher(
+      Host host,
+      Replica replica,
+      Peers peers,
+      Standing standing,
+      Adopter adopter,
+      Arbiter arbiter,
+      Consumer<StreamId> onCopied) {
+    this.host = host;
+    this.replica = replica;
+    this.peers = peers;
+    this.standing = standing;
+    this.adopter = adopter;
+    this.arbiter = arbiter;
+    this.onCopied = onCopied;
+    paces = Stream.of(Lane.values()).map(lane -> new Pace(lane, host.now())).toList();
+  }
+
+  void want(String peer, StreamId id, Goal goal) {
+    want(queue(peer, Lane.of(id.kind()), false), id, goal);
+  }
+
+  /** For a debt that a survey has just found. */
+  void wantOwed(String peer, StreamId id, Goal goal) {
+    want(peer, id, goal);
+    for (Errands queue : queues) {
+      if (queue.peer.equals(peer) && queue.asked.contains(id)) {
+        queue.owedSince.add(id);
+      }
+    }
+  }
+
+  private void want(Errands queue, StreamId id, Goal goal) {
+    if (isSource(queue.peer, id)) {
+      queue.wanted.merge(id, goal, Goal::and);
+    }
+  }
+
+  private boolean isSource(String peer, StreamId id) {
+    ClusterMap.Shard shard = host.map().shardOf(id.device());
+    return shard.involves(host.name()) && shard.holders().contains(peer);
+  }
+
+  /** Gives up the fetches that are out, and whatever the new map leaves no reason to copy. */
+  public void followMap() {
+    queues.removeIf(queue -> !peers.isMember(queue.peer));
+    for (Errands queue : queues) {
+      queue.wanted.keySet().removeIf(id -> !isSource(queue.peer, id));
+      queue.asked.clear();
+      queue.fetchId = 0;
+      queue.notBefore = host.now();
+    }
+  }
+
+  /** For a question: ahead of any catching up, and not paced. */
+  void wantNow(String peer, StreamId id, Goal goal) {
+    want(queue(peer, Lane.STATE, true), id, goal);
+  }
+
+  public void fillHole(StreamId id, long length, String proposer) {
+    List<String> sources = host.peersOf(id.device());
+    if (!sources.isEmpty() && backlog() < MAX_BACKLOG) {
+      String source = sources.contains(proposer) ? proposer : peers.latestHeard(sources);
+      want(source, id, new Goal(new StreamEnd(length, 0), StreamEnd.NONE));
+    }
+  }
+
+  /** How many streams are waiting to be copied from live peers. */
+  public int backlog() {
+    int streams = 0;
+    for (Errands queue : queues) {
+      streams += peers.isUp(queue.peer) ? queue.wanted.size() : 0;
+    }
+    return streams;
+  }
+
+  public long copiedBytes() {
+    return copiedBytes;
+  }
+
+  /** Sends the fetches that are due. */
+  public void flush() {
+    for (Errands queue : queues) {
+      if (!queue.wanted.isEmpty()
+          && host.now() >= queue.notBefore
+          && peers.isUp(queue.peer)
+          && host.store().room(queue.lane).takes(Room.COPIES)) {
+        fetch(queue);
+      }
+    }
+  }
+
+  public void onCopies(String from, Copies copies) {
+    for (Errands queue : queues) {
+      if (queue.peer.equals(from)
+          && queue.fetchId == copies.getId()
+          && copies.getMapVersion() <= host.map().version()) {
+        standing.heardFrom(from, copies.getRun());
+        take(queue, copies);
+        return;
+      }
+    }
+  }
+
+  private void fetch(Errands queue) {
+    queue.asked.clear();
+    queue.owedSince.clear();
+    queue.fetchId = 0;
+    Fetch.Builder fetch = Fetch.newBuilder().setMaxBytes(pace(queue.lane).bytes);
+    Iterator<Map.Entry<StreamId, Goal>> wanted = queue.wanted.entrySet().iterator();
+    while (wanted.hasNext() && queue.asked.size() < queue.streams) {
+      Map.Entry<StreamId, Goal> next = wanted.next();
+      StreamId id = next.getKey();
+      StreamLog log = replica.find(id);
+      boolean met = next.getValue().isMetBy(log);
+      if (met) {
+        standing.review(id.device());
+      }
+      // A debt can ask for more than it did when it was found.
+      if (met && (queue.urgent || !standing.owes(queue.peer, id))) {
+        wanted.remove();
+      } else if (queue.urgent || !isClaimed(id)) {
+        queue.asked.add(id);
+        Wanted.Builder stream = Wanted.newBuilder().setRank(standing.rankOwed(queue.peer, id));
+        fetch.addStreams(
+            log == null
+                ? stream.setHead(WireForms.emptyHead(id))
+                : stream.setHead(WireForms.head(log)).setHash(log.hashAt(log.length())));
+      }
+    }
+    if (queue.asked.isEmpty()) {
+      queue.notBefore = host.now() + (queue.wanted.isEmpty() ? 0 : pace(queue.lane).interval());
+      return;
+    }
+    queue.fetchId = host.random().nextLong();
+    queue.sentAt = host.now();
+    queue.notBefore = queue.sentAt + TIMEOUT;
+    PeerMessage message = PeerMessage.newBuilder().setFetch(fetch.setId(queue.fetchId)).build();
+    host.network().send(queue.peer, Link.STATE, message);
+  }
+
+  private void take(Errands queue, Copies copies) {
+    boolean cutShort = copies.getCopiesCount() < queue.asked.size();
+    int enough = 2 * (cutShort ? copies.getCopiesCount() + 1 : queue.streams);
+    queue.streams = Math.min(enough, STREAMS_PER_FETCH);
+    queue.asked.clear();
+    queue.fetchId = 0;
+    copiedBytes += copies.getSerializedSize();
+    boolean packets = false;
+    for (Copy copy : copies.getCopiesList()) {
+      StreamId id = WireForms.id(copy.getHead());
+      packets |= id.kind() == StreamKind.PACKETS;
+      if (!host.store().room(Lane.of(id.kind())).takes(Room.COPIES)) {
+        continue;
+      }
+      take(queue, id, copy, copies.getRun());
+      onCopied.accept(id);
+    }
+    boolean full = copies.getSerializedSize() >= pace(queue.lane).bytes;
+    long resumeAt =
+        queue.urgent || (!full && queue.wanted.isEmpty()) ? 0 : pace(queue.lane).interval();
+    // The next fetch waits for this one's sync, so copying never outruns the disk.
+    host.afterSync(
+        packets ? Lane.PACKETS : Lane.STATE,
+        () -> {
+          if (queue.fetchId == 0) {
+            queue.notBefore = queue.sentAt + resumeAt;
+          }
+        });
+  }
+
+  private void take(Errands queue, StreamId id, Copy copy, long run) {
+    String peer = queue.peer;
+    boolean early =
+        copy.hasTail()
+            && (!standing.mayTakeTail(peer, id)
+                || copy.getRank() != standing.rankOwed(peer, id)
+                || (copy.getRank() == Rank.RANK_LOCKED && !peers.isInRun(peer, run)));
+    Adopter.Rest rest = adopter.adopt(early ? copy.toBuilder().clearTail().build() : copy);
+    boolean disputed =
+        rest == Adopter.Rest.CONFLICTS && standing.mayHaveWon(peer, id, copy.getRank());
+    if (disputed) {
+      arbiter.onConflict(peer, id, copy.getRank());
+    }
+    if (early || disputed) {
+      queue.wanted.putLast(id, queue.wanted.getOrDefault(id, standing.goal(copy.getHead())));
+    } else if (rest != Adopter.Rest.MORE && !queue.owedSince.contains(id)) {
+      standing.copiedAll(peer, id, copy.getRank());
+      if (!standing.owes(peer, id)) {
+        queue.wanted.remove(id);
+      }
+    }
+  }
+
+  private boolean isClaimed(StreamId id) {
+    for (Errands queue : queues) {
+      if (queue.asked.contains(id)
+          && host.now() - queue.sentAt < CLAIM
+          && standing.mayTakeTail(queue.peer, id)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public Pace pace(Lane lane) {
+    return paces.get(lane.ordinal());
+  }
+
+  public void tick() {
+    paces.forEach(pace -> pace.tick(host.now()));
+  }
+
+  private Errands queue(String peer, Lane lane, boolean urgent) {
+    for (Errands queue : queues) {
+      if (queue.lane == lane && queue.urgent == urgent && queue.peer.equals(peer)) {
+        return queue;
+      }
+    }
+    queues.add(new Errands(peer, lane, urgent));
+    return queues.getLast();
+  }
+}

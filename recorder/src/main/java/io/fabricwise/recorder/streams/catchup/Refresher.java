@@ -1,0 +1,306 @@
+package io.fabricwise.recorder.streams.catchup;
+
+import static io.fabricwise.model.Times.MILLISECOND;
+import static java.util.Objects.requireNonNull;
+
+import io.fabricwise.model.ClusterMap;
+import io.fabricwise.model.StreamId;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.recorder.store.StreamStore.Lane;
+import io.fabricwise.recorder.store.StreamStore.Room;
+import io.fabricwise.recorder.streams.Host;
+import io.fabricwise.recorder.streams.Network.Link;
+import io.fabricwise.recorder.streams.peers.Peers;
+import io.fabricwise.recorder.streams.replica.Replica;
+import io.fabricwise.recorder.streams.replica.StreamEnd;
+import io.fabricwise.recorder.streams.replica.WireForms;
+import io.fabricwise.wire.peer.Head;
+import io.fabricwise.wire.peer.Heads;
+import io.fabricwise.wire.peer.PeerMessage;
+import io.fabricwise.wire.peer.Survey;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * Brings devices up to date for a question. Any acknowledged entry is on two replicas, so once this
+ * node has confirmed all that two caught-up replicas hold, or all three, it has them all.
+ */
+public final class Refresher {
+  /** Whatever is merely in flight arrives sooner than this. */
+  private static final long PATIENCE = 3 * MILLISECOND;
+
+  private static final long SURVEY_INTERVAL = 100 * MILLISECOND;
+
+  /** No question's read names more devices. A survey of them all, as by status, takes its turn. */
+  private static final int MOST_URGENT_DEVICES = 512;
+
+  /** Looking at a device takes about a microsecond, on the thread that all recording waits for. */
+  private static final long REST_FOR_A_DEVICE = 40;
+
+  /** Where one replica's streams of one device ended when it was asked. */
+  private record Report(Map<StreamId, StreamEnd> ends, boolean caughtUp) {}
+
+  private static final class Refresh {
+    final long id;
+    final Set<StreamKind> kinds;
+    final long deadline;
+    final Consumer<Set<String>> done;
+
+    /** For each device that is still open, the replicas' reports. */
+    final Map<String, Map<String, Report>> open = new TreeMap<>();
+
+    final Set<String> uncertain = new TreeSet<>();
+    long surveyedAt;
+    long lookAt = Long.MIN_VALUE;
+    long pursueAt;
+
+    Refresh(long id, Set<StreamKind> kinds, long now, long timeout, Consumer<Set<String>> done) {
+      this.id = id;
+      this.kinds = kinds;
+      this.pursueAt = now + PATIENCE;
+      this.deadline = now + timeout;
+      this.done = done;
+    }
+
+    boolean isUrgent() {
+      return open.size() <= MOST_URGENT_DEVICES;
+    }
+
+    long rest() {
+      return isUrgent() ? 0 : open.size() * REST_FOR_A_DEVICE;
+    }
+
+    Lane lane() {
+      return kinds.contains(StreamKind.PACKETS) ? Lane.PACKETS : Lane.STATE;
+    }
+  }
+
+  private final Host host;
+  private final Replica replica;
+  private final Peers peers;
+  private final Standing standing;
+  private final Adopter adopter;
+  private final Fetcher fetcher;
+  private final Stragglers stragglers;
+  private final Map<Long, Refresh> refreshes = new LinkedHashMap<>();
+
+  public Refresher(
+      Host host,
+      Replica replica,
+      Peers peers,
+      Standing standing,
+      Adopter adopter,
+      Fetcher fetcher,
+      Stragglers stragglers) {
+    this.host = host;
+    this.replica = replica;
+    this.peers = peers;
+    this.standing = standing;
+    this.adopter = adopter;
+    this.fetcher = fetcher;
+    this.stragglers = stragglers;
+  }
+
+  public void start(
+      Collection<String> devices, Set<StreamKind> kinds, long timeout, Consumer<Set<String>> done) {
+    Refresh refresh = new Refresh(host.random().nextLong(), kinds, host.now(), timeout, done);
+    for (String device : devices) {
+      if (host.replicasOf(device).contains(host.name())) {
+        refresh.open.put(device, new TreeMap<>());
+      } else {
+        refresh.uncertain.add(device);
+      }
+    }
+    refreshes.put(refresh.id, refresh);
+    survey(refresh);
+  }
+
+  public void onHeads(String from, Heads heads) {
+    Refresh refresh = refreshes.get(heads.getId());
+    if (refresh == null) {
+      return;
+    } else if (heads.getMapVersion() != host.map().version()) {
+      refresh.surveyedAt = Math.min(refresh.surveyedAt, host.now() - SURVEY_INTERVAL + PATIENCE);
+      return;
+    }
+    Map<String, Map<StreamId, StreamEnd>> ends = new HashMap<>();
+    for (Head head : heads.getHeadsList()) {
+      StreamId id = WireForms.id(head);
+      if (host.store().room(Lane.of(id.kind())).takes(Room.MARKS) && host.keeps(id.device())) {
+        adopter.adopt(head);
+      }
+      ends.computeIfAbsent(id.device(), _ -> new TreeMap<>()).put(id, StreamEnd.written(head));
+    }
+    Set<String> unsure = Set.copyOf(heads.getUnsureList());
+    for (String device : refresh.open.keySet()) {
+      if (host.replicasOf(device).contains(from)) {
+        Report report = new Report(ends.getOrDefault(device, Map.of()), !unsure.contains(device));
+        note(refresh, device, from, report);
+      }
+    }
+  }
+
+  /** What was reported under the old map says nothing of a shard that has changed. */
+  public void follow(ClusterMap before) {
+    for (Refresh refresh : refreshes.values()) {
+      for (String device : List.copyOf(refresh.open.keySet())) {
+        if (!host.replicasOf(device).contains(host.name())) {
+          refresh.open.remove(device);
+          refresh.uncertain.add(device);
+        } else if (!before.shardOf(device).equals(host.map().shardOf(device))) {
+          refresh.open.put(device, new TreeMap<>());
+        }
+      }
+      survey(refresh);
+    }
+  }
+
+  /** Ends the refreshes that are done. */
+  public void flush() {
+    if (refreshes.isEmpty()) {
+      return;
+    }
+    for (Refresh refresh : List.copyOf(refreshes.values())) {
+      if (host.now() >= Math.min(refresh.lookAt, refresh.deadline)) {
+        refresh.open.keySet().removeIf(device -> isSettled(refresh, device));
+        refresh.lookAt = host.now() + refresh.rest();
+      }
+      if (refresh.open.isEmpty() || host.now() >= refresh.deadline) {
+        refreshes.remove(refresh.id);
+        refresh.uncertain.addAll(refresh.open.keySet());
+        refresh.done.accept(refresh.uncertain);
+      }
+    }
+  }
+
+  public void tick() {
+    for (Refresh refresh : refreshes.values()) {
+      if (host.now() - refresh.surveyedAt >= SURVEY_INTERVAL + refresh.rest()) {
+        survey(refresh);
+      }
+      if (host.now() >= refresh.pursueAt) {
+        refresh.pursueAt = host.now() + refresh.rest();
+        for (Map<String, Report> reports : refresh.open.values()) {
+          reports.forEach(
+              (node, report) ->
+                  report.ends().forEach((id, end) -> pursue(node, id, end, refresh.isUrgent())));
+        }
+      }
+    }
+  }
+
+  private void survey(Refresh refresh) {
+    refresh.surveyedAt = host.now();
+    Map<String, Survey.Builder> surveys = new TreeMap<>();
+    for (String device : refresh.open.keySet()) {
+      Map<StreamId, StreamEnd> own = new TreeMap<>();
+      replica.logsOf(device).forEach(log -> own.put(log.id(), StreamEnd.written(log)));
+      note(
+          refresh,
+          device,
+          host.name(),
+          new Report(own, standing.hasCaughtUp(device, refresh.lane())));
+      for (String peer : host.peersOf(device)) {
+        surveys.computeIfAbsent(peer, _ -> Survey.newBuilder()).addDevices(device);
+      }
+    }
+    surveys.forEach(
+        (peer, survey) -> {
+          if (peers.isUp(peer)) {
+            survey
+                .setId(refresh.id)
+                .setRun(standing.run())
+                .setPackets(refresh.lane() == Lane.PACKETS);
+            host.network()
+                .send(peer, Link.STATE, PeerMessage.newBuilder().setSurvey(survey).build());
+          }
+        });
+  }
+
+  /**
+   * A later report only lowers the ends, where a losing suffix has been dropped: chasing a live
+   * stream would never end. But a replica's first report as caught up replaces what it said before.
+   */
+  private static void note(Refresh refresh, String device, String node, Report report) {
+    Map<String, Report> reports = requireNonNull(refresh.open.get(device));
+    Report earlier = reports.get(node);
+    if (earlier != null && earlier.caughtUp() && !report.caughtUp()) {
+      return;
+    }
+    boolean lower = earlier != null && earlier.caughtUp() == report.caughtUp();
+    Map<StreamId, StreamEnd> ends = new TreeMap<>();
+    report
+        .ends()
+        .forEach(
+            (id, end) -> {
+              if (refresh.kinds.contains(id.kind())) {
+                ends.put(
+                    id,
+                    earlier != null && lower
+                        ? end.min(earlier.ends().getOrDefault(id, StreamEnd.NONE))
+                        : end);
+              }
+            });
+    reports.put(node, new Report(ends, report.caughtUp()));
+  }
+
+  private void pursue(String node, StreamId id, StreamEnd end, boolean urgent) {
+    if (StreamEnd.confirmed(replica.find(id)).covers(end)) {
+      return;
+    }
+    Goal goal = Goal.confirmedThrough(end);
+    List<String> sources = node.equals(host.name()) ? host.peersOf(id.device()) : List.of(node);
+    if (urgent) {
+      stragglers.hurry(id);
+      sources.forEach(peer -> fetcher.wantNow(peer, id, goal));
+    } else {
+      sources.forEach(peer -> fetcher.want(peer, id, goal));
+    }
+  }
+
+  /** True once the device is certain, or cannot become so with the nodes that are up. */
+  private boolean isSettled(Refresh refresh, String device) {
+    Map<String, Report> reports = requireNonNull(refresh.open.get(device));
+    ClusterMap.Shard shard = host.map().shardOf(device);
+    List<String> replicas = shard.nodes();
+    int reached = 0;
+    int witnesses = 0;
+    int live = 0;
+    boolean waiting = false;
+    for (String node : replicas) {
+      Report report = reports.get(node);
+      live += peers.isUp(node) ? 1 : 0;
+      if (report != null && isReached(report)) {
+        reached++;
+        witnesses += report.caughtUp() ? 1 : 0;
+      } else {
+        waiting |= peers.isUp(node);
+      }
+    }
+    // During a handover, a record may be on a fourth node.
+    boolean heardAll = reached == shard.holders().size();
+    if (heardAll || witnesses > replicas.size() - shard.quorum()) {
+      return true;
+    } else if (waiting && live >= shard.quorum()) {
+      return false;
+    }
+    refresh.uncertain.add(device);
+    return true;
+  }
+
+  private boolean isReached(Report report) {
+    for (Map.Entry<StreamId, StreamEnd> end : report.ends().entrySet()) {
+      if (!StreamEnd.confirmed(replica.find(end.getKey())).covers(end.getValue())) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,373 @@
+package io.fabricwise.recorder.streams.catchup;
+
+import static io.fabricwise.model.Times.SECOND;
+
+import io.fabricwise.model.ClusterMap;
+import io.fabricwise.model.ClusterMap.Move;
+import io.fabricwise.model.ClusterMap.Shard;
+import io.fabricwise.model.StreamId;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.recorder.store.StreamStore.Lane;
+import io.fabricwise.recorder.streams.Host;
+import io.fabricwise.recorder.streams.catchup.Ledger.Debt;
+import io.fabricwise.recorder.streams.catchup.Ledger.Role;
+import io.fabricwise.recorder.streams.peers.DiskWitness;
+import io.fabricwise.recorder.streams.peers.Peers;
+import io.fabricwise.recorder.streams.replica.Ranking;
+import io.fabricwise.recorder.streams.replica.Replica;
+import io.fabricwise.recorder.streams.replica.StreamEnd;
+import io.fabricwise.recorder.streams.rounds.Coordinator;
+import io.fabricwise.wire.peer.Head;
+import io.fabricwise.wire.peer.Rank;
+import io.fabricwise.wire.peer.Trust;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * What this node may vouch for, shard by shard. Its disk may be empty or old, or the shard new to
+ * it, so it first surveys the shard's other holders, and owes whatever they hold beyond it.
+ *
+ * <p>It has <em>caught up</em> on a device once its {@link Ledger} says that it has paid enough.
+ * Only then does its lack of a record count as evidence. It <em>votes</em> from then on, or sooner
+ * if the peer that it still waits for is down and another vouches for its disk.
+ */
+public final class Standing {
+
+  /** How long the peers have to appear, before one that has not is taken to be down. */
+  private static final long START_GRACE = SECOND;
+
+  /**
+   * Of two suffixes that differ, which is likelier to have been acknowledged: the one that went on.
+   */
+  private static final Comparator<Head> PROGRESS =
+      Comparator.comparingLong(Head::getConfirmedLength)
+          .thenComparingLong(Head::getLength)
+          .thenComparingLong(head -> head.getMarkTime() - head.getBegan());
+
+  private final Host host;
+  private final Replica replica;
+  private final Peers peers;
+  private final DiskWitness witness;
+  private final long startedAt;
+  private final long run;
+
+  /** The shards that this node has still to catch up on, and those that it has. */
+  private final Map<Integer, Ledger> open = new TreeMap<>();
+
+  private final BitSet done = new BitSet();
+  private final Map<String, Long> peerRuns = new HashMap<>();
+  private long epoch;
+
+  public Standing(Host host, Replica replica, Peers peers, DiskWitness witness) {
+    this.host = host;
+    this.replica = replica;
+    this.peers = peers;
+    this.witness = witness;
+    startedAt = host.now();
+    run = host.random().nextLong(1, 1L << 53);
+    startOver();
+  }
+
+  /** Tells this run of the process from every other. */
+  public long run() {
+    return run;
+  }
+
+  /** The disk has turned out to be empty or old: surveys so far do not count. */
+  public void startOver() {
+    epoch++;
+    if (witness.wasRolledBack()) {
+      replica.logs().forEach(Ranking::unlock);
+    }
+    for (int number = 0; number < host.map().shards().size(); number++) {
+      reopen(number);
+    }
+    tick();
+  }
+
+  /** The host's map has replaced this one. */
+  public void follow(ClusterMap before) {
+    epoch++;
+    for (int number = 0; number < before.shards().size(); number++) {
+      Shard was = before.shards().get(number);
+      Shard is = host.map().shards().get(number);
+      if (!was.equals(is) && !(done.get(number) && staysCaughtUp(was, is))) {
+        reopen(number);
+      }
+    }
+    peerRuns.keySet().retainAll(host.map().names());
+  }
+
+  private boolean staysCaughtUp(Shard was, Shard is) {
+    Role role = Role.of(host.name(), is);
+    return was.holders().contains(host.name()) && (role == Role.STAYING || role == Role.LEAVING);
+  }
+
+  private void reopen(int number) {
+    done.clear(number);
+    open.remove(number);
+    Ledger ledger = new Ledger(host.name(), host.map().shards().get(number));
+    if (ledger.role != Role.NONE && ledger.role != Role.LEAVING) {
+      open.put(number, ledger);
+    }
+  }
+
+  /** Closes the ledgers that are paid. */
+  public void tick() {
+    open.entrySet()
+        .removeIf(
+            entry -> {
+              done.set(entry.getKey(), isEnough(entry.getValue(), entry.getValue()::isSquare));
+              return done.get(entry.getKey());
+            });
+  }
+
+  /** Rises when a survey that is under way must not count. */
+  public long epoch() {
+    return epoch;
+  }
+
+  /**
+   * A vote from before the disk was lost may yet be counted, so wait until all such have lapsed.
+   */
+  boolean maySurvey() {
+    return !witness.isRolledBack() || host.now() - startedAt >= Coordinator.TIMEOUT;
+  }
+
+  /** Some of the shards on which the peer has yet to be surveyed. */
+  List<Integer> unsurveyed(String peer, int limit) {
+    return open.entrySet().stream()
+        .filter(each -> each.getValue().wouldGain(peer, Trust.TRUST_NONE))
+        .limit(limit)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** A peer that has restarted may have lost what it showed, and then say that it gave all. */
+  void heardFrom(String peer, long peerRun) {
+    if (!Objects.equals(peerRuns.put(peer, peerRun), peerRun)) {
+      open.values().forEach(ledger -> ledger.forget(peer));
+    }
+  }
+
+  /** Returns whether the survey counts. If so, the caller goes on to say what is owed. */
+  boolean surveyed(String peer, int shard, Trust trust) {
+    Ledger ledger = open.get(shard);
+    if (ledger == null || !ledger.wouldGain(peer, trust)) {
+      return false;
+    }
+    ledger.surveyed(peer, trust);
+    return true;
+  }
+
+  void owe(String peer, Head head) {
+    Objects.requireNonNull(open.get(numberOf(head.getDevice()))).owe(peer, head);
+  }
+
+  /** How far a head must be copied: a node without a say takes nothing that is unconfirmed. */
+  Goal goal(Head head) {
+    int number = numberOf(head.getDevice());
+    if (isCopying(number)) {
+      return Goal.confirmedThrough(StreamEnd.confirmed(head));
+    }
+    // Holding as much is not holding the same: only a confirmation or a copy shows that.
+    return head.hasRanks() || lacksVotes(number)
+        ? Goal.confirmedThrough(StreamEnd.written(head))
+        : Goal.of(head);
+  }
+
+  /** Whether a vote that this node lacks may have acknowledged what the peer holds at this rank. */
+  boolean mayHaveWon(String peer, StreamId id, Rank rank) {
+    Ledger ledger = open.get(numberOf(id.device()));
+    return rank != Rank.RANK_TENTATIVE
+        && ledger != null
+        && lacksVotes(numberOf(id.device()))
+        && !(witness.isVouchedFor() && ledger.hasInherited(id.device(), host.map()))
+        && owes(peer, id);
+  }
+
+  /** Whether its locks still rule out their rivals: it has been there for every vote since. */
+  boolean vouchesForLocks(int number) {
+    return witness.isVouchedFor() && host.map().shards().get(number).nodes().contains(host.name());
+  }
+
+  private boolean lacksVotes(int number) {
+    Ledger ledger = open.get(number);
+    return ledger != null && (ledger.inheritsLostVotes(host.map()) || !witness.isVouchedFor());
+  }
+
+  boolean owes(String peer, StreamId id) {
+    return debtsOf(id.device()).stream().anyMatch(debt -> debt.isFor(peer, id));
+  }
+
+  /** How much of the peer's stream to ask for next. */
+  Rank rankOwed(String peer, StreamId id) {
+    return debtsOf(id.device()).stream()
+        .filter(debt -> debt.isFor(peer, id))
+        .map(Debt::rank)
+        .max(Comparator.naturalOrder())
+        .orElse(Rank.RANK_TENTATIVE);
+  }
+
+  private List<Debt> debtsOf(String device) {
+    Ledger ledger = open.get(numberOf(device));
+    return ledger == null ? List.of() : ledger.debtsOf(device);
+  }
+
+  /** All that the peer holds at this rank has been copied, or conflicts with what is here. */
+  void copiedAll(String peer, StreamId id, Rank rank) {
+    drop(id.device(), debt -> debt.isFor(peer, id) && debt.rank() == rank);
+    review(id.device());
+  }
+
+  /** Forgets the device's debts that have been met, from whichever peer. */
+  void review(String device) {
+    drop(device, debt -> goal(debt.head()).isMetBy(replica.find(debt.id())));
+  }
+
+  /** On every shard of which this node is one of the nodes. */
+  public boolean hasCaughtUp() {
+    return open.values().stream().allMatch(ledger -> ledger.role == Role.COPYING);
+  }
+
+  /** Whether the disk, whatever it was at the start, now lacks nothing. */
+  public boolean isWhole() {
+    return hasCaughtUp() && maySurvey();
+  }
+
+  boolean hasCaughtUp(String device, Lane lane) {
+    int number = numberOf(device);
+    Ledger ledger = open.get(number);
+    return !isCopying(number)
+        && (ledger == null
+            ? done.get(number)
+            : isEnough(ledger, peer -> ledger.isSquare(peer, device, lane)));
+  }
+
+  /** For a shard of which this node is one of the nodes. */
+  public boolean mayVote(int shard, String device, Lane lane) {
+    Ledger ledger = open.isEmpty() ? null : open.get(shard);
+    return ledger == null
+        || isEnough(ledger, peer -> ledger.isSquare(peer, device, lane) || isExcused(ledger, peer));
+  }
+
+  /** What a peer may conclude from this node's lack of a record of the shard. */
+  Trust trust(int number) {
+    Shard shard = host.map().shards().get(number);
+    Role role = Role.of(host.name(), shard);
+    if (role == Role.COPYING || role == Role.NONE) {
+      return Trust.TRUST_NONE;
+    } else if (done.get(number)) {
+      return Trust.TRUST_CAUGHT_UP;
+    }
+    // A node that has handed a shard over never makes up for what its disk lost of it.
+    boolean lacking = role == Role.ARRIVING || (role == Role.LEAVING && witness.wasRolledBack());
+    return !lacking && isIntact(shard) ? Trust.TRUST_INTACT : Trust.TRUST_NONE;
+  }
+
+  // Any of them that remembered a later state of this disk would have said so. That goes for an
+  // empty disk too: one that they have never known to be written has cast no vote.
+  private boolean isIntact(Shard shard) {
+    return !witness.isRolledBack()
+        && shard.nodes().stream()
+            .allMatch(node -> peers.isUp(node) || Ledger.isLost(node, host.map()));
+  }
+
+  /** The shards moving here for which this node has copied all that the map's stage requires. */
+  public List<Integer> arrived() {
+    return done.stream()
+        .filter(
+            number -> {
+              Move move = host.map().shards().get(number).move();
+              return move != null && move.to().equals(host.name());
+            })
+        .boxed()
+        .toList();
+  }
+
+  /**
+   * Whether to take the unconfirmed part of a stream from this peer yet. The vote that this node
+   * lost, or takes over, may have decided between two writers, and the first suffix that it takes
+   * will win, so it takes the highest rank first.
+   */
+  boolean mayTakeTail(String peer, StreamId id) {
+    int number = numberOf(id.device());
+    Ledger ledger = open.get(number);
+    if (isCopying(number) || ledger == null) {
+      return !isCopying(number);
+    }
+    Move move = ledger.shard.move();
+    if (move != null && ledger.role == Role.ARRIVING && !Ledger.isLost(move.from(), host.map())) {
+      if (!ledger.isSquare(move.from(), id.device(), Lane.PACKETS)) {
+        return peer.equals(move.from());
+      }
+    } else if (!ledger.others.stream()
+        .allMatch(each -> ledger.hasSurveyed(each) || !isAwaited(ledger, each))) {
+      return false;
+    }
+    Rank rank = rankOwed(peer, id);
+    return ledger.debtsOf(id.device()).stream()
+        .filter(debt -> debt.id().equals(id) || goesFirst(debt, id, rank))
+        .filter(debt -> isAwaited(ledger, debt.peer()))
+        .filter(debt -> ledger.others.contains(debt.peer()) || peers.isUp(debt.peer()))
+        .max(Comparator.comparing(Debt::rank).thenComparing(Debt::head, PROGRESS))
+        .map(debt -> debt.isFor(peer, id))
+        .orElse(true);
+  }
+
+  private boolean isAwaited(Ledger ledger, String peer) {
+    return !isExcused(ledger, peer)
+        && !(witness.isVouchedFor() && ledger.arrivesWithout(peer, host.map()));
+  }
+
+  // One incarnation's mark can contradict another's beginning. But state never waits for packets.
+  private static boolean goesFirst(Debt debt, StreamId id, Rank rank) {
+    return debt.rank().compareTo(rank) > 0
+        && debt.id().incarnation() != id.incarnation()
+        && (debt.id().kind() != StreamKind.PACKETS || id.kind() == StreamKind.PACKETS);
+  }
+
+  /** Whether every peer that can be surveyed has been. */
+  public boolean hasMetPeers() {
+    boolean graceOver = host.now() - startedAt >= START_GRACE;
+    return open.values().stream()
+        .allMatch(
+            ledger ->
+                ledger.others.stream()
+                    .allMatch(
+                        peer -> ledger.hasSurveyed(peer) || (graceOver && !peers.isUp(peer))));
+  }
+
+  private boolean isEnough(Ledger ledger, Predicate<String> square) {
+    return ledger.isEnough(square, host.map(), run, () -> isIntact(ledger.shard));
+  }
+
+  // An intact disk holds every vote of its own, but none of the node whose place it takes.
+  private boolean isExcused(Ledger ledger, String peer) {
+    return ledger.role == Role.STAYING
+        && witness.isVouchedFor()
+        && !peers.isUp(peer)
+        && host.now() - startedAt >= START_GRACE;
+  }
+
+  private boolean isCopying(int number) {
+    return Role.of(host.name(), host.map().shards().get(number)) == Role.COPYING;
+  }
+
+  private int numberOf(String device) {
+    return host.map().numberOf(device);
+  }
+
+  private void drop(String device, Predicate<Debt> paid) {
+    Ledger ledger = open.get(numberOf(device));
+    if (ledger != null) {
+      ledger.drop(device, paid);
+    }
+  }
+}

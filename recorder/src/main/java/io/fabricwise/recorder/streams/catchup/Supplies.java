@@ -1,0 +1,159 @@
+package io.fabricwise.recorder.streams.catchup;
+
+import io.fabricwise.recorder.store.StreamLog;
+import io.fabricwise.recorder.store.StreamLog.Suffix;
+import io.fabricwise.recorder.store.StreamStore.Lane;
+import io.fabricwise.recorder.store.shelf.ShelfException;
+import io.fabricwise.recorder.streams.Host;
+import io.fabricwise.recorder.streams.Network.Link;
+import io.fabricwise.recorder.streams.replica.Ranking;
+import io.fabricwise.recorder.streams.replica.Replica;
+import io.fabricwise.recorder.streams.replica.StreamEnd;
+import io.fabricwise.recorder.streams.replica.WireForms;
+import io.fabricwise.wire.Batch;
+import io.fabricwise.wire.peer.Copies;
+import io.fabricwise.wire.peer.Copy;
+import io.fabricwise.wire.peer.Fetch;
+import io.fabricwise.wire.peer.Head;
+import io.fabricwise.wire.peer.Heads;
+import io.fabricwise.wire.peer.PeerMessage;
+import io.fabricwise.wire.peer.Rank;
+import io.fabricwise.wire.peer.Survey;
+import io.fabricwise.wire.peer.Wanted;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers the peers' surveys and fetches, whether or not this node has caught up itself. */
+public final class Supplies {
+  private static final Logger LOG = LoggerFactory.getLogger(Supplies.class);
+
+  /** The part of a copy that is taken on the loop, because it may change. */
+  private record Begun(Copy.Builder copy, @Nullable StreamLog log) {}
+
+  private final Host host;
+  private final Replica replica;
+  private final Standing standing;
+
+  public Supplies(Host host, Replica replica, Standing standing) {
+    this.host = host;
+    this.replica = replica;
+    this.standing = standing;
+  }
+
+  public void onSurvey(String from, Survey survey) {
+    Heads.Builder heads =
+        Heads.newBuilder()
+            .setId(survey.getId())
+            .setMapVersion(host.map().version())
+            .setRun(standing.run());
+    for (String device : survey.getDevicesList()) {
+      replica.logsOf(device).forEach(log -> heads.addHeads(WireForms.head(log)));
+      if (!standing.hasCaughtUp(device, survey.getPackets() ? Lane.PACKETS : Lane.STATE)) {
+        heads.addUnsure(device);
+      }
+    }
+    for (int shard : survey.getShardsList()) {
+      heads.addTrust(standing.trust(shard));
+      boolean locksHold = standing.vouchesForLocks(shard);
+      replica.logsOfShard(shard).forEach(log -> heads.addHeads(head(log, locksHold)));
+    }
+    // A question waits for a survey of devices, so that must not queue behind copies.
+    Link link = survey.getDevicesCount() > 0 ? Link.STATE : Link.REPAIR;
+    host.network().send(from, link, PeerMessage.newBuilder().setHeads(heads).build());
+  }
+
+  private static Head head(StreamLog log, boolean withLock) {
+    Head head = WireForms.head(log);
+    return withLock || !head.hasRanks()
+        ? head
+        : head.toBuilder().setRanks(head.getRanks().toBuilder().clearLocked()).build();
+  }
+
+  public void onFetch(String from, Fetch fetch) {
+    List<Begun> begun = new ArrayList<>();
+    int room = fetch.getMaxBytes();
+    for (int i = 0; i < fetch.getStreamsCount() && room > 0; i++) {
+      begun.add(begin(fetch.getStreams(i), room));
+      room -= begun.getLast().copy().getTail().getSerializedSize();
+    }
+    Runnable read =
+        () -> {
+          Copies.Builder copies = finish(fetch, begun);
+          host.loop().execute(() -> send(from, copies));
+        };
+    // The asker may count a lock as this node's vote.
+    if (fetch.getStreamsList().stream().anyMatch(each -> each.getRank() == Rank.RANK_LOCKED)) {
+      host.afterSyncOfBothLanes(() -> host.reader().execute(read));
+    } else {
+      host.reader().execute(read);
+    }
+  }
+
+  // The version is taken last, so that it is no older than any deletion that the reads met.
+  private void send(String to, Copies.Builder copies) {
+    copies.setMapVersion(host.map().version()).setRun(standing.run());
+    host.network().send(to, Link.REPAIR, PeerMessage.newBuilder().setCopies(copies).build());
+  }
+
+  private Begun begin(Wanted wanted, int room) {
+    Head theirs = wanted.getHead();
+    StreamLog log = replica.find(WireForms.id(theirs));
+    Copy.Builder copy = Copy.newBuilder().setRankValue(wanted.getRankValue());
+    if (log == null) {
+      return new Begun(
+          copy.setHead(WireForms.emptyHead(WireForms.id(theirs))).setComplete(true), null);
+    }
+    long confirmed = log.confirmed().length();
+    boolean holdsTheirs =
+        confirmed <= theirs.getLength()
+            && theirs.getLength() <= log.length()
+            && log.hashAt(theirs.getLength()) == wanted.getHash();
+    long have = holdsTheirs ? theirs.getLength() : theirs.getConfirmedLength();
+    Ranking.Reach end = Ranking.reach(log, wanted.getRank());
+    long beforeTail = Math.clamp(theirs.getLength(), confirmed, end.length());
+    Batch tail = WireForms.batchAfter(log, beforeTail, end, room);
+    if (!StreamEnd.confirmed(log).covers(end.extent())) {
+      copy.setTail(tail).setHashBeforeTail(log.hashAt(beforeTail));
+    }
+    return new Begun(
+        copy.setHead(WireForms.head(log))
+            .setFirstSeq(have + 1)
+            .setComplete(WireForms.lastSeq(tail) == end.length()),
+        log);
+  }
+
+  private static Copies.Builder finish(Fetch fetch, List<Begun> begun) {
+    Copies.Builder copies = Copies.newBuilder().setId(fetch.getId());
+    int room = fetch.getMaxBytes();
+    for (int i = 0; i < begun.size() && room > 0; i++) {
+      Copy.Builder copy = begun.get(i).copy();
+      StreamLog log = begun.get(i).log();
+      if (log != null && copy.getFirstSeq() <= copy.getHead().getConfirmedLength()) {
+        addConfirmed(copy, log, room);
+      }
+      copies.addCopies(copy);
+      room -= copies.getCopies(i).getSerializedSize();
+    }
+    return copies;
+  }
+
+  private static void addConfirmed(Copy.Builder copy, StreamLog log, int room) {
+    long last = copy.getHead().getConfirmedLength();
+    try {
+      Suffix suffix = log.read(copy.getFirstSeq(), last, room);
+      if (suffix.firstSeq() > copy.getFirstSeq()) {
+        copy.setFirstSeq(suffix.firstSeq()).setHashAfterExpired(suffix.hashBefore());
+      }
+      copy.addAllEntries(suffix.entries());
+    } catch (ShelfException e) {
+      // One damaged block must not keep the asker from the other streams, or the other peer.
+      LOG.error("{}: cannot read entry {} for a peer", log.id(), copy.getFirstSeq(), e);
+    }
+    if (copy.getFirstSeq() + copy.getEntriesCount() <= last) {
+      copy.clearTail().setComplete(false);
+    }
+  }
+}

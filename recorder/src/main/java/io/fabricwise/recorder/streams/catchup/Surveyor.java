@@ -1,0 +1,175 @@
+package io.fabricwise.recorder.streams.catchup;
+
+import static io.fabricwise.model.Times.MILLISECOND;
+import static io.fabricwise.model.Times.SECOND;
+
+import io.fabricwise.model.ClusterMap;
+import io.fabricwise.model.StreamId;
+import io.fabricwise.recorder.store.StreamStore.Lane;
+import io.fabricwise.recorder.store.StreamStore.Room;
+import io.fabricwise.recorder.streams.Host;
+import io.fabricwise.recorder.streams.Network.Link;
+import io.fabricwise.recorder.streams.peers.Peers;
+import io.fabricwise.recorder.streams.replica.Replica;
+import io.fabricwise.recorder.streams.replica.WireForms;
+import io.fabricwise.wire.peer.Head;
+import io.fabricwise.wire.peer.Heads;
+import io.fabricwise.wire.peer.PeerMessage;
+import io.fabricwise.wire.peer.Survey;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Compares this replica's streams with each peer's, a few shards at a time and for ever. The first
+ * pass runs at full speed and finds what the node owes; later ones find what it has missed.
+ */
+public final class Surveyor {
+  private static final int PAGES_PER_PASS = 16;
+
+  /** The node cannot vote until the first pass is over, and round trips are slow on cold code. */
+  private static final int SHARDS_PER_FIRST_PAGE = 64;
+
+  private static final long PAGE_INTERVAL = 150 * MILLISECOND;
+  private static final long INTERVAL_FOR_A_HEAD = MILLISECOND;
+  private static final long TIMEOUT = 500 * MILLISECOND;
+
+  /** A new map reaches every node within about this time. */
+  private static final long MAP_PATIENCE = 20 * MILLISECOND;
+
+  /** Most of what a peer is ahead by is already on its way here. */
+  private static final long GRACE = 100 * MILLISECOND;
+
+  private static final class Pass {
+    int nextShard;
+    long surveyId;
+    long notBefore = Long.MIN_VALUE;
+    long epoch;
+    List<Integer> shards = List.of();
+  }
+
+  private record Lag(String peer, StreamId id, Goal goal, long dueAt) {}
+
+  private final Host host;
+  private final Replica replica;
+  private final Peers peers;
+  private final Standing standing;
+  private final Adopter adopter;
+  private final Fetcher fetcher;
+  private final Map<String, Pass> passes = new LinkedHashMap<>();
+  private final ArrayDeque<Lag> lags = new ArrayDeque<>();
+
+  public Surveyor(
+      Host host,
+      Replica replica,
+      Peers peers,
+      Standing standing,
+      Adopter adopter,
+      Fetcher fetcher) {
+    this.host = host;
+    this.replica = replica;
+    this.peers = peers;
+    this.standing = standing;
+    this.adopter = adopter;
+    this.fetcher = fetcher;
+    followMap();
+  }
+
+  public void followMap() {
+    passes.keySet().retainAll(host.peers());
+    host.peers()
+        .forEach(peer -> passes.computeIfAbsent(peer, _ -> new Pass()).notBefore = host.now());
+  }
+
+  public void tick() {
+    passes.forEach(this::ask);
+    while (!lags.isEmpty() && lags.getFirst().dueAt() <= host.now()) {
+      Lag lag = lags.removeFirst();
+      if (!lag.goal().isMetBy(replica.find(lag.id()))) {
+        fetcher.want(lag.peer(), lag.id(), lag.goal());
+      }
+    }
+  }
+
+  public void onHeads(String from, Heads heads) {
+    Pass pass = passes.get(from);
+    if (pass == null || pass.surveyId != heads.getId() || pass.epoch != standing.epoch()) {
+      return;
+    }
+    pass.surveyId = 0;
+    if (heads.getMapVersion() != host.map().version()
+        || heads.getTrustCount() != pass.shards.size()) {
+      pass.notBefore = host.now() + MAP_PATIENCE;
+      return;
+    }
+    standing.heardFrom(from, heads.getRun());
+    Set<Integer> counted = new HashSet<>();
+    for (int i = 0; i < pass.shards.size(); i++) {
+      if (standing.surveyed(from, pass.shards.get(i), heads.getTrust(i))) {
+        counted.add(pass.shards.get(i));
+      }
+    }
+    for (Head head : heads.getHeadsList()) {
+      StreamId id = WireForms.id(head);
+      if (host.store().room(Lane.of(id.kind())).takes(Room.MARKS)) {
+        adopter.adopt(head);
+      }
+      Goal goal = standing.goal(head);
+      if (goal.isMetBy(replica.find(id))) {
+        continue;
+      }
+      if (counted.contains(host.map().numberOf(id.device()))) {
+        standing.owe(from, head);
+        fetcher.wantOwed(from, id, goal);
+      } else {
+        lags.add(new Lag(from, id, goal, host.now() + GRACE));
+      }
+    }
+    long rest = Math.clamp(heads.getHeadsCount() * INTERVAL_FOR_A_HEAD, PAGE_INTERVAL, SECOND);
+    pass.notBefore = host.now() + (standing.unsurveyed(from, 1).isEmpty() ? rest : 0);
+    ask(from, pass);
+  }
+
+  private void ask(String peer, Pass pass) {
+    if (host.now() < pass.notBefore || !peers.isUp(peer) || !standing.maySurvey()) {
+      return;
+    }
+    pass.notBefore = host.now() + TIMEOUT;
+    List<Integer> owed = standing.unsurveyed(peer, SHARDS_PER_FIRST_PAGE);
+    // A repeat keeps its id, or a peer that always took longer than the timeout would never count.
+    if (pass.surveyId == 0
+        || pass.epoch != standing.epoch()
+        || owed.isEmpty()
+        || !owed.equals(pass.shards)) {
+      pass.epoch = standing.epoch();
+      pass.surveyId = host.random().nextLong();
+      pass.shards = owed.isEmpty() ? nextPage(peer, pass) : owed;
+    }
+    if (!pass.shards.isEmpty()) {
+      Survey.Builder survey =
+          Survey.newBuilder().setId(pass.surveyId).setRun(standing.run()).addAllShards(pass.shards);
+      host.network().send(peer, Link.STATE, PeerMessage.newBuilder().setSurvey(survey).build());
+    }
+  }
+
+  /** The next of the shards that this node keeps and the peer holds. */
+  private List<Integer> nextPage(String peer, Pass pass) {
+    List<ClusterMap.Shard> shards = host.map().shards();
+    Predicate<ClusterMap.Shard> shared =
+        shard -> shard.involves(host.name()) && shard.holders().contains(peer);
+    long size = Math.ceilDiv(shards.stream().filter(shared).count(), PAGES_PER_PASS);
+    List<Integer> page = new ArrayList<>();
+    while (page.size() < size) {
+      if (shared.test(shards.get(pass.nextShard))) {
+        page.add(pass.nextShard);
+      }
+      pass.nextShard = (pass.nextShard + 1) % shards.size();
+    }
+    return page;
+  }
+}

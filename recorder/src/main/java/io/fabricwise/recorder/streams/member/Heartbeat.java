@@ -1,0 +1,150 @@
+package io.fabricwise.recorder.streams.member;
+
+import static io.fabricwise.model.Times.MILLISECOND;
+
+import io.fabricwise.recorder.cluster.Report;
+import io.fabricwise.recorder.streams.Host;
+import io.fabricwise.recorder.streams.Network.Link;
+import io.fabricwise.recorder.streams.catchup.Standing;
+import io.fabricwise.recorder.streams.peers.ClusterClock;
+import io.fabricwise.recorder.streams.peers.DiskWitness;
+import io.fabricwise.recorder.streams.peers.Peers;
+import io.fabricwise.recorder.streams.peers.Readiness;
+import io.fabricwise.recorder.streams.peers.Rota;
+import io.fabricwise.recorder.streams.replica.ShardLoads;
+import io.fabricwise.wire.peer.PeerMessage;
+import io.fabricwise.wire.peer.Ping;
+import io.fabricwise.wire.peer.Pong;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Pings the peers, and passes what comes back to the liveness, the clock and the disk's witness.
+ */
+final class Heartbeat {
+  private static final long INTERVAL = 100 * MILLISECOND;
+
+  private record Arrivals(long epoch, List<Integer> shards) {}
+
+  private final Host host;
+  private final Peers peers;
+  private final ClusterClock clock;
+  private final DiskWitness witness;
+  private final Standing standing;
+  private final Readiness readiness;
+  private final ShardLoads loads;
+  private final Rota rota;
+  private final long run;
+  private Ping told = Ping.getDefaultInstance();
+  private long nextAt = Long.MIN_VALUE;
+  private Arrivals synced = new Arrivals(0, List.of());
+  private boolean syncing;
+  private volatile Report.Keeper keeper = Report.Keeper.NONE;
+
+  Heartbeat(
+      Host host,
+      Peers peers,
+      ClusterClock clock,
+      DiskWitness witness,
+      Standing standing,
+      Readiness readiness,
+      ShardLoads loads) {
+    this.loads = loads;
+    this.host = host;
+    this.peers = peers;
+    this.clock = clock;
+    this.witness = witness;
+    this.standing = standing;
+    this.readiness = readiness;
+    rota = new Rota(host, peers);
+    run = standing.run();
+  }
+
+  /** Safe on any thread. */
+  void announce(Report.Keeper part) {
+    keeper = part;
+  }
+
+  void tick(boolean caughtUp) {
+    rota.followMap();
+    if (host.now() < nextAt) {
+      return;
+    }
+    nextAt = host.now() + INTERVAL;
+    witness.save(standing.isWhole());
+    syncArrivals();
+    Report.Keeper part = keeper;
+    Ping report =
+        Ping.newBuilder()
+            .setRun(run)
+            .setCaughtUp(caughtUp)
+            .setMapVersion(host.map().version())
+            .addAllArrived(synced.epoch() == standing.epoch() ? synced.shards() : List.of())
+            .setKeeperId(part.id())
+            .setKeeperBlank(part.blank())
+            .setKeeperFollows(part.follows())
+            .setKeeperLeads(part.leads())
+            .build();
+    List<String> due = rota.beat(witness.takeNews() || !report.equals(told));
+    told = report;
+    Ping ping =
+        report.toBuilder()
+            .setSentAt(host.now())
+            .setGeneration(witness.generation())
+            .putAllLoads(loads.takeReport())
+            .putAllLate(rota.late())
+            .build();
+    peers.pinged(host.name(), ping);
+    PeerMessage usual = PeerMessage.newBuilder().setPing(ping).build();
+    // A stranger gets few pings, so each of them has the loads.
+    PeerMessage rare =
+        PeerMessage.newBuilder().setPing(ping.toBuilder().putAllLoads(loads.latest())).build();
+    due.forEach(peer -> host.network().send(peer, Link.STATE, rota.isClosest(peer) ? usual : rare));
+  }
+
+  /** Another node deletes its copy on the strength of an arrival, so it must be on the disk. */
+  private void syncArrivals() {
+    Arrivals now = new Arrivals(standing.epoch(), standing.arrived());
+    if (!syncing && !now.shards().isEmpty() && !now.equals(synced)) {
+      syncing = true;
+      host.afterSyncOfBothLanes(
+          () -> {
+            synced = now;
+            syncing = false;
+            nextAt = host.now();
+          });
+    }
+  }
+
+  void onPing(String from, Ping ping) {
+    peers.pinged(from, ping);
+    rota.followMap();
+    for (Map.Entry<String, Long> late : ping.getLateMap().entrySet()) {
+      if (rota.onRumour(late.getKey(), late.getValue())) {
+        nextAt = host.now();
+      }
+    }
+    Pong.Builder pong =
+        Pong.newBuilder()
+            .setPing(ping)
+            .setWallTime(host.clocks().wall())
+            .setClusterTime(clock.now())
+            .setYourGeneration(witness.remember(from, ping.getGeneration()))
+            .setMyGeneration(witness.generation())
+            .setMapVersion(host.map().version());
+    host.network().send(from, Link.STATE, PeerMessage.newBuilder().setPong(pong).build());
+  }
+
+  void onPong(String from, Pong pong) {
+    rota.followMap();
+    if (pong.getPing().getRun() == run) {
+      if (witness.onPong(from, pong, rota.isClosest(from))) {
+        standing.startOver();
+      }
+      clock.onPong(from, pong);
+      peers.answered(from);
+      rota.answered(from, pong.getPing().getSentAt());
+      readiness.onRoundTrip(host.now() - pong.getPing().getSentAt());
+    }
+  }
+}

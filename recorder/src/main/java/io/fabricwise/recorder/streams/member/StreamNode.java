@@ -1,0 +1,312 @@
+package io.fabricwise.recorder.streams.member;
+
+import static io.fabricwise.model.Times.MILLISECOND;
+
+import io.fabricwise.model.ClusterMap;
+import io.fabricwise.model.Placement;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.recorder.cluster.Report;
+import io.fabricwise.recorder.store.StreamStore.Lane;
+import io.fabricwise.recorder.streams.Host;
+import io.fabricwise.recorder.streams.Network.Link;
+import io.fabricwise.recorder.streams.Streams;
+import io.fabricwise.recorder.streams.Streams.NodeStatus;
+import io.fabricwise.recorder.streams.catchup.Adopter;
+import io.fabricwise.recorder.streams.catchup.Arbiter;
+import io.fabricwise.recorder.streams.catchup.Fetcher;
+import io.fabricwise.recorder.streams.catchup.Refresher;
+import io.fabricwise.recorder.streams.catchup.Standing;
+import io.fabricwise.recorder.streams.catchup.Stragglers;
+import io.fabricwise.recorder.streams.catchup.Supplies;
+import io.fabricwise.recorder.streams.catchup.Surveyor;
+import io.fabricwise.recorder.streams.peers.ClusterClock;
+import io.fabricwise.recorder.streams.peers.DiskWitness;
+import io.fabricwise.recorder.streams.peers.MapGossip;
+import io.fabricwise.recorder.streams.peers.PeerMessages;
+import io.fabricwise.recorder.streams.peers.Peers;
+import io.fabricwise.recorder.streams.peers.Readiness;
+import io.fabricwise.recorder.streams.replica.Replica;
+import io.fabricwise.recorder.streams.replica.ShardLoads;
+import io.fabricwise.recorder.streams.rounds.Coordinator;
+import io.fabricwise.recorder.streams.rounds.Intake;
+import io.fabricwise.recorder.streams.rounds.Resender;
+import io.fabricwise.wire.Frame;
+import io.fabricwise.wire.FrameReply;
+import io.fabricwise.wire.peer.PeerMessage;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * One node's part in the protocol. Its owner passes it the peers' messages, calls {@link #tick}
+ * every few milliseconds, and calls {@link #flush} after each run of tasks, all on the host's loop.
+ * The other methods are safe on any thread.
+ */
+public final class StreamNode implements Streams {
+  public static final long TICK = 5 * MILLISECOND;
+
+  private static final long BACKLOG_GRACE = 500 * MILLISECOND;
+
+  /** Figures for monitoring. */
+  public record Gauges(
+      long inFlightBytes, int streamsBehind, long copiedBytes, Set<String> disputed) {}
+
+  private final Host host;
+  private final Replica replica;
+  private final DiskWitness witness;
+  private final MapGossip gossip;
+  private final Peers peers;
+  private final ClusterClock clock;
+  private final Standing standing;
+  private final Heartbeat heartbeat;
+  private final Coordinator coordinator;
+  private final Intake intake;
+  private final Resender resender;
+  private final Stragglers stragglers;
+
+  private final Arbiter arbiter;
+  private final Fetcher fetcher;
+  private final Voter voter;
+  private final Surveyor surveyor;
+  private final Supplies supplies;
+  private final Refresher refresher;
+  private final Readiness readiness;
+  private long levelAt;
+  private volatile Gauges gauges = new Gauges(0, 0, 0, Set.of());
+
+  public StreamNode(Host host) {
+    this.host = host;
+    replica = new Replica(host);
+    witness = new DiskWitness(host, replica);
+    deleteWhatHasLeft(host.map());
+    gossip = new MapGossip(host, this::adopt);
+    peers = new Peers(host);
+    clock = new ClusterClock(host);
+    standing = new Standing(host, replica, peers, witness);
+    readiness = new Readiness(host, peers);
+    heartbeat =
+        new Heartbeat(
+            host, peers, clock, witness, standing, readiness, new ShardLoads(host, replica));
+    coordinator = new Coordinator(host, this::send, peers, clock);
+    intake = new Intake(host, clock, peers, coordinator, readiness);
+    resender = new Resender(host, intake);
+    stragglers = new Stragglers(host, replica, peers, coordinator);
+    Adopter adopter = new Adopter(replica);
+    arbiter = new Arbiter(host, replica);
+    fetcher = new Fetcher(host, replica, peers, standing, adopter, arbiter, stragglers::watch);
+    voter = new Voter(host, this::send, replica, peers, witness, standing, fetcher, stragglers);
+    surveyor = new Surveyor(host, replica, peers, standing, adopter, fetcher);
+    supplies = new Supplies(host, replica, standing);
+    refresher = new Refresher(host, replica, peers, standing, adopter, fetcher, stragglers);
+    levelAt = host.now();
+  }
+
+  public void receive(String from, PeerMessage message) {
+    if (isWellFormed(from, message)) {
+      receiveWellFormed(from, message);
+    }
+  }
+
+  /** Safe on any thread, which spares the protocol's own a fifth of its work. */
+  public boolean isWellFormed(String from, PeerMessage message) {
+    return PeerMessages.isWellFormed(from, message, placement().shards().size());
+  }
+
+  public void receiveWellFormed(String from, PeerMessage message) {
+    // A node that has been away may know none of the members that have a newer map.
+    if (message.hasMap()) {
+      gossip.onMap(message.getMap());
+    }
+    if (!peers.isMember(from)) {
+      return;
+    }
+    peers.heard(from);
+    switch (message.getBodyCase()) {
+      case PING -> {
+        heartbeat.onPing(from, message.getPing());
+        gossip.onVersion(from, message.getPing().getMapVersion());
+      }
+      case PONG -> heartbeat.onPong(from, message.getPong());
+      case PROPOSE -> voter.onPropose(from, message.getPropose(), clock.now());
+      case VOTES -> coordinator.onVotes(message.getVotes());
+      case CONFIRM -> voter.onConfirm(message.getConfirm());
+      case SURVEY -> {
+        peers.heardRun(from, message.getSurvey().getRun());
+        supplies.onSurvey(from, message.getSurvey());
+      }
+      case HEADS -> {
+        surveyor.onHeads(from, message.getHeads());
+        refresher.onHeads(from, message.getHeads());
+      }
+      case FETCH -> supplies.onFetch(from, message.getFetch());
+      case COPIES -> fetcher.onCopies(from, message.getCopies());
+      case MAP, BODY_NOT_SET -> {}
+    }
+  }
+
+  public void tick() {
+    int behind = fetcher.backlog();
+    // With a full disk it is falling behind, though no survey has shown it yet.
+    if (behind == 0 && host.store().hasRoom(Lane.STATE)) {
+      levelAt = host.now();
+    }
+    peers.tick();
+    clock.tick();
+    standing.tick();
+    gossip.tick(peers);
+    boolean level = host.now() - levelAt < BACKLOG_GRACE;
+    if (isReady()) {
+      readiness.watchForPause(level, behind);
+    }
+    heartbeat.tick(standing.hasCaughtUp() && level && isReady() && !readiness.isRecovering());
+    coordinator.tick();
+    resender.tick();
+    voter.tick();
+
+    surveyor.tick();
+    refresher.tick();
+    fetcher.tick();
+    stragglers.tick(fetcher, behind > Readiness.FAR_BEHIND && readiness.isSpared());
+    if (!isReady()) {
+      boolean met = clock.now() != 0 && standing.hasMetPeers();
+      readiness.tick(met, level, replica.size() == 0 && behind == 0);
+    }
+    gauges = new Gauges(intake.inFlightBytes(), behind, fetcher.copiedBytes(), arbiter.disputed());
+  }
+
+  public void flush() {
+    refresher.flush();
+    fetcher.flush();
+  }
+
+  /** Whether the node has started in full. {@link Readiness} says what that takes. */
+  public boolean isReady() {
+    return readiness.isReady();
+  }
+
+  @Override
+  public boolean isStandingBy() {
+    return readiness.isStandingBy();
+  }
+
+  public Gauges gauges() {
+    Gauges last = gauges;
+    return new Gauges(
+        intake.inFlightBytes(), last.streamsBehind(), last.copiedBytes(), last.disputed());
+  }
+
+  public ClusterMap map() {
+    return host.map();
+  }
+
+  /** Takes a map that has been agreed, and passes it on to the other nodes. */
+  public void learn(ClusterMap map) {
+    host.loop().execute(() -> gossip.spread(map));
+  }
+
+  /** What each member, this node included, has last said. */
+  public Map<String, Report> reports() {
+    return peers.reports();
+  }
+
+  /** Sets what this node's report says of its part in keeping the map. */
+  public void announce(Report.Keeper keeper) {
+    heartbeat.announce(keeper);
+  }
+
+  /** This node, and those that have told it what they remember of its disk. */
+  public Set<String> heardSinceStart() {
+    return peers.met();
+  }
+
+  /** Whether one of them remembered a later state of the disk than the node started with. */
+  public boolean hadOldDisk() {
+    return witness.wasRolledBack();
+  }
+
+  /** Has the peers remember that the disk has changed, though no stream has. */
+  public void noteWrite() {
+    host.loop().execute(witness::noteWrite);
+  }
+
+  /** Takes an agent's frame, and calls {@code reply} once, on any thread. */
+  public void take(Frame frame, Consumer<FrameReply> reply) {
+    intake.take(frame, readiness.isSparingAgents(), reply);
+  }
+
+  @Override
+  public String self() {
+    return host.name();
+  }
+
+  @Override
+  public Placement placement() {
+    return host.known().placement();
+  }
+
+  @Override
+  public boolean holds(String device) {
+    return host.map().shardOf(device).holders().contains(host.name());
+  }
+
+  @Override
+  public List<NodeStatus> nodes() {
+    return peers.statuses();
+  }
+
+  @Override
+  public long now() {
+    return clock.now();
+  }
+
+  @Override
+  public CompletableFuture<FrameReply> append(Frame frame) {
+    CompletableFuture<FrameReply> reply = new CompletableFuture<>();
+    resender.append(frame, reply::complete);
+    return reply;
+  }
+
+  @Override
+  public CompletableFuture<Set<String>> refresh(
+      Collection<String> devices, Set<StreamKind> kinds, long timeoutMicros) {
+    CompletableFuture<Set<String>> uncertain = new CompletableFuture<>();
+    List<String> names = List.copyOf(devices);
+    host.loop().execute(() -> refresher.start(names, kinds, timeoutMicros, uncertain::complete));
+    return uncertain;
+  }
+
+  private void adopt(ClusterMap map) {
+    ClusterMap before = host.map();
+    host.known().set(map);
+    witness.noteWrite();
+    peers.followMap();
+    clock.followMap();
+    deleteWhatHasLeft(before);
+    standing.follow(before);
+    fetcher.followMap();
+    surveyor.followMap();
+    refresher.follow(before);
+  }
+
+  // A copy that is begun anew must not start from what was unconfirmed in an earlier epoch.
+  private void deleteWhatHasLeft(ClusterMap before) {
+    for (int number = 0; number < before.shards().size(); number++) {
+      ClusterMap.Shard shard = host.map().shards().get(number);
+      boolean held = before.shards().get(number).holders().contains(host.name());
+      if (!shard.involves(host.name()) || (held && !shard.holders().contains(host.name()))) {
+        replica.delete(number);
+      }
+    }
+  }
+
+  private boolean send(String node, Link link, PeerMessage message) {
+    if (!node.equals(host.name())) {
+      return host.network().send(node, link, message);
+    }
+    host.loop().execute(() -> receiveWellFormed(node, message));
+    return true;
+  }
+}

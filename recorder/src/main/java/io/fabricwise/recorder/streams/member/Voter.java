@@ -1,0 +1,265 @@
+package io.fabricwise.recorder.streams.member;
+
+import static io.fabricwise.model.Times.MILLISECOND;
+
+import io.fabricwise.recorder.store.RelationSet;
+import io.fabricwise.recorder.store.StreamLog;
+import io.fabricwise.recorder.store.StreamStore.Lane;
+import io.fabricwise.recorder.store.StreamStore.Room;
+import io.fabricwise.recorder.streams.Host;
+import io.fabricwise.recorder.streams.Network;
+import io.fabricwise.recorder.streams.Network.Link;
+import io.fabricwise.recorder.streams.catchup.Fetcher;
+import io.fabricwise.recorder.streams.catchup.Standing;
+import io.fabricwise.recorder.streams.catchup.Stragglers;
+import io.fabricwise.recorder.streams.peers.DiskWitness;
+import io.fabricwise.recorder.streams.peers.Peers;
+import io.fabricwise.recorder.streams.replica.Acceptor;
+import io.fabricwise.recorder.streams.replica.Fit;
+import io.fabricwise.recorder.streams.replica.Ranking;
+import io.fabricwise.recorder.streams.replica.Replica;
+import io.fabricwise.recorder.streams.replica.WireForms;
+import io.fabricwise.recorder.streams.rounds.Coordinator;
+import io.fabricwise.recorder.streams.rounds.Round;
+import io.fabricwise.wire.Batch;
+import io.fabricwise.wire.Kind;
+import io.fabricwise.wire.Refusal;
+import io.fabricwise.wire.peer.Confirm;
+import io.fabricwise.wire.peer.Objection;
+import io.fabricwise.wire.peer.PeerMessage;
+import io.fabricwise.wire.peer.Propose;
+import io.fabricwise.wire.peer.Rank;
+import io.fabricwise.wire.peer.Votes;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A replica's side of a round: writes what fits, votes once it is synced, and confirms. */
+final class Voter {
+  private static final long CONFIRM_TIMEOUT = 300 * MILLISECOND;
+  private static final long LATE = 50 * MILLISECOND;
+
+  /** Each stream takes heap for as long as it is kept, however little it holds. */
+  private static final long MAX_STREAMS = Runtime.getRuntime().maxMemory() / (8 << 10);
+
+  /** What was written for one proposal, until its confirmation comes. */
+  private record Ballot(Fit.@Nullable Held[] held, long withdrawals) {}
+
+  private record Expiry(long id, long at) {}
+
+  private final Host host;
+  private final Network network;
+  private final Replica replica;
+  private final Acceptor acceptor;
+  private final Peers peers;
+  private final DiskWitness witness;
+  private final Standing standing;
+  private final Fetcher fetcher;
+  private final Stragglers stragglers;
+  private final Map<Long, Ballot> ballots = new HashMap<>();
+  private final ArrayDeque<Expiry> expiries = new ArrayDeque<>();
+
+  Voter(
+      Host host,
+      Network network,
+      Replica replica,
+      Peers peers,
+      DiskWitness witness,
+      Standing standing,
+      Fetcher fetcher,
+      Stragglers stragglers) {
+    this.host = host;
+    this.network = network;
+    this.replica = replica;
+    this.acceptor = new Acceptor(replica, MAX_STREAMS);
+    this.peers = peers;
+    this.witness = witness;
+    this.standing = standing;
+    this.fetcher = fetcher;
+    this.stragglers = stragglers;
+  }
+
+  void onPropose(String from, Propose proposal, long time) {
+    boolean late = time - proposal.getSentAt() > LATE;
+    long id = proposal.getId();
+    Lane lane = WireForms.lane(proposal.getBatches(0));
+    Votes.Builder votes = Votes.newBuilder().setId(id).setRun(standing.run());
+    Room room = host.store().room(lane);
+    if (room == Room.NONE) {
+      send(from, votes);
+      return;
+    }
+    fetcher.pace(lane).onProposed(proposal.getBatchesList());
+    replica.prefetch(proposal.getBatchesList());
+    Fit.@Nullable Held[] held = new Fit.Held[proposal.getBatchesCount()];
+    for (int i = 0; i < held.length; i++) {
+      Batch batch = proposal.getBatches(i);
+      int number = host.map().numberOf(batch.getDevice());
+      // The same epoch means the same three nodes, and the proposer asks only those.
+      boolean voting =
+          host.map().shards().get(number).epoch() == proposal.getEpochs(i)
+              && standing.mayVote(number, batch.getDevice(), lane)
+              && !stragglers.isStandingAside(batch.getDevice())
+              && (room == Room.ALL || holdsEntriesOf(batch));
+      Fit.Held written =
+          voting && !(late && isLongConfirmed(batch)) ? consider(from, batch, i, votes) : null;
+      if (written != null && proposal.getAgreedCount() > 0) {
+        written = lock(written, proposal, i, time);
+      } else if (written != null && !Ranking.isFirm(written.log(), written.mark())) {
+        votes.addTentative(i);
+      }
+      held[i] = written;
+      votes.addHashes(written == null ? Fit.NO_VOTE : written.hash());
+    }
+    witness.saveFirstGeneration(standing::isWhole);
+    ballots.put(id, new Ballot(held, replica.withdrawals()));
+    // Also for a batch that was here already: its first writing may still be unsynced.
+    host.afterSync(
+        lane,
+        () -> {
+          send(from, votes);
+          expiries.add(new Expiry(id, host.now() + CONFIRM_TIMEOUT));
+        });
+  }
+
+  /**
+   * A voter that has restarted since the first round may have lost its vote, found no lock here,
+   * and gone on to vote for a rival. So a lock must rest on the runs that were heard from last.
+   */
+  private Fit.@Nullable Held lock(Fit.Held held, Propose proposal, int index, long time) {
+    if (held.hash() != proposal.getAgreed(index)
+        || time - proposal.getSentAt() > Coordinator.TIMEOUT) {
+      return null;
+    }
+    for (String node : host.replicasOf(held.log().id().device())) {
+      if (proposal.containsVoters(node) && !peers.isInRun(node, proposal.getVotersOrThrow(node))) {
+        return null;
+      }
+    }
+    if (!held.alreadyConfirmed()) {
+      Ranking.promote(held.log(), Rank.RANK_LOCKED, held.mark());
+    }
+    return held;
+  }
+
+  /**
+   * A replica that is behind on its proposals copies ahead of them. Comparing each with a block
+   * that has been sealed since costs far more than writing it, and would keep it behind for ever.
+   */
+  private boolean isLongConfirmed(Batch batch) {
+    StreamLog log = replica.find(WireForms.id(batch));
+    return log != null
+        && batch.getEntriesCount() > 0
+        && WireForms.lastSeq(batch) < log.confirmed().length();
+  }
+
+  private boolean holdsEntriesOf(Batch batch) {
+    StreamLog log = replica.find(WireForms.id(batch));
+    return log != null && WireForms.lastSeq(batch) <= log.length();
+  }
+
+  void onConfirm(Confirm confirm) {
+    Ballot ballot = ballots.remove(confirm.getId());
+    if (ballot == null) {
+      return;
+    }
+    for (Fit.Held held : ballot.held()) {
+      replica.prefetch(held == null ? null : held.log(), false);
+    }
+    // After a withdrawal, a stream may no longer hold what was voted for.
+    boolean intact =
+        ballot.withdrawals() == replica.withdrawals()
+            && confirm.getHashesCount() == ballot.held().length;
+    for (int i = 0; i < ballot.held().length; i++) {
+      Fit.Held held = ballot.held()[i];
+      if (held != null && intact && held.hash() == confirm.getHashes(i)) {
+        replica.confirm(held.log(), held.mark().seq(), held.mark());
+      } else if (held != null) {
+        stragglers.watch(held.log().id());
+      }
+    }
+  }
+
+  void tick() {
+    while (!expiries.isEmpty() && expiries.getFirst().at() <= host.now()) {
+      Ballot forgotten = ballots.remove(expiries.removeFirst().id());
+      for (int i = 0; forgotten != null && i < forgotten.held().length; i++) {
+        Fit.Held held = forgotten.held()[i];
+        if (held != null) {
+          stragglers.watch(held.log().id());
+        }
+      }
+    }
+  }
+
+  private Fit.@Nullable Held consider(String from, Batch batch, int index, Votes.Builder votes) {
+    if (hasTooManyRelations(batch)) {
+      String message =
+          "an incarnation of a device may use %d relations".formatted(RelationSet.LIMIT);
+      object(votes, index, Round.busy(batch, message), false);
+      return null;
+    }
+    switch (acceptor.offer(batch)) {
+      case Fit.Held held -> {
+        if (held.alreadyConfirmed()) {
+          votes.addKnown(index);
+        }
+        return held;
+      }
+      case Fit.Empty _ -> votes.addKnown(index);
+      case Fit.Unreadable _ -> {}
+      case Fit.Full(long streams) -> {
+        String message =
+            "a recorder holds its limit of %d streams: give it more heap, or add nodes"
+                .formatted(streams);
+        object(
+            votes,
+            index,
+            WireForms.refusal(Refusal.Why.WHY_BUSY, batch.getFirstSeq(), message),
+            false);
+      }
+      case Fit.Hole(long next) -> {
+        fetcher.fillHole(WireForms.id(batch), batch.getFirstSeq() - 1, from);
+        String message = "seq " + next + " is missing before it";
+        object(votes, index, WireForms.refusal(Refusal.Why.WHY_HOLE, next, message), false);
+      }
+      case Fit.Differs(long seq, boolean certain) -> {
+        String message =
+            seq == 0
+                ? "this incarnation is already recorded with another beginning"
+                : "this id is already recorded with other content";
+        long named = seq == 0 ? batch.getFirstSeq() : seq;
+        object(votes, index, WireForms.refusal(Refusal.Why.WHY_INVALID, named, message), certain);
+      }
+      case Fit.Refused(Refusal refusal, boolean certain, long latestMark) ->
+          object(votes, index, refusal, certain).setLatestMark(latestMark);
+    }
+    return null;
+  }
+
+  /**
+   * Replicas may count differently, so this only withholds a vote. What two others have
+   * acknowledged is copied here all the same.
+   */
+  private boolean hasTooManyRelations(Batch batch) {
+    if (batch.getKind() != Kind.KIND_STATE || batch.getEntriesCount() == 0) {
+      return false;
+    }
+    StreamLog log = replica.find(WireForms.id(batch));
+    return (log == null ? new RelationSet() : log.relations())
+        .isOverfilledBy(batch.getEntriesList());
+  }
+
+  private static Objection.Builder object(
+      Votes.Builder votes, int index, Refusal refusal, boolean certain) {
+    return votes
+        .addObjectionsBuilder()
+        .setRefusal(refusal.toBuilder().setBatch(index))
+        .setCertain(certain);
+  }
+
+  private void send(String to, Votes.Builder votes) {
+    network.send(to, Link.STATE, PeerMessage.newBuilder().setVotes(votes).build());
+  }
+}

@@ -1,0 +1,117 @@
+package io.fabricwise.recorder.streams.peers;
+
+import static io.fabricwise.model.Times.MILLISECOND;
+import static io.fabricwise.model.Times.SECOND;
+
+import io.fabricwise.recorder.streams.Host;
+import io.fabricwise.wire.peer.Pong;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Cluster time: the median of the nodes' wall clocks, followed gently from the monotonic clock.
+ *
+ * <p>A node starts from a peer's cluster time, or else from all the wall clocks or a majority that
+ * agree, never from its own alone. It then slews. It steps only forwards, when most clocks have
+ * been well ahead for a while, as after the machines were suspended.
+ */
+public final class ClusterClock {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
+  private static final long UNSET = Long.MIN_VALUE;
+  private static final int SLEW_DIVISOR = 20;
+  private static final long AGREEMENT = SECOND;
+  private static final long PATIENCE = 5 * SECOND;
+
+  /** A sample's error bound grows by a hundredth of its age, so a newer one soon replaces it. */
+  private static final int AGEING_DIVISOR = 100;
+
+  private static final long MAX_ROUND_TRIP = 400 * MILLISECOND;
+
+  /** A peer's wall clock, less this node's monotonic clock. */
+  private record Sample(long offset, long roundTrip, long takenAt) {}
+
+  private final Host host;
+  private final Map<String, Sample> samples = new HashMap<>();
+  private final AtomicLong latest = new AtomicLong();
+  private long complainedAt;
+  private volatile long offset = UNSET;
+  private long tickedAt;
+  private long levelAt;
+
+  public ClusterClock(Host host) {
+    this.host = host;
+    complainedAt = host.now();
+    tickedAt = complainedAt;
+    levelAt = complainedAt;
+  }
+
+  /** Safe on any thread. Never goes back, and is 0 until it is known. */
+  public long now() {
+    long known = offset;
+    return known == UNSET ? 0 : latest.accumulateAndGet(host.now() + known, Math::max);
+  }
+
+  public void onPong(String peer, Pong pong) {
+    long now = host.now();
+    long roundTrip = now - pong.getPing().getSentAt();
+    if (roundTrip > MAX_ROUND_TRIP) {
+      return;
+    }
+    long midway = now - roundTrip / 2;
+    Sample old = samples.get(peer);
+    if (old == null || roundTrip <= old.roundTrip() + (now - old.takenAt()) / AGEING_DIVISOR) {
+      samples.put(peer, new Sample(pong.getWallTime() - midway, roundTrip, now));
+    }
+    if (offset == UNSET && pong.getClusterTime() != 0) {
+      offset = pong.getClusterTime() - midway;
+    }
+  }
+
+  public void followMap() {
+    samples.keySet().retainAll(host.map().names());
+  }
+
+  public void tick() {
+    long now = host.now();
+    long elapsed = now - tickedAt;
+    tickedAt = now;
+    samples.put(host.name(), new Sample(host.clocks().wall() - now, 0, now));
+    long[] offsets = samples.values().stream().mapToLong(Sample::offset).sorted().toArray();
+    int nodes = host.map().members().size();
+    long current = offset;
+    if (current == UNSET) {
+      offset = offsets.length == nodes ? offsets[(nodes - 1) / 2] : agreed(offsets, nodes / 2 + 1);
+      if (offset == UNSET && offsets.length > nodes / 2 && now - complainedAt >= PATIENCE) {
+        complainedAt = now;
+        LOG.warn("The nodes that are up disagree on the time: start another, or set their clocks");
+      }
+      levelAt = now;
+      return;
+    }
+    // A node never heard from counts as agreeing with this one, so a minority moves nothing.
+    long[] all = Arrays.copyOf(offsets, nodes);
+    Arrays.fill(all, offsets.length, nodes, current);
+    Arrays.sort(all);
+    long error = all[(nodes - 1) / 2] - current;
+    // After a pause the samples are old, and the wait starts again.
+    if (error <= AGREEMENT || elapsed > AGREEMENT) {
+      levelAt = now;
+    }
+    long limit = Math.min(elapsed, AGREEMENT) / SLEW_DIVISOR;
+    offset = current + (now - levelAt >= PATIENCE ? error : Math.clamp(error, -limit, limit));
+  }
+
+  /** The middle of {@code count} sorted offsets that lie close together, if there are so many. */
+  private static long agreed(long[] offsets, int count) {
+    for (int first = 0; first + count <= offsets.length; first++) {
+      if (offsets[first + count - 1] - offsets[first] <= AGREEMENT) {
+        return offsets[first + (count - 1) / 2];
+      }
+    }
+    return UNSET;
+  }
+}

@@ -1,0 +1,177 @@
+package io.fabricwise.recorder.streams.peers;
+
+import static io.fabricwise.model.Checks.require;
+
+import io.fabricwise.recorder.store.StreamStore.Lane;
+import io.fabricwise.recorder.store.StreamStore.Room;
+import io.fabricwise.recorder.streams.Host;
+import io.fabricwise.recorder.streams.replica.Replica;
+import io.fabricwise.wire.peer.DiskNote;
+import io.fabricwise.wire.peer.Pong;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds out whether this node's disk is the one it last ran with. A node cannot tell by itself, so
+ * it counts generations as it writes and its peers remember the highest that they have heard.
+ */
+public final class DiskWitness {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskWitness.class);
+
+  private final Host host;
+  private final Replica replica;
+  private final Map<String, Long> peerGenerations = new TreeMap<>();
+  private final Set<String> blank = new HashSet<>();
+  private long generation;
+  private long syncedGeneration;
+  private long highestRemembered;
+  private long writesNoted;
+  private boolean changed;
+  private boolean saving;
+  private boolean vouchedFor;
+  private long newestMap;
+  private boolean wroteElsewhere;
+  private boolean news;
+  private volatile boolean wasRolledBack;
+
+  public DiskWitness(Host host, Replica replica) {
+    this.host = host;
+    this.replica = replica;
+    try {
+      DiskNote note = DiskNote.parseFrom(host.store().note());
+      require(
+          note.getMapVersion() <= host.map().version(),
+          "%s last ran with map %s, and its map.json is missing or older. Empty its data folder, and the other nodes will refill it",
+          host.name(),
+          note.getMapVersion());
+      generation = note.getGeneration();
+      syncedGeneration = generation;
+      peerGenerations.putAll(note.getPeerGenerationsMap());
+    } catch (IOException e) {
+      throw new UncheckedIOException("the disk's note is damaged", e);
+    }
+  }
+
+  public long generation() {
+    return syncedGeneration;
+  }
+
+  /** A peer remembers a later state of this disk, and the node has not yet made up for it. */
+  public boolean isRolledBack() {
+    return highestRemembered > generation;
+  }
+
+  /** Whether it has been at any time in this run. Safe on any thread. */
+  public boolean wasRolledBack() {
+    return wasRolledBack;
+  }
+
+  /** Something other than a stream has been written, which an old disk would lack. */
+  public void noteWrite() {
+    wroteElsewhere = true;
+  }
+
+  /** Whether a generation that is not about streams alone has been synced since the last call. */
+  public boolean takeNews() {
+    boolean taken = news;
+    news = false;
+    return taken;
+  }
+
+  public boolean isVouchedFor() {
+    return vouchedFor && !isRolledBack();
+  }
+
+  /** Notes a peer's generation, and returns the highest that it has ever announced. */
+  public long remember(String peer, long announced) {
+    long highest = peerGenerations.getOrDefault(peer, 0L);
+    noteIfBlank(peer, Math.max(highest, announced));
+    if (announced > highest) {
+      peerGenerations.put(peer, announced);
+      changed = true;
+    }
+    return Math.max(highest, announced);
+  }
+
+  /**
+   * An empty disk is only normal in a cluster that has never written anything. One other empty disk
+   * does not show that: its node may have been cut off from the start.
+   */
+  private void noteIfBlank(String peer, long peerGeneration) {
+    if (peerGeneration == 0 && generation == 0 && blank.add(peer)) {
+      vouchedFor |= blank.containsAll(host.peers());
+    }
+  }
+
+  /**
+   * Returns true if this is the first news that the disk was rolled back. Only one of the {@code
+   * closest} peers can vouch for it, as the others may have missed the last generations.
+   */
+  public boolean onPong(String peer, Pong pong, boolean closest) {
+    boolean known = isRolledBack();
+    newestMap = Math.max(newestMap, pong.getMapVersion());
+    highestRemembered = Math.max(highestRemembered, pong.getYourGeneration());
+    noteIfBlank(peer, pong.getMyGeneration());
+    vouchedFor |= closest && generation > 0;
+    if (isRolledBack() && !known) {
+      LOG.warn("{} remembers a later state of this disk; copying what is missing first", peer);
+      wasRolledBack = true;
+      return true;
+    }
+    return false;
+  }
+
+  /** Goes to the disk with the first vote, so that a disk that has voted never looks emptied. */
+  public void saveFirstGeneration(BooleanSupplier caughtUp) {
+    if (generation == 0) {
+      save(caughtUp.getAsBoolean());
+    }
+  }
+
+  /** The generation stands still while the disk is in doubt, so the doubt survives a restart. */
+  public void save(boolean caughtUp) {
+    if ((saving && generation > 0) || !host.store().room(Lane.STATE).takes(Room.MARKS)) {
+      return;
+    }
+    // Under an old map, a node may not know of all the shards that it has to catch up on.
+    boolean whole = caughtUp && host.map().version() >= newestMap;
+    boolean wrote = replica.writes() != writesNoted || wroteElsewhere;
+    boolean rises = (whole || isVouchedFor()) && (wrote || isRolledBack());
+    boolean concernsAll = rises && (wroteElsewhere || generation == 0 || isRolledBack());
+    if (rises) {
+      wroteElsewhere = false;
+      writesNoted = replica.writes();
+      generation = Math.max(generation, highestRemembered) + 1;
+      vouchedFor = true;
+      changed = true;
+    }
+    if (changed) {
+      changed = false;
+      saving = true;
+      peerGenerations.keySet().retainAll(host.map().names());
+      long written = generation;
+      host.store()
+          .writeNote(
+              DiskNote.newBuilder()
+                  .setGeneration(written)
+                  .setMapVersion(host.map().version())
+                  .putAllPeerGenerations(peerGenerations)
+                  .build()
+                  .toByteArray());
+      host.afterSync(
+          Lane.STATE,
+          () -> {
+            syncedGeneration = Math.max(syncedGeneration, written);
+            news |= concernsAll;
+            saving = false;
+          });
+    }
+  }
+}

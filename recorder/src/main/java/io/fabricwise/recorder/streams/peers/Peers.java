@@ -1,0 +1,207 @@
+package io.fabricwise.recorder.streams.peers;
+
+import static io.fabricwise.model.Times.MILLISECOND;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import io.fabricwise.recorder.cluster.Report;
+import io.fabricwise.recorder.streams.Host;
+import io.fabricwise.recorder.streams.Streams;
+import io.fabricwise.wire.peer.Ping;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Which nodes are up: those that answer their pings, which takes both directions. */
+public final class Peers {
+  private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
+  private static final long SILENCE = 500 * MILLISECOND;
+
+  private static final class State {
+    boolean up;
+    boolean caughtUp;
+    boolean excused;
+    long answeredAt;
+    long heardAt = Long.MIN_VALUE;
+    boolean met;
+    long run;
+    Ping ping = Ping.getDefaultInstance();
+    Map<Integer, Long> loads = Map.of();
+  }
+
+  private final Host host;
+  private final Map<String, State> states = new LinkedHashMap<>();
+  private long tickedAt;
+  private volatile Set<String> up = Set.of();
+  private volatile Set<String> met = Set.of();
+  private volatile Map<String, Report> reports = Map.of();
+  private volatile List<Streams.NodeStatus> statuses = List.of();
+
+  public Peers(Host host) {
+    this.host = host;
+    tickedAt = host.now();
+    followMap();
+  }
+
+  public void followMap() {
+    Map<String, State> before = new HashMap<>(states);
+    states.clear();
+    for (String node : host.map().names()) {
+      State fresh = new State();
+      fresh.answeredAt = host.now();
+      fresh.up = node.equals(host.name());
+      fresh.met = fresh.up;
+      fresh.excused = fresh.up;
+      states.put(node, before.getOrDefault(node, fresh));
+    }
+    publish();
+  }
+
+  /** The nodes that have answered since this one started. Safe on any thread. */
+  public Set<String> met() {
+    return met;
+  }
+
+  /** As of this node's last ping. Safe on any thread. */
+  public Map<String, Report> reports() {
+    return reports;
+  }
+
+  /** Safe on any thread, and includes this node. */
+  public Set<String> upNow() {
+    return up;
+  }
+
+  /** Safe on any thread. */
+  public List<Streams.NodeStatus> statuses() {
+    return statuses;
+  }
+
+  public boolean isUp(String node) {
+    return up.contains(node);
+  }
+
+  public boolean isMember(String node) {
+    return states.containsKey(node);
+  }
+
+  /** Of some peers, the one least likely to have just died. */
+  public String latestHeard(List<String> nodes) {
+    return Collections.max(nodes, Comparator.comparingLong(node -> state(node).heardAt));
+  }
+
+  public void heard(String node) {
+    state(node).heardAt = host.now();
+  }
+
+  public void heardRun(String node, long run) {
+    state(node).run = run;
+  }
+
+  /** Whether this is the run of the node's process that was heard from last. */
+  public boolean isInRun(String node, long run) {
+    return state(node).run == run;
+  }
+
+  public void answered(String node) {
+    State state = state(node);
+    state.answeredAt = host.now();
+    if (!state.up) {
+      LOG.info("{} is up", node);
+      state.up = true;
+      state.met = true;
+      publish();
+    }
+  }
+
+  /** The node is not being pinged, so its silence does not count. */
+  void excuse(String node) {
+    state(node).excused = true;
+  }
+
+  void await(String node) {
+    State state = state(node);
+    state.answeredAt = state.excused ? host.now() : state.answeredAt;
+    state.excused = false;
+  }
+
+  void assumeSilence(String node, long micros) {
+    state(node).answeredAt = host.now() - Math.max(micros, silence(node));
+  }
+
+  long silence(String node) {
+    return state(node).excused ? 0 : host.now() - state(node).answeredAt;
+  }
+
+  /** A node, which may be this one, has said how it stands. */
+  public void pinged(String node, Ping ping) {
+    State state = state(node);
+    state.ping = ping;
+    state.loads = ping.getLoadsCount() > 0 ? ping.getLoadsMap() : state.loads;
+    state.run = ping.getRun();
+    if (state.caughtUp != ping.getCaughtUp()) {
+      state.caughtUp = ping.getCaughtUp();
+      publish();
+    }
+    if (node.equals(host.name())) {
+      reports = ImmutableMap.copyOf(Maps.transformValues(states, this::report));
+    }
+  }
+
+  private Report report(State state) {
+    Ping ping = state.ping;
+    return new Report(
+        state.up,
+        state.up ? 0 : host.now() - state.answeredAt,
+        ping.getMapVersion(),
+        ping.getRun(),
+        Set.copyOf(ping.getArrivedList()),
+        new Report.Keeper(
+            ping.getKeeperId(),
+            ping.getKeeperBlank(),
+            ping.getKeeperFollows(),
+            ping.getKeeperLeads()),
+        state.loads);
+  }
+
+  public void tick() {
+    long now = host.now();
+    // While this node stood still, it was not the others that were silent.
+    long stoodStill = now - tickedAt > SILENCE / 4 ? now - tickedAt : 0;
+    tickedAt = now;
+    states.forEach(
+        (node, state) -> {
+          state.answeredAt = Math.min(now, state.answeredAt + stoodStill);
+          if (state.up && !state.excused && now - state.answeredAt > SILENCE) {
+            LOG.warn("{} does not answer", node);
+            state.up = false;
+            publish();
+          }
+        });
+  }
+
+  private State state(String node) {
+    return requireNonNull(states.get(node));
+  }
+
+  private void publish() {
+    met = Set.copyOf(Maps.filterValues(states, state -> state.met).keySet());
+    statuses =
+        states.entrySet().stream()
+            .map(e -> new Streams.NodeStatus(e.getKey(), e.getValue().up, e.getValue().caughtUp))
+            .toList();
+    up =
+        statuses.stream()
+            .filter(Streams.NodeStatus::up)
+            .map(Streams.NodeStatus::name)
+            .collect(Collectors.toUnmodifiableSet());
+  }
+}

@@ -1,0 +1,131 @@
+package io.fabricwise.recorder.streams.peers;
+
+import static io.fabricwise.model.Times.MILLISECOND;
+import static io.fabricwise.model.Times.SECOND;
+
+import io.fabricwise.recorder.streams.Host;
+
+/**
+ * When a node that has started takes up its share of agents and questions. Cold code that copies
+ * and votes can use every core, and more work on top makes the node drop in and out of the cluster.
+ * So it is ready only once it has kept up for a while, and until then it stands by, unless another
+ * node does not serve. Being needed does not make it ready: a node that stalls takes its peers for
+ * dead, and whoever restarts the cluster would go on to stop the next.
+ *
+ * <p>A node that has been paused stays ready, and one that has much to copy becomes so in the end.
+ * Either is <em>recovering</em> until it has kept up. It leaves the agents to the others meanwhile,
+ * and just after a pause the questions too.
+ */
+public final class Readiness {
+  private static final long STEADY_FOR = SECOND;
+  private static final long STALL = 125 * MILLISECOND;
+  private static final long SLOW_PING = 250 * MILLISECOND;
+  private static final long PAUSE = SECOND;
+  private static final long MOST_WAIT = 15 * SECOND;
+
+  /** In streams. A few may stay behind for good, as in a dispute, and that is no load. */
+  public static final int FAR_BEHIND = 64;
+
+  /** If the whole cluster was paused, the others have said by then that they are recovering too. */
+  private static final long NEWS_OF_OTHERS = 200 * MILLISECOND;
+
+  private final Host host;
+  private final Peers peers;
+  private long tickedAt;
+  private long unmetAt;
+  private long unsteadyAt;
+  private long resumedAt;
+  private boolean recovering;
+  private volatile boolean sparingAgents;
+  private volatile boolean ready;
+  private volatile boolean standingBy;
+
+  public Readiness(Host host, Peers peers) {
+    this.host = host;
+    this.peers = peers;
+    tickedAt = host.now();
+    unmetAt = tickedAt;
+    unsteadyAt = tickedAt;
+  }
+
+  /** Safe on any thread. Once true, it stays so. */
+  public boolean isReady() {
+    return ready;
+  }
+
+  /** Safe on any thread. */
+  public boolean isStandingBy() {
+    return standingBy;
+  }
+
+  /** Safe on any thread. */
+  public boolean isSparingAgents() {
+    return sparingAgents;
+  }
+
+  /** Whether it is catching up while all the others serve. */
+  public boolean isSpared() {
+    return sparingAgents || standingBy;
+  }
+
+  public boolean isRecovering() {
+    return recovering;
+  }
+
+  /** Follows each tick once the node is ready. */
+  public void watchForPause(boolean level, int streamsBehind) {
+    long now = host.now();
+    if (now - tickedAt > PAUSE) {
+      recovering = true;
+      resumedAt = now;
+    }
+    noteIfUnsteady(level, now);
+    recovering &=
+        now - unsteadyAt < STEADY_FOR
+            && (streamsBehind > FAR_BEHIND || now - resumedAt < MOST_WAIT);
+    sparingAgents = recovering && !isNeeded();
+    standingBy = sparingAgents && now - resumedAt >= NEWS_OF_OTHERS && now - resumedAt < MOST_WAIT;
+  }
+
+  /** A ping also passes through the network's threads, which the loop's own pace does not show. */
+  public void onRoundTrip(long micros) {
+    if (micros > SLOW_PING) {
+      unsteadyAt = host.now();
+    }
+  }
+
+  /**
+   * @param met it knows the time, and has surveyed the peers that are up
+   * @param level it has next to nothing left to copy
+   * @param empty nothing has been recorded, so there is no load to keep up with
+   */
+  public void tick(boolean met, boolean level, boolean empty) {
+    long now = host.now();
+    if (!met) {
+      unmetAt = now;
+    }
+    noteIfUnsteady(met && level, now);
+    ready =
+        met
+            && (empty
+                || peers.statuses().size() == 1
+                || now - unsteadyAt >= STEADY_FOR
+                || now - unmetAt >= MOST_WAIT);
+    recovering = ready && !level;
+    resumedAt = unmetAt;
+    standingBy = !ready && !isNeeded();
+  }
+
+  private void noteIfUnsteady(boolean level, long now) {
+    if (!level || now - tickedAt > STALL) {
+      unsteadyAt = now;
+    }
+    tickedAt = now;
+  }
+
+  private boolean isNeeded() {
+    return peers.statuses().size() == 1
+        || !peers.statuses().stream()
+            .allMatch(node -> node.name().equals(host.name()) || (node.up() && node.caughtUp()));
+  }
+}

@@ -1,0 +1,260 @@
+package io.fabricwise.recorder.streams.replica;
+
+import com.google.protobuf.ByteString;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.Times;
+import io.fabricwise.recorder.store.Mark;
+import io.fabricwise.recorder.store.StreamLog;
+import io.fabricwise.recorder.store.StreamLog.Confirmed;
+import io.fabricwise.recorder.store.StreamLog.Suffix;
+import io.fabricwise.recorder.store.Stub;
+import io.fabricwise.recorder.store.shelf.ShelfException;
+import io.fabricwise.wire.Batch;
+import io.fabricwise.wire.Kind;
+import io.fabricwise.wire.Refusal;
+import io.fabricwise.wire.peer.Rank;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether a batch fits what this replica holds, and writes it if so: all of it or nothing.
+ * It never overwrites.
+ */
+public final class Acceptor {
+  private static final Logger LOG = LoggerFactory.getLogger(Acceptor.class);
+  private static final int COMPARE_BYTES = 1 << 20;
+
+  private final Replica replica;
+  private final long maxStreams;
+
+  public Acceptor(Replica replica, long maxStreams) {
+    this.replica = replica;
+    this.maxStreams = maxStreams;
+  }
+
+  /** The batch has passed {@link BatchCheck}. */
+  public Fit offer(Batch batch) {
+    boolean claim =
+        batch.getKind() == Kind.KIND_STATE
+            && batch.getFirstSeq() == 1
+            && batch.getEntriesCount() == 0
+            && batch.getCompleteThrough() == 0
+            && batch.getBegan() > 1;
+    try {
+      return claim ? claim(batch) : fit(batch);
+    } catch (ShelfException damage) {
+      // Only comparing a resend reads old blocks, and nothing has been written by then.
+      LOG.error("{}: cannot compare a resent batch", WireForms.id(batch), damage);
+      return new Fit.Unreadable();
+    }
+  }
+
+  /**
+   * A claim asks for an incarnation's number. It is kept as the mark that says nothing precedes the
+   * beginning, so it is copied and confirmed like any other.
+   */
+  private Fit claim(Batch batch) {
+    List<StreamLog> logs = replica.logsOf(batch.getDevice());
+    long highest = logs.isEmpty() ? 0 : logs.getLast().id().incarnation();
+    boolean certain;
+    if (highest > batch.getIncarnation()) {
+      certain = !logs.getLast().confirmed().isNothing();
+    } else {
+      Fit verdict =
+          fit(batch.toBuilder().clearClaimed().setCompleteThrough(batch.getBegan() - 1).build());
+      switch (verdict) {
+        case Fit.Differs differs -> certain = differs.certain();
+        case Fit.Refused refused -> certain = refused.certain();
+        case Fit.Held _, Fit.Empty _, Fit.Hole _, Fit.Unreadable _, Fit.Full _ -> {
+          return verdict;
+        }
+      }
+    }
+    String message = "incarnation %d has begun, or is still writing".formatted(highest);
+    return new Fit.Refused(
+        WireForms.refusal(Refusal.Why.WHY_SUPERSEDED, highest, message), certain, 0);
+  }
+
+  private Fit fit(Batch batch) {
+    DeviceStreams device = replica.device(batch.getDevice());
+    StreamLog log =
+        device == null
+            ? null
+            : device.find(batch.getIncarnation(), WireForms.kind(batch.getKind()));
+    long length = log == null ? 0 : log.length();
+    if (batch.getFirstSeq() > length + 1) {
+      return new Fit.Hole(length + 1);
+    }
+    // A firm batch would make firm whatever a rival has left before it.
+    if (log != null && batch.getClaimed() && !Ranking.isPlain(log)) {
+      long firm = Ranking.reach(log, Rank.RANK_FIRM).length();
+      if (batch.getFirstSeq() > firm + 1) {
+        return new Fit.Hole(firm + 1);
+      }
+    }
+    if (log == null && batch.getEntriesCount() == 0 && batch.getCompleteThrough() == 0) {
+      return new Fit.Empty();
+    }
+    if (log == null && replica.size() >= maxStreams) {
+      return new Fit.Full(maxStreams);
+    }
+    Fit objection = log == null ? checkBeginning(device, batch) : checkAgainst(log, batch);
+    if (objection == null && device != null) {
+      objection = checkNotSuperseded(device, batch);
+    }
+    if (objection != null) {
+      return objection;
+    }
+    return write(log == null ? replica.create(WireForms.id(batch), began(batch)) : log, batch);
+  }
+
+  /** The number of the first of the entries that the log holds with other bytes, or 0. */
+  public static long firstDifference(StreamLog log, long firstSeq, List<ByteString> entries) {
+    long last = Math.min(log.length(), firstSeq + entries.size() - 1);
+    for (long seq = firstSeq; seq <= last; ) {
+      Suffix held = log.read(seq, last, COMPARE_BYTES);
+      // What has expired was confirmed, and cannot be compared any more.
+      seq = held.firstSeq();
+      for (ByteString entry : held.entries()) {
+        if (!entry.equals(entries.get((int) (seq - firstSeq))) && !Stub.is(entry)) {
+          return seq;
+        }
+        seq++;
+      }
+    }
+    return 0;
+  }
+
+  /** The latest time through which the first {@code seq} entries can be all there are. */
+  public static long latestMarkAt(StreamLog log, long seq) {
+    List<ByteString> next =
+        seq < log.length() ? log.read(seq + 1, seq + 1, 1).entries() : List.of();
+    return next.isEmpty()
+        ? Long.MAX_VALUE
+        : Entries.coveredFrom(log.id().kind(), next.getFirst()) - 1;
+  }
+
+  private Fit write(StreamLog log, Batch batch) {
+    Mark mark = new Mark(WireForms.lastSeq(batch), batch.getCompleteThrough());
+    if (!batch.getClaimed() && (mark.seq() > log.length() || mark.time() > log.mark().time())) {
+      Ranking.endFirmPart(log);
+    }
+    if (mark.seq() > log.length()) {
+      replica.append(log, newEntries(log, batch));
+    }
+    replica.raiseMark(log, mark);
+    if (batch.getClaimed()) {
+      Ranking.promote(log, Rank.RANK_FIRM, mark);
+    }
+    Confirmed confirmed = log.confirmed();
+    return new Fit.Held(
+        log,
+        mark,
+        mark.seq() < confirmed.length() ? Fit.INSIDE_CONFIRMED : log.hashAt(mark.seq()),
+        mark.seq() <= confirmed.length() && mark.time() <= confirmed.mark().time());
+  }
+
+  private static List<ByteString> newEntries(StreamLog log, Batch batch) {
+    int held = (int) (log.length() + 1 - batch.getFirstSeq());
+    List<ByteString> entries = batch.getEntriesList();
+    return held == 0 ? entries : entries.subList(held, entries.size());
+  }
+
+  private static long began(Batch batch) {
+    if (batch.getBegan() != 0) {
+      return batch.getBegan();
+    }
+    return batch.getEntriesCount() == 0
+        ? batch.getCompleteThrough()
+        : Entries.coveredFrom(StreamKind.STATE, batch.getEntries(0));
+  }
+
+  private static @Nullable Fit checkBeginning(@Nullable DeviceStreams device, Batch batch) {
+    long began = began(batch);
+    StreamLog earlier =
+        device == null ? null : device.markedThrough(began, batch.getIncarnation(), false);
+    if (device == null || earlier == null) {
+      return null;
+    }
+    return invalid(
+        1,
+        device.markedThrough(began, batch.getIncarnation(), true) != null,
+        "incarnation %d begins at %s, but incarnation %d is already complete through %s"
+            .formatted(
+                batch.getIncarnation(),
+                Times.format(began),
+                earlier.id().incarnation(),
+                Times.format(earlier.mark().time())));
+  }
+
+  private static @Nullable Fit checkAgainst(StreamLog log, Batch batch) {
+    Confirmed confirmed = log.confirmed();
+    if (batch.getBegan() != 0 && batch.getBegan() != log.began()) {
+      return new Fit.Differs(0, !confirmed.isNothing());
+    }
+    long differs = firstDifference(log, batch.getFirstSeq(), batch.getEntriesList());
+    if (differs != 0) {
+      return new Fit.Differs(differs, differs <= confirmed.length());
+    }
+    long last = WireForms.lastSeq(batch);
+    if (last > log.length()) {
+      return checkTimes(log, WireForms.kind(batch.getKind()), newEntries(log, batch));
+    }
+    long through = batch.getCompleteThrough();
+    long latest = through > confirmed.mark().time() ? latestMarkAt(log, last) : through;
+    if (latest < through) {
+      String message =
+          "it claims to be complete through %s, but seq %d is recorded at %s"
+              .formatted(Times.format(through), last + 1, Times.format(latest + 1));
+      return new Fit.Refused(
+          WireForms.refusal(Refusal.Why.WHY_INVALID, last + 1, message),
+          last < confirmed.length(),
+          latest);
+    }
+    return null;
+  }
+
+  private static @Nullable Fit checkTimes(
+      StreamLog log, StreamKind kind, List<ByteString> entries) {
+
+    // Records are in order of time, so the first speaks for all. Blocks need not be.
+    int count = kind == StreamKind.STATE ? 1 : entries.size();
+    for (int i = 0; i < count; i++) {
+      long time = Entries.coveredFrom(kind, entries.get(i));
+      long seq = log.length() + 1 + i;
+      if (time < log.lastTime()) {
+        boolean certain = log.confirmed().length() == log.length();
+        return invalid(seq, certain, BatchCheck.goesBack(time, log.lastTime()));
+      } else if (time <= log.mark().time()) {
+        return invalid(
+            seq,
+            time <= log.confirmed().mark().time(),
+            "its time, %s, is not after %s, through which the stream is already complete"
+                .formatted(Times.format(time), Times.format(log.mark().time())));
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable Fit checkNotSuperseded(DeviceStreams device, Batch batch) {
+    long through = batch.getCompleteThrough();
+    StreamLog later = device.begunBy(through, batch.getIncarnation(), false);
+    if (later == null) {
+      return null;
+    }
+    String message =
+        "incarnation %d is superseded: incarnation %d began at %s"
+            .formatted(
+                batch.getIncarnation(), later.id().incarnation(), Times.format(later.began()));
+    return new Fit.Refused(
+        WireForms.refusal(Refusal.Why.WHY_SUPERSEDED, WireForms.lastSeq(batch) + 1, message),
+        device.begunBy(through, batch.getIncarnation(), true) != null,
+        later.began() - 1);
+  }
+
+  private static Fit invalid(long seq, boolean certain, String message) {
+    return new Fit.Refused(WireForms.refusal(Refusal.Why.WHY_INVALID, seq, message), certain, 0);
+  }
+}

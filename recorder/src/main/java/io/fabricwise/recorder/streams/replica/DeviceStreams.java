@@ -1,0 +1,97 @@
+package io.fabricwise.recorder.streams.replica;
+
+import io.fabricwise.model.StreamId;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.recorder.store.Mark;
+import io.fabricwise.recorder.store.StreamLog;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The streams of one device on this node, and the order between its incarnations.
+ *
+ * <p>Invariant: every mark lies before the beginning of each higher incarnation.
+ */
+public final class DeviceStreams {
+  final String name;
+
+  /** See {@link ShardLoads}. */
+  long load;
+
+  /** In order of incarnation. */
+  private final List<StreamLog> logs = new ArrayList<>(3);
+
+  // Nearly every batch is for the highest incarnation, and a walk of the list misses the cache.
+  private final @Nullable StreamLog[] newest = new StreamLog[StreamKind.values().length];
+  private long highest;
+
+  DeviceStreams(String name) {
+    this.name = name;
+  }
+
+  List<StreamLog> logs() {
+    return logs;
+  }
+
+  @Nullable StreamLog find(long incarnation, StreamKind kind) {
+    if (incarnation == highest) {
+      return newest[kind.ordinal()];
+    }
+    for (int i = logs.size() - 1; i >= 0; i--) {
+      StreamId id = logs.get(i).id();
+      if (id.incarnation() == incarnation && id.kind() == kind) {
+        return logs.get(i);
+      }
+    }
+    return null;
+  }
+
+  void add(StreamLog log) {
+    int place = logs.size();
+    while (place > 0 && logs.get(place - 1).id().incarnation() > log.id().incarnation()) {
+      place--;
+    }
+    logs.add(place, log);
+    noteNewest();
+  }
+
+  void remove(StreamLog log) {
+    logs.remove(log);
+    noteNewest();
+  }
+
+  private void noteNewest() {
+    highest = logs.isEmpty() ? 0 : logs.getLast().id().incarnation();
+    Arrays.fill(newest, null);
+    for (int i = logs.size() - 1; i >= 0 && logs.get(i).id().incarnation() == highest; i--) {
+      newest[logs.get(i).id().kind().ordinal()] = logs.get(i);
+    }
+  }
+
+  /** An earlier incarnation whose mark, or only its confirmed one, is at or after {@code began}. */
+  @Nullable StreamLog markedThrough(long began, long incarnation, boolean confirmed) {
+    for (StreamLog log : logs) {
+      Mark mark = confirmed ? log.confirmed().mark() : log.mark();
+      if (log.id().incarnation() < incarnation && mark.time() >= began) {
+        return log;
+      }
+    }
+    return null;
+  }
+
+  /** A later incarnation, or only a confirmed one, that had begun by {@code time}. */
+  @Nullable StreamLog begunBy(long time, long incarnation, boolean confirmed) {
+    if (incarnation >= highest) {
+      return null;
+    }
+    for (int i = logs.size() - 1; i >= 0 && logs.get(i).id().incarnation() > incarnation; i--) {
+      StreamLog log = logs.get(i);
+      if (log.began() <= time && !(confirmed && log.confirmed().isNothing())) {
+        return log;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,237 @@
+package io.fabricwise.recorder.streams.replica;
+
+import static io.fabricwise.model.Checks.check;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.fabricwise.model.StreamId;
+import io.fabricwise.recorder.store.Mark;
+import io.fabricwise.recorder.store.StreamLog;
+import io.fabricwise.recorder.store.StreamLog.Confirmed;
+import io.fabricwise.recorder.streams.Host;
+import io.fabricwise.wire.Batch;
+import io.fabricwise.wire.peer.Rank;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The streams that this node holds. Every write to them passes through here. */
+public final class Replica {
+  private final Host host;
+  private final Map<String, DeviceStreams> devices = new HashMap<>();
+  private final List<List<DeviceStreams>> shards = new ArrayList<>();
+  private long size;
+  private long writes;
+  private long withdrawals;
+
+  @SuppressWarnings("unused") // It keeps the compiler from dropping the loads.
+  private long prefetched;
+
+  public Replica(Host host) {
+    this.host = host;
+    host.map().shards().forEach(_ -> shards.add(new ArrayList<>()));
+    host.store().recovered().forEach(this::add);
+    logs().forEach(Ranking::trim);
+    // The lanes are synced apart, so a crash can bring back something that had already yielded.
+    shards.forEach(shard -> shard.forEach(this::yieldToConfirmed));
+  }
+
+  public @Nullable DeviceStreams device(String name) {
+    return devices.get(name);
+  }
+
+  public List<StreamLog> logsOf(String name) {
+    DeviceStreams device = devices.get(name);
+    return device == null ? List.of() : device.logs();
+  }
+
+  public Stream<StreamLog> logsOfShard(int shard) {
+    return shards.get(shard).stream().flatMap(device -> device.logs().stream());
+  }
+
+  public Stream<StreamLog> logs() {
+    return IntStream.range(0, shards.size()).boxed().flatMap(this::logsOfShard);
+  }
+
+  public @Nullable StreamLog find(StreamId id) {
+    DeviceStreams device = devices.get(id.device());
+    return device == null ? null : device.find(id.incarnation(), id.kind());
+  }
+
+  /**
+   * Most batches hold a record or two for a stream that has left the processor's cache, and each
+   * would wait for a dozen loads in turn. In these short loops, the loads of many batches overlap.
+   */
+  public void prefetch(List<Batch> batches) {
+    @Nullable DeviceStreams[] found = new DeviceStreams[batches.size()];
+    for (int i = 0; i < found.length; i++) {
+      found[i] = devices.get(batches.get(i).getDevice());
+    }
+    @Nullable StreamLog[] logs = new StreamLog[found.length];
+    for (int i = 0; i < found.length; i++) {
+      Batch batch = batches.get(i);
+      DeviceStreams device = found[i];
+      logs[i] =
+          device == null
+              ? null
+              : device.find(batch.getIncarnation(), WireForms.kind(batch.getKind()));
+    }
+    for (int i = 0; i < logs.length; i++) {
+      prefetch(logs[i], batches.get(i).getEntriesCount() > 0);
+    }
+  }
+
+  public void prefetch(@Nullable StreamLog log, boolean entries) {
+    prefetched += log == null ? 0 : log.prefetch(entries);
+  }
+
+  /** How many streams it holds. */
+  public long size() {
+    return size;
+  }
+
+  /** Rises with every append and mark. */
+  public long writes() {
+    return writes;
+  }
+
+  /** Rises whenever something unconfirmed is dropped. */
+  public long withdrawals() {
+    return withdrawals;
+  }
+
+  public StreamLog create(StreamId id, long began) {
+    StreamLog log = host.store().create(id, began);
+    add(log);
+    return log;
+  }
+
+  public void append(StreamLog log, List<ByteString> entries) {
+    writes++;
+    log.append(entries);
+    requireNonNull(devices.get(log.id().device())).load += ShardLoads.of(entries);
+  }
+
+  /** What has been written to a shard since the last call. */
+  long takeLoad(int shard) {
+    long load = 0;
+    for (DeviceStreams device : shards.get(shard)) {
+      load += device.load;
+      device.load = 0;
+    }
+    return load;
+  }
+
+  public void raiseMark(StreamLog log, Mark mark) {
+    if (mark.time() > log.mark().time()) {
+      writes++;
+      log.mark(mark);
+    }
+  }
+
+  /** Extends the confirmed part to cover a length and a mark that the stream holds. */
+  public void confirm(StreamLog log, long length, Mark mark) {
+    Confirmed before = log.confirmed();
+    boolean later = mark.time() > before.mark().time();
+    if (later || length > before.length()) {
+      log.confirm(new Confirmed(Math.max(length, before.length()), later ? mark : before.mark()));
+    }
+  }
+
+  /**
+   * Takes an unconfirmed mark back as far as {@code bound}, and no further: it may have replaced an
+   * earlier one that was acknowledged.
+   */
+  public void lowerMark(StreamLog log, Mark bound) {
+    withdrawals++;
+    Mark lower =
+        new Mark(
+            Math.min(log.mark().seq(), bound.seq()), Math.min(log.mark().time(), bound.time()));
+    log.mark(lower.time() > log.confirmed().mark().time() ? lower : log.confirmed().mark());
+    Ranking.trim(log);
+  }
+
+  /** Drops the entries after {@code bound.seq}, and lowers a mark that rests on them. */
+  public void truncate(StreamLog log, Mark bound) {
+    long length = bound.seq();
+    check(length >= log.confirmed().length(), "%s: cutting into the confirmed prefix", log.id());
+    if (log.mark().seq() > length) {
+      lowerMark(log, bound);
+    }
+    if (log.length() > length) {
+      withdrawals++;
+      log.truncate(length);
+      Ranking.trim(log);
+    }
+  }
+
+  /** Drops all that is only tentative of a device, and says whether there was any. */
+  public boolean dropTentative(String name) {
+    long before = withdrawals;
+    for (StreamLog log : logsOf(name)) {
+      Ranking.Reach firm = Ranking.reach(log, Rank.RANK_FIRM);
+      if (log.mark().time() > firm.mark().time()) {
+        lowerMark(log, firm.mark());
+      }
+      truncate(log, new Mark(firm.length(), firm.mark().time()));
+    }
+    if (withdrawals != before) {
+      yieldToConfirmed(requireNonNull(device(name)));
+    }
+    return withdrawals != before;
+  }
+
+  public void discard(StreamLog log) {
+    check(log.confirmed().isNothing(), "%s: discarding a confirmed stream", log.id());
+    withdrawals++;
+    requireNonNull(devices.get(log.id().device())).remove(log);
+    size--;
+    log.discard();
+  }
+
+  /** Deletes a shard that is safe on other nodes. */
+  public void delete(int shard) {
+    for (StreamLog log : logsOfShard(shard).toList()) {
+      withdrawals++;
+      size--;
+      log.discard();
+    }
+    shards.get(shard).forEach(device -> devices.remove(device.name));
+    shards.get(shard).clear();
+  }
+
+  /** Drops unconfirmed marks and beginnings that a confirmed one rules out, and empty streams. */
+  public void yieldToConfirmed(DeviceStreams device) {
+    for (StreamLog log : List.copyOf(device.logs())) {
+      long incarnation = log.id().incarnation();
+      while (log.mark().time() > log.confirmed().mark().time()) {
+        StreamLog later = device.begunBy(log.mark().time(), incarnation, true);
+        if (later == null) {
+          break;
+        }
+        lowerMark(log, new Mark(log.mark().seq(), later.began() - 1));
+      }
+      boolean empty = log.length() == 0 && log.mark().time() == 0;
+      if (log.confirmed().isNothing()
+          && (empty || device.markedThrough(log.began(), incarnation, true) != null)) {
+        discard(log);
+      }
+    }
+  }
+
+  private void add(StreamLog log) {
+    String name = log.id().device();
+    DeviceStreams device = devices.get(name);
+    if (device == null) {
+      device = new DeviceStreams(name);
+      devices.put(name, device);
+      shards.get(host.map().numberOf(name)).add(device);
+    }
+    device.add(log);
+    size++;
+  }
+}

@@ -1,0 +1,111 @@
+package io.fabricwise.recorder.streams.rounds;
+
+import static io.fabricwise.model.Times.SECOND;
+
+import io.fabricwise.recorder.streams.Host;
+import io.fabricwise.recorder.streams.Network;
+import io.fabricwise.recorder.streams.peers.ClusterClock;
+import io.fabricwise.recorder.streams.peers.Peers;
+import io.fabricwise.recorder.streams.replica.WireForms;
+import io.fabricwise.wire.peer.PeerMessage;
+import io.fabricwise.wire.peer.Votes;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Runs rounds: proposes, counts the votes, and tells the replicas what is confirmed. A round ends
+ * when it is decided, when no live replica has yet to vote, or on its timeout.
+ */
+public final class Coordinator {
+  /** No vote is counted later than this after it was asked for. */
+  public static final long TIMEOUT = 2 * SECOND;
+
+  /** A round's parts have the ids from {@code firstId} on. */
+  private record Running(
+      Round round, long firstId, long deadline, Runnable counted, Runnable finished) {}
+
+  private final Host host;
+  private final Network network;
+  private final Peers peers;
+  private final ClusterClock clock;
+  private final TreeMap<Long, Running> running = new TreeMap<>();
+  private long nextId;
+
+  public Coordinator(Host host, Network network, Peers peers, ClusterClock clock) {
+    this.clock = clock;
+    this.host = host;
+    this.network = network;
+    this.peers = peers;
+    // Random, so that ids of other nodes and of earlier runs do not meet these.
+    nextId = host.random().nextLong(1L << 62);
+  }
+
+  void start(Round round, Runnable finished) {
+    start(round, () -> {}, finished);
+  }
+
+  /** Runs {@code counted} after the first round, and {@code finished} after the last. */
+  public void start(Round round, Runnable counted, Runnable finished) {
+    Running run = new Running(round, nextId, host.now() + TIMEOUT, counted, finished);
+    for (Round.Part part : round.parts()) {
+      PeerMessage message =
+          PeerMessage.newBuilder().setPropose(round.proposal(part, nextId++, clock.now())).build();
+      part.awaited = network.send(part.node, WireForms.link(part.lane), message);
+    }
+    if (isOver(run)) {
+      finish(run);
+    } else {
+      running.put(run.firstId(), run);
+    }
+  }
+
+  public void onVotes(Votes votes) {
+    Map.Entry<Long, Running> found = running.floorEntry(votes.getId());
+    if (found == null) {
+      return;
+    }
+    Running run = found.getValue();
+    long position = votes.getId() - run.firstId();
+    if (position < 0 || position >= run.round().parts().size() || host.now() >= run.deadline()) {
+      return;
+    }
+    Round.Part part = run.round().parts().get((int) position);
+    if (part.awaited && part.isAnsweredBy(votes)) {
+      run.round().count(part, votes);
+      finishIfOver(run);
+    }
+  }
+
+  public void tick() {
+    List.copyOf(running.values()).forEach(this::finishIfOver);
+  }
+
+  private void finishIfOver(Running run) {
+    if (isOver(run)) {
+      running.remove(run.firstId());
+      finish(run);
+    }
+  }
+
+  private boolean isOver(Running run) {
+    return run.round().isDecided()
+        || host.now() >= run.deadline()
+        || run.round().parts().stream().noneMatch(part -> part.awaited && peers.isUp(part.node));
+  }
+
+  private void finish(Running run) {
+    long id = run.firstId();
+    for (Round.Part part : run.round().parts()) {
+      PeerMessage message =
+          PeerMessage.newBuilder().setConfirm(run.round().confirmation(part, id++)).build();
+      network.send(part.node, WireForms.link(part.lane), message);
+    }
+    run.counted().run();
+    if (run.round().beginLocking()) {
+      start(run.round(), run.finished());
+    } else {
+      run.finished().run();
+    }
+  }
+}

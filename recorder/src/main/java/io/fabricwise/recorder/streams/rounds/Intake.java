@@ -1,0 +1,120 @@
+package io.fabricwise.recorder.streams.rounds;
+
+import com.google.protobuf.ByteString;
+import io.fabricwise.model.codec.RecordCodec;
+import io.fabricwise.recorder.streams.Host;
+import io.fabricwise.recorder.streams.peers.ClusterClock;
+import io.fabricwise.recorder.streams.peers.Peers;
+import io.fabricwise.recorder.streams.peers.Readiness;
+import io.fabricwise.recorder.streams.replica.BatchCheck;
+import io.fabricwise.recorder.streams.replica.WireForms;
+import io.fabricwise.wire.Batch;
+import io.fabricwise.wire.Frame;
+import io.fabricwise.wire.FrameReply;
+import io.fabricwise.wire.Kind;
+import io.fabricwise.wire.Refusal;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes frames in: admits, checks and splits each on its caller's thread, which leaves the loop
+ * only the counting of votes. Safe on any thread.
+ */
+public final class Intake {
+  private static final int MAX_FRAME_BYTES = 16 << 20;
+
+  /** For each kind, the bytes in flight at which it is turned away: packets first, state last. */
+  private static final long[] LIMIT_BYTES = {64 << 20, 48 << 20, 32 << 20};
+
+  /** What a parsed batch takes on the heap, beyond its size on the wire. */
+  private static final int BATCH_OVERHEAD_BYTES = 256;
+
+  private final Host host;
+  private final ClusterClock clock;
+  private final Peers peers;
+  private final Coordinator coordinator;
+  private final Readiness readiness;
+  private final AtomicLong inFlightBytes = new AtomicLong();
+
+  public Intake(
+      Host host, ClusterClock clock, Peers peers, Coordinator coordinator, Readiness readiness) {
+    this.readiness = readiness;
+    this.host = host;
+    this.clock = clock;
+    this.peers = peers;
+    this.coordinator = coordinator;
+  }
+
+  public long inFlightBytes() {
+    return inFlightBytes.get();
+  }
+
+  /** Calls {@code reply} once, on this thread or on the loop. */
+  void take(Frame frame, Consumer<FrameReply> reply) {
+    take(frame, false, reply);
+  }
+
+  /** With {@code elsewhere}, the sender is told to try another node. */
+  public void take(Frame frame, boolean elsewhere, Consumer<FrameReply> reply) {
+    long time = clock.now();
+    long alreadyInFlight = inFlightBytes.get();
+    BatchCheck check = new BatchCheck(time);
+    Round round = new Round(frame.getBatchesList(), host.map(), peers.upNow());
+    for (int i = 0; i < frame.getBatchesCount(); i++) {
+      Batch batch = frame.getBatches(i);
+      Refusal refusal = turnAway(frame, batch, time, alreadyInFlight, elsewhere);
+      if (refusal == null) {
+        refusal = check.refusal(batch);
+      }
+      if (refusal == null) {
+        round.include(i);
+      } else {
+        round.refuse(i, refusal);
+      }
+    }
+    if (round.isDecided()) {
+      reply.accept(replyTo(frame, round));
+      return;
+    }
+    long bytes = frame.getSerializedSize() + (long) BATCH_OVERHEAD_BYTES * frame.getBatchesCount();
+    inFlightBytes.addAndGet(bytes);
+    Runnable finish =
+        () -> {
+          inFlightBytes.addAndGet(-bytes);
+          reply.accept(replyTo(frame, round));
+        };
+    host.loop().execute(() -> coordinator.start(round, finish));
+  }
+
+  private @Nullable Refusal turnAway(
+      Frame frame, Batch batch, long time, long inFlight, boolean elsewhere) {
+    if (frame.getVersion() != RecordCodec.VERSION) {
+      return WireForms.refusal(
+          Refusal.Why.WHY_INVALID,
+          batch.getFirstSeq(),
+          "the frame has format %d, and this recorder reads %d"
+              .formatted(frame.getVersion(), RecordCodec.VERSION));
+    } else if (frame.getSerializedSize() > MAX_FRAME_BYTES) {
+      return WireForms.refusal(
+          Refusal.Why.WHY_INVALID, batch.getFirstSeq(), "a frame may take at most 16 MiB");
+    } else if (time == 0) {
+      return Round.busy(batch, "the recorder is starting, and has not yet heard from its peers");
+    } else if (elsewhere || readiness.isStandingBy()) {
+      return Round.busy(batch, "the recorder is catching up");
+    }
+    boolean overloaded =
+        batch.getKind() != Kind.UNRECOGNIZED && inFlight >= LIMIT_BYTES[batch.getKindValue()];
+    return overloaded ? Round.busy(batch, "the recorder is overloaded") : null;
+  }
+
+  private FrameReply replyTo(Frame frame, Round round) {
+    boolean stale = frame.getMapVersion() != 0 && frame.getMapVersion() < host.map().version();
+    return FrameReply.newBuilder()
+        .setMap(stale ? host.known().json() : ByteString.EMPTY)
+        .setId(frame.getId())
+        .setClusterTime(clock.now())
+        .addAllRefusals(round.refusals())
+        .build();
+  }
+}

@@ -1,0 +1,280 @@
+package io.fabricwise.recorder.streams.rounds;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fabricwise.model.ClusterMap;
+import io.fabricwise.recorder.store.StreamStore.Lane;
+import io.fabricwise.recorder.streams.replica.Fit;
+import io.fabricwise.recorder.streams.replica.Ranking;
+import io.fabricwise.recorder.streams.replica.WireForms;
+import io.fabricwise.wire.Batch;
+import io.fabricwise.wire.Refusal;
+import io.fabricwise.wire.peer.Confirm;
+import io.fabricwise.wire.peer.Objection;
+import io.fabricwise.wire.peer.Propose;
+import io.fabricwise.wire.peer.Votes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to get some batches onto two replicas each: who is asked for which, and the tally.
+ *
+ * <p>A batch is decided when two replicas vote the same hash, when one knows it as confirmed, or
+ * when one objects on confirmed grounds. Whatever is undecided at the end is busy, or a hole.
+ *
+ * <p>Votes that are only tentative acknowledge nothing. The batches that they agree on are proposed
+ * a second time, to be {@link Ranking locked}.
+ */
+public final class Round {
+  /** The batches of one lane that go to one replica. */
+  static final class Part {
+    final String node;
+    final Lane lane;
+    private int[] indexes = new int[16];
+    private int size;
+    boolean awaited = true;
+
+    private Part(String node, Lane lane) {
+      this.node = node;
+      this.lane = lane;
+    }
+
+    private void add(int index) {
+      if (size == indexes.length) {
+        indexes = Arrays.copyOf(indexes, 2 * size);
+      }
+      indexes[size++] = index;
+    }
+
+    /** Whether the votes speak only of batches that it has. */
+    boolean isAnsweredBy(Votes votes) {
+      return votes.getHashesCount() <= size
+          && votes.getKnownList().stream().allMatch(this::has)
+          && votes.getTentativeList().stream().allMatch(this::has)
+          && votes.getObjectionsList().stream().allMatch(each -> has(each.getRefusal().getBatch()));
+    }
+
+    private boolean has(int index) {
+      return index >= 0 && index < size;
+    }
+  }
+
+  private final List<Batch> batches;
+  private final ClusterMap map;
+  private final Set<String> up;
+  private final List<Part> parts = new ArrayList<>();
+
+  private final boolean[] decided;
+  private final long[] firstVote;
+  private final long[] secondVote;
+  private final long[] agreed;
+  private final byte[] holes;
+  private final ClusterMap.@Nullable Shard[] shards;
+
+  private final @Nullable Refusal[] refusals;
+  private final Map<Integer, List<Objection>> objections = new HashMap<>();
+  private final BitSet tentative = new BitSet();
+
+  /** The hashes that the first round agreed on, for the batches that need a second. */
+  private final Map<Integer, Long> toLock = new TreeMap<>();
+
+  private final Map<String, Long> voters = new TreeMap<>();
+  private boolean locking;
+  private String busyBecause = "too few of its replicas have saved it";
+  private int undecided;
+
+  public Round(List<Batch> batches, ClusterMap map, Set<String> up) {
+    this.batches = batches;
+    this.map = map;
+    this.up = up;
+    undecided = batches.size();
+    decided = new boolean[undecided];
+    firstVote = new long[undecided];
+    secondVote = new long[undecided];
+    agreed = new long[undecided];
+    holes = new byte[undecided];
+    shards = new ClusterMap.Shard[undecided];
+    refusals = new Refusal[undecided];
+  }
+
+  public static Refusal busy(Batch batch, String why) {
+    return WireForms.refusal(Refusal.Why.WHY_BUSY, batch.getFirstSeq(), why);
+  }
+
+  /** Adds a batch to the parts of its live replicas, unless they are too few to acknowledge it. */
+  public void include(int index) {
+    Batch batch = batches.get(index);
+    shards[index] = map.shardOf(batch.getDevice());
+    List<String> replicas = shard(index).nodes();
+    int live = 0;
+    for (int i = 0; i < replicas.size(); i++) {
+      live += up.contains(replicas.get(i)) ? 1 : 0;
+    }
+    if (live < shard(index).quorum()) {
+      refuse(index, busy(batch, "fewer than two of its replicas are up, of " + replicas));
+      return;
+    }
+    Lane lane = WireForms.lane(batch);
+    for (int i = 0; i < replicas.size(); i++) {
+      if (up.contains(replicas.get(i))) {
+        part(replicas.get(i), lane).add(index);
+      }
+    }
+  }
+
+  void refuse(int index, Refusal refusal) {
+    decide(index, refusal);
+  }
+
+  List<Part> parts() {
+    return parts;
+  }
+
+  Propose proposal(Part part, long id, long time) {
+    Propose.Builder proposal = Propose.newBuilder().setId(id).setSentAt(time);
+    for (int i = 0; i < part.size; i++) {
+      proposal.addBatches(batches.get(part.indexes[i])).addEpochs(shard(part.indexes[i]).epoch());
+      if (locking) {
+        proposal.addAgreed(requireNonNull(toLock.get(part.indexes[i])));
+      }
+    }
+    return (locking ? proposal.putAllVoters(voters) : proposal).build();
+  }
+
+  void count(Part part, Votes votes) {
+    part.awaited = false;
+    for (int known : votes.getKnownList()) {
+      decide(part.indexes[known], null);
+    }
+    votes.getTentativeList().forEach(i -> tentative.set(part.indexes[i]));
+    boolean voted = false;
+    for (int i = 0; i < votes.getHashesCount(); i++) {
+      int index = part.indexes[i];
+      long hash = votes.getHashes(i);
+      if (hash == Fit.NO_VOTE) {
+        continue;
+      }
+      voted = true;
+      boolean second = hash == firstVote[index] || hash == secondVote[index];
+      if (second && tentative.get(index)) {
+        if (!decided[index]) {
+          toLock.put(index, hash);
+          decide(index, null);
+        }
+      } else if (second || shard(index).quorum() == 1) {
+        agreed[index] = hash;
+        decide(index, null);
+      } else if (firstVote[index] == Fit.NO_VOTE) {
+        firstVote[index] = hash;
+      } else {
+        secondVote[index] = hash;
+      }
+    }
+    if (voted) {
+      voters.putIfAbsent(part.node, votes.getRun());
+    }
+    for (Objection objection : votes.getObjectionsList()) {
+      note(part.indexes[objection.getRefusal().getBatch()], objection);
+    }
+  }
+
+  boolean isDecided() {
+    return undecided == 0;
+  }
+
+  /** Turns to the second round, with new parts, and says whether there is to be one. */
+  boolean beginLocking() {
+    if (locking || toLock.isEmpty()) {
+      return false;
+    }
+    locking = true;
+    parts.clear();
+    tentative.clear();
+    undecided = toLock.size();
+    for (int index : toLock.keySet()) {
+      decided[index] = false;
+      firstVote[index] = Fit.NO_VOTE;
+      secondVote[index] = Fit.NO_VOTE;
+      holes[index] = 0;
+      objections.remove(index);
+      include(index);
+    }
+    return true;
+  }
+
+  /** From the replicas that hold something unconfirmed that rules the batch out. */
+  public List<Objection> objections(int index) {
+    return decided[index] ? List.of() : objections.getOrDefault(index, List.of());
+  }
+
+  Confirm confirmation(Part part, long id) {
+    Confirm.Builder confirm = Confirm.newBuilder().setId(id);
+    for (int i = 0; i < part.size; i++) {
+      confirm.addHashes(agreed[part.indexes[i]]);
+    }
+    return confirm.build();
+  }
+
+  /** One for each batch that is not acknowledged. */
+  List<Refusal> refusals() {
+    List<Refusal> all = new ArrayList<>();
+    for (int i = 0; i < refusals.length; i++) {
+      Refusal refusal = refusals[i];
+      // One replica that reports a hole may only be behind.
+      if (!decided[i] && holes[i] < shard(i).quorum()) {
+        refusal = busy(batches.get(i), busyBecause);
+      }
+      if (refusal != null) {
+        all.add(refusal.toBuilder().setBatch(i).build());
+      }
+    }
+    return all;
+  }
+
+  private ClusterMap.Shard shard(int index) {
+    return requireNonNull(shards[index]);
+  }
+
+  private void note(int index, Objection objection) {
+    Refusal refusal = objection.getRefusal();
+    if (objection.getCertain()) {
+      decide(index, refusal);
+    } else if (refusal.getWhy() == Refusal.Why.WHY_BUSY) {
+      busyBecause = refusal.getMessage();
+    } else if (refusal.getWhy() != Refusal.Why.WHY_HOLE) {
+      objections.computeIfAbsent(index, _ -> new ArrayList<>()).add(objection);
+    } else if (!decided[index]) {
+      holes[index]++;
+      Refusal earlier = refusals[index];
+      if (earlier == null || earlier.getNextSeq() < refusal.getNextSeq()) {
+        refusals[index] = refusal;
+      }
+    }
+  }
+
+  private void decide(int index, @Nullable Refusal refusal) {
+    if (!decided[index]) {
+      decided[index] = true;
+      refusals[index] = refusal;
+      undecided--;
+    }
+  }
+
+  private Part part(String node, Lane lane) {
+    for (int i = 0; i < parts.size(); i++) {
+      Part part = parts.get(i);
+      if (part.lane == lane && part.node.equals(node)) {
+        return part;
+      }
+    }
+    parts.add(new Part(node, lane));
+    return parts.getLast();
+  }
+}

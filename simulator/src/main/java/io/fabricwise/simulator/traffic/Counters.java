@@ -1,0 +1,131 @@
+package io.fabricwise.simulator.traffic;
+
+import io.fabricwise.agent.Readout;
+import io.fabricwise.model.packet.Counts;
+import io.fabricwise.model.packet.RackPair;
+import io.fabricwise.simulator.dataplane.DataPlane;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+
+/**
+ * One thread's share of the switches' sent, received and handled counters, for one interval. As in
+ * hardware, they are read out to the agent when the interval ends, and not for each packet.
+ */
+final class Counters {
+  private final DataPlane network;
+  private final int firstReadOut;
+
+  /** Where each of this share's switches stands among them. */
+  private final int[] places;
+
+  /** By place, then bucket: packets received, then packets handled. */
+  private final int[] transit;
+
+  /** For each flow: its source's place, its destination, and its packets. */
+  private final IntArrayList sent = new IntArrayList();
+
+  /** By place: its flows in {@link #sent}; while reading out, where they end in {@link #sorted}. */
+  private final int[] flows;
+
+  /** Destinations and packets, by place. */
+  private int[] sorted = {};
+
+  private final Readout readout = new Readout();
+
+  /** Keeps the compiler from dropping the reads that only fill the cache. */
+  @SuppressWarnings("unused")
+  private int touched;
+
+  private long interval;
+
+  /** Threads that begin reading out at different switches do not queue for the same agent. */
+  Counters(DataPlane network, int firstReadOut) {
+    this.network = network;
+    this.firstReadOut = firstReadOut;
+    this.transit = new int[network.own().length * Counts.BUCKETS * 2];
+    this.flows = new int[network.own().length];
+    this.places = new int[network.fabric().size()];
+    for (int place = 0; place < flows.length; place++) {
+      places[network.own()[place]] = place;
+    }
+  }
+
+  /** What is added from now on was sent at this time. */
+  void moveTo(long time) {
+    long start = intervalOf(time);
+    if (start != interval) {
+      readOut();
+      interval = start;
+    }
+  }
+
+  static long intervalOf(long time) {
+    return time - Math.floorMod(time, Counts.INTERVAL_MICROS);
+  }
+
+  boolean covers(long time) {
+    return time >= interval && time < interval + Counts.INTERVAL_MICROS;
+  }
+
+  /** A rack's switch has the rack's number. */
+  void sent(RackPair pair, int packets) {
+    int place = places[pair.src()];
+    sent.add(place);
+    sent.add(pair.dst());
+    sent.add(packets);
+    flows[place]++;
+  }
+
+  /** Brings the counter of a pair's source into the cache. */
+  void touch(RackPair pair) {
+    touched = transit[at(pair.src(), Counts.bucketOf(pair.src(), pair.dst()))];
+  }
+
+  private int at(int device, int bucket) {
+    return 2 * (places[device] * Counts.BUCKETS + bucket);
+  }
+
+  void transit(int device, int bucket, int received, int handled) {
+    int at = at(device, bucket);
+    transit[at] += received;
+    transit[at + 1] += handled;
+  }
+
+  void readOut() {
+    sortBySource();
+    for (int i = 0; i < flows.length; i++) {
+      readOut((firstReadOut + i) % flows.length);
+    }
+    sent.clear();
+    Arrays.fill(flows, 0);
+    Arrays.fill(transit, 0);
+  }
+
+  private void sortBySource() {
+    sorted = IntArrays.grow(sorted, sent.size() / 3 * 2, 0);
+    for (int place = 0, end = 0; place < flows.length; place++) {
+      int start = end;
+      end += 2 * flows[place];
+      flows[place] = start;
+    }
+    for (int i = 0; i < sent.size(); i += 3) {
+      int place = sent.getInt(i);
+      sorted[flows[place]++] = sent.getInt(i + 1);
+      sorted[flows[place]++] = sent.getInt(i + 2);
+    }
+  }
+
+  private void readOut(int place) {
+    int number = network.own()[place];
+    readout.clear();
+    for (int i = place == 0 ? 0 : flows[place - 1]; i < flows[place]; i += 2) {
+      readout.sent(new RackPair(number, sorted[i]), sorted[i + 1]);
+    }
+    for (int bucket = 0; bucket < Counts.BUCKETS; bucket++) {
+      int at = at(number, bucket);
+      readout.transit(bucket, transit[at], transit[at + 1]);
+    }
+    network.at(number).reporter().device().count(interval, readout);
+  }
+}

@@ -1,0 +1,339 @@
+package io.fabricwise.simulator.traffic;
+
+import io.fabricwise.model.codec.BlockHeader;
+import io.fabricwise.model.packet.Counts;
+import io.fabricwise.model.packet.RackPair;
+import io.fabricwise.model.packet.Train;
+import io.fabricwise.simulator.dataplane.DataPlane;
+import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** One thread's share of the traffic. */
+public final class Sender {
+  private static final int FLOWS_AT_ONCE = 64;
+  private static final int BATCHES_AT_ONCE = 8;
+  private static final double LEAD_IN_SECONDS = 3;
+  private static final int WALKS_PER_PAIR = 8;
+  private static final long DEPARTURE_MICROS = 4000;
+  private static final int BUNDLES_AT_ONCE = 64;
+  private static final int CAPTURED_AT_ONCE = 4096;
+
+  /** Captured packets leave this early, so that each can end at its own microsecond. */
+  private static final double CAPTURE_LEAD_SECONDS = 0.1;
+
+  /** A packet that was given to the agent. */
+  public record Sample(RackPair pair, long time, int ipId) {}
+
+  /** A scripted pair. It sends exactly its rate in each second, so its counts can be foreseen. */
+  private static final class Steady {
+    final RackPair pair;
+    final double perSecond;
+    long sent;
+    int turn;
+
+    Steady(RackPair pair, double perSecond) {
+      this.pair = pair;
+      this.perSecond = perSecond;
+    }
+  }
+
+  private final DataPlane network;
+  private final Mishaps mishaps;
+  private final ActivePairs pairs;
+  private final RankShare share;
+  private final Lineup lineup;
+  private final double backgroundPerSecond;
+  private final List<Steady> scripted = new ArrayList<>();
+  private final SplittableRandom random;
+  private final Journey[] journeys = new Journey[FLOWS_AT_ONCE];
+  private final int[] sizes = new int[FLOWS_AT_ONCE];
+  private final long[] sentAt = new long[FLOWS_AT_ONCE];
+  private final Convoy convoy;
+  private final TrainShape shape;
+  private final Counters counters;
+  private final Train train = new Train();
+  private final Crossings crossings;
+  private final Crossings.Departures departures;
+
+  /** For trains from other shares that were sent in another interval than the present one. */
+  private final Counters stragglers;
+
+  /** By interval: what this thread has yet to add to {@link Crossings#count}. */
+  private final Long2LongMap underWay = new Long2LongArrayMap();
+
+  private @Nullable CaptureReplay replay;
+  private CaptureReplay.@Nullable Packet captured;
+  private long departedAt;
+  private long backgroundSent;
+  private int ranksWalked;
+  private double leadInLeft;
+  private volatile long offered;
+  private volatile @Nullable Sample sample;
+  private long ended;
+  private long lastPair;
+
+  Sender(
+      DataPlane network,
+      Crossings crossings,
+      Mishaps mishaps,
+      ActivePairs pairs,
+      RankShare share,
+      double allPerSecond,
+      SplittableRandom random) {
+    this.network = network;
+    this.mishaps = mishaps;
+    this.pairs = pairs;
+    this.share = share;
+    this.backgroundPerSecond = allPerSecond * share.ofAllPackets();
+    this.leadInLeft = LEAD_IN_SECONDS * this.backgroundPerSecond;
+    this.lineup = new Lineup(pairs, share, network.fabric().racks(), backgroundPerSecond);
+    this.random = random;
+    Arrays.setAll(journeys, _ -> new Journey(network));
+    this.counters = new Counters(network, random.nextInt(network.fabric().size()));
+    this.convoy = new Convoy(network, FLOWS_AT_ONCE);
+    this.shape = new TrainShape(random);
+    this.crossings = crossings;
+    this.departures = crossings.new Departures();
+    this.stragglers = new Counters(network, 0);
+  }
+
+  void add(RackPair pair, double perSecond) {
+    scripted.add(new Steady(pair, perSecond));
+  }
+
+  void add(CaptureReplay capture) {
+    replay = capture;
+  }
+
+  /**
+   * Sends some of what is due by this second of the run, which is {@code time} in the cluster.
+   *
+   * @return by how many seconds the background is still behind; 0 once all is sent
+   */
+  public double send(double seconds, long time) {
+    counters.moveTo(time);
+    for (Steady steady : scripted) {
+      long limit = (long) Math.ceil(steady.perSecond * (Math.floor(seconds) + 1));
+      while (steady.sent < steady.perSecond * seconds) {
+        int packets = (int) Math.min(shape.packets(), limit - steady.sent);
+        steady.sent += packets;
+        if (!mishaps.stopped(steady.pair, seconds)) {
+          journeys[0].begin(steady.pair, steady.turn++, random);
+          begun(journeys[0], packets, seconds, time);
+        }
+      }
+    }
+    double due = backgroundPerSecond * seconds;
+    backgroundSent += sendBackground(due - backgroundSent, seconds, time);
+    double behind = backgroundSent < due ? (due - backgroundSent) / backgroundPerSecond : 0;
+    return replay == null ? behind : Math.max(behind, sendCaptured(replay, seconds, time));
+  }
+
+  /** Returns by how many seconds the capture is still behind. */
+  private double sendCaptured(CaptureReplay capture, double seconds, long time) {
+    double behind = 0;
+    for (int i = 0; i < CAPTURED_AT_ONCE; i++) {
+      captured = capture.due(seconds + CAPTURE_LEAD_SECONDS).orElse(null);
+      if (captured == null) {
+        behind = 0;
+        break;
+      }
+      behind = Math.max(Double.MIN_VALUE, seconds - captured.seconds());
+      journeys[0].begin(captured.header());
+      if (!mishaps.stopped(journeys[0].pair(), seconds)) {
+        long ends = time + Math.round(Math.max(0, captured.seconds() - seconds) * 1e6);
+        record(journeys[0], 1, seconds, time, ends, counters);
+      }
+    }
+    captured = null;
+    publish();
+    return behind;
+  }
+
+  /** Sends some flows that hold about this many packets at most, and returns their number. */
+  private long sendBackground(double most, double seconds, long time) {
+    long packets = 0;
+    for (int i = 0; i < BATCHES_AT_ONCE && packets < most; i++) {
+      packets += sendBatch(most - packets, seconds, time);
+    }
+    publish();
+    return packets;
+  }
+
+  private long sendBatch(double most, double seconds, long time) {
+    long packets = 0;
+    int flows = 0;
+    for (int i = 0; i < FLOWS_AT_ONCE && packets < most; i++) {
+      RackPair pair = lineup.next(seconds, random);
+      sizes[flows] = shape.packets();
+      packets += sizes[flows];
+      if (!mishaps.stopped(pair, seconds)) {
+        journeys[flows++].begin(pair, random.nextInt(), random);
+      }
+    }
+    convoy.finish(journeys, flows);
+    for (int i = 0; i < flows; i++) {
+      counters.touch(journeys[i].pair());
+    }
+    for (int i = 0; i < flows; i++) {
+      begun(journeys[i], sizes[i], seconds, time);
+    }
+    return packets;
+  }
+
+  /**
+   * Takes trains from other shares on through this one's switches, and sends off those that leave.
+   *
+   * @return whether more may be waiting
+   */
+  public boolean carry(double seconds, long time) {
+    counters.moveTo(time);
+    boolean straggled = false;
+    int bundles = 0;
+    for (Crossings.Arrivals trains;
+        bundles < BUNDLES_AT_ONCE && (trains = crossings.poll()) != null;
+        bundles++) {
+      for (int flows = take(trains); flows > 0; flows = take(trains)) {
+        convoy.finish(journeys, flows);
+        for (int i = 0; i < flows; i++) {
+          Counters into = counters.covers(sentAt[i]) ? counters : stragglers;
+          into.moveTo(sentAt[i]);
+          straggled |= into == stragglers;
+          if (!record(journeys[i], sizes[i], seconds, sentAt[i], Math.max(time, sentAt[i]), into)) {
+            underWay.mergeLong(Counters.intervalOf(sentAt[i]), -1, Long::sum);
+          }
+        }
+      }
+    }
+    if (straggled) {
+      stragglers.readOut();
+    }
+    publish();
+    if (time - departedAt >= DEPARTURE_MICROS) {
+      departedAt = time;
+      departures.send();
+    }
+    return bundles == BUNDLES_AT_ONCE;
+  }
+
+  /** Fills the journeys with the next trains, and returns how many. */
+  private int take(Crossings.Arrivals trains) {
+    int flows = 0;
+    for (; flows < FLOWS_AT_ONCE && trains.next(journeys[flows]); flows++) {
+      sizes[flows] = (int) trains.packets;
+      sentAt[flows] = trains.sentAt;
+    }
+    return flows;
+  }
+
+  private void publish() {
+    if (!underWay.isEmpty()) {
+      underWay
+          .long2LongEntrySet()
+          .forEach(each -> crossings.count(each.getLongKey(), each.getLongValue()));
+      underWay.clear();
+    }
+    if (ended > offered) {
+      sample =
+          new Sample(
+              BlockHeader.pairOf(lastPair),
+              train.time(train.size() - 1),
+              train.ipId(train.size() - 1));
+    }
+    offered = ended;
+  }
+
+  /** Hands over the counts of the last interval, once there is nothing more to send. */
+  public void finish() {
+    counters.readOut();
+    if (replay != null) {
+      replay.close();
+    }
+  }
+
+  /** The packets that have been given to the agent, by the switches where they ended. */
+  public long offered() {
+    return offered;
+  }
+
+  /** One of the latest packets. Any thread may ask. */
+  public Optional<Sample> sample() {
+    return Optional.ofNullable(sample);
+  }
+
+  /**
+   * Sends some of the background traffic that leads up to the run, which so starts with the
+   * templates and buffers of a network in use.
+   *
+   * @return false once it has all been sent
+   */
+  public boolean leadIn(long time) {
+    counters.moveTo(time);
+    if (ranksWalked < share.size() && backgroundPerSecond > 0) {
+      walkSomePairs();
+      return true;
+    }
+    leadInLeft -= sendBackground(leadInLeft, 0, time);
+    return leadInLeft > 0;
+  }
+
+  /**
+   * Teaches the switches the classes of some active pairs, with flows of no packets. Most pairs
+   * send too seldom for the lead-in's packets to do that.
+   */
+  private void walkSomePairs() {
+    int flows = 0;
+    while (flows + WALKS_PER_PAIR <= FLOWS_AT_ONCE && ranksWalked < share.size()) {
+      RackPair pair = pairs.at(share.rank(ranksWalked++), 0);
+      for (int turn = 0; turn < WALKS_PER_PAIR; turn++) {
+        journeys[flows++].begin(pair, turn, random);
+      }
+    }
+    convoy.finish(journeys, flows);
+  }
+
+  private void begun(Journey journey, int packets, double seconds, long time) {
+    if (record(journey, packets, seconds, time, time, counters)) {
+      underWay.mergeLong(Counters.intervalOf(time), 1, Long::sum);
+    }
+  }
+
+  /** Counts a train at this share's switches. Returns whether it goes on to another share. */
+  private boolean record(
+      Journey journey, int packets, double seconds, long sentAt, long now, Counters into) {
+    RackPair pair = journey.pair();
+    boolean ends = journey.finish();
+    int bucket = Counts.bucketOf(pair.src(), pair.dst());
+    int left = packets;
+    for (int hop = journey.firstHop(); hop < journey.hops() && left > 0; hop++) {
+      int at = journey.switchAt(hop);
+      if (hop == 0) {
+        into.sent(pair, packets);
+      }
+      int received = left;
+      left -= (int) TrainShape.lost(left, mishaps.lossAt(journey, hop, seconds), random);
+      into.transit(at, bucket, received, left);
+      if (ends && left > 0 && hop == journey.hops() - 1) {
+        if (captured == null) {
+          shape.fill(train, now, packets, left);
+        } else {
+          train.clear().add(now, captured.length(), captured.ipId());
+        }
+        network.at(at).reporter().device().ended(sentAt, journey, train);
+        ended += left;
+        lastPair = BlockHeader.key(pair);
+      }
+    }
+    if (left == 0 || !journey.goesOn()) {
+      return false;
+    }
+    departures.add(journey, sentAt, left);
+    return true;
+  }
+}

@@ -1,0 +1,138 @@
+package io.fabricwise.simulator.traffic;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fabricwise.model.packet.RackPair;
+import io.fabricwise.simulator.dataplane.DataPlane;
+import io.fabricwise.simulator.scenario.Scenario;
+import io.fabricwise.simulator.scenario.ScenarioException;
+import io.fabricwise.simulator.scenario.Traffic;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
+
+/** The traffic of one share's racks: packets during the timed run, and counts before it. */
+public final class TrafficSource {
+  /** Flows for all scripted pairs over all of history, which bounds the time to load it. */
+  private static final double PAST_FLOWS = 4e6;
+
+  private static final int MOST_FLOWS_IN_A_SPAN = 1024;
+
+  private final Traffic spec;
+  private final DataPlane network;
+  private final Mishaps mishaps;
+  private final ActivePairs pairs;
+  private final Map<RackPair, Double> scripted;
+  private final IntToDoubleFunction shareOfRank;
+  private final Crossings crossings;
+  private final SplittableRandom random;
+  private final List<Sender> senders = new ArrayList<>();
+  private @Nullable PastTraffic past;
+
+  public TrafficSource(
+      Scenario scenario,
+      DataPlane network,
+      ActivePairs pairs,
+      Map<RackPair, Double> scripted,
+      int threads) {
+    this.spec = scenario.traffic();
+    this.network = network;
+    this.mishaps = new Mishaps(scenario, network.fabric());
+    this.pairs = pairs;
+    this.scripted = scripted;
+    this.crossings = new Crossings(network);
+    this.shareOfRank =
+        Zipf.shares(Math.max(1, Math.max(pairs.size(), spec.historyPairs())), spec.zipf());
+    this.random = new SplittableRandom(~scenario.seed() + network.hosts().here());
+    for (RankShare share :
+        RankShare.deal(pairs, network.fabric().racks(), this::isOwn, spec.zipf(), threads)) {
+      senders.add(
+          new Sender(
+              network, crossings, mishaps, pairs, share, spec.packetsPerSecond(), random.split()));
+    }
+    if (spec.capture().isPresent()) {
+      if (network.hosts().count() > 1) {
+        throw new ScenarioException("a capture can be replayed only by a simulator of one process");
+      }
+      senders.getLast().add(new CaptureReplay(spec.capture().get(), network.fabric().racks()));
+    }
+    int next = 0;
+    for (Map.Entry<RackPair, Double> pair : scripted.entrySet()) {
+      if (isOwn(pair.getKey().src())) {
+        senders.get(next++ % threads).add(pair.getKey(), pair.getValue());
+      }
+    }
+  }
+
+  /**
+   * The packets a second that one of several shares must be ready for. The busiest pair has one
+   * source and one destination, and in a large fabric outweighs a share's even part.
+   */
+  public static double peakOfShare(Traffic spec, int shares) {
+    double busiest = Zipf.shares(Math.max(1, spec.activePairs()), spec.zipf()).applyAsDouble(0);
+    return spec.packetsPerSecond() * Math.min(1, 1.0 / shares + busiest);
+  }
+
+  private boolean isOwn(int rack) {
+    return network.find(rack) != null;
+  }
+
+  public Crossings crossings() {
+    return crossings;
+  }
+
+  /** One for each thread. */
+  public List<Sender> senders() {
+    return List.copyOf(senders);
+  }
+
+  public long offered() {
+    return senders.stream().mapToLong(Sender::offered).sum();
+  }
+
+  /** The moments at which the traffic changes with no change to a table. */
+  public DoubleStream edges() {
+    return mishaps.edges();
+  }
+
+  /**
+   * Begins to count the span {@code [from, to)} of cluster time, by the tables as they are now.
+   *
+   * @param seconds the span's middle, in the run's time
+   * @param spans about how many such spans history has
+   */
+  public void beginPast(long from, long to, double seconds, double spans) {
+    var span = new PastTraffic(network, crossings, mishaps, random, from, to, seconds);
+    int flows =
+        Math.clamp(
+            (long) (PAST_FLOWS / spans / Math.max(1, scripted.size())), 1, MOST_FLOWS_IN_A_SPAN);
+    scripted.forEach(
+        (pair, perSecond) -> {
+          if (isOwn(pair.src())) {
+            span.add(pair, perSecond, flows);
+          }
+        });
+    for (int rank = 0; rank < spec.historyPairs(); rank++) {
+      RackPair pair = pairs.at(rank, seconds);
+      if (isOwn(pair.src())) {
+        span.add(pair, spec.packetsPerSecond() * shareOfRank.applyAsDouble(rank), 1);
+      }
+    }
+    past = span;
+  }
+
+  /** Takes the span's flows across this share. Returns how many went on to another. */
+  public long carryPast() {
+    return requireNonNull(past).carry();
+  }
+
+  /** Records the span, once no share has a flow left to carry. */
+  public void endPast() {
+    requireNonNull(past).write();
+    past = null;
+  }
+}

@@ -73,6 +73,8 @@ launch() {
   # A node's caches do the same.
   serve)
     jvm_options="$jvm_options -XX:-G1UseAdaptiveIHOP -XX:InitiatingHeapOccupancyPercent=55"
+    # The same limits as ChildJvm gives a local node, which says why.
+    jvm_options="$jvm_options -XX:MaxInlineLevel=7 -XX:FreqInlineSize=150 -XX:InlineSmallCode=1000"
     ;;
   # These end before most compiling would pay for itself.
   why | explain | packets | changes | losses | impact | status | ui | device | node | credential | --*)

@@ -31,6 +31,10 @@ public final class ChildJvm {
             // A node's caches fill its heap to where G1 would by default mark it without pause.
             "-XX:-G1UseAdaptiveIHOP",
             "-XX:InitiatingHeapOccupancyPercent=55",
+            // A burst of new questions is compiled sooner with less inlining, at little cost after.
+            "-XX:MaxInlineLevel=7",
+            "-XX:FreqInlineSize=150",
+            "-XX:InlineSmallCode=1000",
             "-XX:+ExitOnOutOfMemoryError"));
     // The class path is the same, so this process's class archive serves the child too.
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()

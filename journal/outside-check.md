@@ -114,3 +114,17 @@ The machines, rates and kinds of fault were those of the third run. Its schedule
   two aggregation switches as unreachable. Which two nodes the third run cut off is not known, so I cannot say whether placement or the code made the difference.
 - **The simulator kept ten complaints for each promise,** so reads during the outage could have pushed a lost record out of its report. It keeps 1,000 now.
   In each run it had two under `durable`, both reads that no node answered.
+
+## Sixth run
+
+Commit 97453b9 passed every checker at the first attempt, after catching up was paced by the load and reads were cached and shared more. The check, machines and faults
+were those of the fifth run. Waiting for the new machine put all later faults 30 s back, and a and b were cut off 3 s later still. From starting on the old disk to ready took 18 s.
+
+Two questions were needlessly incomplete with only one node out, where the fifth run had none. Neither fault is of a kind that `available` limits, and neither cause was found.
+
+| Fault | Answer | What the record shows |
+|---|---|---|
+| e destroyed 36 s before | From c in 23 ms, with `check-agg-1` lagging | The loss began 2 ms before the window's end, so the answer had to look 0.25 s past it. A mark that reached that far had been acknowledged 35 ms before the question. The one before it was 5 ms short |
+| d cut off 0.8 s before | From e in 16 ms, with `check-agg-0` unreachable | That device's writes were being acknowledged, and e's answers just before and after were complete or did not call it unreachable |
+
+With five nodes, all are neighbours, so the run says nothing about pinging the others in turn.

@@ -44,6 +44,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Reading from one replica](reading-replicas.md)
 - [Running the forwarding rules over a remote history](tracing-in-batches.md)
 - [Making a question cheap](cheaper-questions.md)
+- [Bringing the slowest 1% under 100 ms](holding-full-load.md)
 - [Walking from the asked node, or pushing the walk to the data](pull-or-push.md)
 - [Telling a transient from a fault](transients.md)
 - [Finding where a silent loss starts and ends](silent-loss.md)

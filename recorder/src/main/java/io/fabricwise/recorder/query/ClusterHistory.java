@@ -313,6 +313,7 @@ public final class ClusterHistory implements History {
     private final long now;
     private Result<Object> best = Result.unreachable();
     private @Nullable LastChanges changes;
+    private boolean justChecked;
 
     WantResult(Read<?> read, int place, long now) {
       this(
@@ -348,7 +349,12 @@ public final class ClusterHistory implements History {
 
     @Override
     boolean settled() {
-      return isKnown() || doubt.wasJustChecked(best.coverage(), read, now);
+      if (isKnown()) {
+        return true;
+      }
+      // Remembered, since another question may replace the check before the result is taken.
+      justChecked = doubt.wasJustChecked(best.coverage(), read, now);
+      return justChecked;
     }
 
     boolean isKnown() {
@@ -358,9 +364,7 @@ public final class ClusterHistory implements History {
     /** "Never heard of it" counts only from a replica that has checked with its peers. */
     Result<?> result() {
       boolean heard = !best.coverage().lives().isEmpty();
-      return certain || heard || doubt.wasJustChecked(best.coverage(), read, now)
-          ? best
-          : Result.unreachable();
+      return certain || heard || justChecked ? best : Result.unreachable();
     }
   }
 

@@ -31,7 +31,12 @@ final class Doubt {
 
   /** Notes what a replica said after checking with its peers. */
   void checked(Read<?> read, Coverage coverage, long now) {
-    checks.put(new Stream(read.device(), read.stream()), new Check(coverage, now));
+    checks
+        .asMap()
+        .merge(
+            new Stream(read.device(), read.stream()),
+            new Check(coverage, now),
+            (one, other) -> one.time() > other.time() ? one : other);
   }
 
   /** Whether such a check has just found no more than this, which may be no such device. */

@@ -73,7 +73,8 @@ that needed some luck, so I ran the next 4,000 as well. With the known wrong ans
 | 20000000 | 2,000 | `a9c67b0` | 1,994 | 1 | 5 | 0 |
 | 20002000 | 4,000 | `a9c67b0` | 3,995 | 0 | 4 | 1 |
 | 40000000 | 2,000 | `382f105` | 1,996 | 0 | 3 | 1 |
-| 50000000, published | 2,000 | `8558dce` | 1,997 | 0 | 2 | 1 |
+| 50000000 | 2,000 | `8558dce` | 1,997 | 0 | 2 | 1 |
+| 52000000, published | 2,000 | `eeb3c27` | 1,998 | 0 | 2 | 0 |
 
 The third run's wrong answer is again a bug that changed no record. The fourth's was a new [transient](transients.md#just-after-a-failure),
 after 4,500 development seeds in a row had given none; I fixed it and did not draw again. The fixes were each for one seed in thousands, so these

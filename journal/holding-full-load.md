@@ -19,7 +19,8 @@ show the way taken and not what each step was worth.
 | Catching up is paced by the load; selects under way are shared; connections stay open; the collectors' settings; two optimising compiler threads for a node | 121 | 125 | 100 | 11.0 | 35, 115, 129 |
 | One such thread, with less inlining; practice questions about past windows and denials | 80 | 86 | 94 | 10.5 | 30, 37, 14 |
 
-[docs/performance.md](../docs/performance.md) has the runs that followed, with nothing changed between them.
+[docs/performance.md](../docs/performance.md) has the runs that followed, with nothing changed between them. Two of the three missed, at 130 and 164 ms, so the last row was a lucky one.
+The storm's first half second still decides. I would next have a node that finds a new cause tell the others, so that they meet it before the storm does.
 
 ## What the clumps were
 
@@ -49,3 +50,6 @@ Part of the gain is from these, and the runs cannot say how much.
 
 With marking begun later, a node has less room for a burst of garbage. The half-hour run, made before that change, already had full collections of up to
 half a second once sweeps began. It has not been repeated.
+
+One run of the variant ended in its first state, when the virtual machine was suspended and its wall clock stepped by 16 s. The simulator stamps the first state
+from the wall clock, and the cluster, which follows a step only after 5 s, refused those records as ahead of time. Live agents use the monotonic clock.

@@ -127,4 +127,6 @@ Two questions were needlessly incomplete with only one node out, where the fifth
 | e destroyed 36 s before | From c in 23 ms, with `check-agg-1` lagging | The loss began 2 ms before the window's end, so the answer had to look 0.25 s past it. A mark that reached that far had been acknowledged 35 ms before the question. The one before it was 5 ms short |
 | d cut off 0.8 s before | From e in 16 ms, with `check-agg-0` unreachable | That device's writes were being acknowledged, and e's answers just before and after were complete or did not call it unreachable |
 
+The second may have been a race in which a slow check with the peers replaced a later one, between a read's two looks at it. That race is closed.
+
 With five nodes, all are neighbours, so the run says nothing about pinging the others in turn.

@@ -130,3 +130,9 @@ Two questions were needlessly incomplete with only one node out, where the fifth
 The second may have been a race in which a slow check with the peers replaced a later one, between a read's two looks at it. That race is closed.
 
 With five nodes, all are neighbours, so the run says nothing about pinging the others in turn.
+
+## Seventh run
+
+At eeb3c27, with that race closed, the nine promises held, with no wrong answer among 23,869 and none needlessly incomplete with one node out. The `load` checker failed.
+The schedule of faults had been rebuilt with one wait counted twice, so the rolling restart outlasted the load by 3.5 s and the simulator could not read back from one node.
+It was not run again.

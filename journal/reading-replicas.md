@@ -26,6 +26,30 @@ Heartbeats take half a second to show a paused node, which would cost every call
 Ancestors that a peer sends along go into a cache, not into the caller's result. Otherwise what a
 diagnosis sees would depend on which node replied.
 
+## How long a check may take
+
+Every check with the peers had 500 ms, and one that ran out made an absent stream `unreachable`. So a slow peer cost the answer, and not only time. Even a question about yesterday needs such a check
+if a switch on its path has no counts, and with one replica stopped it must wait for the slower of the other two.
+
+| Option | Why not |
+|---|---|
+| Give every check longer | Most only freshen a result. Under overload, or in `status` over thousands of devices, they would all hold their threads for seconds |
+| Ask again after 500 ms | A peer that needs 600 ms never makes it |
+| Answer 503, so that the client moves on | The next node needs the same slow peer |
+| Wait long only for reads that are nothing without the check, in a request of their own (chosen) | A question that meets two slow or full replicas takes seconds to be incomplete. With two down it is as quick as before |
+
+Three processes held the example's 17 records. One was stopped, and a proxy delayed what was sent to another, so that its pings still came back and no log called it down. The third was asked `why`, twice for each delay.
+
+| Delay | Before | After |
+|---|---|---|
+| 0.3 s | Complete in 0.7 s | The same |
+| 0.5 s | Switches `unreachable`, in 2.1 and 3.1 s | Complete in 1.1 s |
+| 0.7 s | The same, in 3.9 s | Complete in 1.5 s |
+
+I had expected complete answers to come later. They come sooner, because a check that fails is made again by each later read.
+
+A waiting check asked its peers again every 100 ms, which would have been 45 times. The pause now grows with its age.
+
 ## Wrong guesses
 
 - Coverage seemed enough to spot any stale replica. It is not: a replica that was away for the whole

@@ -84,6 +84,10 @@ harm taken out of the deploy. Each pair has equal state records and different ca
 | Count the twin's answer as right | No: the engineer's undo would still fail |
 | Name the version that is taken on trust, beside the causes | Chosen. It costs no read, is there in all five, and was in 23 of 280 mixed incidents |
 
+Two of these choices were later reversed. Doubting a silent second app (seed 9001000) also doubted every unrelated deploy of an app that
+had nothing to write, so that seed is now a sixth twin. And an answer that names a version taken on trust no longer says `confirmed`: the flag is
+false for some right answers, but is never true for one of these wrong ones.
+
 Three nearby cases could be decided or doubted:
 
 | Seed | What the record held | Change |

@@ -88,4 +88,4 @@ the old node's, since it does not remember whether it voted for that suffix.
 
 With one node down, a zombie's mark on one survivor and its successor's claim on the other stopped both writers. Letting the tentative claim give way is unsafe:
 the dead node may have locked it, and a lock must rule out its rivals. Refusing the claim, so that the agent takes the next number, was tried and
-undone: seed 3175 then stopped an agent that had no rival. The takeover waits for the node.
+undone: seed 3175 then stopped an agent that had no rival. Both stalls have since been [removed](giving-way.md).

@@ -47,3 +47,24 @@ how much of its usual loss the last interval held. Counts of whole seconds canno
 
 When the lossy switch died 3 s before the question, only one clean interval followed, and the loss was not called over. The
 tables show at once that the packets no longer pass that switch, and that now ends the spell too.
+
+## A lull in a long loss
+
+A loss of 25% on 200 packets a second was called over once in 146 questions, after two quiet seconds. I drew flows of the reference sizes,
+and asked 8,000 times while the loss went on, and 2,000 times 5 to 9 s after it had ended. The hardest case was a third of 100 packets a second, for 30 s.
+
+| A spell is over when | Too soon | Not called over |
+|---|---|---|
+| 45 packets should have been lost | 2.04% | 0% |
+| 150 packets | 0.01% | 9.4% |
+| 45, and by the loss's own quiet seconds the lull has a chance under 1 in 10,000 | 0.06% | 7.8% |
+| The same, 1 in 100,000 | 0.03% | 22.6% |
+
+The third was kept. It does as well as the larger number, and adapts to flows of any size. On the four easier cases it missed the end in at most 1.7%.
+
+## The second that the window cuts
+
+Only whole intervals inside the window were compared, so a window that ended 0.4 s into a loss was a complete `no_fault`. But counts do not say
+when in a second a packet went, so blaming that second is wrong whenever the loss began just after the window. Estimating the onset from the
+next second's share fails on uneven flows: one second of a 33% loss read anything from 15% to 61%. So the window ends before such a second, and
+says so. For the same reason a live window ends with the last closed second, up to 1.3 s back, unless the tables show an open fault.

@@ -2,91 +2,55 @@
 
 ## Problem
 
-Every link failure, drain or move loses packets until the controllers catch up. Blaming that is a
-confident wrong answer, and so is hiding a real fault because it was short. Diagnosis may not know the
-apps or their convergence time.
+Every link failure loses packets until the controllers catch up. Blaming that is a confident wrong answer, and so is
+hiding a real fault because it was short. Diagnosis may not know the apps or their convergence time.
+
+Version 0.1.0 answered with settling times: 0.25 s for a deny, 1 s for a missing route, 2 s for a dead member, 50 ms for the
+fastest rerouting, 20 ms for one repair, and more. Each had been added for a seed, in a simulator whose changes took no time.
+Once switches could be up to 1.5 s late, 7 of 200 complete answers changed, and a healthy fabric was blamed on a link.
 
 ## Options
 
 | Option | Outcome |
 |---|---|
-| A minimum duration | Rejected on paper. A pinned route's link that flaps for 0.1 s is a fault, and 0.9 s of rerouting is not |
-| The design's wording: a link or switch caused it alone, and rerouting ended it | Rejected on paper. It misses updates that reach switches out of order, and the initial load |
-| Follow the triggers of the records that *ended* the leak to a base change. No later than the leak's start means nobody repaired anything | Kept. It needs no knowledge of what began the loss |
+| A minimum duration | Rejected. A pinned route's link that flaps for 0.1 s is a fault, and 0.9 s of rerouting is not |
+| Any leak that the controllers ended by themselves, with settling times for the rest (0.1.0) | Replaced. Triggers alone gave 57 wrong of 1,200 under churn, since a drain that overtakes the rerouting looks like a repair. The patch for that was 350 lines that scanned the controllers for their reactions |
+| The statements of what was sent and applied | Not enough. They do not cover a timer, and the wait for convergence is one |
+| The definition itself: a failure caused it alone, and rerouting ended it while that part was down, within 5 s | Kept |
 
-Leaks are judged one place at a time, not a whole spell at a time, so two overlapping failures stay
-two transients, and a transient on top of a fault is left out of the replay.
+Each part of the definition is read from records. The triggers of the records that began a leak say whether a failure did, and those
+that ended it whether its rerouting did. Only if some other change ended it is "alone" in question. The search for causes
+already answers that, so it is asked about the leak's last moment. Before routing has reacted it names only the failure, and afterwards
+also the bug or pinned route. That replaced the scan of the controllers.
+
+There are two prices. An update that reaches the switches in a harmful order is now a spell, however short. And a pinned route over a
+failed link is named after 5 s, where it was after 1 s. A deny or a withdrawal, though, now shows at once instead of after 0.25 to 1 s.
 
 ## What failed
 
-The test was churn on 45 switches in virtual time: up to 14 random link failures, switch
-failures, drains and shutdowns in 30 s, convergence of 50 to 900 ms, and 60 questions with random
-windows. The truth is always `no_fault`.
+- **Judging each place alone.** When a destination's switch dies, routing withdraws its route, and the loss moves from a dead next hop
+  to a missing route. The first leak was ended by rerouting in 150 ms, and passed for a transient. Leaks are now chained into an episode
+  if the lost share does not fall as one ends and the next grows.
+- **Chaining on shares alone.** A bug that took over a transient's packets made it look long, and a transient that followed a bug
+  inherited its lack of a failure: 3 wrong of 240. Both ends of a link in the chain must now follow from a failure.
+- **Taking any ending that nobody made for rerouting.** A bug that a schedule ended was then a transient. Only an update that cites nothing is.
+- **Never excusing the faulty site in a replay.** Undoing a pinned route sends the packets to the same dead neighbour as an ECMP member.
+  The site is the same and the entries are not, so the entries are what is compared.
+- **Diagnosing a young dead member only at the window's end.** Just after the failure, a bug that keeps the member has done nothing
+  yet, and only the link was named (seeds 2147 and 2177). If the causes are only failures, the search now looks again once routing has had its
+  time. My first version accepted any older cause from there, and blamed a deny that was still on its way. They must be joint.
+- **Excusing every young dead member that a replay installs.** No record says what would have become of it. On a revived switch that hid a
+  bug (seed 61000397). The answer is now incomplete if nothing else decides that replay.
 
-- Triggers alone: 57 of 1,200 answers were wrong. In the case that I read, a drain steered traffic off
-  a dead link before routing had reacted to it. The drain was later than the leak, so it looked like a
-  repair.
-- So the design's wording came back as a first test: a dead member that is steered around within 2 s,
-  while still dead, is a transient whatever set that off. It also needs no controller records. Then none
-  of 2,400 was wrong, nor any of 4,800 on two further sets of seeds.
-- On the last set, 17 of 2,400 were incomplete, naming a switch as lagging. In the case that I read, the
-  switch had been powered off in virtual time, where no marks are sent between questions. Two such
-  scenarios in real time gave 120 right answers of 120.
+Two lessons of 0.1.0 still hold. A rule that is newer than a record's first cause is its trigger, or a deploy that brings a route back seems to have been
+set off by the inventory. And any unreachable read makes the answer incomplete: a look back that took an unreachable switch for one with no loss
+once gave two complete, wrong answers.
 
-## A fault that a second change ended
+## The edges of the window
 
-Any leak that a failure began and a second failure ended within 2 s was called overtaken. That hid real
-faults of 0.15 to 0.72 s in 3 of 2,000 unseen incidents, and a drain hid one in the next 3,000.
+Whether a leak at either edge is a transient shows only beyond that edge. 0.1.0 traced again when it met one, in three nested ways, and
+moved the window's start. Now the paths are traced once, with 5 s to spare on both sides, and every attempt is a view of that trace.
 
-| Option | Outcome |
-|---|---|
-| Replay the declared rules just before the second change | Rejected on paper. The wait for convergence is itself a tuple, so the rules give the leak whether or not routing is about to end it. An undeclared bug is invisible to them |
-| The second failure's own reaction time as the convergence time | Kept only as a guard. A drain, or a port that goes down upstream, acts at once and measures nothing |
-| Scan the controllers for everything that the failure set off | History has no read by time alone, and no index from a cause to its effects |
-| The same, looking only in the relations that the declared rules derive from the failure | Kept. If all of it was over before the second change, nothing more was coming |
-
-A controller that declares no rules and records nothing at a failure may have ignored it or been about to act.
-That answer is incomplete. To provoke the case I made all decoys failures, drains, shutdowns and pinned routes
-within 3 s of the fault. Of 1,050 such incidents with a fault in the tables or none, none was wrong.
-
-Three more came from asking about every pair, and from giving each bug an end:
-
-- The rule engine cites a rule last even when its deploy set the firing off. So a deploy that brought a route back seemed
-  to have been set off by the inventory, and the fault that it ended was a transient. A rule that is newer than the first
-  cause is now the trigger.
-- A member for a switch that is no neighbour has no `port_down`, and so did not count as installed dead (1 of 400).
-- A look-back sweep that found a switch unreachable took it for one with no loss. The outside check got two complete, wrong
-  answers from a stalling node that way. Guarding each sweep would miss the next one, so any unreachable read now makes the
-  answer incomplete. The price is that a device which could not have mattered is named too.
-
-## The end of the window
-
-A leak that is open at the end cannot be judged, and a complete answer must repeat. Always reading 2 s
-past the end would delay every answer by 2 s. Instead only a young leak causes a look ahead, to a fixed
-horizon, and if that is not recorded yet the window ends before the leak. The cost is that a fault
-shows after 0.25 to 2 s. Those times are judgement, not measurement.
-
-I first assumed that a spell's last moment was the one to diagnose. It is not: a repair reaches the
-switches one by one, so the last moment shows one switch of three. The same trigger chain gives the time
-of the repair, and the diagnosis is made just before it.
-
-That moment was 20 ms before the repair, so that changes made together count as one. A second fault made in those 20 ms was
-missed (1 in about 12,000), so the step back now stops at a failure or a line of another revision. It still passed over an
-earlier undoing (1 in 9,000, seed 10008444). A shorter step would hide that in virtual time, where a change takes no time,
-and would split changes that are made together in real time. Revisions tell the two apart, so a fault is diagnosed again
-if two of its causes are lines that different revisions undid. For that the simulator gives one revision to the edits of one
-second. My first version also did so for a line that was written and removed at once, and the removal went unnamed (seed 63000175).
-
-## Just after a failure
-
-`impact` asked nothing in the 100 ms after a failure, lest a replay blame it for its transient, and so missed a deploy that
-mattered for 91 ms (seed 41000038). It now asks, and only disregards that failure. It also asks as a spell begins, since in seed
-61000211 a second fault hid the first after 1 ms.
-
-A replay excused any member that had been dead for under 250 ms. On a revived switch that hid a bug which kept it, and the switch's
-death was named (seed 61000397). No update can be on its way to such a member, so it is excused only until the controllers have acted.
-
-The next unseen seeds found three more. Disregarding only the failure was too little: a shutdown that came 2 ms before routing would
-have acted was listed (51000073), so later changes are disregarded too. A recorded member was still excused for 250 ms although a bug
-kept it (51000107), so the record is now read on for 2 s, or the window ends before the failure. And a tuple that was restated 0.8 s
-after a failure, when its other reason went, made the controllers seem still at work, and a fault a transient (50001017).
+0.1.0 diagnosed a repaired spell 20 ms before its repair was made, since the last moment shows one switch of three. With a rollout of
+20 s that moment can be before the fault has arrived. The search is now given the last moment, and only `at` and `share` are taken from
+before the repair first lessened the loss.

@@ -26,33 +26,36 @@ def api_of(site: Site, folder: str) -> Api:
     return Api(site.root / "docs/openapi.yaml", site.root / folder)
 
 
-def ask_all(api: Api, window: dict[str, Any]) -> dict[str, Any]:
-    """Answers that rest on state, on counts and on packets."""
+def ask_all(api: Api, window: dict[str, Any], edits: dict[str, Any]) -> dict[str, Any]:
+    """Answers that rest on state, on counts and on packets, and the changes in `edits`."""
     answers = {
         f"{route} {src} {dst}": api.call(f"/v1/{route}", src=src, dst=dst, **window)
         for route in ["why", "packets", "traffic"]
         for src, dst in [(17, 903), (903, 17)]
     }
     answers["packet"] = api.call("/v1/explain", id=answers["packets 17 903"]["packets"][-1]["id"])
-    answers["changes"] = api.call("/v1/changes", **window)
+    answers["changes"] = api.call("/v1/changes", **edits)
     for answer in answers.values():
         # It speaks of the present, in which nothing records into the restored cluster.
         answer.pop("lagging", None)
     return answers
 
 
-def complete_answers(api: Api) -> tuple[dict[str, Any], dict[str, Any]]:
-    window = api.call("/v1/why", src=17, dst=903)["window"]
-
+def complete_answers(api: Api, window: dict[str, Any], edits: dict[str, Any]) -> dict[str, Any]:
     def is_whole(answer: dict[str, Any]) -> bool:
-        return bool(answer["complete"] and answer.get("window", window)["until"] == window["until"])
+        until = answer.get("window", window)["until"]
+        return bool(answer["complete"] and until in (window["until"], edits["until"]))
 
     # Packets trail the state, and until they have come an answer ends its window early.
-    wait_for("the window's packets", lambda: all(map(is_whole, ask_all(api, window).values())))
-    return window, ask_all(api, window)
+    wait_for(
+        "the window's packets", lambda: all(map(is_whole, ask_all(api, window, edits).values()))
+    )
+    return ask_all(api, window, edits)
 
 
-def serve_restored(site: Site, window: dict[str, Any], answers: dict[str, Any]) -> None:
+def serve_restored(
+    site: Site, window: dict[str, Any], edits: dict[str, Any], answers: dict[str, Any]
+) -> None:
     """As on a real host: its own folder, a data disk, `serve`, and SIGTERM."""
     site.run(f"""
         fabricwise init --cluster other solo=127.0.0.1:{free_port()}
@@ -64,7 +67,7 @@ def serve_restored(site: Site, window: dict[str, Any], answers: dict[str, Any]) 
     try:
         api = api_of(site, "other")
         wait_for("the restored node", lambda: api.opener.open(f"{api.url}/ready"))
-        for question, answer in ask_all(api, window).items():
+        for question, answer in ask_all(api, window, edits).items():
             assert answer == answers[question], f"{question}:\n{answer}\nwas:\n{answers[question]}"
     finally:
         node.terminate()
@@ -93,14 +96,17 @@ def check(site: Site, cleanup: ExitStack) -> None:
     )
     assert not prometheus.query('ALERTS{alertstate="firing"}'), "alerts fire while all is well"
 
+    # The examples' repositories exit, and no list of changes is complete from then on.
+    edits = api.call("/v1/why", src=17, dst=903)["window"]
     threads = cleanup.enter_context(ThreadPoolExecutor())
     maven = threads.submit(run_page, site, "maven.md", **site.as_java_developer())
     run_page(site, "api.md")
     done("curl, Python and gRPC")
-    window, answers = complete_answers(api)
+    window = api.call("/v1/why", src=17, dst=903)["window"]
+    answers = complete_answers(api, window, edits)
     os.kill(int((site.root / "demo/recorder-2/node.pid").read_text()), signal.SIGKILL)
     run_page(site, "backup.md")
-    serve_restored(site, window, answers)
+    serve_restored(site, window, edits, answers)
     done("a backup, taken under load with a node dead, gives the same answers")
     maven.result()
     done("a Maven project on Java 17")

@@ -67,8 +67,10 @@ class Api:
         first: dict[str, Any] = {"from": 1, "to": 1}
         self.call("/v1/backup/streams", device=device)
         self.call("/v1/backup/page", device=device, incarnation=1, kind="state", **first)
-        for path in ["/v1/status", "/v1/nodes", "/v1/map", "/metrics", "/ready", "/live"]:
+        for path in ["/v1/status", "/v1/nodes", "/v1/map", "/metrics"]:
             self.call(path)
+        for probe in ["/ready", "/serving", "/live"]:
+            self.call(probe)
         self.call("/v1/links", b"")
         self.call("/v1/revocations", b'{"serials": []}')
         self.call("/v1/records", b"{}", status=422)

@@ -8,28 +8,50 @@ import queue
 import random
 import ssl
 import threading
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from urllib.parse import urlencode
 
-from .record import Attempt, Json, Log, now
+from .record import Attempt, Json, now
 
+NODES = "/v1/nodes"
+# A fault is over once its nodes serve. The next may be made once they are ready.
+SERVING, READY = "/serving", "/ready"
 # Long, so that a paused node answers, when it wakes, what it was asked while frozen.
 TIMEOUT_S = 15
 HEDGE_AFTER_S = 0.15
 
 
 class Api:
-    def __init__(self, cluster: Path, log: Log) -> None:
+    def __init__(self, cluster: Path, on_reply: Callable[[Attempt], None]) -> None:
         nodes = json.loads((cluster / "cluster.json").read_text())["nodes"]
         self._addresses = {node["name"]: (node["host"], node["port"]) for node in nodes}
+        # The members, by the newest map that a node has shown. Former ones can still be asked.
         self.nodes: list[str] = list(self._addresses)
+        self._map_version = 0
         self._tls = ssl.create_default_context(cafile=cluster / "ca.pem")
         self._tls.load_cert_chain(cluster / "credential.pem")
-        self._idle: dict[str, list[http.client.HTTPSConnection]] = {n: [] for n in self.nodes}
+        self._idle: dict[str, list[http.client.HTTPSConnection]] = defaultdict(list)
         self._busy = {node: threading.Semaphore(32) for node in self.nodes}
         self._calls = itertools.count(1)
-        self._log = log
+        self._cluster = cluster
+        self._on_reply = on_reply
+
+    def learn_members(self) -> list[Json]:
+        """Returns them as one node sees them, unless its map is older than one seen before."""
+        reply = self.any("members", NODES).reply
+        if reply.get("map_version", 0) > self._map_version:
+            for node in reply["nodes"]:
+                host, _, port = node["address"].rpartition(":")
+                self._addresses[node["name"]] = (host, int(port))
+                self._busy.setdefault(node["name"], threading.Semaphore(32))
+            self.nodes = [node["name"] for node in reply["nodes"]]
+            self._map_version = reply["map_version"]
+        return list(reply["nodes"]) if reply.get("map_version") == self._map_version else []
+
+    def is_ok(self, node: str, probe: str) -> bool:
+        return is_ok(self._cluster, *self._addresses[node], probe)
 
     def one(
         self, node: str, purpose: str, path: str, lines: Sequence[Json] = (), /, **params: str
@@ -44,7 +66,7 @@ class Api:
         """
         call = next(self._calls)
         replies: queue.SimpleQueue[Attempt] = queue.SimpleQueue()
-        untried = random.sample(self.nodes, len(self.nodes))
+        untried = sorted(self.nodes, key=lambda _: random.random())
         waiting = 0
 
         def ask(node: str) -> None:
@@ -87,8 +109,17 @@ class Api:
             connection.close()
             idle.clear()  # They lead to the same dead process.
         attempt.done = now()
-        self._log.add(attempt)
+        self._on_reply(attempt)
         return attempt
+
+
+def is_ok(cluster: Path, host: str, port: int, probe: str) -> bool:
+    tls = ssl.create_default_context(cafile=cluster / "ca.pem")
+    connection = http.client.HTTPSConnection(host, port, timeout=TIMEOUT_S, context=tls)
+    with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
+        connection.request("GET", probe)
+        return connection.getresponse().status == 200
+    return False
 
 
 def _document(body: bytes) -> Json:

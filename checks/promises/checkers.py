@@ -2,16 +2,17 @@
 
 import bisect
 import json
+import math
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 
 from . import fabric
+from .audit import is_whole
 from .history import History, cited, content, records_shown, seq_of
 from .readers import EXPLAIN, EXPORT, STATUS, TUPLES, WHY
-from .record import SECOND, Attempt, Json, device_of, id_of, parse
+from .record import VISIBLE_AFTER, Attempt, device_of, id_of, parse
+from .truth import right_answers
 from .writers import CONTESTED
-
-VISIBLE_AFTER = 5 * SECOND
 
 
 def durable(history: History) -> Iterator[str]:
@@ -22,7 +23,7 @@ def durable(history: History) -> Iterator[str]:
     audited = {
         (read.node, read.params["device"])
         for read in history.reads_of(EXPORT)
-        if read.purpose == "audit" and not read.reply["incomplete"] and not read.reply["next"]
+        if read.purpose == "audit" and is_whole(read.reply, history.run) and not read.reply["next"]
     }
     devices = {device_of(saved) for saved in history.acknowledged} - {"inventory", fabric.MUTE}
     for node in history.nodes:
@@ -79,15 +80,11 @@ def _stale_versions(history: History) -> Iterator[str]:
         versions[device_of(saved), key].append((when, seq_of(saved)))
     for read in history.reads_of(EXPLAIN):
         device = read.params.get("device")
-        if device and "at" not in read.params and not _is_named(device, read):
+        if device and "at" not in read.params and not read.names(device):
             known = versions[device, read.params["key"]]
             due = bisect.bisect(known, (read.sent - VISIBLE_AFTER, 0))
             if due and max(map(seq_of, read.reply["roots"]), default=0) < known[due - 1][1]:
                 yield f"{read.reply['roots']} is older than seq {known[due - 1][1]} in {read}"
-
-
-def _is_named(device: str, read: Attempt) -> bool:
-    return any(entry["device"] == device for entry in read.reply["missing"] + read.reply["lagging"])
 
 
 def no_silent_loss(history: History) -> Iterator[str]:
@@ -99,6 +96,7 @@ def no_silent_loss(history: History) -> Iterator[str]:
         device = read.params["device"]
         expected = seq_of(read.params.get("from", f"{device}/1/1"))
         for line in read.reply["lines"]:
+            expected = history.next_kept(read, expected, before=line.get("seq", math.inf))
             if line["op"] == "progress":
                 following = history.sent.get(f"{device}/1/{expected}", {}).values()
                 if any(parse(sent["time"]) < parse(line["time"]) for sent in following):
@@ -124,52 +122,6 @@ def deterministic(history: History) -> Iterator[str]:
             asked = (read.params["dst"], parse(read.params["since"]), parse(read.params["until"]))
             if asked != question and asked in first and first[asked].done < read.sent:
                 yield f"the stated window of {first[asked]} became {window} in {read}"
-
-
-def right_answers(history: History) -> Iterator[str]:
-    """Every complete answer about the known fabric or a ledger is the truth for its window."""
-    yield from _wrong_versions(history)
-    for read in history.reads_of(WHY):
-        answer = read.reply
-        if answer["complete"] and read.params["dst"] == fabric.DESTINATION:
-            since, until = (parse(answer["window"][end]) for end in ("since", "until"))
-            truth = _truth(fabric.latest_spell(history.fabric_start, since, until), until)
-            if (said := _gist(answer)) != truth:
-                yield f"the truth is {truth}, not {said} as in {read}"
-
-
-def _wrong_versions(history: History) -> Iterator[str]:
-    for read in history.reads_of(TUPLES):
-        if read.reply["complete"]:
-            window = read.reply["window"]
-            since = window["since" if "since" in read.params else "until"]
-            lines = history.versions(read.params["device"], parse(since), parse(window["until"]))
-            truth = {id_of(line): line["value"] for line in lines}
-            if (said := {id_of(line): line["value"] for line in read.reply["records"]}) != truth:
-                yield f"the versions are {truth}, not {said} as in {read}"
-    for read in history.reads_of(EXPLAIN):
-        if "at" in read.params and not _is_named(read.params["device"], read):
-            at, key = parse(read.params["at"]), json.loads(read.params["key"])
-            lines = history.versions(read.params["device"], at, at)
-            roots = [id_of(line) for line in lines if line["key"] == key]
-            if at < read.sent - VISIBLE_AFTER and read.reply["roots"] != roots:
-                yield f"the version is {roots}, not {read.reply['roots']} as in {read}"
-
-
-def _truth(spell: fabric.Spell | None, until: int) -> list[object]:
-    if not spell:
-        return ["no_fault", []]
-    ended = spell.ended if spell.ended <= until else None
-    blame = [("faults.conf", spell.line)]
-    return ["cause", blame, spell.symptom, [spell.switch], spell.share, spell.began, ended]
-
-
-def _gist(answer: Json) -> list[object]:
-    gist = [answer["verdict"], [(c.get("file"), c.get("line")) for c in answer["causes"]]]
-    if loss := answer["loss"]:
-        gist += [loss["symptom"], loss["at"], loss["share"]]
-        gist += [loss[end] and parse(loss[end]) for end in ("began", "ended")]
-    return gist
 
 
 def once_shown(history: History) -> Iterator[str]:
@@ -200,6 +152,34 @@ def never_overwritten(history: History) -> Iterator[str]:
                 yield f"{id_of(line)} was refused as bad in {write}, but is saved"
 
 
+def expiry(history: History) -> Iterator[str]:
+    """Nothing is called expired that retention must keep, and no window steps around what is."""
+    for read in history.reads:
+        reasons = [entry["reason"] for entry in read.reply.get("missing", [])]
+        if "expired" in [*reasons, read.reply.get("incomplete")]:
+            if not _may_need_expired(history, read):
+                yield f"what it needs must be kept, but is called expired in {read}"
+        elif history.run.retention and read.reply.get("complete") and "since" in read.params:
+            since = read.reply["window"]["since"]
+            if parse(read.params["since"]) < parse(since) < parse(read.reply["window"]["until"]):
+                yield f"the window silently begins later, at {since}, in {read}"
+
+
+def _may_need_expired(history: History, read: Attempt) -> bool:
+    params = read.params
+    if read.path == EXPORT:
+        return history.run.retention is not None  # `no_silent_loss` looks at each hole.
+    if "id" in params:
+        # A record's ancestors stay for as long as it is inside the window.
+        lines = history.sent.get(params["id"], {}).values()
+        return any(history.is_past_retention(parse(line["time"]), read) for line in lines)
+    if read.path == WHY and params["dst"] != fabric.DESTINATION:
+        return history.run.retention is not None  # The loss may be far older than the window.
+    asked = params.get("at") or params.get("since") or params.get("until")
+    earliest = parse(asked) if asked else read.sent - VISIBLE_AFTER
+    return history.is_past_retention(earliest - (fabric.ROUND if read.path == WHY else 0), read)
+
+
 CHECKERS: list[Callable[[History], Iterator[str]]] = [
     durable,
     closed,
@@ -209,4 +189,5 @@ CHECKERS: list[Callable[[History], Iterator[str]]] = [
     right_answers,
     once_shown,
     never_overwritten,
+    expiry,
 ]

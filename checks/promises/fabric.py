@@ -7,19 +7,26 @@ Time passes in rounds. In two rounds of three a config line breaks 9001 -> 9002 
 again, and in every round an innocent line is written just after it. `tor-mute` never writes again
 after its first tables. The config, the app and each switch are separate writers, so a record often
 arrives before its cause.
+
+Rack 9004 joins `tor-b` late. A line that was removed at the start had given `tor-a` its route,
+which a sweep may by then have forgotten.
 """
 
 import dataclasses
-from collections import defaultdict
 
-from .record import SECOND, Json, id_of, stamp
+from .record import SECOND, Json
+from .script import Script
 
-SOURCE, DESTINATION, MUTE_RACK = "9001", "9002", "9003"
+SOURCE, DESTINATION, MUTE_RACK, LATE_RACK = "9001", "9002", "9003", "9004"
 CONFIG, APP, MUTE = "check-config", "check-app", "check-tor-mute"
 TOR_A, TOR_B = "check-tor-a", "check-tor-b"
 AGGS = ["check-agg-0", "check-agg-1"]
 PREFIXES = {TOR_A: "172.16.1.0/24", TOR_B: "172.16.2.0/24", MUTE: "172.16.3.0/24"}
 ROUND = 2 * SECOND
+# Outside the other racks' /8.
+LATE_PREFIX = "192.168.4.0/24"
+LATE_LINE = {"file": "late.conf", "line": 1}
+LATE_RACK_AFTER = 145 * SECOND
 
 
 @dataclasses.dataclass(frozen=True)
@@ -50,74 +57,67 @@ def latest_spell(start: int, since: int, until: int) -> Spell | None:
     return None
 
 
-class Script:
-    """Every record that the fabric's devices will write, by device, in order of time."""
+def write(script: Script, start: int, end: int) -> None:
+    _first_state(script, start)
+    _late_rack(script, start)
+    for number in range((end - start) // ROUND + 1):
+        if spell := spell_of(start, number):
+            _roll_out(script, spell, spell.began, "insert", "derive")
+        _decoy(script, number, start + number * ROUND + 600_000)
+        if spell:
+            _roll_out(script, spell, spell.ended, "delete", "underive")
 
-    def __init__(self, start: int, end: int) -> None:
-        self.records: dict[str, list[Json]] = defaultdict(list)
-        self._first_state(start)
-        for number in range((end - start) // ROUND + 1):
-            if spell := spell_of(start, number):
-                self._fault(spell)
-            self._decoy(number, start + number * ROUND + 600_000)
-            if spell:
-                self._repair(spell)
 
-    def _add(self, device: str, at: int, op: str, relation: str, key: Json, **rest: object) -> str:
-        lines = self.records[device]
-        line = {"device": device, "incarnation": 1, "seq": len(lines) + 1, "time": stamp(at)}
-        lines.append(line | {"op": op, "relation": relation, "key": key, "value": {}} | rest)
-        return id_of(lines[-1])
+def _static(prefix: str) -> Json:
+    return {"table": "main", "dst": prefix, "name": "static"}
 
-    def _first_state(self, at: int) -> None:
-        def fact(device: str, relation: str, key: Json, **value: str) -> None:
-            self._add(device, at, "insert", relation, key, value=value, source="inventory")
 
-        def route(switch: str, prefix: str, action: str, via: str) -> None:
-            key = {"table": "main", "dst": prefix, "name": "static"}
-            fact(switch, "route", key, action=action, via=via)
+def _first_state(script: Script, at: int) -> None:
+    for rack, (tor, prefix) in enumerate(PREFIXES.items(), int(SOURCE)):
+        script.rack(at, rack, prefix, tor)
+        script.leaf(at, tor, prefix, AGGS)
+        for other in PREFIXES.values():
+            action, via = ("local", "") if other == prefix else ("group", "up")
+            script.fact(tor, at, "route", _static(other), action=action, via=via)
+        for agg in AGGS:
+            script.fact(agg, at, "route", _static(prefix), action="next", via=tor)
 
-        for rack, (tor, prefix) in enumerate(PREFIXES.items(), int(SOURCE)):
-            fact("inventory", "rack", {"rack": rack, "prefix": prefix}, switch=tor)
-            fact(tor, "attached", {"prefix": prefix})
-            for other in PREFIXES.values():
-                route(tor, other, *(("local", "") if other == prefix else ("group", "up")))
-            for agg in AGGS:
-                fact(tor, "link", {"peer": agg})
-                fact(tor, "member", {"group": "up", "next": agg})
-                fact(agg, "link", {"peer": tor})
-                route(agg, prefix, "next", tor)
 
-    def _fault(self, spell: Spell) -> None:
-        self._roll_out(spell, spell.began, "insert", "derive")
+def _late_rack(script: Script, start: int) -> None:
+    key = _static(LATE_PREFIX)
+    script.fact(TOR_B, start, "attached", {"prefix": LATE_PREFIX})
+    script.fact(TOR_B, start, "route", key, action="local", via="")
+    for agg in AGGS:
+        script.fact(agg, start, "route", key, action="next", via=TOR_B)
+    up = {"action": "group", "via": "up"}
+    for at, base, derived in (
+        (start, "insert", "derive"),
+        (start + SECOND // 2, "delete", "underive"),
+    ):
+        line = script.add(CONFIG, at, base, "check_late", {}, source=LATE_LINE)
+        script.add(TOR_A, at, derived, "route", key, value=up, rule="put", causes=[line])
+    script.rack(start + LATE_RACK_AFTER, int(LATE_RACK), LATE_PREFIX, TOR_B)
 
-    def _repair(self, spell: Spell) -> None:
-        self._roll_out(spell, spell.ended, "delete", "underive")
 
-    def _roll_out(self, spell: Spell, at: int, base: str, derived: str) -> None:
-        name = {"name": f"line-{spell.line}"}
-        match = name | {"dst": PREFIXES[TOR_B]}
-        key: Json
-        if spell.symptom == "acl_deny":
-            relation, value = "acl", {"action": "deny"}
-            key = match | {"priority": 500, "src": "0.0.0.0/0", "port": 0}
-        else:
-            relation, value = "route", {"action": "discard", "via": ""}
-            key = match | {"table": "pinned"}
-        source = {"file": "faults.conf", "line": spell.line}
-        line = self._add(CONFIG, at - 2000, base, "check_line", name, source=source)
-        wish = self._add(APP, at - 1000, derived, "check_wish", name, rule="read", causes=[line])
-        self._add(spell.switch, at, derived, relation, key, value=value, rule="put", causes=[wish])
+def _roll_out(script: Script, spell: Spell, at: int, base: str, derived: str) -> None:
+    name = {"name": f"line-{spell.line}"}
+    match = name | {"dst": PREFIXES[TOR_B]}
+    key: Json
+    if spell.symptom == "acl_deny":
+        relation, value = "acl", {"action": "deny"}
+        key = match | {"priority": 500, "src": "0.0.0.0/0", "port": 0}
+    else:
+        relation, value = "route", {"action": "discard", "via": ""}
+        key = match | {"table": "pinned"}
+    source = {"file": "faults.conf", "line": spell.line}
+    line = script.add(CONFIG, at - 2000, base, "check_line", name, source=source)
+    wish = script.add(APP, at - 1000, derived, "check_wish", name, rule="read", causes=[line])
+    script.add(spell.switch, at, derived, relation, key, value=value, rule="put", causes=[wish])
 
-    def _decoy(self, number: int, at: int) -> None:
-        source = {"file": "decoys.conf", "line": number + 1}
-        line = self._add(CONFIG, at, "insert", "check_decoy", {}, source=source)
-        key = {
-            "name": "decoy",
-            "priority": 1,
-            "src": "0.0.0.0/0",
-            "dst": PREFIXES[TOR_B],
-            "port": 0,
-        }
-        value = {"action": "permit"}
-        self._add(TOR_B, at + 1000, "derive", "acl", key, value=value, rule="put", causes=[line])
+
+def _decoy(script: Script, number: int, at: int) -> None:
+    source = {"file": "decoys.conf", "line": number + 1}
+    line = script.add(CONFIG, at, "insert", "check_decoy", {}, source=source)
+    key = {"name": "decoy", "priority": 1, "src": "0.0.0.0/0", "dst": PREFIXES[TOR_B], "port": 0}
+    value = {"action": "permit"}
+    script.add(TOR_B, at + 1000, "derive", "acl", key, value=value, rule="put", causes=[line])

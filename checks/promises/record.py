@@ -5,7 +5,7 @@ import gzip
 import json
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any, Literal
@@ -14,12 +14,26 @@ Json = dict[str, Any]
 Outcome = Literal["acknowledged", "refused", "unknown"]
 
 SECOND = 1_000_000
+VISIBLE_AFTER = 5 * SECOND
+# How long a cluster has, once a fault is over, to serve everything again.
+RECOVERY_S = 60
+# The same for a change that moves shards, or restarts every node.
+COMMAND_S = 3 * RECOVERY_S
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 
 
 def now() -> int:
     """All times in the check are microseconds since the epoch."""
     return time.time_ns() // 1000
+
+
+def eventually(condition: Callable[[], bool], seconds: float = RECOVERY_S) -> bool:
+    deadline = time.monotonic() + seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.2)
+    return True
 
 
 def stamp(micros: int) -> str:
@@ -65,6 +79,10 @@ class Attempt:
         """A write holds one device's lines, so those that a reply counts are the first ones."""
         return self.lines[: self.reply.get("acknowledged", 0)]
 
+    def names(self, device: str) -> bool:
+        """Whether the reply says that it lacks something of the device."""
+        return any(e["device"] == device for e in self.reply["missing"] + self.reply["lagging"])
+
     def __str__(self) -> str:
         query = " ".join(f"{name}={value}" for name, value in self.params.items())
         return f"[{stamp(self.sent)} {self.node} {self.path} {query}]"
@@ -72,12 +90,43 @@ class Attempt:
 
 @dataclasses.dataclass
 class Fault:
-    """From just before a fault is made until its nodes serve again."""
+    """From just before a fault or a planned change is made until its nodes serve again."""
 
     kind: str
     nodes: list[str]
     began: int
     ended: int
+    # A command that failed, or a node that stopped by itself or did not come back.
+    failure: str = ""
+
+    def __str__(self) -> str:
+        return f"{self.kind} {','.join(self.nodes)}"
+
+
+@dataclasses.dataclass(frozen=True)
+class Run:
+    """What a judge must know of the setting."""
+
+    nodes: list[str]  # at the start
+    fabric_start: int
+    retention: int | None = None  # every tier's age, if it is short enough to matter
+    loaded: bool = False
+
+    def write(self, folder: Path) -> None:
+        (folder / "run.json").write_text(json.dumps(vars(self)))
+
+    @staticmethod
+    def read(folder: Path) -> "Run":
+        return Run(**json.loads((folder / "run.json").read_text()))
+
+    def members_after(self, faults: Iterable[Fault]) -> list[str]:
+        members = set(self.nodes)
+        for fault in faults:
+            if fault.kind == "add":
+                members.update(fault.nodes)
+            elif fault.kind == "remove":
+                members.difference_update(fault.nodes)
+        return sorted(members)
 
 
 class Log:
@@ -106,11 +155,22 @@ def read_attempts(folder: Path) -> list[Attempt]:
     return sorted(attempts, key=lambda attempt: attempt.sent)
 
 
-def write_faults(folder: Path, faults: Iterable[Fault]) -> None:
-    rows = (vars(f) | {"began": stamp(f.began), "ended": stamp(f.ended)} for f in faults)
-    (folder / "faults.jsonl").write_text("".join(json.dumps(row) + "\n" for row in rows))
+def append_row(path: Path, row: Json) -> None:
+    with path.open("a") as file:
+        file.write(json.dumps(row) + "\n")
+
+
+def read_rows(path: Path) -> list[Json]:
+    return [*map(json.loads, path.read_text().splitlines())] if path.exists() else []
+
+
+def add_fault(folder: Path, fault: Fault) -> None:
+    times = {"began": stamp(fault.began), "ended": stamp(fault.ended)}
+    append_row(folder / "faults.jsonl", vars(fault) | times)
 
 
 def read_faults(folder: Path) -> list[Fault]:
-    rows = map(json.loads, (folder / "faults.jsonl").read_text().splitlines())
-    return [Fault(r["kind"], r["nodes"], parse(r["began"]), parse(r["ended"])) for r in rows]
+    return [
+        Fault(**row | {"began": parse(row["began"]), "ended": parse(row["ended"])})
+        for row in read_rows(folder / "faults.jsonl")
+    ]

@@ -6,35 +6,38 @@ from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
-from . import stalls
+from . import coverage, stalls
 from .checkers import CHECKERS
 from .history import History
-from .readers import EXPLAIN, EXPORT, STATUS, TUPLES, WHY
-from .record import read_attempts, read_faults
+from .load import Stretch, read_stretches
+from .operations import recovers, runbooks
+from .readers import WHY
+from .record import Fault, Run, read_attempts, read_faults
+from .truth import slow_repairs
 
 # The simulator also reads back during the run, from any node, and does not know when all were off.
 # Its complaints after the run name the node that was asked.
 _UNANSWERED_IN_RUN = re.compile(
     r"durable: the acknowledged record \S+ cannot be read: no node answered \(.*\)"
 )
+_NODE_GONE = re.compile(r"durable: (\S+) cannot be checked after the run: .*")
+_BEHIND_SCHEDULE = re.compile(r"the .* s behind the scenario's (traffic|changes)")
 
 
 def judge(folder: Path, timed: bool) -> bool:
     """Unless `timed`, nothing that depends on the machine's speed is held against the cluster."""
-    run = json.loads((folder / "run.json").read_text())
-    history = History(read_attempts(folder), run["nodes"], run["fabric_start"])
-    faults = read_faults(folder)
+    run, faults = Run.read(folder), read_faults(folder)
+    history = History(read_attempts(folder), run, faults)
     rows = stalls.measure(history.attempts, faults)
     _print_coverage(history)
     _print_stalls(rows)
-    found = {checker.__name__: list(checker(history)) for checker in CHECKERS}
+    checkers = [*CHECKERS, slow_repairs, recovers, runbooks]
+    found = {checker.__name__: list(checker(history)) for checker in checkers}
     if timed:
         found["available"] = list(stalls.violations(rows))
-    found["exercised"] = list(_unexercised(history))
-    if run["load_ends"]:
-        undisturbed = all(fault.ended < run["load_ends"] for fault in faults)
-        outage = any(len(fault.nodes) == len(history.nodes) for fault in faults)
-        found["load"] = list(load_violations(folder / "load.json", undisturbed, outage))
+    found["exercised"] = list(unexercised(history))
+    if run.loaded:
+        found["load"] = list(load_violations(folder, run, faults, timed))
     print()
     for name, violations in found.items():
         print(f"{name:18} {f'VIOLATED {len(violations)} times' if violations else 'held'}")
@@ -52,41 +55,53 @@ def _print_coverage(history: History) -> None:
 
 
 def _print_stalls(rows: list[stalls.Stalls]) -> None:
-    print("\n writes  longest ms  questions  longest ms  failed  during")
+    print("\n writes  longest ms  questions  longest ms  failed  rivals ms  during")
     for row in rows:
         print(
             f"{row.writes:7} {row.longest_write // 1000:11} {row.questions:10}"
-            f" {row.longest_question // 1000:11} {len(row.failed):7}  {row}"
+            f" {row.longest_question // 1000:11} {len(row.failed):7}"
+            f" {row.longest_dispute // 1000:10}  {row}"
         )
 
 
-def _unexercised(history: History) -> Iterator[str]:
-    """A cluster that refused everything would break no promise, and must not pass."""
-    for path in WHY, EXPLAIN, EXPORT, STATUS, TUPLES:
-        if not history.reads_of(path):
-            yield f"{path} never answered"
-    verdicts = {read.reply["verdict"] for read in history.reads_of(WHY) if read.reply["complete"]}
-    for verdict in sorted({"cause", "no_fault"} - verdicts):
-        yield f"no complete answer was {verdict}"
-    if not any(read.reply["complete"] for read in history.reads_of(TUPLES)):
-        yield "no listing was complete"
-    if not any(write.outcome == "refused" for write in history.writes):
-        yield "no overwrite was refused"
+def unexercised(history: History) -> Iterator[str]:
+    wanted = coverage.EVERY_RUN | ({coverage.EXPIRY} if history.run.retention else set())
+    if any(fault.kind == "overload" for fault in history.faults):
+        wanted.add(coverage.BACK_PRESSURE)
+    for lacking in sorted(wanted.difference(*map(coverage.covered_by, history.attempts))):
+        yield f"there never was {lacking}"
 
 
-def load_violations(path: Path, undisturbed: bool, outage: bool) -> Iterator[str]:
+def load_violations(folder: Path, run: Run, faults: list[Fault], timed: bool) -> Iterator[str]:
     """The simulator scores its own questions, and at its end reads back the agents' records."""
-    if not path.exists():
-        yield "the simulator wrote no report: see load.log"
-        return
-    report = json.loads(path.read_text())
-    rates = {name: round(report[name] or 0) for name in ("changes_per_s", "packets_per_s")}
-    print(f"\nload: {rates}; questions: {report['questions']}")
-    if report["questions"]["wrong"]:
-        yield f"{report['questions']['wrong']} of the simulator's questions got a wrong answer"
-    if undisturbed:
+    stretches = read_stretches(folder)
+    for fault in faults:
+        if not any(_covers(stretch, fault) for stretch in stretches):
+            yield f"{fault} outlasted the load, so the simulator's reading back proves nothing"
+    for stretch in stretches:
+        path = folder / f"{stretch.name}.json"
+        if not path.exists():
+            yield f"the simulator wrote no report: see {stretch.name}.log"
+            continue
+        report = json.loads(path.read_text())
+        rates = {name: round(report[name] or 0) for name in ("changes_per_s", "packets_per_s")}
+        print(f"\n{stretch.name}: {rates}; questions: {report['questions']}")
+        if report["questions"]["wrong"]:
+            yield f"{report['questions']['wrong']} of the simulator's questions got a wrong answer"
+        made = [fault for fault in faults if _covers(stretch, fault)]
         for violation in report["violations"]:
-            if not (outage and _UNANSWERED_IN_RUN.fullmatch(violation)):
-                yield violation
-    else:
-        yield "the faults outlasted the load, so the simulator's reading back proves nothing"
+            if not _is_excused(violation, run, made, timed):
+                yield f"{stretch.name}: {violation}"
+
+
+def _covers(stretch: Stretch, fault: Fault) -> bool:
+    return stretch.began <= fault.began and fault.ended < stretch.ends
+
+
+def _is_excused(violation: str, run: Run, faults: list[Fault], timed: bool) -> bool:
+    if _UNANSWERED_IN_RUN.fullmatch(violation):
+        stops = [fault for fault in faults if fault.kind in ("kill", "power_loss")]
+        return any(len(fault.nodes) >= len(run.nodes) for fault in stops)
+    if gone := _NODE_GONE.fullmatch(violation):
+        return any(fault.kind == "remove" and gone[1] in fault.nodes for fault in faults)
+    return not timed and _BEHIND_SCHEDULE.fullmatch(violation) is not None

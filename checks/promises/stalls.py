@@ -5,11 +5,16 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from .readers import STATUS
-from .record import SECOND, Attempt, Fault
+from .record import SECOND, VISIBLE_AFTER, Attempt, Fault, id_of
 
 LIMIT = SECOND
 # Clients feel a node's return for a moment, too.
 AFTERMATH = 2 * SECOND
+# The limit holds through these faults of one node, and through planned changes.
+LIMITED_FAULTS = ("kill", "pause", "restart", "freeze", "step_clock")
+PLANNED_CHANGES = ("add", "drain", "remove", "node_restart", "rotate")
+# Any two replicas decide a disputed id, so through these too.
+RIVALS_GO_ON = ("power_loss", "cut_off", "slow_disk", "full_disk")
 
 
 @dataclasses.dataclass
@@ -21,17 +26,20 @@ class Stalls:
     longest_write: int = 0
     questions: int = 0
     longest_question: int = 0
+    longest_dispute: int = 0
     failed: list[Attempt] = dataclasses.field(default_factory=list)
     partial_statuses: list[Attempt] = dataclasses.field(default_factory=list)
 
     @property
     def is_limited(self) -> bool:
-        """Whether the limit applies: all is well, or one node is killed, paused or restarted."""
         fault = self.fault
-        return not fault or (len(fault.nodes) == 1 and fault.kind in ("kill", "pause", "restart"))
+        return not fault or fault.kind in PLANNED_CHANGES or self.is_one_node(LIMITED_FAULTS)
+
+    def is_one_node(self, kinds: tuple[str, ...]) -> bool:
+        return self.fault is not None and len(self.fault.nodes) == 1 and self.fault.kind in kinds
 
     def __str__(self) -> str:
-        return f"{self.fault.kind} {','.join(self.fault.nodes)}" if self.fault else "no fault"
+        return str(self.fault or "no fault")
 
 
 def measure(attempts: list[Attempt], faults: list[Fault]) -> list[Stalls]:
@@ -71,7 +79,21 @@ def measure(attempts: list[Attempt], faults: list[Fault]) -> list[Stalls]:
                 row.longest_question = max(row.longest_question, last.done - began)
                 if not last.reply.get("complete"):
                     row.failed.append(last)
+    for began, ended in _disputes(attempts):
+        for row in during(began, ended):
+            row.longest_dispute = max(row.longest_dispute, ended - began)
     return [calm, *rows]
+
+
+def _disputes(attempts: list[Attempt]) -> Iterator[tuple[int, int]]:
+    """For each id that the rivals raced: when they began, and when one won, lost or gave up."""
+    races: dict[str, list[Attempt]] = defaultdict(list)
+    for attempt in attempts:
+        if attempt.purpose == "race":
+            races[id_of(attempt.lines[0])].append(attempt)
+    for tries in races.values():
+        decided = [attempt.done for attempt in tries if attempt.outcome != "unknown"]
+        yield tries[0].sent, min(decided, default=tries[-1].done)
 
 
 def _done(attempt: Attempt) -> int:
@@ -81,12 +103,17 @@ def _done(attempt: Attempt) -> int:
 def violations(rows: list[Stalls]) -> Iterator[str]:
     """Where the limit applies, nothing fails, is partial or takes a second."""
     for row in rows:
-        if not row.is_limited:
-            continue
-        if row.failed:
+        if (
+            row.is_limited or row.is_one_node(RIVALS_GO_ON)
+        ) and row.longest_dispute >= VISIBLE_AFTER:
+            yield f"{row}: the rivals waited {row.longest_dispute // 1000} ms"
+        # Too many writes may not starve the questions.
+        if row.failed and (row.is_limited or (row.fault and row.fault.kind == "overload")):
             first = row.failed[0]
             reason = first.reply.get("missing") or first.reply
             yield f"{row}: {len(row.failed)} questions failed, first {first}: {reason}"
+        if not row.is_limited:
+            continue
         for status in row.partial_statuses:
             yield f"{row}: a sound node's list is partial in {status}"
         for what, wait in ("a write", row.longest_write), ("a question", row.longest_question):

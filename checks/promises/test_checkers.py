@@ -1,72 +1,18 @@
 """Each checker passes an honest record, and catches a doctored one."""
 
-import copy
 import json
-import tempfile
 import unittest
 from collections.abc import Callable, Iterator
-from pathlib import Path
 
-from . import checkers, fabric, report, stalls
+from . import checkers, fabric, stalls
 from .history import History
-from .readers import EXPLAIN, EXPORT, STATUS, TUPLES, WHY
-from .record import SECOND, Attempt, Fault, Json, id_of, stamp
-from .writers import CONTESTED, RECORDS, progress
+from .readers import STATUS, TUPLES
+from .record import SECOND, Attempt, Fault, Json, Run, id_of, stamp
+from .samples import LEDGER, explain, export, line, omit, read, vertex, why, write
+from .truth import right_answers
+from .writers import CONTESTED, progress
 
 Checker = Callable[[History], Iterator[str]]
-LEDGER = "check-ledger-0"
-
-
-def line(seq: int, device: str = LEDGER, **fields: object) -> Json:
-    identity = {"device": device, "incarnation": 1, "seq": seq, "time": stamp(seq)}
-    return (
-        identity
-        | {"op": "insert", "relation": "r", "key": {"slot": 0}, "value": {}, "causes": []}
-        | fields
-    )
-
-
-def vertex(record: Json) -> Json:
-    return record | {"id": id_of(record)}
-
-
-def write(second: float, lines: list[Json], status: int = 200, **reply: object) -> Attempt:
-    at = int(second * SECOND)
-    body = reply or {"acknowledged": len(lines) if status == 200 else 0}
-    return Attempt("write", at, "a", RECORDS, {}, lines, at, at + 1000, status, body)
-
-
-def read(second: float, path: str, params: dict[str, str], reply: Json) -> Attempt:
-    at = int(second * SECOND)
-    return Attempt("probe", at, "a", path, params, [], at, at + 1000, 200, copy.deepcopy(reply))
-
-
-def export(second: float, device: str, lines: list[Json]) -> Attempt:
-    page = {"lines": lines, "next": None, "incomplete": None}
-    attempt = read(second, EXPORT, {"device": device}, page)
-    attempt.purpose = "audit"
-    return attempt
-
-
-def explain(second: float, params: dict[str, str], *records: Json) -> Attempt:
-    proof = {"roots": [id_of(records[-1])], "vertices": [*map(vertex, records)]}
-    return read(second, EXPLAIN, params, {"complete": True, "missing": [], "lagging": []} | proof)
-
-
-def omit(attempt: Attempt, reason: str) -> None:
-    attempt.reply |= {"complete": False, "vertices": []}
-    attempt.reply["missing"] = [{"device": LEDGER, "reason": reason}]
-
-
-def why(second: float, cause: Json) -> Attempt:
-    """About round 1, in which line 1 denies everything from 2.5 s to 3.5 s."""
-    window = {"since": stamp(2 * SECOND), "until": stamp(4 * SECOND)}
-    loss = {"symptom": "acl_deny", "at": [fabric.TOR_B], "share": 1.0}
-    loss |= {"began": stamp(2_500_000), "ended": stamp(3_500_000)}
-    answer = {"verdict": "cause", "complete": True, "missing": [], "window": window, "loss": loss}
-    answer["causes"] = [{"file": "faults.conf", "line": 1, "vertex": id_of(cause)}]
-    answer["vertices"] = [vertex(cause)]
-    return read(second, WHY, {"dst": fabric.DESTINATION} | window, answer)
 
 
 class CheckersTest(unittest.TestCase):
@@ -93,7 +39,7 @@ class CheckersTest(unittest.TestCase):
         self.attempts = [value for value in vars(self).values() if isinstance(value, Attempt)]
 
     def failing(self) -> list[Checker]:
-        history = History(sorted(self.attempts, key=lambda attempt: attempt.sent), ["a"], 0)
+        history = History(sorted(self.attempts, key=lambda attempt: attempt.sent), Run(["a"], 0))
         return [checker for checker in checkers.CHECKERS if list(checker(history))]
 
     def assert_caught_by(self, checker: Checker) -> None:
@@ -156,11 +102,11 @@ class CheckersTest(unittest.TestCase):
 
     def test_a_listing_keeps_a_replaced_version(self) -> None:
         self.listing.reply["records"] = [vertex(line(1))]
-        self.assertEqual(self.failing(), [checkers.right_answers])
+        self.assertEqual(self.failing(), [right_answers])
 
     def test_a_past_moment_gets_another_version(self) -> None:
         self.by_time.params["at"] = stamp(2)
-        self.assertEqual(self.failing(), [checkers.right_answers])
+        self.assertEqual(self.failing(), [right_answers])
 
     def test_an_answer_that_needs_a_silent_switch_is_complete(self) -> None:
         self.why.params["dst"] = fabric.MUTE_RACK
@@ -184,11 +130,34 @@ class CheckersTest(unittest.TestCase):
 
     def test_an_innocent_line_is_blamed(self) -> None:
         self.why.reply["causes"][0]["file"] = "decoys.conf"
-        self.assert_caught_by(checkers.right_answers)
+        self.assert_caught_by(right_answers)
 
     def test_a_fault_is_missed(self) -> None:
         self.why.reply |= {"verdict": "no_fault", "causes": [], "loss": None}
-        self.assert_caught_by(checkers.right_answers)
+        self.assert_caught_by(right_answers)
+
+    def test_a_fault_is_said_to_end_at_another_time(self) -> None:
+        self.why.reply["loss"]["ended"] = None
+        self.assertEqual(self.failing(), [right_answers])
+
+    def test_a_beginning_is_unknown_though_nothing_expires(self) -> None:
+        self.why.reply["loss"]["began"] = None
+        self.assertEqual(self.failing(), [right_answers])
+
+    def test_a_forgotten_route_is_taken_for_one_that_never_existed(self) -> None:
+        self.why.params["dst"] = fabric.LATE_RACK
+        self.why.reply["causes"][0] |= fabric.LATE_LINE
+        self.assertEqual(self.failing(), [])
+        self.why.reply |= {"verdict": "unexplained", "causes": []}
+        self.assertEqual(self.failing(), [right_answers])
+
+    def test_a_stepped_clock_expires_what_must_be_kept(self) -> None:
+        omit(self.listing, "expired")
+        self.assertEqual(self.failing(), [checkers.expiry])
+
+    def test_a_frozen_clock_refuses_a_good_line_for_good(self) -> None:
+        self.unknown.status, self.unknown.reply = 422, self.lost.reply
+        self.assertEqual(self.failing(), [checkers.never_overwritten])
 
     def test_a_record_is_shown_and_then_gone(self) -> None:
         self.attempts.append(explain(5, {}, line(3)))
@@ -232,21 +201,98 @@ class StallsTest(unittest.TestCase):
         self.assertEqual(self.violations([status], ["a"]), [])
         self.assertEqual(self.violations([status], ["b", "c"]), [])
 
+    def under(self, kind: str, nodes: list[str], *attempts: Attempt) -> list[str]:
+        rows = stalls.measure([*attempts], [Fault(kind, nodes, 0, 9 * SECOND)])
+        return list(stalls.violations(rows))
 
-class LoadTest(unittest.TestCase):
-    UNREAD = "durable: the acknowledged record d/1/1 cannot be read: no node answered (a: refused)"
+    def test_planned_changes_and_one_wrong_clock_may_not_stall_a_writer(self) -> None:
+        tries = write(1, [line(1)], 503), write(3, [line(1)])
+        for kind in "add", "drain", "remove", "rotate", "freeze", "step_clock":
+            self.assertEqual(self.under(kind, ["a"], *tries), [f"{kind} a: a write waited 2001 ms"])
+        self.assertEqual(len(self.under("node_restart", ["a", "b"], *tries)), 1)
+        self.assertEqual(self.under("overload", ["a", "b"], *tries), [])
 
-    def violations(self, said: list[str], undisturbed: bool = True, outage: bool = True) -> int:
-        rates = {"changes_per_s": 1, "packets_per_s": 1}
-        with tempfile.TemporaryDirectory() as folder:
-            path = Path(folder, "load.json")
-            path.write_text(json.dumps(rates | {"questions": {"wrong": 0}, "violations": said}))
-            return len(list(report.load_violations(path, undisturbed, outage)))
+    def test_too_many_writes_starve_a_question(self) -> None:
+        question = why(1, line(1))
+        question.purpose, question.status, question.reply = "question", 503, {}
+        self.assertEqual(len(self.under("overload", ["a", "b"], question)), 1)
 
-    def test_an_outage_excuses_only_the_reads_during_the_run(self) -> None:
-        self.assertEqual(self.violations([self.UNREAD]), 0)
-        self.assertEqual(self.violations([self.UNREAD], outage=False), 1)
-        self.assertEqual(self.violations([self.UNREAD + " on a", "durable: and 3 more"]), 2)
+    def test_rivals_wait_for_a_slow_node(self) -> None:
+        races = write(1, [line(1, CONTESTED)], 503), write(7, [line(1, CONTESTED)])
+        for race in races:
+            race.purpose = "race"
+        said = self.under("slow_disk", ["a"], *races)
+        self.assertEqual(said, ["slow_disk a: the rivals waited 6001 ms"])
+        self.assertEqual(self.under("kill", ["a", "b"], *races), [])
 
-    def test_a_run_whose_faults_outlast_its_load_does_not_pass(self) -> None:
-        self.assertEqual(self.violations([], undisturbed=False), 1)
+
+class RetentionTest(unittest.TestCase):
+    """Every age is 30 s. One key is written at 1, 10 and 90 s, and read at 100 s."""
+
+    def setUp(self) -> None:
+        self.lines = [line(seq, time=stamp(at * SECOND)) for seq, at in enumerate([1, 10, 90], 1)]
+        self.writes = [
+            write(at, [record]) for at, record in zip([1, 10, 90], self.lines, strict=True)
+        ]
+        self.export = export(100, LEDGER, self.lines[1:])
+        self.export.reply["incomplete"] = "expired"
+        self.status = read(100, STATUS, {}, {"devices": [], "complete": True})
+        self.status.purpose = "audit"
+
+    def failing(self, *reads: Attempt) -> list[Checker]:
+        attempts = [*self.writes, self.export, self.status, *reads]
+        history = History(attempts, Run(["a"], 0, retention=30 * SECOND))
+        return [checker for checker in checkers.CHECKERS if list(checker(history))]
+
+    def listing(self, since: int, until: int, *records: Json) -> Attempt:
+        window = {"since": stamp(since * SECOND), "until": stamp(until * SECOND)}
+        reply = {
+            "complete": True,
+            "missing": [],
+            "window": window,
+            "records": [*map(vertex, records)],
+        }
+        return read(100, TUPLES, {"device": LEDGER} | window, reply)
+
+    def test_what_is_old_and_replaced_may_be_called_expired(self) -> None:
+        by_id, listing = explain(100, {}, self.lines[0]), self.listing(5, 5)
+        by_id.params["id"] = id_of(self.lines[0])
+        omit(by_id, "expired")
+        omit(listing, "expired")
+        self.assertEqual(self.failing(by_id, listing), [])
+
+    def test_a_hole_is_not_marked(self) -> None:
+        self.export.reply["incomplete"] = None
+        self.assertEqual(self.failing(), [checkers.no_silent_loss])
+
+    def test_an_old_version_goes_that_was_live_inside_the_window(self) -> None:
+        del self.export.reply["lines"][0]
+        self.assertEqual(self.failing(), [checkers.no_silent_loss])
+
+    def test_the_last_version_goes(self) -> None:
+        del self.export.reply["lines"][-1]
+        self.assertIn(checkers.durable, self.failing())
+
+    def test_history_that_was_loaded_late_goes_before_its_stay_is_over(self) -> None:
+        self.writes[0] = write(80, self.lines[:1])
+        self.assertEqual(self.failing(), [checkers.no_silent_loss])
+
+    def test_a_swept_time_is_listed_as_empty(self) -> None:
+        self.assertEqual(self.failing(self.listing(5, 5)), [right_answers])
+
+    def test_a_retained_time_is_called_expired(self) -> None:
+        listing = self.listing(80, 80)
+        omit(listing, "expired")
+        self.assertEqual(self.failing(listing), [checkers.expiry])
+
+    def test_the_ancestor_of_a_retained_record_goes(self) -> None:
+        self.lines[2]["causes"] = self.export.reply["lines"][1]["causes"] = [id_of(self.lines[0])]
+        proof = explain(100, {"id": id_of(self.lines[2])}, self.lines[2])
+        proof.reply |= {"complete": False, "missing": [{"device": LEDGER, "reason": "expired"}]}
+        self.assertEqual(self.failing(proof), [checkers.expiry])
+
+    def test_a_window_is_moved_past_what_has_expired(self) -> None:
+        listing = self.listing(70, 80, self.lines[1])
+        self.assertEqual(self.failing(listing), [])
+        listing.params["since"] = stamp(5 * SECOND)
+        self.assertEqual(self.failing(listing), [checkers.expiry])

@@ -2,137 +2,158 @@
 
 import contextlib
 import functools
-import json
-import string
-import subprocess
+import random
 import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from dataclasses import dataclass
 from pathlib import Path
 
-from . import fabric
+from . import audit, coverage, fabric, rollouts
 from .api import Api
-from .readers import Readers, audit, audit_status
-from .record import SECOND, Log, now
-from .writers import CONTESTED, FABRIC_DELAY, Ledger, Replayer, Rivals
+from .load import Load, loading
+from .readers import Readers
+from .record import RECOVERY_S, SECOND, Attempt, Log, Run, eventually, now
+from .script import INVENTORY, Script
+from .writers import CONTESTED, Flooder, Ledger, Replayer, Rivals, Writer
 
-FABRICWISE = Path(__file__).parents[2] / "fabricwise"
-# How long a cluster has, once the faults are over, to serve everything again.
-RECOVERY_S = 60
+# The fabrics are replayed a day late. Their inventory is then over before the simulator's begins.
+FABRIC_DELAY = 24 * 3600 * SECOND
+# So that even a short run has several slow repairs to ask about.
+FABRIC_HISTORY = 4 * rollouts.ROUND
+LONGEST_RUN = 4 * 3600 * SECOND
+# A node takes 4 loads at once, and lets 8 wait.
+FLOODERS_PER_NODE = 16
 
 
-@dataclass(frozen=True)
-class Load:
-    seconds: int
-    changes_per_s: int
-    packets_per_s: int
+class Clients:
+    """Each repeats one step on a thread of its own, until the `with` ends."""
+
+    def __init__(self, pace: float) -> None:
+        self._pace = pace
+        self._stop = threading.Event()
+        self._pool = ThreadPoolExecutor(1000, "client")
+        self._running: list[Future[None]] = []
+
+    def add(self, period_s: float, step: Callable[[], None]) -> None:
+        self._running.append(self._pool.submit(self._repeat, period_s / self._pace, step))
+
+    def _repeat(self, period_s: float, step: Callable[[], None]) -> None:
+        due = time.monotonic() + period_s * random.random()
+        while not self._stop.wait(due - time.monotonic()):
+            due = time.monotonic() + period_s
+            step()
+
+    def __enter__(self) -> "Clients":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._stop.set()
+        for client in self._running:
+            client.result()
+        self._pool.shutdown()
 
 
-def eventually(condition: Callable[[], bool], deadline: float) -> bool:
-    while not condition():
-        if time.monotonic() > deadline:
-            return False
-        time.sleep(0.2)
-    return True
+class Workload:
+    def __init__(self, cluster: Path, log: Log, loaded: bool, retention_s: int | None) -> None:
+        self._log = log
+        self._covered: set[str] = set()
+        self._api = api = Api(cluster, self._note)
+        retention = retention_s * SECOND if retention_s else None
+        # A day-old fabric would expire as soon as it might.
+        self._delay = 0 if retention else FABRIC_DELAY
+        start = now() - self._delay - FABRIC_HISTORY
+        self.run = Run(api.nodes, start, retention, loaded)
+        self._replayers = self._record_first_state(start)
+        self._ledgers: list[Ledger] = []
+        for number in range(6):
+            self._ledgers.append(Ledger(api, number, self._ledgers[-1] if number else None))
+        self._flooders: list[Flooder] = []
+        self._rivals = Rivals(api)
+        self._readers = Readers(api, self.run, self._delay, self._replayers, self._ledgers)
+        self._probed: set[str] = set()
+
+    def _note(self, attempt: Attempt) -> None:
+        self._log.add(attempt)
+        self._covered.update(coverage.covered_by(attempt))
+
+    def await_coverage(self, *wanted: str) -> None:
+        """So that a slow machine takes longer, and does not check less."""
+        eventually(lambda: self._covered.issuperset(wanted))
+
+    def _record_first_state(self, start: int) -> list[Replayer]:
+        """Returns the devices that go on writing."""
+        script, end = Script(), start + LONGEST_RUN
+        rollouts.write(script, start, end)
+        fabric.write(script, start, end)
+        last_marks = {fabric.MUTE: start} | ({INVENTORY: end} if self._delay else {})
+        writers = [Replayer(self._api, *device, self._delay) for device in script.records.items()]
+        for writer in writers:
+            through = last_marks.get(writer.device, now() - self._delay)
+            if not eventually(functools.partial(writer.send_through, through)):
+                raise SystemExit(f"could not record {writer.device}: is the cluster new, and up?")
+        return [writer for writer in writers if writer.device not in last_marks]
+
+    def start(self, clients: Clients) -> None:
+        for replayer in self._replayers:
+            clients.add(0.2, replayer.step)
+        for ledger in self._ledgers:
+            clients.add(0.1, ledger.step)
+        clients.add(0.5, self._rivals.step)
+        for _ in range(4):
+            clients.add(0.2, self._readers.question)
+        clients.add(0.2, self._readers.question_about_a_rollout)
+        self._probe_members(clients)
+        clients.add(0.5, functools.partial(self._probe_members, clients))
+
+    def _probe_members(self, clients: Clients) -> None:
+        """A node that has left is still probed: if it answers, it must be right."""
+        self._api.learn_members()
+        readers = self._readers
+        probes = [(0.2, readers.probe)] * 2 + [(0.2, readers.probe_cache)]
+        probes += [(0.2, readers.probe_rollout), (0.5, readers.probe_late_rack)]
+        if self.run.retention:
+            probes += [(0.01, readers.probe_expiry)]
+        for node in set(self._api.nodes) - self._probed:
+            self._probed.add(node)
+            for period_s, probe in probes:
+                clients.add(period_s, functools.partial(probe, node))
+
+    @contextlib.contextmanager
+    def flood(self) -> Iterator[None]:
+        count = FLOODERS_PER_NODE * len(self._api.nodes)
+        self._flooders += [Flooder(self._api, n) for n in range(len(self._flooders), count)]
+        with Clients(pace=1) as clients:
+            for flooder in self._flooders:
+                clients.add(0.2, flooder.step)
+            yield
+
+    def finish(self) -> None:
+        """Lets every writer save what it has left, and then reads it all back from every node."""
+        writers: list[Writer] = [*self._replayers, *self._ledgers, *self._flooders]
+        deadline = time.monotonic() + RECOVERY_S
+        for finish in [writer.finish for writer in writers] + [self._rivals.finish]:
+            eventually(finish, deadline - time.monotonic())
+        devices = [writer.device for writer in writers] + [CONTESTED]
+        self._api.learn_members()
+        audit_node = functools.partial(audit.node, self._api, self.run, devices)
+        with ThreadPoolExecutor(len(self._api.nodes), "audit") as pool:
+            list(pool.map(audit_node, self._api.nodes))
 
 
 @contextlib.contextmanager
-def running(cluster: Path, folder: Path, load: Load | None, pace: float = 1) -> Iterator[Api]:
+def running(
+    cluster: Path, folder: Path, load: Load | None, pace: float = 1, retention_s: int | None = None
+) -> Iterator[Workload]:
     """Faults belong inside the `with`. It ends once the load has, and every node is audited."""
     with contextlib.closing(Log(folder)) as log:
-        api = Api(cluster, log)
-        start = now() - FABRIC_DELAY - 3 * fabric.ROUND
-        replayers = _first_state(api, start)
-        ledgers: list[Ledger] = []
-        for number in range(6):
-            ledgers.append(Ledger(api, number, ledgers[-1] if ledgers else None))
-        readers = Readers(api, start, replayers, ledgers)
-        steps = [(0.2, replayer.step) for replayer in replayers]
-        steps += [(0.1, ledger.step) for ledger in ledgers]
-        steps += [(0.5, Rivals(api).step), *[(0.2, readers.question)] * 4]
-        steps += [(0.2, functools.partial(readers.probe, node)) for node in api.nodes * 2]
-        steps += [(0.2, functools.partial(readers.probe_cache, node)) for node in api.nodes]
-        with _simulator(cluster, folder, load) if load else contextlib.nullcontext() as simulator:
-            run = {"nodes": api.nodes, "fabric_start": start}
-            run["load_ends"] = now() + load.seconds * SECOND if load else 0
-            (folder / "run.json").write_text(json.dumps(run))
-            with _repeating([(period / pace, step) for period, step in steps]):
-                yield api
-                if simulator and load:
-                    # Its exit code is not used: it does not know of the faults.
-                    simulator.wait(load.seconds + 10 * RECOVERY_S)
-        devices = [writer.device for writer in (*replayers, *ledgers)] + [CONTESTED]
-        with ThreadPoolExecutor(len(api.nodes), "audit") as pool:
-            list(pool.map(functools.partial(_audit_node, api, devices), api.nodes))
+        workload = Workload(cluster, log, load is not None, retention_s)
+        workload.run.write(folder)
+        simulator = loading(cluster, folder, load) if load else contextlib.nullcontext()
+        with Clients(pace) as clients, simulator:
+            workload.start(clients)
+            yield workload
+        workload.finish()
         for thread in threading.enumerate():
             if thread.name == "attempt":
                 thread.join()
-
-
-def _audit_node(api: Api, devices: list[str], node: str) -> None:
-    deadline = time.monotonic() + RECOVERY_S
-    eventually(functools.partial(audit_status, api, node), deadline)
-    for device in devices:
-        if not eventually(functools.partial(audit, api, node, device), deadline):
-            return
-
-
-def _first_state(api: Api, start: int) -> list[Replayer]:
-    """Records it, and returns the devices that go on writing."""
-    end = start + 3600 * SECOND
-    writers = {d: Replayer(api, d, lines) for d, lines in fabric.Script(start, end).records.items()}
-    deadline = time.monotonic() + RECOVERY_S
-    for device, writer in writers.items():
-        through = {"inventory": end, fabric.MUTE: start}.get(device, now() - FABRIC_DELAY)
-        if not eventually(functools.partial(writer.send_through, through), deadline):
-            raise SystemExit(f"could not record {device}: the check needs a new, running cluster")
-    return [writers[device] for device in writers if device not in ("inventory", fabric.MUTE)]
-
-
-@contextlib.contextmanager
-def _simulator(cluster: Path, folder: Path, load: Load) -> Iterator[subprocess.Popen[bytes]]:
-    """Enters when the timed run has begun."""
-    scenario, output = folder / "load.yaml", folder / "load.log"
-    scenario.write_text(
-        string.Template(Path(__file__).with_name("load.yaml").read_text()).substitute(
-            seconds=load.seconds, changes=load.changes_per_s, packets=load.packets_per_s
-        )
-    )
-    command: list[str | Path] = [FABRICWISE, "sim", "run", scenario, "--cluster", cluster]
-    command += ["--report", folder / "load.json"]
-    with output.open("wb") as sink:
-        process = subprocess.Popen(command, stdout=sink, stderr=sink)
-    try:
-        while "running for" not in output.read_text():
-            if process.poll() is not None:
-                raise SystemExit(f"the simulator did not start: see {output}")
-            time.sleep(0.1)
-        yield process
-    finally:
-        process.kill()
-        process.wait()
-
-
-@contextlib.contextmanager
-def _repeating(steps: list[tuple[float, Callable[[], None]]]) -> Iterator[None]:
-    stop = threading.Event()
-
-    def repeat(period: float, step: Callable[[], None], offset: float) -> None:
-        due = time.monotonic() + period * offset
-        while not stop.wait(due - time.monotonic()):
-            due = time.monotonic() + period
-            step()
-
-    with ThreadPoolExecutor(len(steps), "client") as pool:
-        clients: list[Future[None]] = [
-            pool.submit(repeat, period, step, index / len(steps) * 5 % 1)
-            for index, (period, step) in enumerate(steps)
-        ]
-        try:
-            yield
-        finally:
-            stop.set()
-    for client in clients:
-        client.result()

@@ -4,14 +4,12 @@ import random
 from concurrent.futures import ThreadPoolExecutor
 
 from .api import Api
-from .record import SECOND, Json, id_of, now, parse, stamp
+from .record import Attempt, Json, id_of, now, parse, stamp
 
 RECORDS = "/v1/records"
 CONTESTED = "check-contested"
 NOBODY = "check-nobody"
 LEDGER_KEYS = 4
-# The fabric is replayed a day late. Its inventory is then over before the simulator's begins.
-FABRIC_DELAY = 24 * 3600 * SECOND
 
 
 def progress(device: str, at: int) -> Json:
@@ -30,18 +28,26 @@ class Writer:
 
     def send(self, through: int) -> bool:
         lines = [*self.lines[self.saved :], progress(self.device, through)]
-        if self._api.any("write", RECORDS, lines).status != 200:
+        if self._post(lines).status != 200:
             return False
         self.saved += len(lines) - 1
         self.saved_through = through
         return True
 
+    def finish(self) -> bool:
+        """Whether all that was ever sent is now acknowledged."""
+        return self.saved == len(self.lines) or self.send(parse(self.lines[-1]["time"]))
+
+    def _post(self, lines: list[Json]) -> Attempt:
+        return self._api.any("write", RECORDS, lines)
+
 
 class Replayer(Writer):
-    """One device of the known fabric."""
+    """One device of the known fabrics, whose clock is `delay` behind."""
 
-    def __init__(self, api: Api, device: str, script: list[Json]) -> None:
+    def __init__(self, api: Api, device: str, script: list[Json], delay: int) -> None:
         super().__init__(api, device)
+        self._delay = delay
         self._script = script
 
     def send_through(self, through: int) -> bool:
@@ -51,7 +57,7 @@ class Replayer(Writer):
         return self.send(through)
 
     def step(self) -> None:
-        self.send_through(now() - FABRIC_DELAY)
+        self.send_through(now() - self._delay)
 
 
 class Ledger(Writer):
@@ -83,6 +89,28 @@ class Ledger(Writer):
         )
 
 
+class Flooder(Writer):
+    """One of so many that the nodes must turn some away. It offers a batch until it is taken."""
+
+    def __init__(self, api: Api, number: int) -> None:
+        super().__init__(api, f"check-flood-{number}")
+
+    def step(self) -> None:
+        if self.saved == len(self.lines):
+            self.lines += [self._line(self.saved + offset) for offset in range(1, 21)]
+        self.finish()
+
+    def _line(self, seq: int) -> Json:
+        return (
+            {"device": self.device, "incarnation": 1, "seq": seq, "time": stamp(now())}
+            | {"op": "insert", "relation": "check_filler", "key": {"seq": seq}}
+            | {"value": {"filler": random.randbytes(200).hex()}, "source": "inventory"}
+        )
+
+    def _post(self, lines: list[Json]) -> Attempt:
+        return self._api.one(random.choice(self._api.nodes), "flood", RECORDS, lines)
+
+
 class Rivals:
     """Two writers race different contents for one id to two nodes. The loser then tries again."""
 
@@ -91,6 +119,13 @@ class Rivals:
         self._pool = ThreadPoolExecutor(2, "rival")
         self._seq = 1
         self._time = now()
+        self._disputed = False
+
+    def finish(self) -> bool:
+        """Whether one of them has won the last id."""
+        if self._disputed:
+            self.step()
+        return not self._disputed
 
     def step(self) -> None:
         line = {"device": CONTESTED, "incarnation": 1, "seq": self._seq, "time": stamp(self._time)}
@@ -101,6 +136,7 @@ class Rivals:
         losers = [race for race in races if race.status != 200]
         for loser in losers:
             self._api.any("race", RECORDS, loser.lines)
-        if len(losers) < 2:
+        self._disputed = len(losers) == 2
+        if not self._disputed:
             self._seq += 1
             self._time = now()

@@ -1,52 +1,61 @@
 import { type Parameters, useReply } from "./cluster";
 import { Limits, Shown } from "./notices";
 import { Go, go, submitting } from "./place";
-import type { Line, Vertex } from "./replies";
+import type { ChangeList, Line, Vertex } from "./replies";
 import { Row, Table } from "./table";
-import { iso, When, windowOf } from "./when";
-import { origin, plural, removes, time } from "./words";
+import { When } from "./when";
+import { counted, change as inWords, time } from "./words";
 
-const IMPACT_MILLIS = 15_000;
-
-export function Changes({ place: { since, until } }: { place: Parameters }) {
-  const loaded = useReply("changes", { since, until, limit: "500" });
+export function Changes({ place }: { place: Parameters }) {
+  const { since, until, when, before, file, app, author, device } = place;
+  const filter = { file, app, author, device };
+  const asked = { since, until, when, ...filter };
+  const loaded = useReply("changes", { ...asked, before, limit: "500" });
   return (
     <>
       <form
         aria-label="Changes"
-        onSubmit={submitting(({ when }) => go({ view: "changes", ...windowOf(when) }))}
+        onSubmit={submitting((typed) => go({ view: "changes", ...typed }))}
       >
-        <When since={since} until={until} />
+        <When since={since} until={until} when={when} otherwise="15m" />
+        {(["File", "App", "Author", "Device"] as const).map((label) => (
+          <label key={label} class="filter">
+            {label}
+            <input
+              name={label.toLowerCase()}
+              defaultValue={place[label.toLowerCase()]}
+              placeholder="any"
+            />
+          </label>
+        ))}
         <button type="submit">List changes</button>
       </form>
-      <Shown loaded={loaded}>
-        {({ records, truncated, window, missing }) => (
-          <>
-            <Limits of={{ missing }} what="this list" />
-            <section>
-              <h1>
-                {truncated && "The latest "}
-                {plural(records.length, "change")}
-              </h1>
-              <p class="quiet">
-                {time(window.since)} to {time(window.until)}, newest first.{" "}
-                {truncated && (
-                  <Go to={{ view: "changes", since: window.since, until: records[0]?.time }}>
-                    Older ones
-                  </Go>
-                )}
-              </p>
-              {records.length > 0 && (
-                <Table heads={["Time", "Change", "Text", "Author", "Revision", "Impact"]}>
-                  {records.toReversed().map((change) => (
-                    <Change key={change.id} change={change} />
-                  ))}
-                </Table>
-              )}
-            </section>
-          </>
+      <Shown loaded={loaded}>{(changes) => <Page changes={changes} asked={asked} />}</Shown>
+    </>
+  );
+}
+
+function Page({ changes, asked }: { changes: ChangeList; asked: Parameters }) {
+  const { records, window, next, all_devices } = changes;
+  return (
+    <>
+      <Limits of={changes} what="this list" />
+      <section>
+        <h1>{counted(changes, "The latest", records.length, "change")}</h1>
+        <p class="quiet">
+          {time(window.since)} to {time(window.until)}, newest first.{" "}
+          {!all_devices &&
+            "For lines that a switch or controller records itself, name the device. "}
+          {next && <Go to={{ view: "changes", ...asked, before: next }}>Older ones</Go>}
+        </p>
+        {records.length > 0 && (
+          <Table heads={["Time", "Change", "Text", "Author", "Revision", "Impact"]}>
+            {records.toReversed().map((change) => (
+              <Change key={change.id} change={change} />
+            ))}
+          </Table>
         )}
-      </Shown>
+      </section>
     </>
   );
 }
@@ -55,24 +64,12 @@ function Change({ change }: { change: Vertex }) {
   const { source } = change;
   const line: Line | undefined =
     typeof source === "object" && "file" in source ? source : undefined;
-  const impact = (
-    <Go
-      to={{
-        view: "losses",
-        change: change.id,
-        since: change.time,
-        until: iso(Date.parse(change.time) + IMPACT_MILLIS),
-      }}
-    >
-      its first 15 s
-    </Go>
-  );
-  const what = line ? `${origin(change)} ${removes(change) ? "removed" : "added"}` : origin(change);
+  const impact = <Go to={{ view: "losses", change: change.id }}>pairs</Go>;
   return (
     <Row
       cells={[
         time(change.time),
-        what,
+        inWords(change),
         <code key="text">{line?.text}</code>,
         line?.author,
         line?.revision,

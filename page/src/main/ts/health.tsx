@@ -11,7 +11,8 @@ const STATES: Record<string, string> = { up: "✓ up", down: "✕ down" };
 
 export function Health() {
   const loaded = useReply("status", {}, EVERY_MILLIS);
-  return <Shown loaded={loaded}>{(status) => <Report status={status} />}</Shown>;
+  const stale = loaded.error !== undefined;
+  return <Shown loaded={loaded}>{(status) => <Report status={status} stale={stale} />}</Shown>;
 }
 
 /** Records a second since the status before; null at first. */
@@ -26,8 +27,16 @@ function useRate(status: Status): number | null {
   return rate;
 }
 
-function Report({ status }: { status: Status }) {
+function Report({ status, stale }: { status: Status; stale: boolean }) {
   const rate = useRate(status);
+  if (stale) {
+    return (
+      <section class="verdict doubtful">
+        <h1>The cluster's health is unknown</h1>
+        <p class="quiet">It was last heard at {time(status.time)}.</p>
+      </section>
+    );
+  }
   const up = status.nodes.filter((node) => node.state === "up").length;
   const lagging = status.devices.filter((device) => device.lagging);
   lagging.sort((one, other) =>

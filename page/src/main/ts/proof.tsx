@@ -26,6 +26,8 @@ export function Proof({ answer }: { answer: Answer }) {
   const trees = (ids: string[], others: string[], open?: Set<string>) => {
     const tag: Graph["tag"] = (id, isRoot) => {
       if (causes.includes(id)) return "cause";
+      if (id === answer.differential?.failing || id === answer.differential?.working)
+        return "first difference";
       return isRoot && others.length > 0 && !others.includes(id) ? "differs" : undefined;
     };
     return ids.map((id) => <Tree key={id} id={id} graph={{ vertices, open, tag }} />);

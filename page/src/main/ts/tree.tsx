@@ -15,7 +15,7 @@ export interface Graph {
   /** Starts open. */
   open?: Set<string>;
   /** A word that sets a vertex apart. */
-  tag?: (id: string, isRoot: boolean) => "cause" | "differs" | undefined;
+  tag?: (id: string, isRoot: boolean) => "cause" | "first difference" | "differs" | undefined;
 }
 
 export const byId = (vertices: Vertex[]) => new Map(vertices.map((each) => [each.id, each]));
@@ -28,7 +28,7 @@ export function Tree({ id, graph, above = [] }: { id: string; graph: Graph; abov
   const tag = graph.tag?.(id, above.length === 0);
   return (
     <details
-      class={`vertex ${tag ?? ""}`}
+      class={`vertex ${tag === "first difference" ? "differs" : (tag ?? "")}`}
       open={open}
       onToggle={(event) => setOpen(event.currentTarget.open)}
     >

@@ -10,11 +10,11 @@ import { Proof } from "./proof";
 import type { Answer } from "./replies";
 import { Timeline } from "./timeline";
 import { Verdict } from "./verdict";
-import { When, windowOf } from "./when";
+import { When } from "./when";
 
 export function Why({ place }: { place: Parameters }) {
-  const { src, dst, since, until, port, src_host, dst_host } = place;
-  const question = { src, dst, since, until, port, src_host, dst_host };
+  const { src, dst, since, until, when, port, src_host, dst_host } = place;
+  const question = { src, dst, since, until, when, port, src_host, dst_host };
   const loaded = useReply("why", src && dst ? question : null);
   return (
     <>
@@ -27,8 +27,9 @@ export function Why({ place }: { place: Parameters }) {
         <section class="welcome">
           <h1>Why did packets stop?</h1>
           <p>
-            Name two racks, by number or by an address in them. For the time, write <code>1h</code>{" "}
-            for the last hour, <code>03:10</code> for around then, or <code>03:00 to 03:20</code>.
+            Name two racks, by number, by switch or by an address in them. For the time, write{" "}
+            <code>1h</code> for the last hour, <code>03:10</code> for around then, or{" "}
+            <code>03:00 to 03:20</code>.
           </p>
         </section>
       )}
@@ -47,13 +48,10 @@ function Ask({ question }: { question: Parameters }) {
   }, [question.src]);
   const rack = { choices: racks, example: "rack or address", onFocus: () => setWanted(true) };
   return (
-    <form
-      aria-label="Ask"
-      onSubmit={submitting(({ when, ...rest }) => go({ ...rest, ...windowOf(when) }))}
-    >
+    <form aria-label="Ask" onSubmit={submitting(go)}>
       <Completing label="Source" name="src" given={question.src} {...rack} />
       <Completing label="Destination" name="dst" given={question.dst} {...rack} />
-      <When {...question} />
+      <When {...question} otherwise="15m" />
       <label class="narrow">
         Port
         <input name="port" inputMode="numeric" placeholder="any" defaultValue={question.port} />
@@ -73,7 +71,7 @@ function Ask({ question }: { question: Parameters }) {
 
 function Answered({ question, answer }: { question: Parameters; answer: Answer }) {
   // With the answer's own window in it, the address gives everyone this same answer.
-  const pinned = { ...question, ...answer.window };
+  const pinned = { ...question, ...answer.window, when: undefined };
   const link = address(pinned);
   useEffect(() => {
     history.replaceState(null, "", link);

@@ -1,6 +1,6 @@
 // A real three-node cluster for the tests, driven through the command as an operator would.
 
-import { execFileSync } from "node:child_process";
+import { execFileSync, spawnSync } from "node:child_process";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -15,6 +15,8 @@ export interface Cluster {
   /** The span that the scenario's questions are about. */
   window: { since: string; until: string };
   run(args: string[], options?: { input?: string; as?: string }): string;
+  /** Runs a command that need not succeed. */
+  attempt(args: string[]): { status: number | null; stdout: string };
 }
 
 export const test = base.extend<{ watched: undefined }, { cluster: Cluster }>({
@@ -27,13 +29,15 @@ export const test = base.extend<{ watched: undefined }, { cluster: Cluster }>({
           input,
           encoding: "utf8",
         });
+      const attempt: Cluster["attempt"] = (args) =>
+        spawnSync(COMMAND, [...args, "--cluster", join(folder, "cluster")], { encoding: "utf8" });
       try {
         const { nodes } = JSON.parse(run(["cluster", "up", "--json"]));
         run(["record", "-"], { input: recordedByHand() });
         const answers = join(folder, "answers.jsonl");
         run(["sim", "run", join(import.meta.dirname, "incidents.yaml"), "--answers", answers]);
         const { window } = JSON.parse(readFileSync(answers, "utf8").split("\n")[0] ?? "").answer;
-        await use({ folder, nodes, window, run });
+        await use({ folder, nodes, window, run, attempt });
       } finally {
         run(["cluster", "down"]);
         rmSync(folder, { recursive: true });

@@ -90,6 +90,8 @@ export function recordedByHand(): string {
   );
   deny(102, [...facts, line(10, 20, "deny 102")]);
   deny(103, [line(10, 30, "deny 103"), "app-late/1/7"]);
+  for (let n = 1; n <= 700; n++)
+    add("repo", 40, "bulk", { n }, {}, { source: { file: "bulk.conf", line: n } });
   add("edge-gappy", 0, "link", { peer: "edge-100" }, {}, given);
   const gap = { stream: "state", from: at(5), to: at(6), reason: "overload" };
   add("edge-gappy", 6, "gap", {}, gap, { op: "gap" });

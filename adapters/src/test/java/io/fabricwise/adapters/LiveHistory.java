@@ -1,5 +1,6 @@
 package io.fabricwise.adapters;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.fabricwise.agent.Agent;
@@ -11,10 +12,13 @@ import io.fabricwise.model.Placement;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.RootCause;
+import io.fabricwise.model.answer.Verdict;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.MemoryHistory;
+import io.fabricwise.model.history.Reason;
 import io.fabricwise.wire.Frame;
 import java.time.Duration;
 import java.time.Instant;
@@ -26,7 +30,11 @@ public final class LiveHistory implements Transport {
   private final MemoryTransport memory = new MemoryTransport(history);
 
   public Agent newAgent() {
-    return Agent.start(this, new Placement(1, List.of(List.of("memory"))), new AgentOptions());
+    return newAgent(new AgentOptions());
+  }
+
+  public Agent newAgent(AgentOptions options) {
+    return Agent.start(this, new Placement(1, List.of(List.of("memory"))), options);
   }
 
   @Override
@@ -78,6 +86,30 @@ public final class LiveHistory implements Transport {
                   case RootCause.Entry entry -> "entry on " + entry.device();
                   case RootCause.Controller deploy -> deploy.app() + " " + deploy.version();
                 })
+        .toList();
+  }
+
+  /** All that can be said of real switches without probes. */
+  public static void assertTablesDeliver(Answer answer) {
+    assertThat(answer.verdict()).isEqualTo(Verdict.UNKNOWN);
+    assertThat(answer.loss()).isNull();
+    assertThat(answer.missing()).extracting(Missing::reason).containsOnly(Reason.UNMODELLED);
+    assertThat(answer.context().unseen()).isNotEmpty();
+    assertThat(entriesMet(answer)).isEmpty();
+  }
+
+  public static void assertMeetsUnmodelled(Answer answer, String device) {
+    assertThat(answer.verdict()).isEqualTo(Verdict.UNKNOWN);
+    assertThat(answer.loss()).isNull();
+    assertThat(answer.missing()).contains(new Missing(device, Reason.UNMODELLED));
+    assertThat(entriesMet(answer)).containsOnly(device);
+  }
+
+  /** The devices of the listed table entries, as against lines that only changed nearby. */
+  private static List<String> entriesMet(Answer answer) {
+    return answer.context().unmodelled().stream()
+        .filter(each -> each.text().matches("(route|flow|member)\\(.*"))
+        .map(Answer.Unmodelled::device)
         .toList();
   }
 }

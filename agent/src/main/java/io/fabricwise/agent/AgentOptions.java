@@ -16,7 +16,7 @@ public final class AgentOptions {
   long spoolBytes;
   LongSupplier ticker = () -> Math.floorDiv(System.nanoTime(), 1_000);
   long startAt;
-  LongSupplier countsWatermark = () -> Long.MAX_VALUE;
+  @Nullable LongSupplier countsWatermark;
   long seed = ThreadLocalRandom.current().nextLong();
   Duration openTimeout = Duration.ofSeconds(60);
 

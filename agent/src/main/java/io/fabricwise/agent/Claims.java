@@ -3,20 +3,27 @@ package io.fabricwise.agent;
 import io.fabricwise.model.Placement;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.Times;
 import io.fabricwise.wire.Refusal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Asks the cluster for incarnations, and sets up their streams. */
 final class Claims {
   private static final int MOST_CLAIMS = 20;
+  private static final long PAUSE = 500 * Times.MILLISECOND;
 
   private final Placement placement;
   private final List<Lane> lanes;
   private final Shared shared;
   private final Budget remembering;
+  private final Queue<Pause> pauses = new ConcurrentLinkedQueue<>();
+
+  private record Pause(long endsAt, CompletableFuture<Void> ended) {}
 
   /** The lanes are in the order of {@link StreamKind}. */
   Claims(Placement placement, List<Lane> lanes, Shared shared, Budget remembering) {
@@ -28,7 +35,7 @@ final class Claims {
 
   /** Yields the state stream of the first incarnation from this one on that no writer has used. */
   CompletableFuture<Outbox> claimFrom(String name, long incarnation) {
-    return claimFrom(name, incarnation, MOST_CLAIMS);
+    return claimFrom(name, incarnation, MOST_CLAIMS, true);
   }
 
   /**
@@ -43,27 +50,45 @@ final class Claims {
             .toArray(CompletableFuture[]::new);
     String name = lost.outboxes.get(0).id.device();
     return CompletableFuture.allOf(beginnings)
-        .thenCompose(unused -> claimFrom(name, lost.number() + 1, 0));
+        .thenCompose(unused -> claimFrom(name, lost.number() + 1, 0, false));
   }
 
-  private CompletableFuture<Outbox> claimFrom(String name, long incarnation, int retries) {
+  private CompletableFuture<Outbox> claimFrom(
+      String name, long incarnation, int retries, boolean insisting) {
     Outbox state = outbox(new StreamId(name, incarnation, StreamKind.STATE), shared.clock().now());
-    return state.claim().thenCompose(refused -> afterClaim(state, refused, retries));
+    return state.claim().thenCompose(refused -> afterClaim(state, refused, retries, insisting));
   }
 
   private CompletableFuture<Outbox> afterClaim(
-      Outbox state, Optional<Refusal> refused, int retries) {
+      Outbox state, Optional<Refusal> refused, int retries, boolean insisting) {
     if (refused.isEmpty()) {
       return CompletableFuture.completedFuture(state);
     }
     Refusal refusal = refused.get();
     String name = state.id.device();
-    if (retries == 0) {
-      throw new RefusedException(name + " cannot begin recording: " + refusal.getMessage());
-    }
+    boolean superseded = refusal.getWhy() == Refusal.Why.WHY_SUPERSEDED;
     // One replica may have taken the claim, so its number is never tried again.
-    long highest = refusal.getWhy() == Refusal.Why.WHY_SUPERSEDED ? refusal.getNextSeq() : 0;
-    return claimFrom(name, Math.max(state.id.incarnation(), highest) + 1, retries - 1);
+    long next = Math.max(state.id.incarnation(), superseded ? refusal.getNextSeq() : 0) + 1;
+    if (retries > 0) {
+      return claimFrom(name, next, retries - 1, insisting);
+    } else if (insisting && superseded && shared.clock().isLive()) {
+      // The name's marks are ahead of this clock, as after the recorders' were set back. That
+      // passes.
+      if (retries == 0) {
+        Log.warn(name + " waits to begin recording: " + refusal.getMessage());
+      }
+      Pause pause = new Pause(shared.clock().ticks() + PAUSE, new CompletableFuture<>());
+      pauses.add(pause);
+      return pause.ended().thenCompose(unused -> claimFrom(name, next, -1, true));
+    }
+    throw new RefusedException(name + " cannot begin recording: " + refusal.getMessage());
+  }
+
+  /** Goes on with the claims that have waited long enough. */
+  synchronized void poll() {
+    while (!pauses.isEmpty() && shared.clock().ticks() >= pauses.element().endsAt()) {
+      pauses.remove().ended().complete(null);
+    }
   }
 
   /** Starts to write, and to mark, an incarnation that has been claimed. */

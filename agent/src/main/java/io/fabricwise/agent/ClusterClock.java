@@ -18,6 +18,9 @@ final class ClusterClock {
   private static final long MOST_AHEAD = Times.SECOND;
   private static final long WINDOW = Times.SECOND;
 
+  /** More than the recorders slew in a window. */
+  private static final long LEAST_JUMP = 100 * Times.MILLISECOND;
+
   private final LongSupplier ticker;
   private final int nodes;
   private final AtomicLong latest = new AtomicLong();
@@ -29,6 +32,11 @@ final class ClusterClock {
   private volatile long setTime;
 
   private long firstReadingAt;
+
+  /** The last jump forwards, as when all the recorders' clocks were stepped. */
+  private volatile Jump jump = new Jump(0, Long.MIN_VALUE);
+
+  private record Jump(long offsetBefore, long settlesAt) {}
 
   /** One node's best readings in this window and the last. */
   private static final class Readings {
@@ -68,6 +76,17 @@ final class ClusterClock {
     return raiseTo(physical(ticks));
   }
 
+  /**
+   * The time by which counts and packets close. It takes a jump a little later than {@link #now}
+   * does, so that what was stamped just before one is not late when it is reported.
+   */
+  long settled() {
+    long ticks = ticks();
+    long now = now(ticks);
+    Jump last = jump;
+    return isLive() && ticks < last.settlesAt() ? Math.min(now, ticks + last.offsetBefore()) : now;
+  }
+
   private long physical(long ticks) {
     long set = setTime;
     return set != 0 ? set : ticks + offset;
@@ -79,6 +98,18 @@ final class ClusterClock {
       seen = latest.get();
     }
     return Math.max(time, seen);
+  }
+
+  /** Whether a node's time, from a reply that arrived at {@code ticks}, is well ahead of this. */
+  boolean isBehind(long clusterTime, long ticks) {
+    return isLive() && measured.isDone() && clusterTime - ticks - offset > LEAST_JUMP;
+  }
+
+  /**
+   * A node whose time is past this, as a frame sent now reaches it, would show this to be behind.
+   */
+  long lateAfter(long ticks) {
+    return ticks + offset + LEAST_JUMP;
   }
 
   long latest() {
@@ -137,7 +168,12 @@ final class ClusterClock {
             .mapToLong(each -> Math.max(each.best, each.bestBefore))
             .sorted()
             .toArray();
-    offset = offsets[(offsets.length - 1) / 2];
+    long median = offsets[(offsets.length - 1) / 2];
+    if (measured.isDone() && median - offset > LEAST_JUMP) {
+      long before = ticks < jump.settlesAt() ? jump.offsetBefore() : offset;
+      jump = new Jump(before, ticks + PacketWriter.LATENESS_MICROS);
+    }
+    offset = median;
     return offsets.length > nodes / 2 || ticks - firstReadingAt >= WINDOW;
   }
 }

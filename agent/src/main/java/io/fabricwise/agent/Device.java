@@ -12,8 +12,10 @@ import io.fabricwise.model.packet.RackPair;
 import io.fabricwise.model.packet.Train;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,9 @@ public final class Device {
   private final long opened;
   private volatile Incarnation current;
   private volatile LongConsumer onRestart = incarnation -> {};
+
+  /** Earlier incarnations whose sound entries are still being sent. */
+  private final List<Incarnation> draining = new CopyOnWriteArrayList<>();
 
   // Guarded by this.
   private @Nullable CompletableFuture<Outbox> next;
@@ -104,16 +109,18 @@ public final class Device {
   /**
    * Tells the device the real id of each tuple that is restated after being dropped, so that it can
    * cite that in place of the gap, if the tuple is still current. Called on the agent's thread.
+   * What it throws is logged, and affects nothing else.
    */
   public void onDropRestated(BiConsumer<Tuple, RecordId> listener) {
     current.state.onDropRestated(listener);
   }
 
   /**
-   * Tells the device that it has become a new incarnation, because the cluster lost two disks and
-   * some of its records with them. Its state is unknown until it has recorded its tuples again and
-   * called {@link #restated(long)} with this number. Called on the agent's thread, which must not
-   * be kept long.
+   * Tells the device that it has become a new incarnation, because some of its records are lost:
+   * with two of the cluster's disks, or to damage in the spool. Its state is unknown until it has
+   * recorded its tuples again and called {@link #restated(long)} with this number. Called on the
+   * agent's thread, which must not be kept long. What it throws is logged, and affects nothing
+   * else.
    */
   public void onRestart(LongConsumer listener) {
     onRestart = listener;
@@ -223,7 +230,7 @@ public final class Device {
    */
   public synchronized void holdBack(boolean hold) {
     held = hold;
-    outboxes().forEach(outbox -> outbox.holdBack(hold));
+    allOutboxes().forEach(outbox -> outbox.holdBack(hold));
   }
 
   /**
@@ -232,6 +239,7 @@ public final class Device {
    */
   public synchronized void abandon() {
     current.stop("it was abandoned");
+    draining.forEach(earlier -> earlier.stop("it was abandoned"));
   }
 
   /** Whether it was abandoned, superseded or refused for good, or its agent has closed. */
@@ -239,8 +247,28 @@ public final class Device {
     return current.isStopped();
   }
 
+  void followSuspension() {
+    current.state.followSuspension();
+  }
+
+  void doubtTraffic(Span misdated) {
+    Incarnation now = current;
+    now.counts.doubt(misdated);
+    now.packets.doubt(misdated);
+  }
+
   List<Outbox> outboxes() {
     return current.outboxes;
+  }
+
+  /** With those of earlier incarnations that are still being sent. */
+  List<Outbox> allOutboxes() {
+    Incarnation newest = current;
+    return draining.isEmpty()
+        ? newest.outboxes
+        : Stream.concat(draining.stream(), Stream.of(newest))
+            .flatMap(each -> each.outboxes.stream())
+            .toList();
   }
 
   /** How much of what is waiting {@link #tend} writes out. */
@@ -252,21 +280,24 @@ public final class Device {
 
   /** Writes the blocks that are due, restates, and moves the marks. False once it has stopped. */
   boolean tend(long now, long watermark, Seal seal) {
-    if (current.isLost() && restart()) {
-      onRestart.accept(incarnation());
+    if (!draining.isEmpty()) {
+      draining.removeIf(Incarnation::retireIfFinished);
+    }
+    if ((current.isLost() || current.isDamaged()) && restart(now, watermark)) {
+      Log.guard("The onRestart listener of " + name(), () -> onRestart.accept(incarnation()));
     }
     current.tend(now, watermark, seal);
     return !isStopped();
   }
 
   /** Claims the incarnation after a lost one, and says whether it has now gone over to it. */
-  private synchronized boolean restart() {
+  private synchronized boolean restart(long now, long watermark) {
     Incarnation lost = current;
-    if (!lost.isLost() || lost.isStopped()) {
+    if (!(lost.isLost() || lost.isDamaged()) || lost.isStopped()) {
       return false;
     } else if (next == null) {
-      Log.warn("The cluster has lost records of " + this + ", which begins a new incarnation");
-      lost.outboxes.forEach(Outbox::giveUp);
+      Log.warn("Records of " + this + " are lost, so it begins a new incarnation");
+      lost.outboxes.forEach(lost.isLost() ? Outbox::giveUp : outbox -> outbox.limitMarks(now - 1));
       next = claims.claimAfter(lost);
     }
     if (next.isCompletedExceptionally()) {
@@ -278,6 +309,9 @@ public final class Device {
     Incarnation fresh = claims.begin(next.join());
     next = null;
     fresh.state.succeed(lost.state);
+    if (!lost.isLost()) {
+      draining.add(lost);
+    }
     // No other thread may mark the new streams before they know what went to the old ones.
     synchronized (fresh.counts) {
       synchronized (fresh.packets) {
@@ -285,6 +319,9 @@ public final class Device {
         fresh.counts.missUntil(clock.now());
         fresh.packets.missUntil(clock.now());
       }
+    }
+    if (!lost.isLost()) {
+      lost.tend(now, watermark, Seal.EVERYTHING);
     }
     holdBack(held);
     return true;

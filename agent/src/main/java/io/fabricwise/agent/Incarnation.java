@@ -40,6 +40,20 @@ final class Incarnation {
     return outboxes.get(0).isLost() || outboxes.get(1).isLost() || outboxes.get(2).isLost();
   }
 
+  /** Whether the spool has lost changes. Only a new incarnation makes the state known again. */
+  boolean isDamaged() {
+    return outboxes.get(0).isDamaged();
+  }
+
+  /** For one that has a successor, whose gaps cover whatever a slow call still writes here. */
+  boolean retireIfFinished() {
+    boolean finished = outboxes.stream().allMatch(Outbox::isFinished);
+    if (finished) {
+      outboxes.forEach(Outbox::retire);
+    }
+    return finished;
+  }
+
   void stop(String why) {
     outboxes.forEach(outbox -> outbox.stop(why));
     state.forgetMissed();

@@ -1,46 +1,48 @@
 package io.fabricwise.agent;
 
 import static io.fabricwise.model.Checks.require;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.fabricwise.client.access.PrivateFiles;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
-import io.fabricwise.model.codec.BlockHeader;
 import io.fabricwise.wire.Batch;
+import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Batches that could not be sent, in append-only files of which each is deleted when all its
- * batches are acknowledged. A batch is its length, its checksum and its wire form. Nothing here
- * counts as saved, so files are synced only when they are finished, which keeps a crash from
- * leaving a hole.
+ * batches are acknowledged. Nothing here counts as saved, so files are synced only when they are
+ * finished, which keeps a crash from leaving a hole.
  */
 final class Spool implements AutoCloseable {
   private static final String FORMAT = "1";
   private static final Pattern FILE_NAME = Pattern.compile("(\\d{12})\\.spool(\\d+)");
-  private static final int FRONT_BYTES = 8;
+
+  /** An empty file with this ending names a stream whose marks would pass entries that are lost. */
+  private static final String UNMARKED = ".unmarked";
+
+  /** No entry takes less, so this bounds how many a damaged stretch can have held. */
+  private static final int LEAST_ENTRY_BYTES = 8;
 
   /** A run costs at least this much of the budget, which so bounds the runs held in memory too. */
   private static final int LEAST_RUN_BYTES = 512;
@@ -54,17 +56,21 @@ final class Spool implements AutoCloseable {
   private long lastNumber;
   private boolean failing;
 
-  // Not a FileChannel, which one interrupted thread would close for all.
+  /** Files with damage, which explain the holes in leftovers for as long as any are unsent. */
+  private final List<Segment> damaged = new ArrayList<>();
+
+  private int leftoverRuns;
+
   private static final class Segment {
-    final Path path;
-    final RandomAccessFile file;
+    final SpoolFile file;
+    final boolean leftover;
     long size;
     long charged;
     int runs;
 
-    Segment(Path path) throws IOException {
-      this.path = path;
-      this.file = new RandomAccessFile(path.toFile(), "rw");
+    Segment(Path path, boolean leftover) throws IOException {
+      this.file = new SpoolFile(path);
+      this.leftover = leftover;
     }
   }
 
@@ -76,22 +82,31 @@ final class Spool implements AutoCloseable {
       int bytes,
       long firstSeq,
       long lastSeq,
-      long mark) {
-    Batch read() throws IOException {
-      Batch batch = spool.read(segment, offset);
-      if (batch == null) {
-        throw new IOException(segment.path + " is damaged at byte " + offset);
+      long mark,
+      Span span) {
+    /** Null if it is damaged. */
+    @Nullable Batch read() throws IOException {
+      synchronized (spool) {
+        return segment.file.read(offset);
       }
-      return batch;
     }
 
     void release() {
-      spool.release(segment);
+      spool.releaseRun(segment);
     }
   }
 
-  /** What an earlier process left of one stream. */
-  record Leftover(StreamId stream, long began, List<Run> runs) {}
+  /**
+   * What an earlier process left of one stream. Entries that were acknowledged from memory leave
+   * holes between the runs, and so does damage.
+   *
+   * @param mostDamaged how many entries the folder's damage can have cost
+   */
+  record Leftover(
+      StreamId stream, long began, List<Run> runs, long mostDamaged, boolean marksWithheld) {}
+
+  /** A folder that has served two clusters may hold one stream's id from two writers. */
+  private record Writer(StreamId stream, long began) {}
 
   Spool(Path folder, long limitBytes) throws IOException {
     this.folder = PrivateFiles.createFolders(folder);
@@ -127,53 +142,73 @@ final class Spool implements AutoCloseable {
     }
   }
 
-  /** Reads the folder. Call it once, before anything is written. */
-  synchronized Collection<Leftover> recover() throws IOException {
-    Map<StreamId, Leftover> found = new TreeMap<>();
+  /** Reads the folder. Call it once, before anything is written. If it throws, all is kept. */
+  synchronized List<Leftover> recover() throws IOException {
+    Map<Writer, List<Run>> runs = new LinkedHashMap<>();
+    Set<Path> unmarked = new TreeSet<>();
+    long damagedBytes = 0;
     for (Path path : list()) {
       Matcher name = FILE_NAME.matcher(path.getFileName().toString());
       if (name.matches()) {
         lastNumber = Long.parseLong(name.group(1));
-        if (!recover(open(path), found)) {
-          // What follows the damage may rest on what it hides, but is kept: it may not.
-          Log.warn(path + " ends in a torn or damaged batch; what came after it there is lost");
-        }
+        damagedBytes += recover(open(path, true), runs);
+      } else if (path.toString().endsWith(UNMARKED)) {
+        unmarked.add(path);
       }
     }
-    return found.values();
+    List<Leftover> found = new ArrayList<>();
+    for (Map.Entry<Writer, List<Run>> left : runs.entrySet()) {
+      StreamId id = left.getKey().stream();
+      long began = left.getKey().began();
+      boolean withheld = unmarked.remove(unmarkedFile(id));
+      found.add(
+          new Leftover(id, began, left.getValue(), damagedBytes / LEAST_ENTRY_BYTES, withheld));
+    }
+    for (Path spent : unmarked) {
+      Files.delete(spent);
+    }
+    for (Segment segment : List.copyOf(segments)) {
+      if (leftoverRuns == 0 || !damaged.contains(segment)) {
+        release(segment);
+      }
+    }
+    return found;
   }
 
-  private boolean recover(Segment segment, Map<StreamId, Leftover> found) throws IOException {
-    for (Batch batch = read(segment, 0); batch != null; batch = read(segment, segment.size)) {
-      long began = batch.getBegan();
-      List<Run> runs =
-          found
-              .computeIfAbsent(
-                  Batches.stream(batch), id -> new Leftover(id, began, new ArrayList<>()))
-              .runs();
-      // Entries skip the spool only once all before them are acknowledged.
-      if (!runs.isEmpty() && runs.get(runs.size() - 1).lastSeq() + 1 != batch.getFirstSeq()) {
-        runs.forEach(Run::release);
-        runs.clear();
+  /** Returns how many of the file's bytes are no batch. */
+  private long recover(Segment segment, Map<Writer, List<Run>> runs) throws IOException {
+    long damagedBytes = 0;
+    for (long end = segment.file.length(); segment.size < end; ) {
+      Batch batch = segment.file.read(segment.size);
+      if (batch == null) {
+        long next = segment.file.skipDamage(segment.size);
+        Log.warn(
+            "%s is torn or damaged from byte %d to %d"
+                .formatted(segment.file.path, segment.size, next));
+        damagedBytes += next - segment.size;
+        segment.size = next;
+      } else {
+        Writer writer = new Writer(Batches.stream(batch), batch.getBegan());
+        runs.computeIfAbsent(writer, unused -> new ArrayList<>()).add(register(segment, batch));
+        leftoverRuns++;
       }
-      runs.add(register(segment, batch));
     }
-    boolean whole = segment.size == segment.file.length();
-    release(segment);
-    return whole;
+    if (damagedBytes > 0) {
+      damaged.add(segment);
+    }
+    return damagedBytes;
   }
 
   /** A segment holds one reference to itself for as long as runs may be added. */
-  private Segment open(Path path) throws IOException {
-    Segment segment = new Segment(path);
+  private Segment open(Path path, boolean leftover) throws IOException {
+    Segment segment = new Segment(path, leftover);
     segment.runs = 1;
     segments.add(segment);
     return segment;
   }
 
   private Run register(Segment segment, Batch batch) {
-    int bytes = FRONT_BYTES + batch.getSerializedSize();
-    long lastSeq = batch.getFirstSeq() + batch.getEntriesCount() - 1;
+    int bytes = SpoolFile.sizeOf(batch);
     Run run =
         new Run(
             this,
@@ -181,13 +216,28 @@ final class Spool implements AutoCloseable {
             segment.size,
             bytes,
             batch.getFirstSeq(),
-            lastSeq,
-            batch.getCompleteThrough());
+            Batches.lastSeq(batch),
+            batch.getCompleteThrough(),
+            Span.of(Batches.stream(batch).kind(), batch.getEntriesList()));
     segment.size += bytes;
     segment.runs++;
     segment.charged += Math.max(bytes, LEAST_RUN_BYTES);
     budget.add(Math.max(bytes, LEAST_RUN_BYTES));
     return run;
+  }
+
+  /**
+   * Tells the next process, which may no longer find the damage, not to send the stream's marks.
+   */
+  synchronized void withholdMarks(StreamId stream) throws IOException {
+    try (FileOutputStream file = new FileOutputStream(unmarkedFile(stream).toFile())) {
+      file.getFD().sync();
+    }
+  }
+
+  // A device's name may be too long for a file's.
+  private Path unmarkedFile(StreamId stream) {
+    return folder.resolve(UUID.nameUUIDFromBytes(stream.toString().getBytes(UTF_8)) + UNMARKED);
   }
 
   boolean hasRoomFor(StreamKind kind) {
@@ -200,19 +250,15 @@ final class Spool implements AutoCloseable {
 
   /** Null if the disk would not take it; the entries then stay in memory. */
   synchronized @Nullable Run write(Batch batch) {
-    byte[] body = batch.toByteArray();
-    ByteBuffer framed = ByteBuffer.allocate(FRONT_BYTES + body.length);
-    framed.putInt(body.length).putInt(checksum(body)).put(body);
     try {
       Segment segment = current;
       if (segment == null || segment.charged >= segmentBytes) {
         finishCurrent();
-        segment =
-            open(folder.resolve(String.format(Locale.ROOT, "%012d.spool%s", ++lastNumber, FORMAT)));
+        String name = String.format(Locale.ROOT, "%012d.spool%s", ++lastNumber, FORMAT);
+        segment = open(folder.resolve(name), false);
         current = segment;
       }
-      segment.file.seek(segment.size);
-      segment.file.write(framed.array());
+      segment.file.write(segment.size, batch);
       failing = false;
       return register(segment, batch);
     } catch (IOException e) {
@@ -227,34 +273,20 @@ final class Spool implements AutoCloseable {
   private void finishCurrent() throws IOException {
     Segment finished = current;
     if (finished != null) {
-      finished.file.getFD().sync();
+      finished.file.sync();
       current = null;
       release(finished);
     }
   }
 
-  private synchronized @Nullable Batch read(Segment segment, long offset) throws IOException {
-    long left = segment.file.length() - offset - FRONT_BYTES;
-    if (left < 0) {
-      return null;
-    }
-    ByteBuffer front = ByteBuffer.allocate(FRONT_BYTES);
-    segment.file.seek(offset);
-    segment.file.readFully(front.array());
-    int length = front.getInt();
-    if (length <= 0 || length > Math.min(left, 2L * BlockHeader.MAX_BLOCK_BYTES)) {
-      return null;
-    }
-    byte[] body = new byte[length];
-    segment.file.readFully(body);
-    try {
-      return checksum(body) == front.getInt() ? Batch.parseFrom(body) : null;
-    } catch (InvalidProtocolBufferException damageWithARightChecksum) {
-      return null;
+  private synchronized void releaseRun(Segment segment) {
+    release(segment);
+    if (segment.leftover && --leftoverRuns == 0) {
+      damaged.forEach(this::release);
     }
   }
 
-  private synchronized void release(Segment segment) {
+  private void release(Segment segment) {
     segment.runs--;
     if (segment.equals(current) && segment.runs == 1) {
       current = null;
@@ -264,17 +296,12 @@ final class Spool implements AutoCloseable {
       budget.add(-segment.charged);
       try {
         segment.file.close();
-        Files.delete(segment.path);
+        Files.delete(segment.file.path);
       } catch (IOException e) {
-        Log.warn(segment.path + " is no longer needed, but cannot be deleted: " + e.getMessage());
+        Log.warn(
+            segment.file.path + " is no longer needed, but cannot be deleted: " + e.getMessage());
       }
     }
-  }
-
-  private static int checksum(byte[] bytes) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes);
-    return (int) crc.getValue();
   }
 
   @Override

@@ -149,6 +149,21 @@ class SenderTest {
     assertThat(agent.flush(Duration.ZERO)).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b", "c"})
+  void oneNodesRefusalStopsNothing(String node) {
+    Device early = cluster.open(agent, "tor-903");
+    cluster.rejecting.add(node);
+    List<Device> devices = new ArrayList<>(openMany());
+    devices.add(early);
+
+    changeFor(devices, Times.SECOND);
+    cluster.run(100 * Times.MILLISECOND);
+
+    assertThat(devices).allMatch(device -> !device.isStopped() && device.incarnation() == 1);
+    assertThat(agent.stats().acknowledgedRecords()).isEqualTo(1000);
+  }
+
   private long lag(StreamKind kind) {
     return cluster.now() - cluster.history.coverage("tor-903", kind).completeThrough();
   }

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.fabricwise.fuzz.FuzzSuite;
 import io.fabricwise.fuzz.Target;
+import io.fabricwise.model.Op;
+import io.fabricwise.model.codec.RecordCodec;
+import io.fabricwise.model.codec.Wire;
 import io.fabricwise.wire.Batch;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -38,11 +41,13 @@ class SpoolFuzzTest extends FuzzSuite {
   }
 
   private static Batch batch(long seq) {
+    Wire.Out record = new Wire.Out();
+    RecordCodec.encode(record, seq, Op.INSERT, Samples.entry(1, seq), "", List.of(), null);
     return Batch.newBuilder()
         .setDevice("tor-17")
         .setIncarnation(1)
         .setFirstSeq(seq)
-        .addEntries(ByteString.copyFromUtf8("entry " + seq))
+        .addEntries(ByteString.copyFrom(record.toBytes()))
         .build();
   }
 }

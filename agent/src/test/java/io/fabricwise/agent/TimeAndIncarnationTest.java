@@ -4,6 +4,7 @@ import static io.fabricwise.agent.Samples.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fabricwise.model.Placement;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamKind;
@@ -11,8 +12,12 @@ import io.fabricwise.model.Times;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Lookup;
 import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.packet.Outcome;
+import io.fabricwise.wire.Frame;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class TimeAndIncarnationTest {
@@ -45,6 +50,26 @@ class TimeAndIncarnationTest {
   }
 
   @Test
+  void trafficStampedJustBeforeAllClocksStepIsNotLate() {
+    Agent agent = cluster.agent(new AgentOptions());
+    Device device = cluster.open(agent, "tor-1");
+    for (int i = 0; i < 30; i++) {
+      long sentAt = agent.now();
+      if (i == 10) {
+        FakeCluster.NODES.forEach(node -> cluster.clockErrors.put(node, 3 * Times.SECOND));
+      }
+      cluster.run(250 * Times.MILLISECOND);
+      device.ended(sentAt, Samples.flow(Outcome.DELIVERED), Samples.train(sentAt, 1));
+    }
+    cluster.run(3 * Times.SECOND);
+
+    assertThat(Samples.packets(cluster.history, "tor-1").items()).hasSize(30);
+    assertThat(cluster.history.coverage("tor-1", StreamKind.COUNTS).holes()).isEmpty();
+    assertThat(cluster.history.coverage("tor-1", StreamKind.COUNTS).completeThrough())
+        .isGreaterThan(cluster.now() + 2 * Times.SECOND);
+  }
+
+  @Test
   void anEffectIsNotStampedBeforeItsCauseButAFarFutureTimeIsNotAdopted() {
     Agent agent = cluster.agent(new AgentOptions());
     Device device = cluster.open(agent, "tor-1");
@@ -56,6 +81,41 @@ class TimeAndIncarnationTest {
     cluster.runUntil(() -> device.acknowledgedSeq() == 1);
 
     assertThat(cluster.history.export("tor-1").get(0).time()).isEqualTo(causeTime);
+  }
+
+  @Test
+  void norIsItOnAMachineThatHasJustBeenSuspended() {
+    MemoryTransport recorder = new MemoryTransport(cluster.history);
+    AtomicLong suspended = new AtomicLong();
+    Transport answersAtOnce =
+        (node, kind, listener) ->
+            new Transport.Connection() {
+              @Override
+              public void send(Frame frame) {
+                listener.onReply(
+                    recorder.append(frame).toBuilder()
+                        .setClusterTime(cluster.now() + suspended.get())
+                        .build());
+              }
+
+              @Override
+              public void close() {}
+            };
+    Agent agent =
+        Agent.polled(
+            answersAtOnce,
+            Placement.evenlyOver(List.of("a")),
+            new AgentOptions().ticker(() -> cluster.ticks));
+    Device device = agent.device("tor-1");
+
+    suspended.set(5 * Times.SECOND);
+    cluster.ticks += 2 * Lane.MARK_PERIOD;
+    long causeTime = cluster.now() + suspended.get();
+    assertThat(agent.observe(causeTime)).isTrue();
+    device.insert(entry(1, 1), null);
+
+    assertThat(agent.flush(Duration.ZERO)).isTrue();
+    assertThat(cluster.history.export("tor-1").get(0).time()).isGreaterThanOrEqualTo(causeTime);
   }
 
   @Test

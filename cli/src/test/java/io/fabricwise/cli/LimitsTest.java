@@ -9,7 +9,7 @@ import com.google.protobuf.ByteString;
 import io.fabricwise.client.Channels;
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.local.LocalCluster;
-import io.fabricwise.diagnosis.proof.Ancestry;
+import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.api.Recorded;
 import io.fabricwise.model.api.Status;

@@ -3,31 +3,18 @@ package io.fabricwise.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.fabricwise.agent.Agent;
-import io.fabricwise.agent.AgentOptions;
-import io.fabricwise.agent.Device;
-import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.Members;
 import io.fabricwise.client.access.Credential;
 import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.model.ClusterMap;
-import io.fabricwise.model.RecordId;
-import io.fabricwise.model.Tuple;
-import io.fabricwise.model.Value;
-import io.fabricwise.model.api.ExportPage;
 import io.fabricwise.model.api.NodeList;
-import io.fabricwise.model.codec.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -58,40 +45,22 @@ class NodesTest {
     ClusterFolder stale = first.share(folder.resolve("stale"), Credential.read(first.credential()));
     Members members = new Members(first, _ -> {});
 
-    try (Agent agent = Agent.connect(stale, new AgentOptions())) {
-      List<Device> devices =
-          List.copyOf(
-              agent.devices(IntStream.range(0, 48).mapToObj(i -> "tor-" + i).toList()).values());
-      ClusterApi api = ClusterApi.to(stale);
-      AtomicBoolean running = new AtomicBoolean(true);
-      CompletableFuture<Integer> load =
-          CompletableFuture.supplyAsync(
-              () -> recordAndAsk(devices, api, running), task -> new Thread(task).start());
-      try {
-        shell.run("node", "add", "d").exits(0);
-        awaitAll(members, node -> node.shards() == 192 && node.moving() == 0);
+    try (SteadyLoad load = new SteadyLoad(stale)) {
+      shell.run("node", "add", "d").exits(0);
+      awaitAll(members, node -> node.shards() == 192 && node.moving() == 0);
 
-        shell.run("node", "add", "e").exits(0);
-        shell.run("node", "remove", "recorder-0").exits(0);
-        assertThat(shell.cluster().folder().names())
-            .containsExactly("recorder-1", "recorder-2", "d", "e");
+      shell.run("node", "add", "e").exits(0);
+      shell.run("node", "remove", "recorder-0").exits(0);
+      assertThat(shell.cluster().folder().names())
+          .containsExactly("recorder-1", "recorder-2", "d", "e");
 
-        shell.cluster().kill("recorder-1");
-        awaitAll(members, node -> node.shards() == (node.state().equals("lost") ? 0 : 256));
-        assertThat(shell.run("node", "drain", "d").exits(2).err()).contains("add a node first");
+      shell.cluster().kill("recorder-1");
+      awaitAll(members, node -> node.shards() == (node.state().equals("lost") ? 0 : 256));
+      assertThat(shell.run("node", "drain", "d").exits(2).err()).contains("add a node first");
 
-        // Now only the added nodes are left, and they must hold everything.
-        shell.cluster().kill("recorder-2");
-        assertThat(agent.flush(LIMIT)).isTrue();
-      } finally {
-        running.set(false);
-      }
-      assertThat(load.join()).as("records read back").isPositive();
-      assertThat(agent.flush(LIMIT)).isTrue();
-      ClusterApi later = ClusterApi.to(ClusterFolder.read(stale.path()));
-      for (Device device : devices) {
-        assertThat(exported(later, device.name())).isEqualTo(device.lastSeq());
-      }
+      // Now only the added nodes are left, and they must hold everything.
+      shell.cluster().kill("recorder-2");
+      load.finishAndCheck();
     }
   }
 
@@ -120,36 +89,6 @@ class NodesTest {
     assertThat(
             shell.run("serve", "--cluster", host.toString(), "--node", "recorder-0").exits(2).err())
         .contains("no credential of recorder-0");
-  }
-
-  /** Every acknowledged record must be found at once. Returns how many were asked for. */
-  private static int recordAndAsk(List<Device> devices, ClusterApi api, AtomicBoolean running) {
-    int asked = 0;
-    for (int round = 0; running.get(); round++) {
-      Tuple tuple = Tuple.of("route", Map.of("number", Value.of(round)), Map.of());
-      devices.forEach(device -> device.insert(tuple, null));
-      Device device = devices.get(round % devices.size());
-      await()
-          .atMost(LIMIT)
-          .pollInterval(Duration.ofMillis(20))
-          .until(() -> device.acknowledgedSeq() == device.lastSeq());
-      RecordId id = new RecordId(device.name(), device.incarnation(), device.acknowledgedSeq());
-      assertThat(api.explain(id.toString()).join().missing()).as("%s", id).isEmpty();
-      asked++;
-    }
-    return asked;
-  }
-
-  private static long exported(ClusterApi api, String device) {
-    long records = 0;
-    for (RecordId from = new RecordId(device, 1, 1); from != null; ) {
-      byte[] json = api.get("export", Map.of("device", device, "from", from.toString())).join();
-      ExportPage page = Json.read(json, ExportPage.class);
-      assertThat(page.incomplete()).as(device).isNull();
-      records += page.lines().stream().filter(line -> line.has("seq")).count();
-      from = page.next();
-    }
-    return records;
   }
 
   private static void awaitAll(Members members, Predicate<NodeList.Node> condition) {

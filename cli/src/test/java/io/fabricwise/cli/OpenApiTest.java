@@ -64,6 +64,7 @@ class OpenApiTest {
                 .map(
                     each ->
                         each.has("$ref") ? api.at(each.get("$ref").asText().substring(1)) : each)
+                .filter(each -> each.get("in").asText().equals("query"))
                 .map(each -> each.get("name").asText())
                 .sorted()
                 .toList();

@@ -85,6 +85,38 @@ class RecordingTest {
   }
 
   @Test
+  void aDeviceMaySendOnlyProgressAroundAnothersRestart() throws Exception {
+    String restarted = progress("restarting", 5).replace("\"incarnation\":1", "\"incarnation\":2");
+
+    shell
+        .pipe(
+            progress("quiet", 0) + progress("restarting", 0) + restarted + progress("quiet", 6),
+            "record",
+            "-")
+        .exits(0);
+  }
+
+  @Test
+  void anEntryWithAnUnreadableAddressIsStoredAndNamed() throws Exception {
+    String head =
+        "{\"incarnation\":1,\"time\":\"2026-03-01T10:00:00Z\",\"op\":\"insert\",\"source\":\"inventory\",";
+    String lines =
+        """
+        "device":"inventory","seq":1,"relation":"rack","key":{"rack":1,"prefix":"10.0.1.0/24"},"value":{"switch":"leaf"}}
+        "device":"inventory","seq":2,"relation":"rack","key":{"rack":2,"prefix":"10.0.2.0/24"},"value":{"switch":"leaf"}}
+        "device":"leaf","seq":1,"relation":"attached","key":{"prefix":"10.0.2.0/24"},"value":{}}
+        "device":"leaf","seq":2,"relation":"route","key":{"table":"main","dst":"10.0.2.0/24","name":"r"},"value":{"action":"local","via":""}}
+        "device":"leaf","seq":3,"relation":"acl","key":{"name":"x","priority":5,"src":"any","dest":"10.0.2.0/24","port":0},"value":{"action":"deny"}}
+        """
+            .replaceAll("(?m)^\"", head + "\"");
+    shell.pipe(lines + progress("leaf", 9), "record", "-").exits(0);
+
+    assertThat(shell.run("why", "1", "2", "--until", "2026-03-01T10:00:08Z").exits(3).out())
+        .contains("INCOMPLETE: leaf", "its field 'src' is 'any'");
+    shell.pipe(export("leaf"), "record", "-").exits(0);
+  }
+
+  @Test
   void aSilentDeviceLagsUntilItIsRetiredAndKeepsItsHistory() throws Exception {
     shell.pipe(line("scrapped", 1, "a") + progress("scrapped", 9), "record", "-").exits(0);
     assertThat(shell.run("status").exits(0).out()).contains("scrapped");

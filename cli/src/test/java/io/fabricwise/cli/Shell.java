@@ -13,8 +13,8 @@ import java.util.Collections;
 import java.util.List;
 
 /** Runs the command as a user would: in a process of its own, against one cluster folder. */
-record Shell(Path folder) {
-  record Run(int exitCode, String out, String err) {
+public record Shell(Path folder) {
+  public record Run(int exitCode, String out, String err) {
     JsonNode json() {
       return Json.parse(out);
     }
@@ -25,7 +25,7 @@ record Shell(Path folder) {
     }
   }
 
-  Run run(String... arguments) throws Exception {
+  public Run run(String... arguments) throws Exception {
     return pipe("", arguments);
   }
 

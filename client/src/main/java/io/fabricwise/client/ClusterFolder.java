@@ -188,6 +188,19 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
     return other;
   }
 
+  /** Writes a node's new credential here, and into the folder for its host if there is one. */
+  public Path replaceCredentialOf(String name, Credential renewed) throws IOException {
+    Path own = asNode(name).credential();
+    renewed.write(own);
+    Path host = path.resolve(HOSTS_FOLDER).resolve(name);
+    if (!Files.exists(host)) {
+      return own;
+    }
+    Path copy = host.resolve(path.relativize(own));
+    renewed.write(copy);
+    return copy;
+  }
+
   /** Writes a folder to hand to someone: the addresses, whom to trust, and their credential. */
   public ClusterFolder share(Path other, Credential theirs) throws IOException {
     ClusterFolder shared = new ClusterFolder(other, id, map, other.resolve(CREDENTIAL_FILE));

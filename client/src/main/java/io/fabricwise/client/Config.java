@@ -57,7 +57,8 @@ public final class Config {
   /** These settings, with those in some lines of the file's format on top. */
   public Config overlaid(String text) {
     Map<String, String> changed = new LinkedHashMap<>(settings);
-    List<String> lines = text.replace("\uFEFF", "").lines().toList();
+    // Text pasted from a web page has no-break spaces.
+    List<String> lines = text.replace("\uFEFF", "").replaceAll("\\h", " ").lines().toList();
     for (int i = 0; i < lines.size(); i++) {
       // Only after a space, so that a path may have one.
       String[] sides = lines.get(i).replaceFirst("(?s)(^|\\s)#.*", "").split("=", 2);

@@ -2,6 +2,7 @@ package io.fabricwise.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fabricwise.client.access.Credential;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.api.NodeList;
 import io.fabricwise.model.codec.Json;
@@ -66,7 +67,7 @@ public final class Members {
     }
   }
 
-  /** Waits until each of the node's shards is whole on three nodes, and then has it stop. */
+  /** Waits until the other copies of the node's shards are whole, and then has it stop. */
   public void stopWhenSafe(String name) throws InterruptedException, IOException {
     ClusterApi itself = api.only(folder.node(name));
     long run = self(name).run();
@@ -79,8 +80,30 @@ public final class Members {
         if (selfIfServing(name).filter(node -> node.run() == run).isEmpty()) {
           return;
         }
-        pause("waiting for three copies: " + refused.getMessage());
+        pause("waiting for the other copies:  " + refused.getMessage());
       }
+    }
+  }
+
+  /** Has a running node write this credential over its own, for its connections from then on. */
+  public void install(String name, Credential credential) throws IOException, InterruptedException {
+    post(api.only(folder.node(name)), "nodes/credential", Map.of("pem", credential.text()));
+  }
+
+  /**
+   * Has every node, itself included, drop the connections that a node made with earlier
+   * certificates. They do it one after another, so that it is never without a second replica.
+   */
+  public void reconnect(String name, String serial) throws IOException, InterruptedException {
+    for (NodeList.Node peer : list(api.only(folder.node(name))).nodes()) {
+      if (peer.state().equals("down") || peer.state().equals("lost")) {
+        continue;
+      }
+      ClusterApi itself = api.only(folder.node(peer.name()));
+      patiently(
+          () -> post(itself, "nodes/reconnect", Map.of("name", name, "serial", serial)),
+          "waiting for " + name + " to connect to " + peer.name() + " again",
+          name + " does not connect to " + peer.name() + " with its new certificate");
     }
   }
 
@@ -89,11 +112,23 @@ public final class Members {
     return self(name).run();
   }
 
-  /** Waits, without a limit, until a later run of the node has caught up. */
-  public void awaitBack(String name, long earlierRun) throws InterruptedException {
-    while (selfIfServing(name)
-        .filter(node -> node.run() != earlierRun && node.state().equals("up"))
-        .isEmpty()) {
+  /**
+   * Waits until a later run of the node has caught up. Catching up may take any time, but a node
+   * that stays silent for {@code startLimit} is not coming.
+   */
+  public void awaitBack(String name, long earlierRun, Duration startLimit)
+      throws IOException, InterruptedException {
+    for (long heard = System.nanoTime(); ; ) {
+      Optional<NodeList.Node> back = selfIfServing(name).filter(node -> node.run() != earlierRun);
+      if (back.isPresent() && back.get().state().equals("up")) {
+        return;
+      } else if (back.isPresent()) {
+        heard = System.nanoTime();
+      } else if (System.nanoTime() - heard > startLimit.toNanos()) {
+        throw new IOException(
+            "%s has not started again in %d s, so no other node was stopped after it: see its log and its service manager"
+                .formatted(name, startLimit.toSeconds()));
+      }
       pause("waiting for " + name + " to start again and catch up");
     }
   }
@@ -128,18 +163,33 @@ public final class Members {
   }
 
   private void change(String verb, Object body) throws IOException, InterruptedException {
+    learn(
+        patiently(
+            () -> post(api, "nodes/" + verb, body),
+            "waiting for the map's keepers",
+            "the map cannot be changed until most of its keepers are up"));
+  }
+
+  private static byte[] post(ClusterApi to, String path, Object body)
+      throws IOException, InterruptedException {
+    return ClusterApi.await(to.post(path, Json.write(body).getBytes(UTF_8)));
+  }
+
+  private interface Request {
+    byte[] send() throws IOException, InterruptedException;
+  }
+
+  private byte[] patiently(Request request, String waiting, String failed)
+      throws IOException, InterruptedException {
     long deadline = System.nanoTime() + LEADER_LIMIT.toNanos();
     while (true) {
       try {
-        learn(ClusterApi.await(api.post("nodes/" + verb, Json.write(body).getBytes(UTF_8))));
-        return;
+        return request.send();
       } catch (IOException refused) {
         if (System.nanoTime() - deadline > 0) {
-          throw new IOException(
-              "the map cannot be changed until most of its keepers are up: " + refused.getMessage(),
-              refused);
+          throw new IOException(failed + ": " + refused.getMessage(), refused);
         }
-        pause("waiting for the map's keepers");
+        pause(waiting);
       }
     }
   }

@@ -2,87 +2,101 @@ package io.fabricwise.diagnosis;
 
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fabricwise.model.Op;
-import io.fabricwise.model.RecordId;
+import io.fabricwise.diagnosis.lists.Browser;
+import io.fabricwise.diagnosis.lists.TrafficSearch;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
-import io.fabricwise.model.answer.Listing;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.TrafficChart;
-import io.fabricwise.model.answer.Vertex;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Reason;
-import java.util.ArrayList;
+import io.fabricwise.model.packet.Outcome;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class BrowserTest {
   private final TinyFabric fabric = new TinyFabric();
-
-  @BeforeEach
-  void listTheRepository() {
-    fabric.insert(
-        "inventory",
-        Tuple.of("repository", Map.of("device", "config"), Map.of()),
-        Source.INVENTORY);
-  }
 
   private Browser browser() {
     return new Browser(fabric.through(1000));
   }
 
   @Test
-  void changesAreThoseOfTheWindowWithBothEndsHoweverManyCameLater() {
-    List<RecordId> lines = new ArrayList<>();
-    for (int i = 0; i < 30_000; i++) {
-      lines.add(fabric.at(1 + i / 100).addLine(100 + i));
-    }
-    Listing changes = browser().changes(instant(11), instant(12), 500);
-
-    assertThat(changes.records()).extracting(Vertex::id).isEqualTo(lines.subList(1000, 1200));
-    assertThat(changes.complete()).isTrue();
-    assertThat(changes.truncated()).isFalse();
-
-    Listing latest = browser().changes(instant(11), instant(12), 150);
-    assertThat(latest.records()).extracting(Vertex::id).isEqualTo(lines.subList(1050, 1200));
-    assertThat(latest.truncated()).isTrue();
-  }
-
-  @Test
-  void changesIncludeARepairAndNameADeviceThatIsBehind() {
-    fabric.at(5).link(Op.INSERT, "agg-0-0", "tor-0");
-    RecordId repair = fabric.at(10).link(Op.DELETE, "agg-0-0", "tor-0");
-    fabric.silence("config");
-
-    Listing changes = browser().changes(instant(10), instant(20), 100);
-
-    assertThat(changes.records()).extracting(Vertex::id).containsExactly(repair);
-    assertThat(changes.missing()).containsExactly(new Missing("config", Reason.LAGGING));
-  }
-
-  @Test
-  void linesAreAsTheyStoodThen() {
-    RecordId before = fabric.at(1).addLine(49);
-    RecordId own = fabric.addLine(50);
-    fabric.addLine(51);
-    fabric.addLine(54);
-    fabric.at(2).removeLine(51);
-    fabric.at(9).removeLine(49);
-    fabric.addLine(52);
-
-    assertThat(browser().lines("config", "net.conf", 50, instant(5)).records())
-        .extracting(Vertex::id)
-        .containsExactly(before, own);
-  }
-
-  @Test
   void aDeviceThatNeverWroteHasAnUnknownTableAndNotAnEmptyOne() {
     assertThat(browser().tuples("tor-99", "route", KeyFilter.ALL, null, null, 10).missing())
         .containsExactly(new Missing("tor-99", Reason.UNRECORDED));
+  }
+
+  @Test
+  void theCountsThatADeadDestinationTookWithItAreAGapAndNotZero() {
+    for (int second = 1; second < 10; second++) {
+      fabric.count("tor-0", second, null, 10);
+      if (second < 4) {
+        fabric.count("tor-2", second, Outcome.DELIVERED, 10);
+      }
+    }
+    fabric.at(4).silence("tor-2");
+    fabric
+        .at(6)
+        .insert(
+            "monitor",
+            Tuple.of("switch_down", Map.of("device", "tor-2"), Map.of()),
+            new Source.Event("switch_down", List.of("tor-2"), ""));
+
+    TrafficChart chart =
+        TrafficSearch.chart(
+            fabric.through(20), Question.of("0", "2").during(instant(1), instant(9)));
+
+    assertThat(chart.spans().getFirst().delivered()).isEqualTo(10);
+    assertThat(chart.gaps())
+        .anyMatch(gap -> !gap.from().isAfter(instant(4.1)) && !gap.to().isBefore(instant(6)));
+  }
+
+  @Test
+  void aMistypedTableIsAnErrorAndTimeBeforeRecordingIsUnknown() {
+    assertThatThrownBy(() -> browser().tuples("tor-0", "rutes", KeyFilter.ALL, null, null, 10))
+        .hasMessageContaining("no table 'rutes'");
+    assertThat(browser().tuples("tor-0", "acl", KeyFilter.ALL, null, null, 10).complete()).isTrue();
+    assertThat(browser().tuples("tor-0", "route", KeyFilter.ALL, null, instant(-60), 10).missing())
+        .containsExactly(new Missing("tor-0", Reason.UNRECORDED));
+  }
+
+  private TrafficChart chart(double since, double until) {
+    return TrafficSearch.chart(
+        fabric.through(100), Question.of("0", "2").during(instant(since), instant(until)));
+  }
+
+  @Test
+  void theChartHasTheIntervalsThatTheWindowCuts() {
+    fabric.traffic(4, 10, 10);
+    fabric.traffic(5, 10, 0);
+
+    assertThat(chart(4.5, 5.5).spans())
+        .extracting(TrafficChart.Span::delivered)
+        .containsExactly(10L, 0L);
+  }
+
+  @Test
+  void theChartHasTrafficUntilASwitchDiesAndMarksWhatDiedWithIt() {
+    for (int second = 0; second < 9; second++) {
+      fabric.traffic(second, 10, 10);
+    }
+    fabric.count("tor-0", 9, null, 10);
+    fabric.at(9.9).silence("tor-2");
+    fabric
+        .at(10)
+        .insert(
+            "monitor",
+            Tuple.of("switch_down", Map.of("device", "tor-2"), Map.of()),
+            new Source.Event("switch_down", List.of("tor-2"), ""));
+
+    assertThat(chart(0, 20).spans().getLast().to()).isEqualTo(instant(9));
+    assertThat(chart(0, 20).gaps())
+        .containsExactly(new TrafficChart.Gap("tor-2", instant(9), instant(10)));
   }
 
   @Test

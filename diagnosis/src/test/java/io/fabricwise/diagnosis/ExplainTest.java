@@ -5,7 +5,7 @@ import static io.fabricwise.diagnosis.TinyFabric.micros;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fabricwise.diagnosis.proof.Ancestry;
+import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;

@@ -21,6 +21,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -44,7 +45,7 @@ class FlakyReadsTest {
     public Map<RecordId, Lookup<StateRecord>> records(Collection<RecordId> ids) {
       Map<RecordId, Lookup<StateRecord>> found = new HashMap<>(history.records(ids));
       for (RecordId id : ids) {
-        if (untilFailure-- == 0) {
+        if (untilFailure-- == 0 || found.get(id) instanceof Lookup.Missing) {
           found.put(id, new Lookup.Missing<>(Reason.UNREACHABLE));
         }
       }
@@ -62,6 +63,20 @@ class FlakyReadsTest {
     public Lookup<Packet> packet(PacketId id) {
       return history.packet(id);
     }
+  }
+
+  /** Under slow syncs no replica can say in time that a record does not exist yet. */
+  @Test
+  void anAnswerAboutThePastNeedsNoRecordBeyondTheMarks() {
+    TinyFabric fabric = new TinyFabric();
+    fabric.derive("tor-2", deny(rack(2), 0), fabric.at(5).addLine(12));
+    Flaky history = new Flaky(fabric.through(20), -1);
+
+    Answer answer =
+        new Diagnoser().why(history, Question.of("0", "2").during(instant(4), instant(10)));
+
+    assertThat(answer.causes()).hasSize(1);
+    assertThat(answer.missing()).isEmpty();
   }
 
   /** The window begins before the spell, inside it, during its repair, and after it. */

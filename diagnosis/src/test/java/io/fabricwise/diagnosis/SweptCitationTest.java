@@ -5,21 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.RecordId;
-import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Explanation;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Vertex;
-import io.fabricwise.model.history.Coverage;
-import io.fabricwise.model.history.History;
-import io.fabricwise.model.history.Lookup;
-import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;
-import io.fabricwise.model.history.Result;
-import io.fabricwise.model.packet.Packet;
-import io.fabricwise.model.packet.PacketId;
-import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -65,36 +55,11 @@ class SweptCitationTest {
   }
 
   private Explanation explain(RecordId id) {
-    return new Diagnoser().explain(new Swept(fabric.through(12)), id.toString());
+    return new Diagnoser()
+        .explain(new SweptHistory(fabric.through(12), _ -> true, micros(10)), id.toString());
   }
 
   private static Tuple fact(String name, int value) {
     return Tuple.of("fact", Map.of("name", name), Map.of("value", value));
-  }
-
-  private record Swept(History kept) implements History {
-    @Override
-    public long now() {
-      return kept.now();
-    }
-
-    @Override
-    public Map<RecordId, Lookup<StateRecord>> records(Collection<RecordId> ids) {
-      return kept.records(ids);
-    }
-
-    @Override
-    public <T> List<Result<T>> read(List<? extends Read<? extends T>> reads) {
-      List<Coverage.Hole> expired = List.of(new Coverage.Hole(0, micros(10), Reason.EXPIRED));
-      return kept.<T>read(reads).stream()
-          .map(
-              all -> new Result<>(all.items(), new Coverage(all.coverage().lives(), expired, true)))
-          .toList();
-    }
-
-    @Override
-    public Lookup<Packet> packet(PacketId id) {
-      return kept.packet(id);
-    }
   }
 }

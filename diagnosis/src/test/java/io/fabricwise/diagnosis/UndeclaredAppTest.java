@@ -5,9 +5,7 @@ import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
 import static io.fabricwise.diagnosis.TinyFabric.route;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
@@ -96,6 +94,28 @@ class UndeclaredAppTest {
   }
 
   @Test
+  void aRemovedLineIsBlamedUntilItsRouteIsBack() {
+    RecordId removal = fabric.at(5).removeLine(3);
+    fabric.at(8).underive("tor-0", ROUTE, removal);
+    fabric.at(20).addLine(3);
+
+    assertLikely(CauseRelation.SINGLE, removal);
+  }
+
+  @Test
+  void aRemovedLineIsBlamedThoughTheAppHasSeenItComeBack() {
+    Tuple wanted = Tuple.of("wanted", Map.of("n", 1), Map.of());
+    fabric.derive("tor-0", ROUTE, wanted(1, ANNOUNCEMENT));
+    RecordId removal = fabric.at(5).removeLine(3);
+    RecordId unwanted = fabric.at(6).underive("app", wanted, removal);
+    RecordId repair = fabric.at(7).addLine(3);
+    fabric.at(8).underive("tor-0", ROUTE, unwanted);
+    fabric.at(9).derive("app", wanted, repair);
+
+    assertLikely(CauseRelation.SINGLE, removal);
+  }
+
+  @Test
   void twoFaultsOnConsecutiveHopsAreBothNamed() {
     RecordId first = fabric.at(10).addLine(40);
     fabric.derive("tor-0", deny(rack(2), 0), first);
@@ -134,13 +154,14 @@ class UndeclaredAppTest {
   }
 
   @Test
-  void anAclActionThatForwardingDoesNotKnowIsAnError() {
+  void anAclActionThatForwardingDoesNotKnowIsUnmodelled() {
     Tuple drop = Tuple.of("acl", deny(rack(2), 0).keyFields(), Map.of("action", "drop"));
     fabric.at(10).derive("tor-2", drop, fabric.addLine(40));
 
-    assertThatThrownBy(this::why)
-        .isInstanceOf(BadInputException.class)
-        .hasMessageContainingAll("tor-2", "action=drop");
+    Answer answer = why();
+
+    assertThat(answer.missing()).containsExactly(new Missing("tor-2", Reason.UNMODELLED));
+    assertThat(answer.context().unmodelled().getFirst().text()).contains("'action' is 'drop'");
   }
 
   @Test

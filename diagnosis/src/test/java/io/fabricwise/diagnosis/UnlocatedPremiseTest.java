@@ -85,6 +85,7 @@ class UnlocatedPremiseTest {
     fabric.by("read").derive("app", wanted, added, rules.get("read"));
     fabric.underive("app", wanted, fabric.at(3).add("config-gold", Op.DELETE, policy, revoked));
     fabric.at(5).addLine(98);
+    fabric.settle("tor-2");
     RecordId line = fabric.at(10).addLine(99);
     fabric
         .by("block")

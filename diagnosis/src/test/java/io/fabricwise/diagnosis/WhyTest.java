@@ -233,25 +233,20 @@ class WhyTest {
   }
 
   @Test
-  void aDeadMemberThatRoutingNeverRemovesIsAFaultWhichTheDrainEnded() {
-    cutLink();
-    RecordId drain = fabric.at(5.1).addLine(60);
-    fabric.underive("tor-0", member(2, "agg-0-0"), drain);
+  void aDeadMemberThatADrainEndsIsASpellOnlyAfterFiveSeconds() {
+    for (double drained : List.of(5.1, 9.9, 10.1)) {
+      TinyFabric slow = new TinyFabric();
+      RecordId cut = slow.at(5).link(Op.INSERT, "agg-0-0", "spine-0-1");
+      slow.underive("agg-0-0", member(2, "spine-0-1"), slow.at(drained).addLine(60));
 
-    assertThat(askAt(10).loss())
-        .extracting(Loss::symptom, Loss::ended)
-        .containsExactly(Outcome.DEAD_NEXT_HOP, instant(5.1));
-  }
+      Answer answer = new Diagnoser().why(slow.through(20), WHY);
 
-  @Test
-  void aDrainThatRemovesAMemberWhoseDeathNoControllerActedOnLeavesTheVerdictOpen() {
-    cutLink();
-    fabric.underive("agg-0-0", member(2, "spine-0-1"), fabric.at(5.6).addLine(60));
-
-    Answer answer = askAt(10);
-
-    assertThat(answer.verdict()).isEqualTo(Verdict.UNKNOWN);
-    assertThat(answer.missing()).containsExactly(new Missing("monitor", Reason.UNRECORDED));
+      assertThat(answer.complete()).isTrue();
+      assertThat(answer.causes())
+          .extracting(RootCause::vertex)
+          .isEqualTo(drained > 10 ? List.of(cut) : List.of());
+      assertThat(answer.context().transients()).hasSize(drained > 10 ? 0 : 1);
+    }
   }
 
   @Test
@@ -292,15 +287,14 @@ class WhyTest {
   }
 
   @Test
-  void aRouteThatArrivesLateInItsOwnUpdateIsATransient() {
+  void aRouteThatArrivesLateInItsOwnUpdateIsASpellSinceNothingFailed() {
     RecordId line = fabric.at(5).addLine(60);
     fabric.at(5.01).underive("spine-0-0", route("main", rack(2), "group", "to-2"), line);
     fabric.at(5.3).install("spine-0-0", 2, line);
 
-    assertThat(askAt(10).context().transients())
-        .extracting(Loss::symptom)
-        .containsExactly(Outcome.NO_ROUTE);
-    assertThat(askAt(10).verdict()).isEqualTo(Verdict.NO_FAULT);
+    assertThat(askAt(10).loss())
+        .extracting(Loss::symptom, Loss::began, Loss::ended)
+        .containsExactly(Outcome.NO_ROUTE, instant(5.01), instant(5.3));
   }
 
   @Test
@@ -407,6 +401,33 @@ class WhyTest {
   }
 
   @Test
+  void aQuestionThatWaitedKeepsTheWindowOfWhenItWasAsked() {
+    fabric.derive("tor-2", deny(rack(2), 0), fabric.at(15).addLine(12));
+    Question waited = WHY.askedAt(instant(10));
+
+    Answer answer = ask(20, waited);
+
+    assertThat(answer.window()).isEqualTo(new Window(instant(-10), instant(10)));
+    assertThat(answer.verdict()).isEqualTo(Verdict.NO_FAULT);
+    assertThat(Evidence.repeat(Evidence.gather(fabric.through(20), waited)))
+        .isEqualTo(new Evidence.Outcome(waited, answer, true));
+    assertThat(ask(20, waited.during(null, instant(18))).verdict()).isEqualTo(Verdict.CAUSE);
+  }
+
+  @Test
+  void aQuestionThatWaitedIsPulledBackFromWhenItWasAsked() {
+    fabric.at(8).silence("spine-1-1");
+
+    Answer answer = ask(20, WHY.askedAt(instant(10)));
+
+    assertThat(answer.window().until()).isEqualTo(instant(8));
+    assertThat(answer.verdict()).isEqualTo(Verdict.NO_FAULT);
+    assertThat(answer.lagging()).containsExactly(new Lagging("spine-1-1", instant(8)));
+    assertThat(ask(20, WHY.askedAt(instant(12))).missing())
+        .containsExactly(new Missing("spine-1-1", Reason.LAGGING));
+  }
+
+  @Test
   void aHealthyAnswerNeedsOnlyTheSwitchesOnTheBranches() {
     fabric.at(1).silence("tor-3");
     fabric.silence("app");
@@ -418,7 +439,7 @@ class WhyTest {
   /** The search for causes is left out here, since its replay needs every branch. */
   @Test
   void theWorkingFlowNeedsOnlyTheSwitchesOnItsPath() {
-    Diagnoser tracing = new Diagnoser((_, _) -> Findings.none(List.of()));
+    Diagnoser tracing = new Diagnoser((_, incident) -> Findings.none(incident.moment(), List.of()));
     fabric.at(1).silence("spine-1-1");
     fabric.derive("tor-0", route("pinned", rack(2), "discard", ""), fabric.at(5).addLine(20));
 
@@ -456,6 +477,9 @@ class WhyTest {
 
     assertThat(answer.causes()).extracting(RootCause::vertex).containsExactly(line);
     assertThat(answer.missing()).isEmpty();
+
+    fabric.at(30).restart("spine-1-1", 4.8);
+    assertThat(ask(40, WHY.during(null, instant(4.9))).missing()).isEmpty();
   }
 
   @Test

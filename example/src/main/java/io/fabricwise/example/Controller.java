@@ -1,7 +1,7 @@
 package io.fabricwise.example;
 
 import static io.fabricwise.model.Checks.require;
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.Device;
@@ -9,29 +9,35 @@ import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 
 /**
  * Takes the three kinds of change: a commit, a link event and a deploy. Each is recorded with its
  * source, and then the tables are recomputed. Any thread may call it.
  */
 final class Controller {
-  /** Devices find their losses at about the same time. One restated alone would cite lost ids. */
-  private static final long GATHER_SECONDS = 5;
+  private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(30);
+  private static final Executor SOON = CompletableFuture.delayedExecutor(100, MILLISECONDS);
 
+  private final Agent agent;
   private final Fabric fabric;
   private final Ledger ledger;
-  private final Map<Device, Long> restarted = new ConcurrentHashMap<>();
+
+  /** The incarnation in which each device last recorded all of its tuples. */
+  private final Map<Device, Long> stated = new LinkedHashMap<>();
+
   private Release release;
   private Policy policy;
 
   Controller(Agent agent, Fabric fabric, Release release, Commit first) {
+    this.agent = agent;
     this.fabric = fabric;
     this.release = release;
     ledger = new Ledger(agent);
@@ -44,19 +50,31 @@ final class Controller {
     replan(deploy);
     for (Device device : devices) {
       device.restated();
-      device.onRestart(
-          incarnation -> {
-            restarted.put(device, incarnation);
-            CompletableFuture.delayedExecutor(GATHER_SECONDS, SECONDS).execute(this::restate);
-          });
+      stated.put(device, device.incarnation());
+    }
+    devices.forEach(
+        device -> device.onRestart(incarnation -> SOON.execute(this::restateOnceAllKnow)));
+  }
+
+  /**
+   * Each device finds its own loss, and one restated alone would cite records that another has lost
+   * too. A flush succeeds only when none has a loss still to find.
+   */
+  private void restateOnceAllKnow() {
+    if (agent.flush(FLUSH_TIMEOUT)) {
+      restate();
+    } else {
+      SOON.execute(this::restateOnceAllKnow);
     }
   }
 
   /** The cluster has lost some records of these devices, and knows nothing of their tuples now. */
   private synchronized void restate() {
-    Map<Device, Long> lost = new HashMap<>(restarted);
+    Map<Device, Long> lost = new LinkedHashMap<>();
+    stated.keySet().forEach(device -> lost.put(device, device.incarnation()));
+    lost.entrySet().removeAll(stated.entrySet());
     if (!lost.isEmpty()) {
-      lost.forEach(restarted::remove);
+      stated.putAll(lost);
       lost.keySet().forEach(device -> ledger.restate(device.name()));
       replan(ledger.all(Relations.DEPLOY).get(0).id());
       lost.forEach(Device::restated);

@@ -1,10 +1,10 @@
 package io.fabricwise.example;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.fabricwise.model.answer.Answer;
-import io.fabricwise.model.answer.Verdict;
+import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.history.Reason;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -40,10 +40,14 @@ class RandomIncidentsTest {
 
     Answer answer = trial.why(0, 3);
 
-    assertThat(answer.missing()).isEmpty();
-    // A known miss: an entry that comes back wrong after two deploys could be either one's work.
-    assumeFalse(kind == 3 && twoDeploysInOneOutage && answer.verdict() == Verdict.UNEXPLAINED);
     assertThat(Trial.causes(answer)).as("%s", story).containsExactly(truth);
+    if (kind == 3 && twoDeploysInOneOutage && !answer.complete()) {
+      // An entry that comes back wrong after two deploys could be either one's work.
+      assertThat(answer.confirmed()).isFalse();
+      assertThat(answer.missing()).containsExactly(new Missing("trellis", Reason.UNRECORDED));
+    } else {
+      assertThat(answer.missing()).as("%s", story).isEmpty();
+    }
   }
 
   private String fault(int kind) {

@@ -14,12 +14,18 @@ public record StreamId(String device, long incarnation, StreamKind kind)
 
   /** Refuses a name that could not stand in an id or a log line. For use where names come in. */
   public static String checkDeviceName(String name) {
+    require(
+        isDeviceName(name),
+        "a device name has 1 to 255 characters, and no slash or control character");
+    return name;
+  }
+
+  public static boolean isDeviceName(String name) {
     boolean plain = !name.isEmpty() && name.length() <= 255;
     for (int i = 0; plain && i < name.length(); i++) {
       plain = name.charAt(i) != '/' && !Character.isISOControl(name.charAt(i));
     }
-    require(plain, "a device name has 1 to 255 characters, and no slash or control character");
-    return name;
+    return plain;
   }
 
   @Override

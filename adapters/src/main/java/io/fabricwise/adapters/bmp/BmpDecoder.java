@@ -65,7 +65,8 @@ final class BmpDecoder {
               attributes,
               extended ? NetworkBytes.u16(attributes) : Byte.toUnsignedInt(attributes.get()));
       if (type == AS_PATH) {
-        asPath = asPath(value, (flags & SHORT_AS_NUMBERS) != 0);
+        // FRR before 10.7 writes two-byte numbers for its own routes, and does not set the flag.
+        asPath = asPath(value, (flags & SHORT_AS_NUMBERS) != 0 || !holdsLongNumbers(value.slice()));
       } else if (type == MP_REACH && isIpv4Unicast(value)) {
         // The next hop, and a reserved byte.
         take(value, Byte.toUnsignedInt(value.get()) + 1);
@@ -79,6 +80,15 @@ final class BmpDecoder {
 
   private static boolean isIpv4Unicast(ByteBuffer value) {
     return value.getShort() == 1 && value.get() == 1;
+  }
+
+  /** Whether segments of known types, with four bytes for each number, fill it exactly. */
+  private static boolean holdsLongNumbers(ByteBuffer segments) {
+    int at = 0;
+    while (at + 2 <= segments.limit() && segments.get(at) >= 1 && segments.get(at) <= 4) {
+      at += 2 + 4 * Byte.toUnsignedInt(segments.get(at + 1));
+    }
+    return at == segments.limit();
   }
 
   private static List<Long> asPath(ByteBuffer segments, boolean shortNumbers) {

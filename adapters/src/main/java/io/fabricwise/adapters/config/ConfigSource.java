@@ -52,6 +52,31 @@ public interface ConfigSource extends Closeable {
   /** What has changed since the last call, oldest first. The first call gives every file. */
   List<Edit> edits() throws IOException;
 
+  /** What is hidden of its lines. */
+  default Masking masking() {
+    return Masking.DEFAULT;
+  }
+
+  /** This source, with other masking. */
+  default ConfigSource with(Masking masking) {
+    return new ConfigSource() {
+      @Override
+      public List<Edit> edits() throws IOException {
+        return ConfigSource.this.edits();
+      }
+
+      @Override
+      public Masking masking() {
+        return masking;
+      }
+
+      @Override
+      public void close() {
+        ConfigSource.this.close();
+      }
+    };
+  }
+
   @Override
   default void close() {}
 }

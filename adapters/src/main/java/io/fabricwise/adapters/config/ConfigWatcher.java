@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
+import com.google.common.primitives.Bytes;
 import io.fabricwise.adapters.AdapterLoop;
 import io.fabricwise.adapters.config.ConfigSource.Edit;
 import io.fabricwise.adapters.config.ConfigSource.Revision;
@@ -24,6 +25,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,6 +60,7 @@ public final class ConfigWatcher {
 
   private final Map<Tuple.Key, Change> recorded = new LinkedHashMap<>();
   private boolean restated;
+  private @Nullable String unreadable;
 
   public ConfigWatcher(Device device, ConfigSource source, Dialect dialect) {
     this.device = device;
@@ -89,7 +92,17 @@ public final class ConfigWatcher {
 
   /** Records what has changed since the last call. The first call restates the device. */
   public synchronized List<Change> poll() throws IOException {
-    return record(source.edits());
+    List<Edit> edits = source.edits();
+    for (Edit edit : edits) {
+      if (files.containsKey(edit.file()) && isBinary(edit)) {
+        unreadable = edit.file();
+      }
+    }
+    if (unreadable != null) {
+      // Going on would record that its lines were removed. A new watcher starts with a gap.
+      throw new IOException(unreadable + " is no longer UTF-8 text");
+    }
+    return record(edits);
   }
 
   /** The statements in force, each with the record that made it so. */
@@ -176,24 +189,27 @@ public final class ConfigWatcher {
   }
 
   private Map<Tuple.Key, Said> read(Edit edit) {
-    String text = edit.content() == null ? "" : new String(edit.content(), UTF_8);
     Map<Tuple.Key, Said> statements = new LinkedHashMap<>();
-    if (text.indexOf('\0') >= 0) {
-      LOG.warn("{} is not UTF-8 text, so it is left out", edit.file());
-      return statements;
-    }
-    List<String> lines =
-        Secrets.mask(
-            edit.file(),
-            text.replace("\uFEFF", "")
-                .lines()
-                .map(line -> Ascii.truncate(line, MAX_LINE, "..."))
-                .toList());
-    for (Statement each : dialect.read(edit.file(), lines)) {
+    for (Masking.Shown each : source.masking().read(edit.file(), lines(edit), dialect)) {
       statements.put(
-          each.tuple().key(),
-          new Said(edit.file(), each.line(), lines.get(each.line() - 1).strip(), each.tuple()));
+          each.tuple().key(), new Said(edit.file(), each.line(), each.text(), each.tuple()));
     }
     return statements;
+  }
+
+  private static boolean isBinary(Edit edit) {
+    return edit.content() != null && Bytes.contains(edit.content(), (byte) 0);
+  }
+
+  private static List<String> lines(Edit edit) {
+    if (isBinary(edit)) {
+      LOG.warn("{} is binary or UTF-16, so it is left out until it is saved as UTF-8", edit.file());
+      return List.of();
+    }
+    String text = edit.content() == null ? "" : new String(edit.content(), UTF_8);
+    return text.replace("\uFEFF", "")
+        .lines()
+        .map(line -> Ascii.truncate(line, MAX_LINE, "..."))
+        .toList();
   }
 }

@@ -10,6 +10,9 @@ import java.util.Map;
 
 /** A file's lines without blanks and comments, each under the less indented ones above it. */
 public final class Outline {
+  /** The relation of a line whose meaning is not known. */
+  static final String RELATION = "line";
+
   private static final int MAX_DEPTH = 8;
 
   /**
@@ -20,7 +23,8 @@ public final class Outline {
     /** The statement for a line whose meaning is not known. */
     public Statement statement(String file) {
       return new Statement(
-          Tuple.of("line", Map.of("file", file, "within", within, "text", text), Map.of()), number);
+          Tuple.of(RELATION, Map.of("file", file, "within", within, "text", text), Map.of()),
+          number);
     }
   }
 

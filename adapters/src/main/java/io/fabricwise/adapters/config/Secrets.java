@@ -10,8 +10,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Masks passwords, keys and SNMP communities. Vendors put type numbers and options between a
- * keyword and its secret, so everything after the keyword goes.
+ * Masks what is marked as a secret, before any dialect sees it. Vendors put type numbers and
+ * options between a keyword and its secret, so everything after the keyword goes. Secrets without
+ * such a mark are left to {@link Vocabulary}.
  */
 public final class Secrets {
   public static final String MASK = "<masked>";

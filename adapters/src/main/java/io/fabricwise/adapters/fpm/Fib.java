@@ -26,6 +26,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One router's main table, as its FPM frames build it. The numbers are Linux's rtnetlink's. */
@@ -38,6 +39,7 @@ public final class Fib {
   private static final int RTM_NEWNEXTHOP = 104;
   private static final int RTM_DELNEXTHOP = 105;
   private static final int RTA_DST = 1;
+  private static final int RTA_OIF = 4;
   private static final int RTA_GATEWAY = 5;
   private static final int RTA_MULTIPATH = 9;
   private static final int RTA_TABLE = 15;
@@ -65,6 +67,7 @@ public final class Fib {
   private final Map<Prefix, Told> told = new HashMap<>();
   private final Map<Prefix, FibRoute> routes = new HashMap<>();
   private final Set<Prefix> unknown = new HashSet<>();
+  private final SetMultimap<Prefix, Integer> subnetPorts = HashMultimap.create();
   private final SetMultimap<Prefix, Integer> otherTables = HashMultimap.create();
 
   /** Reads the netlink messages of one frame. */
@@ -87,6 +90,11 @@ public final class Fib {
   /** The numbers of the tables, apart from the main one, that have a route for this very prefix. */
   public Set<Integer> otherTables(Prefix prefix) {
     return Collections.unmodifiableSet(otherTables.get(prefix));
+  }
+
+  /** The indexes of the interfaces that have this very subnet. */
+  public Set<Integer> portsOf(Prefix subnet) {
+    return Collections.unmodifiableSet(subnetPorts.get(subnet));
   }
 
   /** Of any table. */
@@ -129,7 +137,14 @@ public final class Fib {
         told.size() + otherTables.size() + nextHops.size() <= MAX_ENTRIES,
         "the table has over %d entries",
         MAX_ENTRIES);
-    touched.forEach(this::resolve);
+    for (Prefix prefix : List.copyOf(touched)) {
+      boolean wasSubnet = subnetPorts.containsKey(prefix);
+      resolve(prefix);
+      if (wasSubnet || subnetPorts.containsKey(prefix)) {
+        // What a subnet means depends on the port of the one around it.
+        subnetPorts.keySet().stream().filter(prefix::contains).forEach(touched::add);
+      }
+    }
     return touched;
   }
 
@@ -186,8 +201,11 @@ public final class Fib {
     if (via != null) {
       take(via, 2);
     }
+    ByteBuffer index = attributes.get(RTA_OIF);
     return direct(
-        via != null ? via : attributes.get(RTA_GATEWAY), attributes.containsKey(RTA_ENCAP), null);
+        via != null ? via : attributes.get(RTA_GATEWAY),
+        attributes.containsKey(RTA_ENCAP),
+        index == null ? null : new Port(index.getInt(), 0));
   }
 
   private static Hop direct(@Nullable ByteBuffer gateway, boolean wraps, @Nullable Port port) {
@@ -243,6 +261,7 @@ public final class Fib {
   private void resolve(Prefix prefix) {
     Told route = told.get(prefix);
     unknown.remove(prefix);
+    subnetPorts.removeAll(prefix);
     if (route == null) {
       routes.remove(prefix);
       return;
@@ -257,6 +276,10 @@ public final class Fib {
     }
     if (kind == Kind.UNKNOWN) {
       unknown.add(prefix);
+    } else if (kind == Kind.CONNECTED) {
+      hops.stream()
+          .flatMap(hop -> Stream.ofNullable(hop.port()))
+          .forEach(port -> subnetPorts.put(prefix, port.index()));
     }
     List<Prefix> gateways =
         kind == Kind.FORWARD ? hops.stream().map(Direct::gateway).distinct().toList() : List.of();

@@ -13,6 +13,7 @@ import io.fabricwise.rules.lang.Program;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
@@ -36,6 +37,7 @@ final class BgpModel implements Listener<RecordId> {
   private final LongSupplier nanos;
   private final Engine<RecordId> engine = new Engine<>(this);
   private final Map<Spot, Expected> expected = new HashMap<>();
+  private long inputs;
 
   BgpModel(Device device, Inventory inventory, Observer observer, LongSupplier nanos) {
     this.device = device;
@@ -74,11 +76,18 @@ final class BgpModel implements Listener<RecordId> {
   void apply(String on, Change change) {
     if (!engine.declares(change.tuple().relation())) {
       return;
-    } else if (change.removed()) {
+    }
+    inputs++;
+    if (change.removed()) {
       engine.delete(on, change.tuple(), change.id());
     } else {
       engine.insert(on, change.tuple(), change.id());
     }
+  }
+
+  /** How many changes it has taken. */
+  long inputs() {
+    return inputs;
   }
 
   void commit() {
@@ -123,6 +132,17 @@ final class BgpModel implements Listener<RecordId> {
     Expected.Held held = firing.adds() ? new Expected.Held(tuple, id, firing.atNanos()) : null;
     if (tuple.relation().equals("learned")) {
       at(Spot.of(tuple)).learned.compute(tuple.text("peer"), (_, _) -> held);
+      observer.expects(Spot.of(tuple));
+    } else if (tuple.relation().equals("filtered") && tuple.text("direction").equals("in")) {
+      Set<String> refused = at(Spot.of(tuple)).refusedFrom;
+      if (firing.adds()) {
+        refused.add(tuple.text("name"));
+      } else {
+        refused.remove(tuple.text("name"));
+      }
+      observer.expects(Spot.of(tuple));
+    } else if (tuple.relation().equals("static")) {
+      at(Spot.of(tuple)).statics.compute(tuple.text("next"), (_, _) -> held);
       observer.expects(Spot.of(tuple));
     } else if (tuple.relation().equals("selected")) {
       at(Spot.of(tuple)).selected = held;

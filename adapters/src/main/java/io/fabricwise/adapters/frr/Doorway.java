@@ -1,5 +1,6 @@
 package io.fabricwise.adapters.frr;
 
+import io.fabricwise.adapters.Drain;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.codec.NetworkBytes;
 import java.io.Closeable;
@@ -9,8 +10,11 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import jdk.net.ExtendedSocketOptions;
@@ -21,10 +25,16 @@ import org.jspecify.annotations.Nullable;
  * and anyone else is turned away.
  */
 final class Doorway implements Closeable {
+  /** For all routers together: several full Internet tables. */
+  private static final int BACKLOG_BYTES = 256 << 20;
+
+  private static final Duration PATIENCE = Duration.ofSeconds(15);
+
+  private final Semaphore room = new Semaphore(BACKLOG_BYTES);
   private final ServerSocketChannel server;
   private final Map<Prefix, String> routers;
   private final Consumer<String> log;
-  private final Map<String, SocketChannel> latest = new HashMap<>();
+  private final Map<String, Drain> latest = new HashMap<>();
   private @Nullable Prefix lastStranger;
 
   Doorway(ServerSocketChannel server, Map<Prefix, String> routers, Consumer<String> log) {
@@ -60,35 +70,39 @@ final class Doorway implements Closeable {
       }
       return;
     }
-    // A router that restarted has left its last connection half open.
-    SocketChannel earlier = latest.put(router, channel);
-    if (earlier != null) {
-      earlier.close();
-    }
     // A quiet router sends nothing, so only TCP can tell it from a dead one.
     channel.socket().setKeepAlive(true);
     channel.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, 1);
     channel.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, 1);
     channel.setOption(ExtendedSocketOptions.TCP_KEEPCOUNT, 3);
+    // A router that restarted has left its last connection half open.
+    Drain earlier = latest.put(router, Drain.start(channel, room));
+    if (earlier != null) {
+      earlier.close();
+    }
     notifyAll();
   }
 
-  /** Waits until the router is connected. The caller closes the connection. */
-  synchronized SocketChannel await(String router) throws InterruptedException {
-    while (true) {
-      SocketChannel channel = latest.get(router);
-      if (channel != null && channel.isOpen()) {
-        return channel;
+  /**
+   * Waits until the router is connected. The caller closes the connection.
+   *
+   * @param line what the router's configuration needs, for the message if it does not come
+   */
+  synchronized Drain await(String router, String line) throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    for (long left = PATIENCE.toNanos(); left > 0; left = deadline - System.nanoTime()) {
+      Drain connection = latest.get(router);
+      if (connection != null && connection.isOpen()) {
+        return connection;
       }
-      wait();
+      TimeUnit.NANOSECONDS.timedWait(this, left);
     }
+    throw new IOException("it has not connected. Check that `show running-config` has: " + line);
   }
 
   @Override
   public synchronized void close() throws IOException {
     server.close();
-    for (SocketChannel channel : latest.values()) {
-      channel.close();
-    }
+    latest.values().forEach(Drain::close);
   }
 }

@@ -1,11 +1,9 @@
 package io.fabricwise.adapters.frr;
 
+import io.fabricwise.adapters.Drain;
 import io.fabricwise.model.Times;
-import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.net.Socket;
-import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -31,20 +29,20 @@ final class Feed {
   }
 
   final DataInputStream in;
-  private final Socket socket;
+  private final Drain socket;
   private final LongSupplier micros;
 
-  Feed(Socket socket, LongSupplier micros) throws IOException {
+  Feed(Drain socket, LongSupplier micros) {
     this.socket = socket;
     this.micros = micros;
-    in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+    in = new DataInputStream(socket);
   }
 
   void readTable(Step next) throws IOException {
     long end = micros.getAsLong() + LONGEST_TABLE_MICROS;
     for (int read = 0;
         micros.getAsLong() < end
-            && awaitMessage(read < LARGE_TABLE_MESSAGES ? END_OF_TABLE : END_OF_LARGE_TABLE);
+            && socket.await(read < LARGE_TABLE_MESSAGES ? END_OF_TABLE : END_OF_LARGE_TABLE);
         read++) {
       next.run();
     }
@@ -58,29 +56,16 @@ final class Feed {
   void follow(Step next, LongConsumer caughtUp) throws IOException {
     for (long heard = micros.getAsLong(); ; ) {
       long now = micros.getAsLong();
-      if (in.available() == 0) {
+      if (socket.isCaughtUp()) {
         heard = now;
         caughtUp.accept(now);
       }
-      if (awaitMessage(IDLE)) {
+      if (socket.await(IDLE)) {
         if (micros.getAsLong() - heard > LATE_MICROS) {
           throw new IOException("changes were heard too late to be dated, which leaves a gap");
         }
         next.run();
       }
     }
-  }
-
-  private boolean awaitMessage(Duration patience) throws IOException {
-    socket.setSoTimeout((int) patience.toMillis());
-    try {
-      in.mark(1);
-      in.readByte();
-      in.reset();
-    } catch (SocketTimeoutException _) {
-      return false;
-    }
-    socket.setSoTimeout(0);
-    return true;
   }
 }

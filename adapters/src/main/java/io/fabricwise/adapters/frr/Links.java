@@ -7,20 +7,31 @@ import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Infers failed links, which neither feed reports. A link has failed when its subnet has left the
- * table at both ends, and no line shut either end. One that has neither failed nor a subnet or
- * session to show for itself is unseen.
+ * table at both ends, no line shut either end, and its session ended with it. One that has neither
+ * failed nor a subnet or session to show for itself is unseen.
  */
 final class Links {
   private static final String RULE = "carrier";
+
+  /**
+   * FRR ends a session at once when the carrier goes. One that has only lost its addresses lasts
+   * until its hold timer, which has at least this long to run.
+   */
+  private static final Duration AT_ONCE = Duration.ofSeconds(2);
 
   private record Ends(String a, String b) {}
 
@@ -31,6 +42,9 @@ final class Links {
 
     /** After a line shut it or took its address, it is not up until the routers say so. */
     boolean awaited;
+
+    /** Since when a session has been up without the link's subnet, if one has. */
+    @Nullable Long outlivedSinceNanos;
   }
 
   private final LinkMonitor monitor;
@@ -38,7 +52,11 @@ final class Links {
   private final Map<Ends, Link> links = new HashMap<>();
   private final Set<Spot> enabled = new HashSet<>();
 
-  Links(LinkMonitor monitor, Consumer<Change> events) {
+  private final Map<Ends, String> sessions = new HashMap<>();
+  private final LongSupplier nanos;
+
+  Links(LinkMonitor monitor, Consumer<Change> events, LongSupplier nanos) {
+    this.nanos = nanos;
     this.monitor = monitor;
     this.events = events;
   }
@@ -47,6 +65,13 @@ final class Links {
   void changed(Tuple tuple, boolean holds) {
     if (tuple.relation().equals("enabled")) {
       set(enabled, Spot.of(tuple), holds);
+    } else if (tuple.relation().equals("session")) {
+      Ends ends = new Ends(tuple.text("router"), tuple.text("peer"));
+      if (holds) {
+        sessions.put(ends, tuple.text("name"));
+      } else {
+        sessions.remove(ends, tuple.text("name"));
+      }
     } else if (tuple.relation().equals("adjacent")) {
       Link link = link(tuple.text("router"), tuple.text("peer"));
       set(link.subnets, tuple.prefix("prefix"), holds);
@@ -70,6 +95,15 @@ final class Links {
     return one.compareTo(other) < 0 ? new Ends(one, other) : new Ends(other, one);
   }
 
+  boolean isDown(Router one, Router other) {
+    return link(one.name, other.name).down;
+  }
+
+  /** The peer's name in the router's file, if the rules expect a session between them. */
+  Optional<String> sessionName(Router router, Router peer) {
+    return Optional.ofNullable(sessions.get(new Ends(router.name, peer.name)));
+  }
+
   void check(Router router) {
     router.neighbours.forEach(peer -> check(router, peer));
   }
@@ -87,24 +121,45 @@ final class Links {
             .anyMatch(subnet -> near.isConnectedTo(subnet) || far.isConnectedTo(subnet));
     boolean heard = near.fib != null || far.fib != null;
     link.awaited = configured ? link.awaited && !seen : link.awaited || !link.subnets.isEmpty();
-    boolean down = configured && (heard ? !seen && !link.awaited : link.down);
+    boolean inSession = near.hasSessionWith(far.name) || far.hasSessionWith(near.name);
+    if (seen || !configured) {
+      link.outlivedSinceNanos = null;
+    } else if (heard && inSession && !link.down && link.outlivedSinceNanos == null) {
+      link.outlivedSinceNanos = nanos.getAsLong();
+    }
+    boolean endedAtOnce =
+        !inSession
+            && (link.outlivedSinceNanos == null
+                || nanos.getAsLong() - link.outlivedSinceNanos < AT_ONCE.toNanos());
+    boolean down =
+        configured && (heard ? !seen && !link.awaited && (link.down || endedAtOnce) : link.down);
     if (down != link.down) {
       link.down = down;
       RecordId event =
-          down ? monitor.down(near.name, far.name) : monitor.up(near.name, far.name).orElseThrow();
+          down
+              ? monitor.inferDown(near.name, far.name, evidence(link))
+              : monitor.up(near.name, far.name).orElseThrow();
       Ends ends = ends(near.name, far.name);
       Tuple failure = Tuple.of(Relations.LINK_DOWN, Map.of("a", ends.a(), "b", ends.b()), Map.of());
       events.accept(new Change(failure, event, !down));
       recordPort(near, far, down, event);
       recordPort(far, near, down, event);
     }
-    boolean unseen =
-        !down && !seen && !near.hasSessionWith(far.name) && !far.hasSessionWith(near.name);
+    boolean unseen = !down && !seen && !inSession;
     if (unseen != link.unseen) {
       link.unseen = unseen;
       recordSight(near, far, unseen);
       recordSight(far, near, unseen);
     }
+  }
+
+  private static String evidence(Link link) {
+    return "FRR does not report carrier: the link counts as failed because %s left the tables at both ends, with no session over it"
+        .formatted(
+            link.subnets.stream()
+                .sorted()
+                .map(Prefix::toString)
+                .collect(Collectors.joining(" and ")));
   }
 
   /** Records the links that are down or unseen, for a router that is being restated. */

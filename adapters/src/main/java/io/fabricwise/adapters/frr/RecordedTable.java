@@ -1,5 +1,7 @@
 package io.fabricwise.adapters.frr;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.fabricwise.adapters.frr.Expected.Firing;
 import io.fabricwise.agent.Device;
 import io.fabricwise.model.Prefix;
@@ -7,46 +9,39 @@ import io.fabricwise.model.Relations;
 import io.fabricwise.model.Tuple;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One incarnation's records of a router's table. An entry, or its removal, cites the rules' firing
- * if that says the same, and nothing otherwise. It is recorded again when that changes.
+ * if that says the same, and nothing otherwise. It is recorded again if that comes later.
  */
 final class RecordedTable {
   /** A record that is due. */
   record Write(Tuple tuple, boolean adds, @Nullable Firing firing, boolean changesTable) {}
 
   /** A removal that nothing explains is remembered, in case an explanation follows. */
-  private record Written(Tuple tuple, boolean adds, boolean explained) {}
+  private record Written(Tuple tuple, boolean adds, @Nullable Firing firing) {}
 
   final Device device;
+
+  /** The time of its last {@code applied} statement. */
+  long appliedThrough;
+
   private final Map<Prefix, Map<Tuple.Key, Written>> written = new HashMap<>();
-  private final Set<Prefix> diverted = new HashSet<>();
+  private final ListMultimap<Prefix, Tuple> diversions = ArrayListMultimap.create();
 
   RecordedTable(Device device) {
     this.device = device;
   }
 
-  /** A pinned route comes before the main table, so answers that meet it are incomplete. */
-  void divert(Prefix prefix, boolean diverts) {
-    if (diverts && diverted.add(prefix)) {
-      device.insert(diversion(prefix), null);
-    } else if (!diverts && diverted.remove(prefix)) {
-      device.delete(diversion(prefix), null);
-    }
-  }
-
-  private static Tuple diversion(Prefix prefix) {
-    return Tuple.of(
-        Relations.ROUTE,
-        Map.of("table", "pinned", "dst", prefix, "name", "another table"),
-        Map.of("action", "unmodelled", "via", ""));
+  void divert(Prefix prefix, List<Tuple> now) {
+    List<Tuple> before = diversions.replaceValues(prefix, now);
+    now.stream().filter(each -> !before.contains(each)).forEach(each -> device.insert(each, null));
+    before.stream().filter(each -> !now.contains(each)).forEach(each -> device.delete(each, null));
   }
 
   /** Additions come first, so that no moment without a route is recorded that never was. */
@@ -60,7 +55,8 @@ final class RecordedTable {
       boolean explained = firing != null && firing.adds() && firing.tuple().equals(entry);
       usurped = entries.size() == 1 && !explained;
       boolean changes = last == null || !last.adds() || !last.tuple().equals(entry);
-      if (last == null || changes || last.explained() != explained) {
+      // An entry that the router keeps after the rules gave it up still has its old origin.
+      if (last == null || changes || (explained && last.firing() == null)) {
         due.add(new Write(entry, true, explained ? firing : null, changes));
       }
     }
@@ -71,24 +67,27 @@ final class RecordedTable {
       boolean explained = firing != null && !firing.adds();
       // A group that no route uses stays, so that undoing the route's change alone restores it.
       boolean idle = key.relation().equals(Relations.MEMBER) && entries.size() < 2;
-      if (last != null && (explained ? !usurped : last.adds() && !idle)) {
+      if (last != null
+          && (explained
+              ? !usurped && !Objects.equals(firing, last.firing())
+              : last.adds() && !idle)) {
         due.add(new Write(last.tuple(), false, explained ? firing : null, last.adds()));
       }
     }
     return due;
   }
 
-  void record(Prefix prefix, Write write) {
+  /** Records the write as {@code shown}, which may have remarks that the entry has not. */
+  void record(Prefix prefix, Write write, Tuple shown) {
     if (write.firing() != null) {
-      write.firing().recordOn(device);
+      write.firing().recordOn(device, shown);
     } else if (write.adds()) {
-      device.insert(write.tuple(), null);
+      device.insert(shown, null);
     } else {
-      device.delete(write.tuple(), null);
+      device.delete(shown, null);
     }
     Map<Tuple.Key, Written> entries = written.computeIfAbsent(prefix, _ -> new HashMap<>());
-    entries.put(
-        write.tuple().key(), new Written(write.tuple(), write.adds(), write.firing() != null));
+    entries.put(write.tuple().key(), new Written(write.tuple(), write.adds(), write.firing()));
   }
 
   /** Forgets the removals that the rules have nothing more to say about. */

@@ -1,5 +1,6 @@
 package io.fabricwise.adapters.inventory;
 
+import io.fabricwise.adapters.Caveats;
 import io.fabricwise.agent.Device;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
@@ -16,7 +17,7 @@ public final class LinkMonitor {
   private final Device monitor;
   private final Map<List<String>, Report> latest = new HashMap<>();
 
-  private record Report(boolean down, RecordId event) {}
+  private record Report(boolean down, Tuple tuple, RecordId event) {}
 
   public LinkMonitor(Device monitor) {
     this.monitor = monitor;
@@ -24,23 +25,31 @@ public final class LinkMonitor {
 
   /** Records the failures again, in the incarnation that {@link Device#onRestart} named. */
   public synchronized void restate(long incarnation) {
-    latest.replaceAll(
-        (ends, report) ->
-            report.down()
-                ? new Report(true, monitor.insert(tuple(ends), event(Source.Event.LINK_DOWN, ends)))
-                : report);
+    latest.replaceAll((ends, report) -> report.down() ? recordDown(ends, report.tuple()) : report);
     monitor.restated(incarnation);
   }
 
   /** Returns the failure, for the device's {@code port_down} to cite. */
-  public synchronized RecordId down(String device, String peer) {
-    List<String> ends = ends(device, peer);
+  public RecordId down(String device, String peer) {
+    return down(ends(device, peer), tuple(ends(device, peer)));
+  }
+
+  /** Likewise, for a failure that neither end reported as such. */
+  public RecordId inferDown(String device, String peer, String from) {
+    return down(ends(device, peer), Caveats.inferred(tuple(ends(device, peer)), from));
+  }
+
+  private synchronized RecordId down(List<String> ends, Tuple failure) {
     Report report = latest.get(ends);
     if (report == null || !report.down()) {
-      report = new Report(true, monitor.insert(tuple(ends), event(Source.Event.LINK_DOWN, ends)));
+      report = recordDown(ends, failure);
       latest.put(ends, report);
     }
     return report.event();
+  }
+
+  private Report recordDown(List<String> ends, Tuple failure) {
+    return new Report(true, failure, monitor.insert(failure, event(Source.Event.LINK_DOWN, ends)));
   }
 
   /**
@@ -51,7 +60,9 @@ public final class LinkMonitor {
     List<String> ends = ends(device, peer);
     Report report = latest.get(ends);
     if (report != null && report.down()) {
-      report = new Report(false, monitor.delete(tuple(ends), event(Source.Event.LINK_UP, ends)));
+      report =
+          new Report(
+              false, tuple(ends), monitor.delete(tuple(ends), event(Source.Event.LINK_UP, ends)));
       latest.put(ends, report);
     }
     return Optional.ofNullable(report).map(Report::event);

@@ -23,7 +23,10 @@ import java.util.stream.Stream;
 /** Namespaces, programs and a scratch folder, all of which are gone once it is closed. */
 public final class Bench implements AutoCloseable {
   public static final List<Need> NAMESPACE_NEEDS =
-      List.of(new Need("ip", "iproute2"), new Need("ping", "iputils-ping"));
+      List.of(
+          new Need("ip", "iproute2"),
+          new Need("ping", "iputils-ping"),
+          new Need("nft", "nftables"));
 
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final String PATH = System.getenv("PATH") + ":/usr/sbin:/sbin";

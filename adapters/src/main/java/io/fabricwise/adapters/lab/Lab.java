@@ -1,8 +1,13 @@
 package io.fabricwise.adapters.lab;
 
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
+import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.codec.Json;
+import io.fabricwise.model.history.Reason;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -21,4 +26,29 @@ public interface Lab {
    */
   Question run(Bench bench, ClusterFolder cluster, long seed, Consumer<String> progress)
       throws IOException, InterruptedException;
+
+  /**
+   * Whether the answer is about a loss that began after this time, and no longer waits for records,
+   * such as those that show whether rerouting ends it.
+   */
+  static boolean showsLossAfter(Answer answer, Instant start) {
+    return answer.loss() != null
+        && answer.loss().began() != null
+        && answer.loss().began().isAfter(start)
+        && answer.missing().stream()
+            .noneMatch(
+                missing ->
+                    missing.reason() == Reason.IN_FLIGHT || missing.reason() == Reason.LAGGING);
+  }
+
+  static Answer ask(ClusterApi api, Question question) throws IOException, InterruptedException {
+    return Json.read(ClusterApi.await(api.why(question)), Answer.class);
+  }
+
+  /** Whether the loss has ended in the tables, and probes have arrived since. */
+  static boolean showsRepair(Answer answer) {
+    return answer.loss() != null
+        && answer.loss().ended() != null
+        && answer.context().unseen().isEmpty();
+  }
 }

@@ -3,8 +3,8 @@ package io.fabricwise.adapters.openflow;
 import static io.fabricwise.model.Checks.require;
 
 import com.google.common.net.HostAndPort;
+import io.fabricwise.adapters.Drain;
 import io.fabricwise.model.BadInputException;
-import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -14,34 +14,28 @@ import java.net.SocketAddress;
 import java.net.StandardSocketOptions;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Messages to and from a switch. A thread of its own drains the socket, because the switch stops
- * reporting once about 128 kB wait to be read.
+ * Messages to and from a switch. Its socket is drained, because the switch stops reporting once
+ * about 128 kB wait to be read.
  */
 final class Connection implements Closeable {
   private static final int DEFAULT_PORT = 6653;
   private static final int CONNECT_MILLIS = 5_000;
   private static final int BACKLOG_BYTES = 64 << 20;
-  private static final byte[] END = {};
 
   private final SocketChannel channel;
-  private final BlockingQueue<byte[]> received = new LinkedBlockingQueue<>();
-  private final Semaphore room = new Semaphore(BACKLOG_BYTES);
-  private final Thread reader;
-  private volatile String ending = "";
+  private final Drain drain;
+  private final DataInputStream in;
 
-  private Connection(SocketChannel channel) {
+  private Connection(SocketChannel channel) throws IOException {
     this.channel = channel;
-    reader = Thread.ofPlatform().daemon().name("openflow-reader").unstarted(this::drain);
+    drain = Drain.start(channel, new Semaphore(BACKLOG_BYTES));
+    in = new DataInputStream(drain);
   }
 
   /** Reads {@code unix:PATH} or {@code tcp:HOST[:PORT]}, and leaves the host unresolved. */
@@ -63,9 +57,7 @@ final class Connection implements Closeable {
   }
 
   static Connection open(SocketAddress address) throws IOException {
-    Connection connection = new Connection(connect(address));
-    connection.reader.start();
-    return connection;
+    return new Connection(connect(address));
   }
 
   private static SocketChannel connect(SocketAddress address) throws IOException {
@@ -88,51 +80,33 @@ final class Connection implements Closeable {
     }
   }
 
-  private void drain() {
-    try {
-      DataInputStream in =
-          new DataInputStream(new BufferedInputStream(Channels.newInputStream(channel), 1 << 18));
-      while (true) {
-        int start = in.readInt();
-        int length = start & 0xffff;
-        if (length < Messages.HEADER_BYTES) {
-          throw new IOException("the switch does not speak OpenFlow");
-        }
-        room.acquire(length);
-        byte[] message = ByteBuffer.allocate(length).putInt(start).array();
-        in.readFully(message, 4, length - 4);
-        received.add(message);
-      }
-    } catch (EOFException | InterruptedException e) {
-      ending = "the switch closed the connection";
-    } catch (IOException e) {
-      ending = String.valueOf(e.getMessage());
-    }
-    received.add(END);
-  }
-
   void send(byte[] message) throws IOException {
-    ByteBuffer bytes = ByteBuffer.wrap(message);
-    while (bytes.hasRemaining()) {
-      channel.write(bytes);
+    if (channel.write(ByteBuffer.wrap(message)) < message.length) {
+      throw new IOException("the switch has stopped reading");
     }
   }
 
-  /** The next message, or null if none comes in time. */
-  byte @Nullable [] receive(Duration patience) throws IOException, InterruptedException {
-    byte[] message = received.poll(patience.toNanos(), TimeUnit.NANOSECONDS);
-    if (message == null) {
+  /** The next message, or null if none begins in time. */
+  byte @Nullable [] receive(Duration patience) throws IOException {
+    if (!drain.await(patience)) {
       return null;
-    } else if (message.length == 0) {
-      throw new IOException(ending);
     }
-    room.release(message.length);
-    return message;
+    try {
+      int start = in.readInt();
+      int length = start & 0xffff;
+      if (length < Messages.HEADER_BYTES) {
+        throw new IOException("the switch does not speak OpenFlow");
+      }
+      byte[] message = ByteBuffer.allocate(length).putInt(start).array();
+      in.readFully(message, 4, length - 4);
+      return message;
+    } catch (EOFException e) {
+      throw new IOException("the switch closed the connection", e);
+    }
   }
 
   @Override
-  public void close() throws IOException {
-    reader.interrupt();
-    channel.close();
+  public void close() {
+    drain.close();
   }
 }

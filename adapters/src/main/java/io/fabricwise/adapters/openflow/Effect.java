@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param target a port, group or table; or what it is that cannot be modelled
  * @param to the packet's new destination, if it gets one
+ * @param ethernetTo its new Ethernet destination, on which no modelled step depends; or empty
  */
-record Effect(Kind kind, String target, @Nullable Prefix to) {
+record Effect(Kind kind, String target, @Nullable Prefix to, String ethernetTo) {
   enum Kind {
     DROP,
     OUTPUT,
@@ -19,22 +20,30 @@ record Effect(Kind kind, String target, @Nullable Prefix to) {
   }
 
   static Effect unmodelled(String what) {
-    return new Effect(Kind.UNMODELLED, what, null);
+    return new Effect(Kind.UNMODELLED, what, null, "");
   }
 
   /** Text and wire name unmodelled actions differently, so any two of those count as alike. */
   boolean isLike(Effect other) {
-    return equals(other) || (kind == Kind.UNMODELLED && other.kind == kind);
+    boolean sameFrame =
+        ethernetTo.isEmpty() || other.ethernetTo.isEmpty() || ethernetTo.equals(other.ethernetTo);
+    return (sameFrame && aboveEthernet().equals(other.aboveEthernet()))
+        || (kind == Kind.UNMODELLED && other.kind == kind);
+  }
+
+  Effect aboveEthernet() {
+    return new Effect(kind, target, to, "");
   }
 
   /** Takes the actions in order. Those that cannot change the packet's way are left out. */
   static final class Builder {
     private @Nullable Effect effect;
     private @Nullable Prefix to;
+    private String ethernetTo = "";
 
     void send(Kind kind, String target) {
       if (effect == null) {
-        effect = new Effect(kind, target, to);
+        effect = new Effect(kind, target, to, ethernetTo);
       } else {
         unknown("more than one output");
       }
@@ -48,6 +57,10 @@ record Effect(Kind kind, String target, @Nullable Prefix to) {
       }
     }
 
+    void rewriteEthernet(String address) {
+      ethernetTo = address;
+    }
+
     void unknown(String what) {
       if (effect == null || effect.kind() != Kind.UNMODELLED) {
         effect = unmodelled(what);
@@ -55,7 +68,7 @@ record Effect(Kind kind, String target, @Nullable Prefix to) {
     }
 
     Effect build() {
-      return effect == null ? new Effect(Kind.DROP, "", null) : effect;
+      return effect == null ? new Effect(Kind.DROP, "", null, "") : effect;
     }
   }
 }

@@ -188,7 +188,6 @@ final class FlowSyntax {
           "write_metadata",
           "clear_actions",
           "mod_dl_src",
-          "mod_dl_dst",
           "mod_nw_tos",
           "mod_nw_ecn" -> {}
       case "output" -> effect.send(Kind.OUTPUT, port(value));
@@ -207,6 +206,7 @@ final class FlowSyntax {
         }
         words(value).forEach(inner -> action(inner, true, effect));
       }
+      case "mod_dl_dst" -> set("eth_dst", value, deferred, effect);
       case "mod_nw_dst" -> set("nw_dst", value, deferred, effect);
       case "set_field", "load" -> {
         int arrow = value.lastIndexOf("->");
@@ -229,6 +229,9 @@ final class FlowSyntax {
   private static void set(String field, String value, boolean deferred, Effect.Builder effect) {
     if (field.matches("(nw|ip|ipv6)_dst") && !value.contains("/") && !deferred) {
       effect.rewrite(Prefix.parse(value));
+    } else if (field.matches("(eth|dl)_dst")
+        && value.matches("\\p{XDigit}{2}(:\\p{XDigit}{2}){5}")) {
+      effect.rewriteEthernet(value.toLowerCase(Locale.ROOT));
     } else if (!STEERS_NOTHING.matcher(field).matches()) {
       effect.unknown(field);
     }

@@ -5,6 +5,9 @@ import io.fabricwise.model.Prefix;
 import io.fabricwise.model.codec.NetworkBytes;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes matches, instructions and actions. Whatever it does not know is kept as unmodelled. */
@@ -25,6 +28,9 @@ final class FlowWire {
   private static final int TCP_DST = BASIC | 14;
   private static final int UDP_DST = BASIC | 16;
   private static final int SCTP_DST = BASIC | 18;
+  private static final int ARP_OP = BASIC | 21;
+  private static final int ARP_SPA = BASIC | 22;
+  private static final int ARP_TPA = BASIC | 23;
   private static final int IPV6_SRC = BASIC | 26;
   private static final int IPV6_DST = BASIC | 27;
   private static final int NX_ETH_DST = 1;
@@ -51,6 +57,8 @@ final class FlowWire {
   private static final int NX_SAMPLE = 29;
   private static final int NX_SAME_PORT = 0xfff8;
 
+  private static final Pattern CONDITION = Pattern.compile("oxm_(\\w{1,8})=(\\w*)");
+
   private FlowWire() {}
 
   static Match match(ByteBuffer whole) {
@@ -68,6 +76,21 @@ final class FlowWire {
       }
     }
     return match.build();
+  }
+
+  /** The hosts whose ARP passes one of a decoded match's other conditions, if a prefix says it. */
+  static Optional<Prefix> arpHosts(String condition) {
+    Matcher parts = CONDITION.matcher(condition);
+    int header = parts.matches() ? Integer.parseUnsignedInt(parts.group(1), 16) : 0;
+    return switch (header >>> 9) {
+      case ARP_OP -> Optional.of(Prefix.ANY_V4);
+      case ARP_SPA, ARP_TPA -> {
+        ByteBuffer body = ByteBuffer.wrap(HexFormat.of().parseHex(parts.group(2)));
+        boolean whole = body.remaining() == (isMasked(header) ? 8 : 4);
+        yield Optional.ofNullable(whole ? prefix(body, false, isMasked(header)) : null);
+      }
+      default -> Optional.empty();
+    };
   }
 
   private static boolean isMasked(int header) {
@@ -158,6 +181,10 @@ final class FlowWire {
     int field = header >>> 9;
     if ((field == IPV4_DST || field == IPV6_DST) && !isMasked(header) && !deferred) {
       effect.rewrite(NetworkBytes.address(in, field == IPV6_DST));
+    } else if (field == ETH_DST && !isMasked(header)) {
+      byte[] address = new byte[6];
+      in.get(address);
+      effect.rewriteEthernet(HexFormat.ofDelimiter(":").formatHex(address));
     } else if (!steersNothing(field)) {
       effect.unknown("set_field " + Integer.toHexString(header));
     }

@@ -18,7 +18,8 @@ record Group(String id, Type type, List<Bucket> buckets) {
   record Bucket(String watched, Effect effect) {
     Bucket {
       boolean plain = effect.kind() == Effect.Kind.OUTPUT && effect.to() == null;
-      effect = plain ? effect : Effect.unmodelled("a bucket that is not one output");
+      effect =
+          plain ? effect.aboveEthernet() : Effect.unmodelled("a bucket that is not one output");
     }
   }
 }

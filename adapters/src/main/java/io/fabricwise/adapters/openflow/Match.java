@@ -29,6 +29,9 @@ record Match(
   static final int UDP = 17;
   static final int SCTP = 132;
 
+  private static final List<Prefix> ON_LINK =
+      List.of(Prefix.parse("ff00::/8"), Prefix.parse("fe80::/10"));
+
   static final class Builder {
     String inPort = "";
     int ethType = ANY;
@@ -46,6 +49,13 @@ record Match(
     private static @Nullable Prefix narrowing(@Nullable Prefix prefix) {
       return prefix == null || prefix.length() == 0 ? null : prefix;
     }
+  }
+
+  /** Whether it takes ARP, or IPv6's equivalent, by which hosts find each other. */
+  boolean mayMatchNeighbourDiscovery() {
+    return ethType == ANY
+        || ethType == ARP
+        || (ethType == IPV6 && (dst == null || ON_LINK.stream().anyMatch(dst::overlaps)));
   }
 
   Match onPort(String other) {

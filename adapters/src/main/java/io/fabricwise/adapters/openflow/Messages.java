@@ -35,9 +35,14 @@ final class Messages {
   private static final int PORT_DESC = 13;
   private static final int FLOW_MONITOR = 16;
 
+  private static final int FRAG_DROP = 1;
   private static final int FLOW_REMOVED = 2;
   private static final int FLOW_MODIFIED = 3;
   private static final int PAUSED = 5;
+  private static final int HARD_TIMEOUT = 1;
+  private static final int EVICTION = 5;
+  private static final int MONITOR_ADD = 0;
+  private static final int MONITOR_DELETE = 2;
   private static final int PORT_DELETED = 1;
   private static final int CONTROLLER = -3;
   private static final int ANY = -1;
@@ -93,8 +98,22 @@ final class Messages {
 
   /** Every table's flows now, then each add, delete and modify, with the instructions. */
   static byte[] monitorFlows() {
+    return monitor(0, ANY, MONITOR_ADD);
+  }
+
+  /** One table's flows again, in order with the changes, by a monitor that ends at once. */
+  static List<byte[]> listFlows(int table) {
+    return List.of(monitor(1, table, MONITOR_ADD), monitor(1, table, MONITOR_DELETE));
+  }
+
+  private static byte[] monitor(int id, int table, int command) {
     ByteBuffer out = multipart(FLOW_MONITOR, 24);
-    out.putInt(0).putInt(ANY).putInt(ANY).putShort((short) 0x1f).put((byte) ANY).put((byte) 0);
+    out.putInt(id)
+        .putInt(ANY)
+        .putInt(ANY)
+        .putShort((short) 0x1f)
+        .put((byte) table)
+        .put((byte) command);
     return out.putShort((short) 1).putShort((short) 4).array();
   }
 
@@ -125,8 +144,9 @@ final class Messages {
         case PORT_STATUS -> {
           boolean deleted = NetworkBytes.take(in, 8).get() == PORT_DELETED;
           Port port = port(in);
-          news.ports.add(deleted ? port.deleted() : port);
+          news.ports.add(deleted ? port.gone() : port);
         }
+        case GET_CONFIG_REPLY -> news.dropsFragments = (NetworkBytes.u16(in) & 3) == FRAG_DROP;
         case REQUEST_FORWARD -> news.groupsChanged = true;
         default -> {}
       }
@@ -162,12 +182,21 @@ final class Messages {
     int event = NetworkBytes.u16(in);
     news.paused |= event == PAUSED;
     if (event <= FLOW_MODIFIED) {
-      int table = NetworkBytes.take(in, 6).get() & 0xff;
+      ByteBuffer head = NetworkBytes.take(in, 6);
+      int table = head.get() & 0xff;
+      int reason = head.get() & 0xff;
+      boolean removed = event == FLOW_REMOVED;
+      if (removed && reason == EVICTION) {
+        news.evicting.add(table);
+      }
       int priority = NetworkBytes.u16(NetworkBytes.take(in, 6));
       long cookie = in.getLong();
       Flow.Key key = new Flow.Key(table, priority, FlowWire.match(in));
       news.flows.add(
-          new News.Update(new Flow(key, cookie, FlowWire.instructions(in)), event == FLOW_REMOVED));
+          new News.Update(
+              new Flow(key, cookie, FlowWire.instructions(in)),
+              removed,
+              removed && (reason <= HARD_TIMEOUT || reason == EVICTION)));
     }
   }
 
@@ -179,9 +208,11 @@ final class Messages {
     int config = in.getInt();
     int state = in.getInt();
     // A port with carrier is still not live when BFD, CFM or LACP finds its link dead.
-    boolean live = (config & PORT_DOWN) == 0 && (state & (LINK_DOWN | BLOCKED | LIVE)) == LIVE;
+    boolean up = (config & PORT_DOWN) == 0 && (state & (LINK_DOWN | BLOCKED)) == 0;
+    boolean live = up && (state & LIVE) != 0;
+    boolean outputs = up && (config & NO_FORWARD) == 0;
     return new Port(
-        number, name, live && (config & NO_FORWARD) == 0, live, (config & NO_RECEIVE) != 0);
+        number, name, outputs && live, live, (config & NO_RECEIVE) != 0, outputs && !live, true);
   }
 
   private static Group group(ByteBuffer in) {

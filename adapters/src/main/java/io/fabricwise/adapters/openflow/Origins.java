@@ -2,7 +2,6 @@ package io.fabricwise.adapters.openflow;
 
 import io.fabricwise.adapters.inventory.Inventory;
 import io.fabricwise.model.Cause;
-import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Tuple;
 import java.util.List;
 import java.util.Map;
@@ -36,19 +35,41 @@ final class Origins {
   List<Cause> ofAdding(Flow flow, @Nullable Flow replaced) {
     boolean ownCookie = replaced == null || replaced.cookie() != flow.cookie();
     return causes(
-        line(flow, files::asking).or(() -> ownCookie ? claim("cookie", flow) : Optional.empty()));
+        line(flow, files::asking)
+            .<Cause>map(FlowFiles.Line::id)
+            .or(() -> ownCookie ? claim("cookie", flow) : Optional.empty()));
   }
 
-  List<Cause> ofRemoving(Flow flow) {
-    return causes(line(flow, files::withdrawing).or(() -> claim("cookie_withdrawn", flow)));
+  boolean isAskedFor(Flow flow) {
+    return line(flow, files::asking).isPresent();
+  }
+
+  /** The edit that took the flow out of the file. */
+  Optional<FlowFiles.Line> withdrawal(Flow flow) {
+    return line(flow, files::withdrawing);
+  }
+
+  /** The flows that were put into the file with an edit or after it, if they can be recognised. */
+  List<Flow> askedSince(FlowFiles.Line edit) {
+    return files.writtenSince(stem + FlowFiles.FLOWS, edit.savedNanos()).stream()
+        .flatMap(text -> syntax.flow(text).stream())
+        .filter(flow -> flow.key().match().rest().isEmpty())
+        .toList();
+  }
+
+  List<Cause> ofControllersRemoving(Flow flow) {
+    return causes(claim("cookie_withdrawn", flow));
   }
 
   List<Cause> ofAdding(Group group) {
-    return causes(files.asking(key(group), says(group)));
+    return causes(files.asking(key(group), says(group)).map(FlowFiles.Line::id));
   }
 
+  /** An edit that only changes a group does not ask for it to go. */
   List<Cause> ofRemoving(Group group) {
-    return causes(files.withdrawing(key(group), says(group)));
+    return files.asking(key(group), _ -> true).isPresent()
+        ? List.of()
+        : causes(files.withdrawing(key(group), says(group)).map(FlowFiles.Line::id));
   }
 
   private Tuple.Key key(Group group) {
@@ -60,14 +81,14 @@ final class Origins {
   }
 
   /** A line may give the input port by its number or by its name. */
-  private Optional<Cause> line(
-      Flow flow, BiFunction<Tuple.Key, Predicate<String>, Optional<RecordId>> search) {
+  private Optional<FlowFiles.Line> line(
+      Flow flow, BiFunction<Tuple.Key, Predicate<String>, Optional<FlowFiles.Line>> search) {
     Flow.Key key = flow.key();
     return Stream.of(key.match().inPort(), wiring.name(key.match().inPort()))
         .distinct()
         .map(port -> new Flow.Key(key.table(), key.priority(), key.match().onPort(port)))
         .map(written -> FlowFiles.key(stem + FlowFiles.FLOWS, written))
-        .<Cause>flatMap(
+        .flatMap(
             line ->
                 search
                     .apply(line, text -> syntax.flow(text).filter(flow::isLike).isPresent())

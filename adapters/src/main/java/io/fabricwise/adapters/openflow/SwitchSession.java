@@ -8,6 +8,9 @@ import io.fabricwise.model.Times;
 import java.io.IOException;
 import java.net.SocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -21,6 +24,9 @@ final class SwitchSession implements AdapterLoop.Session {
 
   /** Without it, a burst would have the switch answer one barrier for each flow. */
   private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(5);
+
+  /** A table that is full evicts at every add, and listing it costs the switch. */
+  private static final Duration AFTER_LISTING = Duration.ofMillis(250);
 
   private static final Duration SILENCE_LIMIT = Duration.ofSeconds(10);
 
@@ -57,9 +63,11 @@ final class SwitchSession implements AdapterLoop.Session {
       long heard = agent.now();
       log.accept(device.name() + ": recording, from " + flows + " flows");
       boolean groupsChanged = whole.groupsChanged;
+      Set<Integer> evicting = whole.evicting;
       for (boolean first = true; ; first = false) {
         News news = new News();
         news.groupsChanged = groupsChanged;
+        news.evicting.addAll(evicting);
         byte[] message = connection.receive(groupsChanged || first ? Duration.ZERO : IDLE_ROUND);
         if (message != null) {
           take(connection, message, news);
@@ -69,7 +77,8 @@ final class SwitchSession implements AdapterLoop.Session {
               "the cluster ended this recording, or another adapter took it over");
         }
         long asked = agent.now();
-        finishRound(connection, news);
+        boolean listed = finishRound(connection, news);
+        evicting = news.evicting;
         if (!news.isEmpty()) {
           refreshFiles();
           if (agent.now() - heard > LATE_MICROS) {
@@ -77,12 +86,13 @@ final class SwitchSession implements AdapterLoop.Session {
           }
           bridge.apply(device, news);
         }
+        bridge.recordSettings(device, news);
         groupsChanged = news.groupsChanged;
-        if (!groupsChanged) {
+        if (bridge.catchUp(device) && !groupsChanged) {
           device.vouchThrough(asked);
         }
         heard = asked;
-        Thread.sleep(BETWEEN_ROUNDS);
+        Thread.sleep(listed ? AFTER_LISTING : BETWEEN_ROUNDS);
       }
     }
   }
@@ -104,18 +114,31 @@ final class SwitchSession implements AdapterLoop.Session {
   }
 
   /**
-   * The monitor leaves groups out, so their table is read again whenever someone has written it.
+   * The monitor leaves groups out, so their table is read again whenever someone has written it. So
+   * is a flow table that has evicted a flow. Returns whether there was one.
    */
-  private void finishRound(Connection connection, News news)
+  private boolean finishRound(Connection connection, News news)
       throws IOException, InterruptedException {
+    // Nothing announces a change of how fragments are treated.
+    connection.send(Messages.bare(Messages.GET_CONFIG_REQUEST));
     connection.send(Messages.bare(Messages.BARRIER_REQUEST));
     await(connection, Messages.BARRIER_REPLY, news);
+    List<byte[]> requests = new ArrayList<>();
+    news.evicting.forEach(table -> requests.addAll(Messages.listFlows(table)));
+    boolean listed = !requests.isEmpty();
     if (news.groupsChanged) {
-      news.groupsChanged = false;
-      connection.send(Messages.listGroups());
-      connection.send(Messages.bare(Messages.BARRIER_REQUEST));
+      requests.add(Messages.listGroups());
+    }
+    news.groupsChanged = false;
+    news.evicting.clear();
+    if (!requests.isEmpty()) {
+      requests.add(Messages.bare(Messages.BARRIER_REQUEST));
+      for (byte[] request : requests) {
+        connection.send(request);
+      }
       await(connection, Messages.BARRIER_REPLY, news);
     }
+    return listed;
   }
 
   private byte[] await(Connection connection, int type, News news)

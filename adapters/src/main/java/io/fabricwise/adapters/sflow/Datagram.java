@@ -18,7 +18,14 @@ record Datagram(Prefix agent, long subAgent, List<Sample> samples) {
   private static final int FLOW_SAMPLE = 1;
   private static final int EXPANDED_FLOW_SAMPLE = 3;
   private static final int PACKET_HEADER = 1;
+  private static final int DROP_NOTIFICATION = 5;
   private static final int DISCARDED = 1;
+
+  /**
+   * Open vSwitch gives this reason whenever it has not chosen a port yet, as for a packet that it
+   * goes on to hash for a select group, or passes to connection tracking.
+   */
+  private static final int UNKNOWN_REASON = 256;
 
   /**
    * @param rate how many packets the sample stands for, on average
@@ -39,6 +46,9 @@ record Datagram(Prefix agent, long subAgent, List<Sample> samples) {
         ByteBuffer body = NetworkBytes.take(in, in.getInt());
         if (format == FLOW_SAMPLE || format == EXPANDED_FLOW_SAMPLE) {
           sample(body, format == EXPANDED_FLOW_SAMPLE).ifPresent(samples::add);
+        } else if (format == DROP_NOTIFICATION) {
+          NetworkBytes.skip(body, 28);
+          header(body).ifPresent(header -> samples.add(new Sample(header, 1, true)));
         }
       }
       return new Datagram(agent, subAgent, samples);
@@ -51,12 +61,19 @@ record Datagram(Prefix agent, long subAgent, List<Sample> samples) {
     NetworkBytes.skip(in, expanded ? 12 : 8);
     long rate = Integer.toUnsignedLong(in.getInt());
     NetworkBytes.skip(in, expanded ? 16 : 12);
-    int output = expanded ? NetworkBytes.take(in, 8).getInt() : in.getInt() >>> 30;
+    int output = in.getInt();
+    int kind = expanded ? output : output >>> 30;
+    int reason = expanded ? in.getInt() : output & 0x3fffffff;
+    return header(in)
+        .map(header -> new Sample(header, rate, kind == DISCARDED && reason != UNKNOWN_REASON));
+  }
+
+  private static Optional<Header> header(ByteBuffer in) {
     for (int left = in.getInt(); left > 0; left--) {
       int format = in.getInt();
       ByteBuffer record = NetworkBytes.take(in, in.getInt());
       if (format == PACKET_HEADER) {
-        return packet(record).map(ip -> new Sample(ip.header(), rate, output == DISCARDED));
+        return packet(record).map(IpPacket::header);
       }
     }
     return Optional.empty();

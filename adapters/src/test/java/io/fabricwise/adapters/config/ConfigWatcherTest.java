@@ -1,5 +1,6 @@
 package io.fabricwise.adapters.config;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,7 +25,8 @@ class ConfigWatcherTest {
   private int seen;
 
   private ConfigWatcher watch() throws IOException {
-    return new ConfigWatcher(agent.device("config"), ConfigSource.open(folder), Dialect.LINES);
+    ConfigSource source = ConfigSource.open(folder).with(Masking.DEFAULT.exceptIn(List.of("a.*")));
+    return new ConfigWatcher(agent.device("config"), source, Dialect.LINES);
   }
 
   private void write(String text) throws IOException {
@@ -91,6 +93,41 @@ class ConfigWatcherTest {
     Files.writeString(folder.resolve(".env"), "hunter2");
 
     assertThat(news(watch())).hasSize(2).noneMatch(each -> each.toString().contains("hunter2"));
+  }
+
+  @Test
+  void aNewSecretIsAChange() throws IOException {
+    Path file = Files.writeString(folder.resolve("ldap.conf"), "bindpw hunter2\n");
+    ConfigWatcher watcher = watch();
+    news(watcher);
+
+    Files.writeString(file, "bindpw swordfish\n");
+
+    assertThat(news(watcher).stream().map(ConfigWatcherTest::brief))
+        .containsExactly("-ldap.conf:1 bindpw <masked>", "+ldap.conf:1 bindpw <masked>");
+  }
+
+  @Test
+  void aLatin1WordIsMaskedAndTheRestOfItsFileIsRead() throws IOException {
+    Files.writeString(
+        folder.resolve("a.conf"), "#Zürich\nsite Zürich west\nmtu 9000\n", ISO_8859_1);
+
+    assertThat(news(watch()).stream().map(ConfigWatcherTest::brief))
+        .containsExactly("+a.conf:2 site <masked> west", "+a.conf:3 mtu 9000");
+  }
+
+  @Test
+  void aFileThatCanNoLongerBeReadHasNotLostItsLines() throws IOException {
+    write("one\ntwo\n");
+    ConfigWatcher watcher = watch();
+    news(watcher);
+
+    write("one\ntwo\0\n");
+
+    assertThatThrownBy(watcher::poll).hasMessage("a.conf is no longer UTF-8 text");
+    assertThatThrownBy(watcher::poll).isInstanceOf(IOException.class);
+    assertThat(agent.flush(Duration.ofSeconds(30))).isTrue();
+    assertThat(history.export("config")).noneMatch(record -> record.op().removes());
   }
 
   @Test

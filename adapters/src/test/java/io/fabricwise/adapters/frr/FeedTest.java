@@ -3,30 +3,38 @@ package io.fabricwise.adapters.frr;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fabricwise.adapters.Drain;
 import io.fabricwise.model.Times;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.channels.ServerSocketChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** A message here is one byte. */
 class FeedTest {
+  private static final int BACKLOG_BYTES = 32 << 20;
+
   private final AtomicLong clock = new AtomicLong();
   private final List<Integer> read = new ArrayList<>();
   private final Socket router;
-  private final Socket adapter;
+  private final Drain adapter;
   private final Feed feed;
 
   FeedTest() throws IOException {
-    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      router = new Socket(server.getInetAddress(), server.getLocalPort());
-      adapter = server.accept();
+    try (ServerSocketChannel server =
+        ServerSocketChannel.open()
+            .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
+      router = new Socket(server.socket().getInetAddress(), server.socket().getLocalPort());
+      adapter = Drain.start(server.accept(), new Semaphore(BACKLOG_BYTES));
     }
     feed = new Feed(adapter, clock::get);
   }
@@ -65,5 +73,27 @@ class FeedTest {
         .hasMessageContaining("gap");
     assertThat(read).containsExactly(1);
     assertThat(vouched).containsExactly(0L, Times.SECOND);
+  }
+
+  @Test
+  @Timeout(60)
+  void aRouterIsNeverKeptWaitingByAnAdapterThatReadsNothing() throws IOException {
+    byte[] megabyte = new byte[1 << 20];
+    // Far more than the kernel holds.
+    for (int sent = 0; sent < BACKLOG_BYTES; sent += megabyte.length) {
+      router.getOutputStream().write(megabyte);
+    }
+    assertThat(adapter.isOpen()).isTrue();
+
+    assertThatThrownBy(
+            () -> {
+              while (true) {
+                router.getOutputStream().write(megabyte);
+              }
+            })
+        .isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> feed.follow(feed.in::readByte, _ -> read.add(0)))
+        .hasMessageContaining("gap");
+    assertThat(read).isEmpty();
   }
 }

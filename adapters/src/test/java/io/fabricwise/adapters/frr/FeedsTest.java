@@ -16,6 +16,7 @@ import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -76,5 +77,25 @@ class FeedsTest {
     assertThat(rib.holds(FIRST, RACK, false)).isTrue();
     assertThat(rib.holds(FIRST, RACK, true)).isFalse();
     assertThat(rib.holds(SECOND, RACK, true)).isTrue();
+  }
+
+  @Test
+  void twoByteAsNumbersAreReadThoughTheirFlagIsMissing() throws IOException {
+    String message =
+        "03 00000058 00"
+            + "00 40"
+            + "00".repeat(20)
+            + "0aff0000"
+            + "00".repeat(16)
+            + "ff".repeat(16)
+            + "0028 02 0000 000d"
+            + "40 01 01 00"
+            + "40 02 06 0202 fc5a fc5a"
+            + "18 0a0003";
+
+    assertThat(BmpMessage.read(stream(HexFormat.of().parseHex(message.replace(" ", "")))))
+        .isEqualTo(
+            new BmpMessage.Update(
+                FIRST, true, List.of(), List.of(RACK), List.of(64_602L, 64_602L)));
   }
 }

@@ -1,10 +1,13 @@
 package io.fabricwise.adapters.openflow;
 
+import static io.fabricwise.adapters.LiveHistory.assertMeetsUnmodelled;
+import static io.fabricwise.adapters.LiveHistory.assertTablesDeliver;
 import static io.fabricwise.adapters.LiveHistory.culprits;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.fabricwise.adapters.LiveHistory;
+import io.fabricwise.adapters.lab.ovs.OpenVswitch;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.Device;
 import io.fabricwise.model.RecordId;
@@ -15,9 +18,10 @@ import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Question;
-import io.fabricwise.model.answer.Verdict;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.packet.Outcome;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +72,13 @@ class OriginsTest {
             answer -> answer.loss() != null && answer.loss().ended() == null);
   }
 
+  /** A window that ends about now is pulled back to what is known. */
+  private Answer answerThrough(Question question, long time) {
+    return await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> rig.live.why(question), answer -> Times.of(answer.window().until()) >= time);
+  }
+
   private static void assertUnrecorded(Answer answer, String device) {
     assertThat(culprits(answer)).containsExactly("entry on " + device);
     assertThat(answer.missing()).contains(new Missing(device, Reason.UNRECORDED));
@@ -95,6 +106,57 @@ class OriginsTest {
     rig.ovs.ofctl("del-flows", "b");
 
     assertUnrecorded(why(), "b");
+  }
+
+  @Test
+  void anEditThatWasNotAppliedIsNotBlamedWhenSomeoneDeletesItsFlow() throws Exception {
+    startHealthy();
+    Files.writeString(rig.files.resolve("a.flows"), TO_B.replace("priority=10", "priority=11"));
+    rig.ovs.ofctl("del-flows", "a");
+
+    assertUnrecorded(why(), "a");
+  }
+
+  @Test
+  void anEditIsBlamedOnceTheRestOfItsFileHasBeenApplied() throws Exception {
+    startHealthy();
+    Path file =
+        Files.writeString(
+            rig.files.resolve("a.flows"), "\n" + TO_B.replace("10.0.2.0", "10.0.3.0"));
+    rig.ovs.ofctl("del-flows", "a");
+    rig.ovs.ofctl("add-flows", "a", file.toString());
+
+    Answer answer = why();
+    assertThat(culprits(answer)).containsExactly("a.flows:1");
+    assertThat(answer.missing()).isEmpty();
+  }
+
+  @Test
+  void aFlowThatEvictsAnotherIsSeen() throws Exception {
+    rig.ovs.vsctl(
+        "-- --id=@t create Flow_Table flow_limit=2 overflow_policy=evict -- set bridge a flow_tables:0=@t");
+    startHealthy();
+    for (String flow :
+        List.of(DROP.replace("10.0.2.0", "10.0.8.0"), DROP.replace("10.0.2.0", "10.0.9.0"), DROP)) {
+      rig.ovs.ofctl("add-flow", "a", "hard_timeout=999," + flow);
+      rig.awaitRecorded();
+    }
+
+    assertUnrecorded(why(), "a");
+    assertThat(rig.live.history.coverage("a", StreamKind.STATE).lives()).hasSize(1);
+  }
+
+  @Test
+  void aPortWhoseNameOpenFlowCutsIsFound() throws Exception {
+    rig.ovs.vsctl(
+        "del-port b-p1" + OpenVswitch.port("b", "to-the-hosts-of-rack-2", 1, "type=dummy"));
+    rig.inventory.replaceAll(line -> line.replace("b:1", "b:to-the-hosts-of-rack-2"));
+    startHealthy();
+    rig.program("a", List.of(TO_B, DROP));
+
+    Answer answer = why();
+    assertThat(culprits(answer)).containsExactly("a.flows:2");
+    assertThat(answer.missing()).isEmpty();
   }
 
   @Test
@@ -132,7 +194,8 @@ class OriginsTest {
     rig.ovs.vsctl("set bridge b protocols=OpenFlow10,OpenFlow14");
 
     assertUnrecorded(why(), "b");
-    Answer inTheGap = rig.live.why(PAIR.during(Times.instant(unheard - 1), Times.instant(unheard)));
+    Answer inTheGap =
+        answerThrough(PAIR.during(Times.instant(unheard - 1), Times.instant(unheard)), unheard);
     assertThat(inTheGap.missing()).contains(new Missing("b", Reason.GAP));
   }
 
@@ -181,14 +244,10 @@ class OriginsTest {
   void aMatchThatCannotBeModelledMakesOnlyItsOwnPacketsUnknown() throws Exception {
     startHealthy();
     rig.program("a", List.of(TO_B, "priority=30,ip,nw_dst=10.0.9.0/24,dl_vlan=5,actions=drop"));
-    rig.awaitRecorded();
-    assertThat(rig.live.why(PAIR).verdict()).isEqualTo(Verdict.NO_FAULT);
+    assertTablesDeliver(answerThrough(PAIR, rig.awaitRecorded()));
 
     rig.program("a", List.of(TO_B, "priority=30,ip,nw_dst=10.0.2.0/24,dl_vlan=5,actions=drop"));
-    rig.awaitRecorded();
-    Answer answer = rig.live.why(PAIR);
-    assertThat(answer.verdict()).isEqualTo(Verdict.UNKNOWN);
-    assertThat(answer.missing()).containsExactly(new Missing("a", Reason.UNMODELLED));
+    assertMeetsUnmodelled(answerThrough(PAIR, rig.awaitRecorded()), "a");
   }
 
   @Test
@@ -196,12 +255,10 @@ class OriginsTest {
     startHealthy();
     String pass = "priority=5,arp,actions=flood";
     rig.program("b", List.of(TO_RACK, pass, "priority=1,arp,actions=drop"));
-    rig.awaitRecorded();
-    assertThat(rig.live.why(PAIR).verdict()).isEqualTo(Verdict.NO_FAULT);
+    assertTablesDeliver(answerThrough(PAIR, rig.awaitRecorded()));
 
     rig.program("b", List.of(TO_RACK, pass, "priority=9,arp,arp_tpa=10.0.2.7,actions=drop"));
-    rig.awaitRecorded();
-    assertThat(rig.live.why(PAIR).missing()).containsExactly(new Missing("b", Reason.UNMODELLED));
+    assertMeetsUnmodelled(answerThrough(PAIR, rig.awaitRecorded()), "b");
   }
 
   @Test
@@ -232,7 +289,9 @@ class OriginsTest {
     startHealthy();
     rig.ovs.vsctl("set interface b-p1 bfd:enable=true");
 
-    assertThat(culprits(why())).containsExactly("b rack-2");
+    Answer answer = why();
+    assertThat(culprits(answer)).containsExactly("b rack-2");
+    assertThat(answer.complete()).as("only one end says so").isFalse();
   }
 
   @ParameterizedTest
@@ -245,9 +304,7 @@ class OriginsTest {
         "a",
         "group_id=1,type=ff,bucket=" + watch + ",output:9,bucket=watch_port:2,output:2");
     rig.program("a", List.of("ip,actions=group:1"));
-    rig.awaitRecorded();
-
-    assertThat(rig.live.why(PAIR).missing()).containsExactly(new Missing("a", Reason.UNMODELLED));
+    assertMeetsUnmodelled(answerThrough(PAIR, rig.awaitRecorded()), "a");
   }
 
   @Test
@@ -273,8 +330,7 @@ class OriginsTest {
         "group_id=1,command_bucket_id=last,bucket=bucket_id:7,weight:1,output:9");
 
     Answer answer = why();
-    // Going back from the group to the plain output would end the loss too.
-    assertThat(culprits(answer)).containsExactly("a.flows:1", "entry on a");
+    assertThat(culprits(answer)).containsExactly("entry on a");
     assertThat(answer.loss().share()).isEqualTo(0.5);
   }
 

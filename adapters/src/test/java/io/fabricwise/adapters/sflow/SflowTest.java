@@ -32,7 +32,7 @@ class SflowTest {
               00000005 00000001 c0000207 00000003 00000009 00001000 00000002
               00000002 0000000c 00000001 00000001 00000000
               00000003 0000005c 00000001 00000000 00000001 00000200 00000200 00000000
-              00000000 00000001 00000001 00000100 00000001
+              00000000 00000001 00000001 00000102 00000001
               00000001 00000028 0000000b 000005dc 00000000 00000018
               450005dc 00070000 40060000 0a000105 0a000209 9c4001bb
               """
@@ -49,6 +49,25 @@ class SflowTest {
   }
 
   @Test
+  void readsADropNotification() {
+    byte[] datagram =
+        HexFormat.of()
+            .parseHex(
+                """
+              00000005 00000001 c0000207 00000003 00000009 00001000 00000001
+              00000005 00000050 00000001 00000000 00000001 00000000 00000001 00000000 00000102 00000001
+              00000001 00000028 0000000b 000005dc 00000000 00000018
+              450005dc 00070000 40060000 0a000105 0a000209 9c4001bb
+              """
+                    .replaceAll("\\s", ""));
+    Header header = new Header(Prefix.parse("10.0.1.5"), Prefix.parse("10.0.2.9"), 6, 40_000, 443);
+
+    assertThat(Datagram.read(ByteBuffer.wrap(datagram)).samples())
+        .containsExactly(new Datagram.Sample(header, 1, true));
+  }
+
+  /** Open vSwitch marks a packet that it drops, and one that it hashes, in the very same way. */
+  @Test
   void aRealSwitchsSamplesAreShownAndNeverCounted() throws Exception {
     Bench.whatToInstall(OpenVswitch.NEEDS).ifPresent(why -> abort(why));
     LiveHistory live = new LiveHistory();
@@ -58,7 +77,8 @@ class SflowTest {
           OpenVswitch.bridge("sw")
               + OpenVswitch.port("sw", "p1", 1, "type=dummy")
               + OpenVswitch.port("sw", "p2", 2, "type=dummy"));
-      ovs.ofctl("add-flow", "sw", "priority=1,ip,actions=output:2");
+      ovs.ofctl("add-group", "sw", "group_id=1,type=select,bucket=output:2,bucket=output:2");
+      ovs.ofctl("add-flow", "sw", "priority=1,ip,actions=group:1");
       ovs.ofctl("add-flow", "sw", "priority=2,ip,nw_dst=10.0.2.13,actions=drop");
       String text =
           "rack 1 10.0.1.0/24 sw:1\nrack 2 10.0.2.0/24 sw:2\n"
@@ -95,7 +115,7 @@ class SflowTest {
                   () -> live.why(Question.of("1", "2")),
                   each -> each.context().sampled().stream().anyMatch(at -> at.samples() >= 3));
       Answer.Sampled sampled = answer.context().sampled().getFirst();
-      assertThat(sampled).isEqualTo(new Answer.Sampled("sw", 3, 1, 3, sampled.last()));
+      assertThat(sampled).isEqualTo(new Answer.Sampled("sw", 3, 0, 3, sampled.last()));
       assertThat(answer.loss().evidence()).isEqualTo(Loss.Evidence.PREDICTED);
       assertThat(answer.context().traffic().sent()).isZero();
     }

@@ -4,6 +4,7 @@ import io.fabricwise.cli.common.Output;
 import io.fabricwise.cli.text.Listings;
 import io.fabricwise.model.answer.LossList;
 import java.io.IOException;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,7 +23,7 @@ public final class ImpactCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    LossList list = options.get("impact", change, LossList.class);
+    LossList list = options.get("impact", Map.of("change", change), LossList.class);
     output.print(list, () -> Listings.of(list));
     return Output.exitCode(list.complete());
   }

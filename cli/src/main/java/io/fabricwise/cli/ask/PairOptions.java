@@ -2,49 +2,27 @@ package io.fabricwise.cli.ask;
 
 import static io.fabricwise.model.Checks.require;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Two racks, a window, and optionally a part of their traffic. The node asked reads the values. */
 final class PairOptions {
-  final Map<String, String> parameters = new TreeMap<>();
+  private final Map<String, String> parameters = new TreeMap<>();
+
+  @Mixin WindowOptions window = new WindowOptions();
 
   @Parameters(
-      index = "0",
-      arity = "0..1",
-      paramLabel = "SRC",
-      description = "The source rack: 17, rack17, rack-17 or an address in it.")
-  void src(String rack) {
-    put("src", rack);
-  }
-
-  @Parameters(
-      index = "1",
-      arity = "0..1",
-      paramLabel = "DST",
-      description = "The destination rack.")
-  void dst(String rack) {
-    put("dst", rack);
-  }
-
-  @Option(
-      names = "--since",
-      paramLabel = "T",
-      description = "An RFC 3339 time, or an age such as 10m (default: 15 minutes before the end).")
-  void since(String time) {
-    put("since", time);
-  }
-
-  @Option(
-      names = "--until",
-      paramLabel = "T",
-      description = "The end of the window (default: now).")
-  void until(String time) {
-    put("until", time);
-  }
+      arity = "0..*",
+      paramLabel = "SRC DST",
+      hideParamSyntax = true,
+      description = "Two racks, each as 17, rack 17, rack-17, its switch or an address in it.")
+  List<String> words = new ArrayList<>();
 
   @Option(names = "--port", paramLabel = "N", description = "Only packets to this port.")
   void port(String port) {
@@ -73,9 +51,23 @@ final class PairOptions {
     }
   }
 
+  /** Whether anything but the racks was given. */
+  boolean hasOptions() {
+    return !parameters.isEmpty() || !window.parameters.isEmpty();
+  }
+
+  /** The words may also read "from rack 17 to rack 903". */
+  List<String> racks() {
+    return words.stream().filter(word -> !word.matches("(?i)from|to|racks?")).toList();
+  }
+
   Map<String, String> checked() {
-    require(
-        parameters.containsKey("dst"), "name the source and destination racks, such as: 17 903");
-    return parameters;
+    List<String> racks = racks();
+    require(racks.size() == 2, "name the source and destination racks, such as: 17 903");
+    Map<String, String> all = new TreeMap<>(parameters);
+    all.putAll(window.parameters);
+    all.put("src", racks.getFirst());
+    all.put("dst", racks.getLast());
+    return all;
   }
 }

@@ -8,13 +8,14 @@ import io.fabricwise.client.ClusterApi;
 import io.fabricwise.diagnosis.Evidence;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.api.QuestionParameters;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -63,7 +64,7 @@ public final class WhyCommand implements Callable<Integer> {
     pair.put("working_at", workingAt);
     if (from != null) {
       require(
-          save == null && Set.of("src", "dst").containsAll(pair.parameters.keySet()),
+          save == null && !pair.hasOptions(),
           "saved evidence holds its own question: give --from without other options");
       return output.answer(diagnose(Files.readAllBytes(from)), proof);
     } else if (save != null) {
@@ -74,13 +75,18 @@ public final class WhyCommand implements Callable<Integer> {
     return output.answer(target.get("why", pair.checked(), Answer.class), proof);
   }
 
+  private static boolean areAbout(List<String> racks, Question question) {
+    return Stream.of(question.src(), question.dst())
+        .map(QuestionParameters::rack)
+        .toList()
+        .equals(racks.stream().map(QuestionParameters::rack).toList());
+  }
+
   private Answer diagnose(byte[] evidence) {
     Evidence.Outcome saved = Evidence.repeat(evidence);
     Question question = saved.question();
     require(
-        pair.parameters.isEmpty()
-            || (question.src().equals(pair.parameters.get("src"))
-                && question.dst().equals(pair.parameters.get("dst"))),
+        from == null || pair.racks().isEmpty() || areAbout(pair.racks(), question),
         "the evidence is about %s to %s",
         question.src(),
         question.dst());

@@ -7,6 +7,7 @@ import io.fabricwise.cli.common.FolderOption;
 import io.fabricwise.cli.common.Output;
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
+import io.fabricwise.client.Members;
 import io.fabricwise.client.access.Authority;
 import io.fabricwise.client.access.Credential;
 import io.fabricwise.client.access.Grant;
@@ -81,7 +82,10 @@ public final class CredentialCommand {
 
   @Command(
       name = "rotate",
-      description = "Replaces a credential's file with a new one, and revokes the old.")
+      description = {
+        "Replaces a credential's file with a new one, and revokes the old.",
+        "A node is sent its new one, and goes on serving."
+      })
   int rotate(
       @Parameters(paramLabel = "NAME") String name,
       @Option(
@@ -94,9 +98,10 @@ public final class CredentialCommand {
       @Mixin Output output)
       throws IOException, InterruptedException {
     ClusterFolder cluster = ClusterFolder.read(folder.path());
-    ClusterFolder holder = out == null ? cluster : ClusterFolder.read(out);
-    boolean isNode = cluster.names().contains(name);
-    Path file = (isNode ? holder.asNode(name) : holder).credential();
+    if (cluster.names().contains(name)) {
+      return rotateNode(cluster, name, out, life, output);
+    }
+    Path file = (out == null ? cluster : ClusterFolder.read(out)).credential();
     X509Certificate old = Credential.readCertificate(file);
     Grant grant =
         Grant.of(old, cluster.id())
@@ -112,14 +117,51 @@ public final class CredentialCommand {
         !revoke(cluster, List.of()).serials().contains(Credential.serial(old)),
         "'%s' has been revoked: issue a new credential",
         name);
-    cluster
-        .authority()
-        .issue(grant, isNode ? cluster.node(name).host() : null, life.duration())
-        .write(file);
+    cluster.authority().issue(grant, null, life.duration()).write(file);
     revoke(cluster, List.of(Credential.serial(old)));
     output.print(
         Map.of("file", file.toString()),
         () -> List.of("Wrote " + file + ", and revoked what it held."));
+    return Output.DONE;
+  }
+
+  /** Nothing is revoked until the node is connected to its peers with the new certificate. */
+  private static int rotateNode(
+      ClusterFolder cluster, String name, @Nullable Path out, Life life, Output output)
+      throws IOException, InterruptedException {
+    Path copy = out == null ? null : ClusterFolder.read(out).asNode(name).credential();
+    Authority authority = cluster.authority();
+    List<String> earlier = authority.serialsOf(name);
+    boolean shutOut = revoke(cluster, List.of()).serials().containsAll(earlier);
+    Credential renewed =
+        authority.issue(
+            new Grant(name, Role.NODE, List.of()), cluster.node(name).host(), life.duration());
+    Path file = cluster.replaceCredentialOf(name, renewed);
+    if (copy != null) {
+      renewed.write(copy);
+    }
+    String byHand = "Copy %s over %s/credential.pem in the node's folder".formatted(file, name);
+    if (shutOut) {
+      // Whoever answers at its address may be the one that it was revoked against.
+      output.print(
+          Map.of("file", file.toString()),
+          () -> List.of(name + " had been revoked, so it was sent nothing. " + byHand + "."));
+      return Output.DONE;
+    }
+    Members members = new Members(cluster, Output::note);
+    try {
+      members.install(name, renewed);
+    } catch (IOException failure) {
+      throw new IOException(
+          "%s did not take its new certificate, so nothing was revoked: %s. Start it, and repeat this. If its certificate has expired or been revoked, do this first: %s"
+              .formatted(name, failure.getMessage(), byHand),
+          failure);
+    }
+    members.reconnect(name, Credential.serial(renewed.certificate()));
+    revoke(cluster, earlier);
+    output.print(
+        Map.of("file", file.toString()),
+        () -> List.of(name + " serves with its new certificate, and the old is revoked."));
     return Output.DONE;
   }
 
@@ -128,6 +170,10 @@ public final class CredentialCommand {
       description = "Revokes every credential of this name, and closes their connections.")
   int revoke(
       @Parameters(paramLabel = "NAME") String name,
+      @Option(
+              names = "--force",
+              description = "Even if it is a member node's, which cuts that off.")
+          boolean force,
       @Mixin FolderOption folder,
       @Mixin Output output)
       throws IOException, InterruptedException {
@@ -137,6 +183,10 @@ public final class CredentialCommand {
     require(
         !serials.contains(Credential.serial(Credential.readCertificate(cluster.credential()))),
         "that would lock this folder out: rotate '%s' instead",
+        name);
+    require(
+        force || !new Members(cluster, Output::note).refresh().names().contains(name),
+        "that would cut off the node %s. Use `credential rotate` or `node remove`; or --force, if its key was stolen",
         name);
     revoke(cluster, serials);
     output.print(Map.of("revoked", serials), () -> List.of("Revoked " + name + "."));

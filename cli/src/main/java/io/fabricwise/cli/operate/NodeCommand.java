@@ -129,7 +129,7 @@ public final class NodeCommand {
   @Command(
       name = "restart",
       description = {
-        "Restarts nodes one at a time, each only when all its shards have three copies.",
+        "Restarts nodes one at a time, each only when the other copies of its shards are whole.",
         "A node that `serve` runs only stops: its service manager must start it again."
       })
   int restart(
@@ -149,7 +149,7 @@ public final class NodeCommand {
         here.start(node.name());
         here.awaitServing(node.name());
       }
-      members.awaitBack(node.name(), run);
+      members.awaitBack(node.name(), run, LocalCluster.START_LIMIT);
     }
     output.print(
         Map.of("restarted", names), () -> List.of("Restarted " + String.join(", ", names) + "."));

@@ -101,6 +101,10 @@ public final class RecordCommand implements Callable<Integer> {
 
   private Recorded.@Nullable Refusal send(byte[] lines, ClusterApi api)
       throws InterruptedException {
+    if (linesSent == 0
+        && Bytes.contains(Arrays.copyOf(lines, Math.min(lines.length, 4)), (byte) 0)) {
+      return new Recorded.Refusal(1, "this is binary or UTF-16, and must be UTF-8", true);
+    }
     Recorded recorded;
     try {
       recorded = ClusterApi.await(api.record(lines));

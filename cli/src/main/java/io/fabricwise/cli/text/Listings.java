@@ -4,7 +4,6 @@ import com.google.common.net.HostAndPort;
 import io.fabricwise.model.Placement;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Explanation;
-import io.fabricwise.model.answer.Listing;
 import io.fabricwise.model.answer.LossList;
 import io.fabricwise.model.answer.PacketList;
 import io.fabricwise.model.api.Status;
@@ -49,28 +48,12 @@ public final class Listings {
     return lines;
   }
 
-  public static List<String> changes(Listing changes) {
-    List<String> lines = new ArrayList<>(Words.limits(changes.missing(), List.of()));
-    lines.add(
-        (changes.truncated() ? "The latest " : "")
-            + changes.records().size()
-            + (changes.records().size() == 1 ? " change, " : " changes, ")
-            + Words.window(changes.window())
-            + (changes.truncated() ? " (there are more: use --limit or --until)" : ""));
-    changes
-        .records()
-        .forEach(change -> lines.add(Words.time(change.time()) + "  " + Words.vertex(change)));
-    return lines;
-  }
-
   public static List<String> of(LossList list) {
     long idle = list.pairs().stream().filter(pair -> pair.lost() == 0).count();
     long losing = list.pairs().size() - idle;
     List<String> lines = new ArrayList<>(Words.limits(list.missing(), List.of()));
     lines.add(
-        (list.truncated() ? "The worst " : "")
-            + losing
-            + (losing == 1 ? " rack pair" : " rack pairs")
+        Words.counted(list.complete(), list.truncated() ? "The worst " : "", losing, "rack pair")
             + " lost packets"
             + (idle == 0 ? "" : " and " + idle + " more would have")
             + ", "

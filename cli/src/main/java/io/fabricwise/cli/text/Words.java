@@ -58,6 +58,14 @@ final class Words {
     return new BigDecimal(number, new MathContext(3)).stripTrailingZeros().toPlainString();
   }
 
+  /** A list's length, which is never given as the whole if it is a part. */
+  static String counted(boolean complete, String part, long length, String noun) {
+    if (!complete && length == 0) {
+      return "An unknown number of " + noun + "s";
+    }
+    return (complete ? part : "At least ") + length + " " + noun + (length == 1 ? "" : "s");
+  }
+
   static String list(List<String> names) {
     return names.size() <= LISTED
         ? String.join(", ", names)
@@ -102,6 +110,28 @@ final class Words {
     return vertex.id() + "  " + what + vertex.tuple() + origin;
   }
 
+  /** A base change, with who made it and when. */
+  static String change(Vertex vertex) {
+    String what =
+        switch (vertex.source()) {
+          case Source.Line line ->
+              line.file()
+                  + ":"
+                  + line.line()
+                  + (vertex.op().adds() ? " was written" : " was removed")
+                  + (line.author().isEmpty() ? "" : " by " + line.author())
+                  + (line.revision().isEmpty() ? "" : ", revision " + line.revision());
+          case Source.Deploy deploy ->
+              "version " + deploy.version() + " of " + deploy.app() + " was deployed";
+          case Source.Event event ->
+              event.event()
+                  + " of "
+                  + (event.app().isEmpty() ? String.join(" and ", event.devices()) : event.app());
+          case null, default -> vertex(vertex);
+        };
+    return what + ", " + time(vertex.time());
+  }
+
   /** The lines that lead any answer which is incomplete, or touches a lagging device. */
   static List<String> limits(List<Missing> missing, List<Lagging> lagging) {
     Map<Reason, List<String>> devices = new EnumMap<>(Reason.class);
@@ -128,15 +158,15 @@ final class Words {
 
   private static String reason(Reason reason) {
     return switch (reason) {
-      case IN_FLIGHT -> "a record has not arrived yet; ask again";
+      case IN_FLIGHT -> "a record or an update has not arrived yet; ask again";
       case LAGGING -> "behind the time in question; ask again, or use an earlier --until";
       case LOST -> "a record was lost in a restart";
       case GAP -> "recording has a gap";
       case EXPIRED -> "the records have expired";
       case UNREACHABLE -> "too few recorders answer; see `fabricwise status`";
       case UNRECORDED -> "something that the answer needs was never recorded";
-      case UNMODELLED -> "the packets meet a match or action that cannot be modelled";
-      case TOO_LARGE -> "the proof is over its size limit";
+      case UNMODELLED -> "something that could stop the packets is not modelled";
+      case TOO_LARGE -> "there is more than one request may read";
     };
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.MoreFiles;
 import io.fabricwise.agent.Agent;
@@ -200,7 +201,9 @@ class StoredDataTest {
         .allSatisfy(
             reading ->
                 assertHolds(
-                    reading.path() + reading.parameters(), reading.ask(node), reading.expected()));
+                    reading.path() + reading.parameters(),
+                    withoutCutIntervals(reading.ask(node)),
+                    reading.expected()));
   }
 
   /** A reply may have gained fields. */
@@ -216,5 +219,18 @@ class StoredDataTest {
     } else {
       assertThat(reply.toString()).as(where).isEqualTo(expected.toString());
     }
+  }
+
+  /** The chart of 0.1.0 left out the intervals that the window's edges cut. */
+  private static JsonNode withoutCutIntervals(JsonNode reply) {
+    if (reply.get("spans") instanceof ArrayNode spans) {
+      String since = reply.at("/window/since").asText();
+      String until = reply.at("/window/until").asText();
+      spans.removeIf(
+          span ->
+              span.get("from").asText().compareTo(since) < 0
+                  || span.get("to").asText().compareTo(until) > 0);
+    }
+    return reply;
   }
 }

@@ -24,29 +24,47 @@ import java.util.regex.Pattern;
  */
 public record Credential(X509Certificate certificate, PrivateKey key) {
   public static Credential read(Path file) throws IOException {
-    X509Certificate certificate = readCertificate(file);
+    return parse(textOf(file), file.toString());
+  }
+
+  /** {@code source} names the text in errors. */
+  public static Credential parse(String text, String source) {
+    X509Certificate certificate = certificateIn(text, source);
     try {
       return new Credential(
           certificate,
           KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
-              .generatePrivate(new PKCS8EncodedKeySpec(block(file, "PRIVATE KEY"))));
+              .generatePrivate(new PKCS8EncodedKeySpec(block(text, source, "PRIVATE KEY"))));
     } catch (GeneralSecurityException e) {
-      throw new BadInputException(file + ": its private key does not go with its certificate", e);
+      throw new BadInputException(source + ": its private key does not go with its certificate", e);
     }
   }
 
   public static X509Certificate readCertificate(Path file) throws IOException {
+    return certificateIn(textOf(file), file.toString());
+  }
+
+  private static String textOf(Path file) throws IOException {
+    return new String(Files.readAllBytes(file), UTF_8);
+  }
+
+  private static X509Certificate certificateIn(String text, String source) {
     try {
       return (X509Certificate)
           CertificateFactory.getInstance("X.509")
-              .generateCertificate(new ByteArrayInputStream(block(file, "CERTIFICATE")));
+              .generateCertificate(new ByteArrayInputStream(block(text, source, "CERTIFICATE")));
     } catch (GeneralSecurityException e) {
-      throw new BadInputException(file + ": its certificate cannot be read", e);
+      throw new BadInputException(source + ": its certificate cannot be read", e);
     }
   }
 
   public void write(Path file) throws IOException {
-    PrivateFiles.replace(file, pem(certificate) + pem("PRIVATE KEY", key.getEncoded()));
+    PrivateFiles.replace(file, text());
+  }
+
+  /** What its file holds, key included. */
+  public String text() {
+    return pem(certificate) + pem("PRIVATE KEY", key.getEncoded());
   }
 
   public static String pem(X509Certificate certificate) {
@@ -72,15 +90,13 @@ public record Credential(X509Certificate certificate, PrivateKey key) {
         + "-----\n";
   }
 
-  private static byte[] block(Path file, String label) throws IOException {
-    Matcher block =
-        Pattern.compile("-----BEGIN " + label + "-----([^-]*)-----END")
-            .matcher(new String(Files.readAllBytes(file), UTF_8));
-    require(block.find(), "%s has no 'BEGIN %s' block", file, label);
+  private static byte[] block(String text, String source, String label) {
+    Matcher block = Pattern.compile("-----BEGIN " + label + "-----([^-]*)-----END").matcher(text);
+    require(block.find(), "%s has no 'BEGIN %s' block", source, label);
     try {
       return Base64.getMimeDecoder().decode(block.group(1));
     } catch (IllegalArgumentException e) {
-      throw new BadInputException(file + ": its '" + label + "' block is damaged", e);
+      throw new BadInputException(source + ": its '" + label + "' block is damaged", e);
     }
   }
 

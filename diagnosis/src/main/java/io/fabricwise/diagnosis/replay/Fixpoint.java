@@ -2,6 +2,13 @@ package io.fabricwise.diagnosis.replay;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fabricwise.diagnosis.control.ControlHistory;
+import io.fabricwise.diagnosis.control.DeclaredRule;
+import io.fabricwise.diagnosis.control.Derivation;
+import io.fabricwise.diagnosis.control.Fact;
+import io.fabricwise.diagnosis.control.Join;
+import io.fabricwise.diagnosis.control.Query;
+import io.fabricwise.diagnosis.control.State;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,7 +25,7 @@ final class Fixpoint {
    * @param below supplies the relations outside the recursion
    */
   static Set<Fact> of(
-      Past past, Query query, Function<String, List<DeclaredRule>> rules, State below) {
+      ControlHistory past, Query query, Function<String, List<DeclaredRule>> rules, State below) {
     Set<String> above = past.rulebook().downstream(query.relation());
     Map<Query, Set<Fact>> tables = new LinkedHashMap<>();
     tables.put(query, new LinkedHashSet<>());

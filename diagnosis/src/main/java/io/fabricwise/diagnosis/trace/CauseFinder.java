@@ -5,6 +5,6 @@ import io.fabricwise.model.history.History;
 /** Finds the causes of a loss. One instance serves many questions at once. */
 @FunctionalInterface
 public interface CauseFinder {
-  /** Reads nothing later than the incident's moment, so that the findings repeat. */
+  /** Later records than the incident's moment only settle doubts, so complete findings repeat. */
   Findings find(History history, Incident incident);
 }

@@ -29,7 +29,7 @@ class DiffProvTest {
   private static final String LOWER_CLIENTS = "4.3.2.0/24";
   private static final String UPPER_CLIENTS = "4.3.3.0/24";
   private static final String SERVER = "10.1.1.0/24";
-  private static final Question TO_SERVER = Question.of(host(CLIENTS), host(SERVER));
+  private static final Question TO_SERVER = Question.of(CLIENTS, SERVER);
 
   private final Network net = new Network();
 

@@ -1,7 +1,7 @@
 package io.fabricwise.diagnosis.diffprov;
 
 import com.google.common.collect.Sets;
-import io.fabricwise.diagnosis.proof.Ancestry;
+import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Paths;

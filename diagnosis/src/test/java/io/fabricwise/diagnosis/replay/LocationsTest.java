@@ -3,6 +3,9 @@ package io.fabricwise.diagnosis.replay;
 import static io.fabricwise.diagnosis.replay.Run.tuples;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fabricwise.diagnosis.control.Change;
+import io.fabricwise.diagnosis.control.ControlHistory;
+import io.fabricwise.diagnosis.control.Query;
 import io.fabricwise.diagnosis.replay.Run.Write;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.Tuple;
@@ -48,26 +51,27 @@ class LocationsTest {
   @ValueSource(ints = {0, 1, 2, 3, 4, 5})
   void equalsARunWithoutTheChange(int undone) {
     Run whole = new Run(PROGRAM, WRITES);
-    Past past = whole.past();
-    World world = new World(past, List.of(new Change.Edit(List.of(whole.lines.get(undone)))));
+    ControlHistory past = whole.past();
+    Counterfactual world =
+        new Counterfactual(past, List.of(new Change.Edit(List.of(whole.lines.get(undone)))));
     List<Write> others = new ArrayList<>(WRITES);
     others.remove(undone);
-    Past expected = new Run(PROGRAM, others).past();
+    ControlHistory expected = new Run(PROGRAM, others).past();
     Query entries = new Query("tor", "entry", KeyFilter.ALL);
 
-    assertThat(tuples(past, world, entries))
-        .isEqualTo(tuples(expected, expected.moment(), entries));
-    assertThat(past.distrust().unlocated()).isEmpty();
+    assertThat(tuples(past, world, entries)).isEqualTo(tuples(expected, expected.state(), entries));
+    assertThat(past.deviations().unlocated()).isEmpty();
   }
 
   @Test
   void saysSoWhereNothingSuppliesTheKey() {
     Run whole = new Run(PROGRAM, WRITES);
-    Past past = whole.past();
-    World world = new World(past, List.of(new Change.Edit(List.of(whole.lines.get(2)))));
+    ControlHistory past = whole.past();
+    Counterfactual world =
+        new Counterfactual(past, List.of(new Change.Edit(List.of(whole.lines.get(2)))));
 
     tuples(past, world, new Query(Run.APP, "plan", KeyFilter.ALL));
 
-    assertThat(past.distrust().unlocated()).containsExactly("tag");
+    assertThat(past.deviations().unlocated()).containsExactly("tag");
   }
 }

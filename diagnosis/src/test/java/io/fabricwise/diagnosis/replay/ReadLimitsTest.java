@@ -3,6 +3,7 @@ package io.fabricwise.diagnosis.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fabricwise.diagnosis.control.BatchedReads;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.history.Lookup;
 import io.fabricwise.model.history.MemoryHistory;
@@ -12,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 /** What one search for causes may read and compute. */
 class ReadLimitsTest {
-  private final Reads reads = new Reads(new MemoryHistory());
+  private final BatchedReads reads = new BatchedReads(new MemoryHistory());
 
   @Test
   void sixtyThousandReads() {
@@ -22,13 +23,13 @@ class ReadLimitsTest {
 
     assertThat(reads.lookup(ids.getLast())).isInstanceOf(Lookup.Missing.class);
     assertThatThrownBy(() -> reads.complete(() -> reads.lookup(new RecordId("app", 2, 1))))
-        .isInstanceOf(Reads.TooLarge.class);
+        .isInstanceOf(BatchedReads.TooLarge.class);
   }
 
   @Test
   void twentyMillionSteps() {
     reads.spend(20_000_000);
 
-    assertThatThrownBy(() -> reads.spend(1)).isInstanceOf(Reads.TooLarge.class);
+    assertThatThrownBy(() -> reads.spend(1)).isInstanceOf(BatchedReads.TooLarge.class);
   }
 }

@@ -1,5 +1,10 @@
 package io.fabricwise.diagnosis.replay;
 
+import io.fabricwise.diagnosis.control.ControlHistory;
+import io.fabricwise.diagnosis.control.Fact;
+import io.fabricwise.diagnosis.control.Query;
+import io.fabricwise.diagnosis.control.Rulebooks;
+import io.fabricwise.diagnosis.control.State;
 import io.fabricwise.diagnosis.trace.Probe;
 import io.fabricwise.diagnosis.trace.TableSource;
 import io.fabricwise.model.Op;
@@ -52,7 +57,7 @@ final class Run implements Listener<RecordId> {
     }
   }
 
-  static List<Tuple> tuples(Past past, State state, Query query) {
+  static List<Tuple> tuples(ControlHistory past, State state, Query query) {
     return past.reads().complete(() -> state.select(query)).stream()
         .map(Fact::tuple)
         .sorted()
@@ -74,7 +79,7 @@ final class Run implements Listener<RecordId> {
     return record;
   }
 
-  Past past() {
+  ControlHistory past() {
     TableSource none =
         new TableSource() {
           @Override
@@ -85,7 +90,8 @@ final class Run implements Listener<RecordId> {
             return null;
           }
         };
-    return Past.of(history, time, none, List.of(APP), new Rulebooks());
+    return ControlHistory.of(
+        history, time, none, Map.of(APP, "a"), new Rulebooks(), List.of(), _ -> 0);
   }
 
   @Override

@@ -1,10 +1,12 @@
 package io.fabricwise.model.answer;
 
 import static io.fabricwise.model.Checks.check;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.packet.RackPair;
 import java.time.Instant;
@@ -13,17 +15,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The answer to a {@link Question}.
+ * The answer to a {@link Question}. In JSON the fields of {@code attribution} and {@code trees}
+ * stand beside the others.
  *
  * @param loss the latest spell in the window
- * @param relation null without causes
- * @param confirmed whether replay showed that undoing the causes ends the loss
- * @param chain the short way from the first cause to the drop, among the vertices
- * @param restores the share of the pair's packets that undoing the causes brings back; null unless
- *     confirmed
- * @param failing the roots of the failing tree
- * @param working the roots of the working tree
- * @param vertices the proof, by time, device and sequence
  */
 @JsonIgnoreProperties(value = "complete", allowGetters = true)
 @JsonPropertyOrder({
@@ -34,16 +29,9 @@ import org.jspecify.annotations.Nullable;
   "window",
   "racks",
   "loss",
-  "causes",
-  "relation",
-  "confirmed",
-  "restores",
-  "chain",
-  "paths",
+  "attribution",
   "context",
-  "failing",
-  "working",
-  "vertices"
+  "trees"
 })
 public record Answer(
     Verdict verdict,
@@ -52,38 +40,100 @@ public record Answer(
     Window window,
     RackPair racks,
     @Nullable Loss loss,
-    List<RootCause> causes,
-    @Nullable CauseRelation relation,
-    boolean confirmed,
-    @Nullable Double restores,
-    List<RecordId> chain,
-    @Nullable Paths paths,
+    @JsonUnwrapped Attribution attribution,
     Context context,
-    List<RecordId> failing,
-    List<RecordId> working,
-    List<Vertex> vertices) {
+    @JsonUnwrapped Trees trees) {
+
+  /**
+   * What the loss is put down to.
+   *
+   * @param relation null without causes
+   * @param confirmed whether replay showed that undoing the causes ends the loss
+   * @param restores the share of the pair's packets that undoing the causes brings back; null
+   *     unless confirmed
+   * @param chain the short way from the first cause to the drop, among the vertices
+   * @param differential null without a working flow
+   */
+  public record Attribution(
+      List<RootCause> causes,
+      @Nullable CauseRelation relation,
+      boolean confirmed,
+      @Nullable Double restores,
+      List<RecordId> chain,
+      @Nullable Differential differential) {
+    public static final Attribution NONE =
+        new Attribution(List.of(), null, false, null, List.of(), null);
+
+    public Attribution {
+      causes = causes.stream().sorted(RootCause.ORDER).toList();
+      chain = List.copyOf(chain);
+      check((relation == null) == causes.isEmpty(), "a relation goes with causes");
+      check(!confirmed || !causes.isEmpty(), "nothing to confirm");
+    }
+
+    Stream<RecordId> cited() {
+      return Stream.of(
+              causes.stream().map(RootCause::vertex),
+              chain.stream(),
+              Stream.ofNullable(differential).flatMap(Differential::cited))
+          .flatMap(ids -> ids);
+    }
+  }
+
+  /**
+   * The proof.
+   *
+   * @param failing the roots of the failing tree
+   * @param working the roots of the working tree
+   * @param vertices by time, device and sequence
+   */
+  public record Trees(
+      @Nullable Paths paths,
+      List<RecordId> failing,
+      List<RecordId> working,
+      List<Vertex> vertices) {
+    public static final Trees NONE = new Trees(null, List.of(), List.of(), List.of());
+
+    public Trees {
+      failing = List.copyOf(failing);
+      working = List.copyOf(working);
+      vertices = List.copyOf(vertices);
+    }
+  }
 
   /**
    * What else the window holds. Each list has the latest few, oldest first.
    *
+   * @param repair the change that ended the loss, or that is on its way
    * @param earlier other spells of loss
-   * @param transients loss that the controllers' own convergence ended
+   * @param transients loss to a failed link or switch, until routing avoided it
    * @param unused headers that the tables would drop, but that the pair's traffic does not use
+   * @param unexplained counted loss that goes on beside the diagnosed one
    * @param wayBack set when the way there is whole and the way back is not
    * @param traffic null if the counts are not known
    * @param sampled where no packet was counted, what the switches sampled
    * @param untried versions of apps that the causes take on trust
+   * @param unseen set where only the tables say that packets arrive, and they are not all there is
+   * @param unmodelled lines and entries on the path whose effect is not known
+   * @param only the headers that were asked about, if not all of the pair's
    */
   public record Context(
+      @Nullable Repair repair,
       List<Loss> earlier,
       List<Loss> transients,
       List<Loss> unused,
+      @Nullable Loss unexplained,
       @Nullable Loss wayBack,
       @Nullable Traffic traffic,
       List<Sampled> sampled,
-      List<Untried> untried) {
+      List<Untried> untried,
+      List<Unseen> unseen,
+      List<Unmodelled> unmodelled,
+      @Nullable String only) {
     public static final Context NONE =
-        new Context(List.of(), List.of(), List.of(), null, null, List.of(), List.of());
+        new Context(
+            null, List.of(), List.of(), List.of(), null, null, null, List.of(), List.of(),
+            List.of(), List.of(), null);
 
     public Context {
       earlier = List.copyOf(earlier);
@@ -91,8 +141,25 @@ public record Answer(
       unused = List.copyOf(unused);
       sampled = List.copyOf(sampled);
       untried = List.copyOf(untried);
+      // Answers that 0.1.0 saved have neither.
+      unseen = List.copyOf(requireNonNullElse(unseen, List.of()));
+      unmodelled = List.copyOf(requireNonNullElse(unmodelled, List.of()));
     }
   }
+
+  /** A change that ends the loss. It is {@code applied} once it has, and else on its way. */
+  public record Repair(RecordId vertex, boolean applied) {}
+
+  /** A part of some switches' data plane that is not recorded, and how to get evidence of it. */
+  public record Unseen(List<String> devices, String part, String advice) {}
+
+  /**
+   * A line or entry whose effect on packets is not known.
+   *
+   * @param line where it was written, as FILE:LINE, if that is known
+   */
+  public record Unmodelled(
+      String device, String text, RootCause.Change change, Instant time, @Nullable String line) {}
 
   /**
    * A version that declared no change of rule, and has never had to do what undoing the causes asks
@@ -101,12 +168,13 @@ public record Answer(
   public record Untried(String app, String version, Instant time) {}
 
   /**
-   * The pair's packets in the window's closed intervals.
+   * The pair's packets in the closed intervals that overlap the window.
    *
    * @param stoppedSending set if the source was sending and then stopped
+   * @param probes whether they are those of the racks' probes, and not the pair's own
    */
   public record Traffic(
-      long sent, long delivered, long dropped, @Nullable Instant stoppedSending) {}
+      long sent, long delivered, long dropped, @Nullable Instant stoppedSending, boolean probes) {}
 
   /**
    * One switch's samples of the pair's packets. They are no counts, and no verdict rests on them.
@@ -120,14 +188,8 @@ public record Answer(
   public Answer {
     missing = missing.stream().distinct().sorted().toList();
     lagging = List.copyOf(lagging);
-    causes = causes.stream().sorted(RootCause.ORDER).toList();
-    chain = List.copyOf(chain);
-    failing = List.copyOf(failing);
-    working = List.copyOf(working);
-    vertices = List.copyOf(vertices);
-    check(verdict.namesCauses() != causes.isEmpty(), "%s with %s causes", verdict, causes.size());
-    check((relation == null) == causes.isEmpty(), "a relation goes with causes");
-    check(!confirmed || !causes.isEmpty(), "nothing to confirm");
+    int causes = attribution.causes().size();
+    check(verdict.namesCauses() == (causes > 0), "%s with %s causes", verdict, causes);
     check(
         verdict == Verdict.UNKNOWN || (loss == null) == (verdict == Verdict.NO_FAULT),
         "%s does not go with the loss %s",
@@ -140,14 +202,58 @@ public record Answer(
         verdict);
     if (missing.isEmpty()) {
       Vertex.checkClosed(
-          vertices,
-          Stream.of(failing, working, chain, causes.stream().map(RootCause::vertex).toList())
-              .flatMap(List::stream));
+          trees.vertices(),
+          Stream.of(
+                  trees.failing().stream(),
+                  trees.working().stream(),
+                  attribution.cited(),
+                  Stream.ofNullable(context.repair()).map(Repair::vertex))
+              .flatMap(ids -> ids));
     }
   }
 
   @JsonProperty
   public boolean complete() {
     return missing.isEmpty();
+  }
+
+  public List<RootCause> causes() {
+    return attribution.causes();
+  }
+
+  public @Nullable CauseRelation relation() {
+    return attribution.relation();
+  }
+
+  public boolean confirmed() {
+    return attribution.confirmed();
+  }
+
+  public @Nullable Double restores() {
+    return attribution.restores();
+  }
+
+  public List<RecordId> chain() {
+    return attribution.chain();
+  }
+
+  public @Nullable Differential differential() {
+    return attribution.differential();
+  }
+
+  public @Nullable Paths paths() {
+    return trees.paths();
+  }
+
+  public List<RecordId> failing() {
+    return trees.failing();
+  }
+
+  public List<RecordId> working() {
+    return trees.working();
+  }
+
+  public List<Vertex> vertices() {
+    return trees.vertices();
   }
 }

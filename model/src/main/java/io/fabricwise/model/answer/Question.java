@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param srcHost only packets from this address or prefix in the source rack
  * @param dstHost likewise in the destination rack
  * @param working the flow to compare with, instead of the one found automatically
+ * @param asked what "now" means without {@code until}, on the cluster's clock. The node sets it,
+ *     and the default is when the diagnosis starts
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Question(
@@ -27,7 +29,8 @@ public record Question(
     @Nullable Integer port,
     @Nullable Prefix srcHost,
     @Nullable Prefix dstHost,
-    @Nullable Reference working) {
+    @Nullable Reference working,
+    @Nullable Instant asked) {
 
   /** A flow that works. Without {@code at}, it is traced at the moment being diagnosed. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -48,11 +51,11 @@ public record Question(
   }
 
   public static Question of(String src, String dst) {
-    return new Question(src, dst, null, null, null, null, null, null);
+    return new Question(src, dst, null, null, null, null, null, null, null);
   }
 
   public Question during(@Nullable Instant newSince, @Nullable Instant newUntil) {
-    return new Question(src, dst, newSince, newUntil, port, srcHost, dstHost, working);
+    return new Question(src, dst, newSince, newUntil, port, srcHost, dstHost, working, asked);
   }
 
   public Question during(Window window) {
@@ -60,10 +63,14 @@ public record Question(
   }
 
   public Question narrowed(@Nullable Integer newPort, @Nullable Prefix from, @Nullable Prefix to) {
-    return new Question(src, dst, since, until, newPort, from, to, working);
+    return new Question(src, dst, since, until, newPort, from, to, working, asked);
   }
 
   public Question comparedWith(Reference flow) {
-    return new Question(src, dst, since, until, port, srcHost, dstHost, flow);
+    return new Question(src, dst, since, until, port, srcHost, dstHost, flow, asked);
+  }
+
+  public Question askedAt(Instant moment) {
+    return new Question(src, dst, since, until, port, srcHost, dstHost, working, moment);
   }
 }

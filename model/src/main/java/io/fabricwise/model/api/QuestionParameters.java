@@ -4,13 +4,14 @@ import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Prefix;
-import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Question;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A question as the named texts of a URL or a command line. */
@@ -21,12 +22,15 @@ public final class QuestionParameters {
           "dst",
           "since",
           "until",
+          "when",
           "port",
           "src_host",
           "dst_host",
           "working_src",
           "working_dst",
           "working_at");
+
+  private static final Pattern NUMBERED_RACK = Pattern.compile("(?i)rack[-_\\h]*#?(\\d{1,9})");
 
   private QuestionParameters() {}
 
@@ -55,14 +59,14 @@ public final class QuestionParameters {
 
   /** Ages count back from {@code now}. */
   public static Question read(Map<String, String> texts, long now) {
-    String src = required(texts, "src");
-    String dst = required(texts, "dst");
+    String src = rack(required(texts, "src"));
+    String dst = rack(required(texts, "dst"));
     Question.Reference working =
         texts.keySet().stream().noneMatch(name -> name.startsWith("working_"))
             ? null
             : new Question.Reference(
-                texts.getOrDefault("working_src", src),
-                texts.getOrDefault("working_dst", dst),
+                rack(texts.getOrDefault("working_src", src)),
+                rack(texts.getOrDefault("working_dst", dst)),
                 time(texts, "working_at", now));
     return new Question(
         src,
@@ -72,7 +76,14 @@ public final class QuestionParameters {
         number(texts, "port"),
         prefix(texts, "src_host"),
         prefix(texts, "dst_host"),
-        working);
+        working,
+        null);
+  }
+
+  /** {@code rack 17} and its like as the bare number. Any other name is left as it is. */
+  public static String rack(String typed) {
+    Matcher numbered = NUMBERED_RACK.matcher(typed.strip());
+    return numbered.matches() ? numbered.group(1) : typed.strip();
   }
 
   public static String required(Map<String, String> texts, String name) {
@@ -83,9 +94,15 @@ public final class QuestionParameters {
     return text;
   }
 
+  /** A window's two ends are read together, since one may give the other its day or its zone. */
   public static @Nullable Instant time(Map<String, String> texts, String name, long now) {
+    if (name.equals("since") || name.equals("until")) {
+      TypedTimes.Span span =
+          TypedTimes.span(texts.get("since"), texts.get("until"), texts.get("when"), now);
+      return name.equals("since") ? span.since() : span.until();
+    }
     String text = texts.get(name);
-    return text == null ? null : Times.instant(Times.parseOrAge(text, now));
+    return text == null ? null : TypedTimes.moment(text, now);
   }
 
   public static @Nullable Integer number(Map<String, String> texts, String name) {

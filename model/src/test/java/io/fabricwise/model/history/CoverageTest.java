@@ -50,4 +50,25 @@ class CoverageTest {
     assertThat(coverage.whyMissing(1)).isEqualTo(Reason.LOST);
     assertThat(coverage.whyMissing(2)).isEqualTo(Reason.IN_FLIGHT);
   }
+
+  @Test
+  void twoReadsTogetherHaveTheLowerMarkAndTheHolesOfBoth() {
+    StateRecord gap = marker(1, 70, Op.GAP, Gaps.gap(StreamKind.COUNTS, 60, 69, "overload"));
+    StateRecord late = marker(2, 160, Op.GAP, Gaps.gap(StreamKind.COUNTS, 150, 159, "overload"));
+    Coverage early =
+        Coverage.of(StreamKind.COUNTS, List.of(new Coverage.Life(1, 10, 100, 2)), List.of(), 20);
+    Coverage swept =
+        Coverage.of(
+            StreamKind.COUNTS, List.of(new Coverage.Life(1, 10, 200, 9)), List.of(gap, late), 40);
+
+    for (Coverage both : List.of(early.lesser(swept), swept.lesser(early))) {
+      assertThat(both.expiredBefore()).isEqualTo(40);
+      assertThat(both.unknownDuring(39, 39)).contains(Reason.EXPIRED);
+      assertThat(both.unknownDuring(40, 59)).isEmpty();
+      assertThat(both.unknownDuring(65, 65)).contains(Reason.GAP);
+      assertThat(both.unknownDuring(70, 100)).isEmpty();
+      assertThat(both.unknownDuring(70, 155)).contains(Reason.LAGGING);
+    }
+    assertThat(early.lesser(Coverage.UNREACHABLE).reachable()).isFalse();
+  }
 }

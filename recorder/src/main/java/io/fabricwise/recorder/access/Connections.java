@@ -3,9 +3,8 @@ package io.fabricwise.recorder.access;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.linecorp.armeria.server.ServerBuilder;
-import com.sun.management.UnixOperatingSystemMXBean;
+import io.fabricwise.recorder.store.shelf.OpenFiles;
 import io.netty.channel.Channel;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 
 /**
@@ -13,8 +12,6 @@ import java.time.Duration;
  * heap that the store needs, on every node at once.
  */
 final class Connections {
-  /** RocksDB keeps up to 4,096 open. */
-  private static final long FILES_KEPT_BACK = 8_192;
 
   private static final long HEAP_BYTES_FOR_EACH = 64 << 10;
 
@@ -32,10 +29,7 @@ final class Connections {
   }
 
   static Connections forThisProcess() {
-    long files =
-        ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
-            .getMaxFileDescriptorCount();
-    long byFiles = Math.max(files / 2, files - FILES_KEPT_BACK);
+    long byFiles = OpenFiles.forConnections();
     long byHeap = Runtime.getRuntime().maxMemory() / HEAP_BYTES_FOR_EACH;
     return new Connections((int) Math.min(byFiles, byHeap), Duration.ofSeconds(10));
   }

@@ -2,6 +2,7 @@ package io.fabricwise.recorder.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.access.PrivateFiles;
 import io.fabricwise.model.api.Revoked;
@@ -39,6 +40,7 @@ public final class Revocations implements AutoCloseable {
   private final Supplier<List<ClusterApi>> peers;
   private volatile Set<String> serials = Set.of();
   private volatile boolean current;
+  private final RateLimiter complaints = RateLimiter.create(1.0 / 60);
 
   public Revocations(Path file, Supplier<List<ClusterApi>> peers) throws IOException {
     this.file = file;
@@ -110,6 +112,8 @@ public final class Revocations implements AutoCloseable {
                   (_, error) -> {
                     if (error == null) {
                       answered.incrementAndGet();
+                    } else if (String.valueOf(error.getMessage()).contains(Gate.ENDED)) {
+                      complainOfOwnCredential();
                     } else {
                       LOG.debug("A peer's revocations could not be read", error);
                     }
@@ -125,6 +129,14 @@ public final class Revocations implements AutoCloseable {
       Thread.currentThread().interrupt();
     }
     return answered.get() >= needed;
+  }
+
+  private void complainOfOwnCredential() {
+    if (complaints.tryAcquire()) {
+      LOG.error(
+          "The other nodes turn this one away: its certificate {}. Run `fabricwise credential rotate` for it, and copy the new credential.pem here if that says so",
+          Gate.ENDED);
+    }
   }
 
   @Override

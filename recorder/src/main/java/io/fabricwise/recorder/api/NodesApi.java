@@ -19,15 +19,13 @@ import io.fabricwise.model.codec.Json;
 import io.fabricwise.recorder.cluster.Report;
 import io.fabricwise.recorder.keepers.MapKeeper;
 import io.fabricwise.recorder.query.Workers;
-import io.fabricwise.recorder.streams.Streams;
 import io.fabricwise.recorder.streams.member.StreamNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
-import java.util.stream.Collectors;
 
 /** The routes that show and change the cluster's members. */
 public final class NodesApi implements AutoCloseable {
@@ -88,21 +86,13 @@ public final class NodesApi implements AutoCloseable {
     return HttpResponse.of(HttpStatus.OK, MediaType.OCTET_STREAM, reply);
   }
 
-  /** Only if each of its shards is whole on all its nodes, so that two copies stay at work. */
+  /** Only if the other copies of its shards are whole. It may itself be the one that needs help. */
   private HttpResponse stopIfSafe() throws IOException {
-    Set<String> whole =
-        node.nodes().stream()
-            .filter(each -> each.up() && each.caughtUp())
-            .map(Streams.NodeStatus::name)
-            .collect(Collectors.toSet());
-    for (ClusterMap.Shard shard : node.map().shards()) {
-      for (String other : shard.involves(node.self()) ? shard.nodes() : List.<String>of()) {
-        if (!whole.contains(other)) {
-          throw new IOException(other + " is down or catching up");
-        } else if (shard.move() != null) {
-          throw new IOException("shards are moving");
-        }
-      }
+    String self = node.self();
+    Optional<String> shortfall =
+        Copies.shortfall(node, shard -> shard.involves(self), name -> !name.equals(self));
+    if (shortfall.isPresent()) {
+      throw new IOException(shortfall.get());
     }
     stop.run();
     return json(HttpStatus.OK, Map.of());

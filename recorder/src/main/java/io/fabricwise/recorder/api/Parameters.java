@@ -5,11 +5,14 @@ import static io.fabricwise.model.Checks.require;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.linecorp.armeria.common.AggregatedHttpRequest;
 import com.linecorp.armeria.common.QueryParams;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.StreamId;
+import io.fabricwise.model.Times;
 import io.fabricwise.model.Value;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.api.QuestionParameters;
+import io.fabricwise.model.api.TypedTimes;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.codec.RecordJson;
 import java.time.Instant;
@@ -19,17 +22,23 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** One request's query parameters. All its ages count back from the same moment. */
+/** One request's query parameters. All its ages count back from the moment it was asked. */
 public final class Parameters {
   private static final int MAX_LISTED = 100_000;
 
   private final Map<String, String> given = new TreeMap<>();
-  private final long now;
+  private final long asked;
 
-  Parameters(AggregatedHttpRequest request, Set<String> known, long now) {
-    this.now = now;
+  Parameters(AggregatedHttpRequest request, Set<String> known, long arrived) {
+    String held = request.headers().get(ClusterApi.HELD_HEADER, "0");
+    require(
+        held.matches("\\d{1,9}"),
+        "the header %s is a whole number of milliseconds",
+        ClusterApi.HELD_HEADER);
+    asked = arrived - TimeUnit.MILLISECONDS.toMicros(Long.parseLong(held));
     for (Map.Entry<String, String> parameter :
         QueryParams.fromQueryString(request.uri().getRawQuery())) {
       String name = parameter.getKey();
@@ -63,11 +72,21 @@ public final class Parameters {
   }
 
   @Nullable Instant time(String name) {
-    return QuestionParameters.time(given, name, now);
+    return QuestionParameters.time(given, name, asked);
+  }
+
+  /** Whether the request states its end, as a time that has passed and not as an age. */
+  boolean isAboutThePast() {
+    String text = given.getOrDefault("at", given.get("until"));
+    if (text == null) {
+      return false;
+    }
+    Instant end = TypedTimes.moment(text, asked);
+    return Times.of(end) <= asked && end.equals(TypedTimes.moment(text, asked + Times.SECOND));
   }
 
   Question question() {
-    return QuestionParameters.read(given, now);
+    return QuestionParameters.read(given, asked).askedAt(Times.instant(asked));
   }
 
   public String device() {

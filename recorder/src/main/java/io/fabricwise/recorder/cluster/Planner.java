@@ -105,8 +105,18 @@ public final class Planner {
     }
     // The new node died with the handover open. It may have voted, so it hands over in its turn.
     Optional<String> heir =
-        member(move.from()).lost() ? emptiest(shard, move.to()) : Optional.of(move.from());
+        member(move.from()).lost() ? heirOfBoth(shard, move) : Optional.of(move.from());
     return heir.filter(this::isUp).map(to -> switched(shard, move.to(), to, 0)).orElse(shard);
+  }
+
+  /**
+   * The old node then deletes its copy, so what it shared with either other must still be there.
+   */
+  private Optional<String> heirOfBoth(Shard shard, Move move) {
+    boolean intact =
+        shard.nodes().stream()
+            .allMatch(node -> node.equals(move.to()) || !report(node).diskInDoubt());
+    return intact ? emptiest(shard, move.to()) : Optional.empty();
   }
 
   private Shard switched(Shard shard, String from, String to, long run) {

@@ -55,7 +55,10 @@ final class Roster {
       next.sort(Comparator.comparing(id -> report(nodeOf(id), reports), use));
       next.remove(unfit.orElse(next.getFirst()));
     } else if (spare.isPresent() && (unfit.isPresent() || keepers.size() < size)) {
-      unfit.ifPresent(next::remove);
+      // Ratis refuses a change that leaves no more old keepers than new, but for one becoming two.
+      if (keepers.size() > 2) {
+        unfit.ifPresent(next::remove);
+      }
       next.add(spare.get());
     }
     return next;

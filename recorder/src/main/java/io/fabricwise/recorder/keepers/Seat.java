@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.recorder.cluster.Report;
+import io.fabricwise.recorder.store.EnvironmentException;
 import io.fabricwise.recorder.streams.member.StreamNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -154,9 +155,14 @@ final class Seat implements AutoCloseable {
       node.noteWrite();
       group = new Group(id, founders, folder.resolve(id), post, node::learn);
     } catch (IOException | RuntimeException e) {
-      LOG.error("Cannot use {}; joining the map's keepers anew", folder.resolve(id), e);
       notBeforeNanos = System.nanoTime() + RESTART_AFTER_NANOS;
-      renew();
+      if (EnvironmentException.isBehind(e)) {
+        // Its log is sound, and a new id would give up its vote and delete it.
+        LOG.error("Cannot use {} for now: {}", folder.resolve(id), e.toString());
+      } else {
+        LOG.error("Cannot use {}; joining the map's keepers anew", folder.resolve(id), e);
+        renew();
+      }
     }
   }
 

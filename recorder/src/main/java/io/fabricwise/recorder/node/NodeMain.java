@@ -6,6 +6,7 @@ import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.recorder.backup.Restore;
 import io.fabricwise.recorder.rehearsal.RehearsalClocks;
+import io.fabricwise.recorder.store.EnvironmentException;
 import io.fabricwise.recorder.store.StoreOptions;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -74,7 +75,7 @@ public final class NodeMain {
    * Without the clean stop: after a failed sync or a broken invariant, memory is not to be saved.
    */
   private static void crash(Throwable failure) {
-    if (failure instanceof BadInputException) {
+    if (failure instanceof BadInputException || failure instanceof EnvironmentException) {
       LOG.error("{}", failure.getMessage());
     } else {
       LOG.error(

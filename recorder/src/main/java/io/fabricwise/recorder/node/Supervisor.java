@@ -117,7 +117,9 @@ final class Supervisor implements AutoCloseable {
     Path aside = StoreFolder.aside(data);
     if (!hasPeers) {
       throw new BadInputException(
-          damage.getMessage() + ". There is no other node to refill it from", damage);
+          damage.getMessage()
+              + ". There is no other node to refill it from, and its files are kept as they are. Put back what is missing, or restore a backup",
+          damage);
     } else if (Files.exists(aside)) {
       throw new BadInputException(
           damage.getMessage()

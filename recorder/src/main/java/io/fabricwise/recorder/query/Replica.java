@@ -9,10 +9,12 @@ import io.fabricwise.model.packet.Packet;
 import io.fabricwise.model.packet.PacketId;
 import io.fabricwise.recorder.store.index.LastChanges;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** One node's share of the history, here or across the network. */
 interface Replica {
@@ -35,12 +37,29 @@ interface Replica {
   CompletableFuture<List<String>> devices();
 
   /**
-   * Reads of devices that the replica holds.
-   *
-   * @param refresh whether it must first catch up on those devices from its peers
+   * Whether a replica first catches up from its peers, and how long it waits for those that are up.
    */
+  enum Refresh {
+    NONE(Duration.ZERO),
+    /** For a read that has a result, which may be a little old. */
+    BRIEF(Duration.ofMillis(500)),
+    /** For a read that has none without it. A slow peer must cost time, and not the answer. */
+    PATIENT(Gather.LIMIT.minusMillis(500));
+
+    final long limitMicros;
+
+    Refresh(Duration limit) {
+      limitMicros = TimeUnit.MICROSECONDS.convert(limit);
+    }
+  }
+
+  /** Reads of devices that the replica holds. */
   record Request(
-      List<Read<?>> reads, List<RecordId> records, List<PacketId> packets, boolean refresh) {}
+      List<Read<?>> reads, List<RecordId> records, List<PacketId> packets, Refresh refresh) {
+    boolean refreshes() {
+      return refresh != Refresh.NONE;
+    }
+  }
 
   /**
    * Results and packets are in the request's order. Records may include ancestors.

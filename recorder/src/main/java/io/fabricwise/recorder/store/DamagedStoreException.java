@@ -8,6 +8,10 @@ import java.io.IOException;
 public final class DamagedStoreException extends IOException {
   private static final long serialVersionUID = 1;
 
+  DamagedStoreException(String problem) {
+    super("the store is damaged: " + problem);
+  }
+
   DamagedStoreException(Throwable cause) {
     super("the store is damaged: " + cause.getMessage(), cause);
   }

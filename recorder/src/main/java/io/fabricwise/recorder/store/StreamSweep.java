@@ -1,6 +1,7 @@
 package io.fabricwise.recorder.store;
 
 import io.fabricwise.model.codec.RecordCodec;
+import io.fabricwise.model.history.Forgotten;
 import io.fabricwise.recorder.store.block.StateBlock;
 import io.fabricwise.recorder.store.shelf.ShelfException;
 import java.io.IOException;
@@ -12,12 +13,15 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
 final class StreamSweep {
   private final StreamView view;
   private final long floor;
+  private final Forgotten forgotten;
   private final Sealer sealer;
   private final Roaring64NavigableMap swept = new Roaring64NavigableMap();
 
-  StreamSweep(Registry registry, StreamView view, long floor) {
+  StreamSweep(Registry registry, StreamView view, long floor, Forgotten forgotten) {
     this.view = view;
     this.floor = floor;
+    // A new run may take in older stubs, so it has to say all that they did.
+    this.forgotten = view.stream().swept().level().forgotten().plus(forgotten);
     sealer = new Sealer(registry.skeletons, registry.runningTime);
   }
 
@@ -66,9 +70,9 @@ final class StreamSweep {
   /** The stub of a run that ends with this entry. An earlier run may go on past the block. */
   private Stub stubFor(byte[] entry, long seq, long hash) {
     if (!Stub.isAt(entry, 0)) {
-      return new Stub(RecordCodec.time(entry), seq, hash, floor);
+      return new Stub(RecordCodec.time(entry), seq, hash, floor, forgotten);
     }
     Stub old = Stub.read(entry);
-    return new Stub(old.time(), old.lastSeq(), old.hash(), Math.max(floor, old.floor()));
+    return new Stub(old.time(), old.lastSeq(), old.hash(), Math.max(floor, old.floor()), forgotten);
   }
 }

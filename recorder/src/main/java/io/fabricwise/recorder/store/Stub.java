@@ -6,6 +6,7 @@ import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.codec.RecordCodec;
+import io.fabricwise.model.history.Forgotten;
 import java.util.List;
 import java.util.Map;
 
@@ -19,8 +20,9 @@ import java.util.Map;
  * @param lastSeq where the run ends
  * @param hash the stream's hash there
  * @param floor the time before which the sweep left the device's state incomplete
+ * @param forgotten what this sweep and earlier ones left no trace of
  */
-public record Stub(long time, long lastSeq, long hash, long floor) {
+public record Stub(long time, long lastSeq, long hash, long floor, Forgotten forgotten) {
   private static final byte FIRST_BYTE = (byte) Op.EXPIRED.ordinal();
   private static final RecordId ANY_ID = new RecordId("stub", 1, 1);
 
@@ -37,7 +39,11 @@ public record Stub(long time, long lastSeq, long hash, long floor) {
     StateRecord record = RecordCodec.decode(ANY_ID, bytes, offset, length);
     Tuple tuple = record.tuple();
     return new Stub(
-        record.time(), tuple.number("last_seq"), tuple.number("hash"), tuple.number("floor"));
+        record.time(),
+        tuple.number("last_seq"),
+        tuple.number("hash"),
+        tuple.number("floor"),
+        tuple.find("forgot") == null ? Forgotten.UNLISTED : Forgotten.parse(tuple.text("forgot")));
   }
 
   public static Stub read(byte[] entry) {
@@ -46,7 +52,11 @@ public record Stub(long time, long lastSeq, long hash, long floor) {
 
   byte[] entry() {
     Tuple tuple =
-        Tuple.of("expired", Map.of(), Map.of("last_seq", lastSeq, "hash", hash, "floor", floor));
+        Tuple.of(
+            "expired",
+            Map.of(),
+            Map.of(
+                "last_seq", lastSeq, "hash", hash, "floor", floor, "forgot", forgotten.toString()));
     return RecordCodec.encode(
         new StateRecord(ANY_ID, time, Op.EXPIRED, tuple, "", List.of(), null));
   }

@@ -3,6 +3,7 @@ package io.fabricwise.recorder.upkeep;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.fabricwise.model.StreamId;
+import io.fabricwise.model.history.Forgotten;
 import java.util.List;
 import java.util.Map;
 
@@ -11,6 +12,7 @@ import java.util.Map;
 @JsonSubTypes({
   @JsonSubTypes.Type(Call.Entries.class),
   @JsonSubTypes.Type(Call.Health.class),
+  @JsonSubTypes.Type(Call.Whole.class),
   @JsonSubTypes.Type(Call.Cutoffs.class),
   @JsonSubTypes.Type(Call.Roots.class),
   @JsonSubTypes.Type(Call.Causes.class),
@@ -44,6 +46,14 @@ sealed interface Call<T> {
     }
   }
 
+  /** Whether it lacks nothing. One that is over its budget never counts as caught up. */
+  record Whole() implements Call<Boolean> {
+    @Override
+    public Class<Boolean> replyType() {
+      return Boolean.class;
+    }
+  }
+
   record Cutoffs() implements Call<Cutoffs.Reply> {
     /**
      * @param latest the latest cutoff that the node's own retention allows
@@ -59,7 +69,7 @@ sealed interface Call<T> {
 
   /** Parts the records of devices, given their cutoffs, into roots and the rest. */
   record Roots(Map<String, Long> cutoffs, Destinations destinations) implements Call<Roots.Reply> {
-    record Reply(RecordSet roots, RecordSet rest) {}
+    record Reply(RecordSet roots, RecordSet rest, Map<String, Forgotten> forgotten) {}
 
     @Override
     public Class<Roots.Reply> replyType() {
@@ -88,7 +98,8 @@ sealed interface Call<T> {
   }
 
   /** Replies with the number of records that went. */
-  record Sweep(RecordSet records, Map<String, Long> cutoffs) implements Call<Long> {
+  record Sweep(RecordSet records, Map<String, Long> cutoffs, Map<String, Forgotten> forgotten)
+      implements Call<Long> {
     @Override
     public Class<Long> replyType() {
       return Long.class;

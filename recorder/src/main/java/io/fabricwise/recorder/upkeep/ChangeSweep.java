@@ -1,10 +1,12 @@
 package io.fabricwise.recorder.upkeep;
 
+import static io.fabricwise.model.Checks.require;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.fabricwise.model.Placement;
+import io.fabricwise.model.history.Forgotten;
 import io.fabricwise.model.history.History;
 import io.fabricwise.recorder.upkeep.Call.Causes.Risk;
 import java.io.IOException;
@@ -49,6 +51,7 @@ final class ChangeSweep {
   private final Placement placement;
   private final List<String> sound;
   private final Map<String, Long> cutoffs = new TreeMap<>();
+  private final Map<String, Forgotten> forgotten = new TreeMap<>();
   private final RecordSet doomed = new RecordSet();
   private Destinations destinations = Destinations.ANY;
   private long markNanos;
@@ -56,11 +59,12 @@ final class ChangeSweep {
   /** Some devices, and a node that holds them. */
   private record Share(String node, List<String> devices) {}
 
-  ChangeSweep(Nodes nodes, History cluster, Placement placement) {
+  /** {@code sound} are the nodes that lack nothing, the best first. */
+  ChangeSweep(Nodes nodes, List<String> sound, History cluster, Placement placement) {
     this.nodes = nodes;
     this.cluster = cluster;
     this.placement = placement;
-    sound = nodes.sound();
+    this.sound = sound;
   }
 
   /**
@@ -71,16 +75,18 @@ final class ChangeSweep {
     long began = System.nanoTime();
     agreeOnCutoffs();
     // A replica that is away may hold an entry and not yet its removal.
-    if (!cutoffs.isEmpty() && nodes.allAreSound()) {
+    if (!cutoffs.isEmpty() && sound.containsAll(nodes.others())) {
       destinations = Destinations.read(cluster, List.copyOf(cutoffs.keySet()));
     }
     RecordSet roots = new RecordSet();
     askAll(
         shares(cutoffs.keySet(), this::oneReplica),
-        share -> new Call.Roots(cutoffsOf(share), destinations),
+        share -> new Call.Roots(partOf(cutoffs, share), destinations),
         reply -> {
           roots.addAll(reply.roots());
           doomed.addAll(reply.rest());
+          require(reply.forgotten() != null, "a node runs an older release");
+          forgotten.putAll(reply.forgotten());
         });
     long thisTime = 31 * doomed.size() + sound.hashCode();
     boolean isNew = doomed.size() > 0 && thisTime != lastTime;
@@ -177,7 +183,9 @@ final class ChangeSweep {
     LongAdder removed = new LongAdder();
     askAll(
         shares(doomed.devices(), this::soundReplicas),
-        share -> new Call.Sweep(doomed.of(share.devices()), cutoffsOf(share)),
+        share ->
+            new Call.Sweep(
+                doomed.of(share.devices()), partOf(cutoffs, share), partOf(forgotten, share)),
         removed::add);
     if (removed.sum() > 0) {
       for (String node : sound) {
@@ -191,8 +199,8 @@ final class ChangeSweep {
     }
   }
 
-  private Map<String, Long> cutoffsOf(Share share) {
-    return Maps.toMap(share.devices(), device -> Objects.requireNonNull(cutoffs.get(device)));
+  private static <T> Map<String, T> partOf(Map<String, T> byDevice, Share share) {
+    return Maps.toMap(share.devices(), device -> Objects.requireNonNull(byDevice.get(device)));
   }
 
   private List<String> soundReplicas(String device) {

@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.upkeep;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.collect.Lists;
@@ -7,6 +9,7 @@ import io.fabricwise.model.Prefix;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Value;
+import io.fabricwise.model.history.Forgotten;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
@@ -29,16 +32,10 @@ import org.jspecify.annotations.Nullable;
  * @param premises the relations that declared rules may read
  */
 record Destinations(List<Prefix> bounds, Set<String> premises) {
-  /** The key field that holds the addresses which an entry is for. */
-  static final String FIELD = "dst";
 
   static final Destinations ANY = new Destinations(List.of(Prefix.ANY_V4, Prefix.ANY_V6), Set.of());
 
   private static final int SELECTS_AT_ONCE = 128;
-
-  // A rack may be listed long after its routes, and is then most likely in the others' block.
-  private static final int BLOCK_BITS_V4 = 8;
-  private static final int BLOCK_BITS_V6 = 16;
 
   /** Finds functions too, which only keeps more, and needs no declarations as the parser does. */
   private static final Pattern ATOM = Pattern.compile("(\\w+)\\s*\\(");
@@ -80,7 +77,7 @@ record Destinations(List<Prefix> bounds, Set<String> premises) {
   private List<Read.Select> rewrites(List<String> devices, long now) {
     List<Read.Select> selects = new ArrayList<>();
     for (Prefix bound : bounds) {
-      KeyFilter filter = KeyFilter.ALL.overlaps(FIELD, bound);
+      KeyFilter filter = KeyFilter.ALL.overlaps(Forgotten.FIELD, bound);
       for (String device : devices) {
         selects.add(new Read.Select(device, Relations.REWRITE, filter, 0, now));
         selects.add(new Read.Select(device, Relations.FLOW, filter, 0, now));
@@ -98,8 +95,8 @@ record Destinations(List<Prefix> bounds, Set<String> premises) {
       // A flow that leaves the destination alone says so with a length of 0.
       if (prefix != null
           && (prefix.length() > 0 || !record.tuple().relation().equals(Relations.FLOW))) {
-        int blockBits = prefix.v6() ? BLOCK_BITS_V6 : BLOCK_BITS_V4;
-        widen(wider, prefix.withLength(Math.min(prefix.length(), blockBits)));
+        // A rack may be listed long after its routes, and is then most likely in the others' block.
+        widen(wider, Forgotten.blockOf(prefix));
       }
     }
     return new Destinations(wider, premises);
@@ -122,13 +119,39 @@ record Destinations(List<Prefix> bounds, Set<String> premises) {
   private static void widen(List<Prefix> bounds, Prefix prefix) {
     for (int i = 0; i < bounds.size(); i++) {
       if (bounds.get(i).v6() == prefix.v6()) {
-        while (!bounds.get(i).contains(prefix)) {
-          bounds.set(i, bounds.get(i).withLength(bounds.get(i).length() - 1));
-        }
+        bounds.set(i, hull(bounds.get(i), prefix));
         return;
       }
     }
     bounds.add(prefix);
+  }
+
+  /** The narrowest prefix that holds two of one family. */
+  private static Prefix hull(Prefix one, Prefix other) {
+    Prefix hull = one;
+    while (!hull.contains(other)) {
+      hull = hull.withLength(hull.length() - 1);
+    }
+    return hull;
+  }
+
+  /**
+   * Adds an entry that is {@linkplain #excludes excluded} to the ranges. Every stub repeats them,
+   * so they are merged wherever that takes in no rack: to one for each bit of the bounds at most.
+   */
+  void note(List<Forgotten.Range> ranges, String relation, Value value) {
+    Prefix block = Forgotten.blockOf(requireNonNull(prefixOf(value)));
+    for (int i = 0; i < ranges.size(); i++) {
+      Forgotten.Range range = ranges.get(i);
+      if (range.relation().equals(relation) && range.dst().v6() == block.v6()) {
+        Prefix both = hull(range.dst(), block);
+        if (bounds.stream().noneMatch(both::overlaps)) {
+          ranges.set(i, new Forgotten.Range(relation, both));
+          return;
+        }
+      }
+    }
+    ranges.add(new Forgotten.Range(relation, block));
   }
 
   /** Whether the value is a prefix that no rack's packets can have, and no rule may read it. */

@@ -3,13 +3,14 @@ package io.fabricwise.recorder.upkeep;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.client.ClusterApi;
-import io.fabricwise.diagnosis.proof.Ancestry;
+import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
+import io.fabricwise.model.history.Forgotten;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Result;
@@ -25,6 +26,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** One node's share of a mark. It throws rather than leave out anything that it cannot read. */
@@ -49,7 +51,8 @@ final class Marker {
 
   Call.Roots.Reply roots(Call.Roots call) throws IOException {
     catchUpOn(call.cutoffs().keySet());
-    Call.Roots.Reply reply = new Call.Roots.Reply(new RecordSet(), new RecordSet());
+    Call.Roots.Reply reply =
+        new Call.Roots.Reply(new RecordSet(), new RecordSet(), new TreeMap<>());
     for (Map.Entry<String, Long> device : call.cutoffs().entrySet()) {
       part(device.getKey(), device.getValue() - MARGIN_MICROS, call.destinations(), reply);
     }
@@ -88,6 +91,7 @@ final class Marker {
       expiry.scan(stream.getKey(), stream.getValue(), roots.readerOf(stream.getKey()));
     }
     RecordSet kept = roots.finish();
+    reply.forgotten().put(device, roots.forgotten());
     for (Map.Entry<StreamId, Roaring64NavigableMap> stream :
         roots.templates().streams().entrySet()) {
       expiry.scan(stream.getKey(), stream.getValue(), roots.templateReaderOf(stream.getKey()));
@@ -133,8 +137,7 @@ final class Marker {
 
   /** Any other key's last old version is a root, so a young record that cites it is safe. */
   private static boolean mayBeForgotten(Cause.ByKey cause, Destinations destinations) {
-    return destinations.excludes(
-        cause.key().relation(), cause.key().fields().get(Destinations.FIELD));
+    return destinations.excludes(cause.key().relation(), cause.key().fields().get(Forgotten.FIELD));
   }
 
   private void resolve(

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -43,6 +44,17 @@ final class Nodes implements AutoCloseable {
         .filter(node -> node.up() && node.caughtUp())
         .map(NodeStatus::name)
         .toList();
+  }
+
+  /** Those, and then the ones that only lack room for new records, which a sweep may give them. */
+  List<String> whole() throws IOException, InterruptedException {
+    List<String> whole = new ArrayList<>(sound());
+    for (NodeStatus node : streams.nodes()) {
+      if (node.up() && !whole.contains(node.name()) && ask(node.name(), new Call.Whole())) {
+        whole.add(node.name());
+      }
+    }
+    return whole;
   }
 
   boolean allAreSound() {

@@ -1,11 +1,15 @@
 package io.fabricwise.recorder.upkeep;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.StreamId;
+import io.fabricwise.model.Value;
+import io.fabricwise.model.history.Forgotten;
 import io.fabricwise.recorder.store.StateScan;
 import io.fabricwise.recorder.store.block.Row;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -24,7 +28,8 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
  *       say the same, since issuing an entry again is no change; and the one which that replaced.
  *   <li>But of a switch's entry that has been removed, and was for no address that a rack's packets
  *       can have, only the removal. That goes too once nothing precedes it, a sweep later, so no
- *       copy that is made meanwhile can show the entry as live.
+ *       copy that is made meanwhile can show the entry as live. A later question that needs it is
+ *       told that it was {@linkplain Forgotten forgotten}.
  *   <li>All that can be named as a cause, which is few: lines, deploys, events and rules. Also the
  *       inventory, and gaps.
  *   <li>A template, while all the entries that it matched on this device are among those.
@@ -48,9 +53,10 @@ final class Roots {
   private final Long2IntOpenHashMap slotsOfKey = new Long2IntOpenHashMap();
   private final LongArrayList slots = new LongArrayList();
 
-  /** The keys, by number, whose last version is a removal that no question can need. */
+  /** The keys, by number, whose last version is a removal that no question can need yet. */
   private final BitSet goneForGood = new BitSet();
 
+  private final List<Forgotten.Range> forgotten = new ArrayList<>();
   private final List<StreamId> streams = new ArrayList<>();
   private final RecordSet kept = new RecordSet();
   private final RecordSet templates = new RecordSet();
@@ -99,11 +105,18 @@ final class Roots {
       }
       slots.set(at + LAST, place);
     }
-    goneForGood.set(
-        at / SLOTS,
-        row.op().removes()
-            && destinations.excludes(row.relation(), row.keyField(Destinations.FIELD)));
+    Value dst = row.op().removes() ? row.keyField(Forgotten.FIELD) : null;
+    boolean gone = dst != null && destinations.excludes(row.relation(), dst);
+    goneForGood.set(at / SLOTS, gone);
+    if (gone) {
+      destinations.note(forgotten, row.relation(), requireNonNull(dst));
+    }
     return true;
+  }
+
+  /** Bounds on the keys of which {@link #finish} keeps less than of the others. */
+  Forgotten forgotten() {
+    return isSwitch ? new Forgotten(forgotten, false) : Forgotten.NOTHING;
   }
 
   /** Call once, after the last record. The templates are not among them yet. */

@@ -175,7 +175,15 @@ class PlannerTest {
       reports.put(
           name,
           new Report(
-              up, up ? 0 : MINUTE, map.version(), 1, EVERY_SHARD, Report.Keeper.NONE, loads));
+              up,
+              up ? 0 : MINUTE,
+              false,
+              false,
+              map.version(),
+              1,
+              EVERY_SHARD,
+              Report.Keeper.NONE,
+              loads));
     }
     return reports;
   }

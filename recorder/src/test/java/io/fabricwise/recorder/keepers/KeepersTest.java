@@ -145,6 +145,30 @@ class KeepersTest {
     awaitFollowing(leader);
   }
 
+  /** The first member founds the new group alone, and has to replace itself as it grows. */
+  @Test
+  void aSoleKeeperThatIsDrainedHandsOver() throws Exception {
+    String last = "recorder-3";
+    folder = LocalCluster.create(directory.resolve("cluster"), 4);
+    start(A, B, C, last);
+    Members members = new Members(folder, _ -> {});
+    members.drain(A);
+    members.awaitEmpty(A);
+    awaitFollowing(last);
+    await().atMost(LIMIT).until(() -> !keeper(A).follows());
+
+    stop(B);
+    stop(C);
+    for (String name : List.of(B, C)) {
+      MoreFiles.deleteRecursively(folder.dataDir(name));
+    }
+    start(B, C);
+    awaitFollowing(B, C, last);
+
+    members.remove(A);
+    assertThat(members.folder().names()).containsExactly(B, C, last);
+  }
+
   private void awaitFollowing(String... names) {
     await().atMost(LIMIT).until(() -> Stream.of(names).allMatch(name -> keeper(name).follows()));
   }

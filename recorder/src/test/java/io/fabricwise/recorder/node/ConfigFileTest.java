@@ -52,6 +52,12 @@ class ConfigFileTest {
   }
 
   @Test
+  void aNoBreakSpaceIsNoPartOfAPath() {
+    assertThat(Config.DEFAULTS.overlaid("data_dir =\u00A0/data\u00A0").dataDir())
+        .isEqualTo(Path.of("/data"));
+  }
+
+  @Test
   void aHostsFolderTakesTheSettingsAlong() throws IOException {
     ClusterFolder cluster = LocalCluster.create(folder, 1);
     Files.writeString(folder.resolve(Config.FILE), "listen = ::\ndata_dir = /disk#2 # the big one");

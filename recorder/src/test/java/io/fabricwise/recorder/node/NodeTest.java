@@ -11,10 +11,12 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.AgentOptions;
 import io.fabricwise.agent.Device;
+import io.fabricwise.client.Channels;
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.local.LocalCluster;
@@ -25,13 +27,20 @@ import io.fabricwise.model.Tuple;
 import io.fabricwise.model.Value;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.history.Reason;
+import io.fabricwise.recorder.api.bulk.RecordLoader;
 import io.fabricwise.recorder.store.StoreOptions;
 import io.fabricwise.recorder.streams.Clocks;
 import io.fabricwise.recorder.streams.member.StreamNode;
 import io.fabricwise.recorder.streams.simulation.Batches;
 import io.fabricwise.wire.Batch;
+import io.fabricwise.wire.Frame;
 import io.fabricwise.wire.FrameReply;
+import io.fabricwise.wire.IngestGrpc;
 import io.fabricwise.wire.Kind;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,6 +52,8 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -178,15 +189,69 @@ class NodeTest {
         {"device":"a","incarnation":1,"seq":1,"time":"2020-01-01T00:00:00Z","op":"insert","relation":"r","key":{},"value":{}}
         """;
     var reply = ClusterApi.to(folder).only(folder.node("recorder-2")).record(line.getBytes(UTF_8));
-    await().atMost(LIMIT).until(() -> reply.isDone() || isLoadingRecords());
+    await().atMost(LIMIT).until(() -> reply.isDone() || isRunning(RecordLoader.class, "load"));
 
     assertTimeoutPreemptively(LIMIT, running.remove("recorder-2")::close);
   }
 
-  private static boolean isLoadingRecords() {
+  /** Replies to frames from inside the node hold the protocol's thread at the right moments. */
+  @Test
+  void aRoundThatEndsAfterTheServerHasStoppedIsNoCrash() throws Exception {
+    StreamNode node = streams("recorder-2");
+    Semaphore beforeTheRounds = new Semaphore(0);
+    Semaphore asTheyEnd = new Semaphore(0);
+    ManagedChannel channel = Channels.open(folder, "recorder-2");
+    FutureTask<Void> stop =
+        new FutureTask<>(
+            () -> {
+              running.remove("recorder-2").close();
+              return null;
+            });
+    try {
+      node.take(firstRecordOf("a"), _ -> holdUntil(beforeTheRounds));
+      await().atMost(LIMIT).until(beforeTheRounds::hasQueuedThreads);
+      running.remove("recorder-0").close();
+      running.remove("recorder-1").close();
+
+      // Neither gets its votes, so the agent's is given up right after this one.
+      node.take(firstRecordOf("b"), _ -> holdUntil(asTheyEnd));
+      long oneFrame = node.gauges().inFlightBytes();
+      ClientCall<Frame, FrameReply> agent =
+          channel.newCall(IngestGrpc.getAppendMethod(), CallOptions.DEFAULT);
+      agent.start(new ClientCall.Listener<>() {}, new Metadata());
+      agent.sendMessage(firstRecordOf("c"));
+      await().atMost(LIMIT).until(() -> node.gauges().inFlightBytes() > oneFrame);
+      beforeTheRounds.release();
+      await().atMost(LIMIT).until(asTheyEnd::hasQueuedThreads);
+      assertThat(node.gauges().inFlightBytes()).as("the agent's round is open").isPositive();
+
+      Thread.ofPlatform().start(stop);
+      await().atMost(LIMIT).until(() -> isRunning(Loop.class, "close"));
+    } finally {
+      beforeTheRounds.release();
+      asTheyEnd.release();
+      channel.shutdownNow();
+    }
+    stop.get();
+
+    assertThat(node.gauges().inFlightBytes()).as("the agent's round has ended").isZero();
+    assertThat(failures).isEmpty();
+  }
+
+  private static void holdUntil(Semaphore released) {
+    assertThat(Uninterruptibles.tryAcquireUninterruptibly(released, LIMIT.multipliedBy(3)))
+        .isTrue();
+  }
+
+  private static Frame firstRecordOf(String device) {
+    return frame(List.of(batch(device, 1, record(T, "first")).build()));
+  }
+
+  private static boolean isRunning(Class<?> type, String method) {
     return Thread.getAllStackTraces().values().stream()
         .flatMap(Arrays::stream)
-        .anyMatch(frame -> frame.getClassName().endsWith("RecordLoader"));
+        .anyMatch(
+            at -> at.getClassName().equals(type.getName()) && at.getMethodName().equals(method));
   }
 
   @Test

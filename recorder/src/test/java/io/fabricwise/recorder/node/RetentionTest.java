@@ -155,9 +155,7 @@ class RetentionTest {
       installAndWithdraw("tor-0", route(2, "group", "across"), 20);
       recordAndAwaitForgetting(cluster, firstState);
 
-      inventory(
-          "inventory",
-          Tuple.of("rack", Map.of("rack", 2, "prefix", rack(2)), Map.of("switch", "tor-1")));
+      listRack(2, rack(2));
       cluster.record(A, lines.take());
 
       assertThat(linesBlamed(cluster, "0", "2")).containsExactly("20");
@@ -165,25 +163,96 @@ class RetentionTest {
   }
 
   @Test
+  void aRackThatNeedsAForgottenEntryIsToldThatItExpired() throws Exception {
+    Path backup = directory.resolve("backup");
+    try (SupervisedCluster cluster = new SupervisedCluster(directory, "min_stay = 1s")) {
+      String firstState = firstState();
+      Prefix far = Prefix.parse("192.168.2.0/24");
+      Prefix fresh = Prefix.parse("172.16.3.0/24");
+      for (Prefix prefix : List.of(far, fresh)) {
+        inventory("tor-1", Tuple.of("attached", Map.of("prefix", prefix), Map.of()));
+        lines.derive("tor-1", route(prefix, "local", ""));
+      }
+      installAndWithdraw("tor-0", route(far, "group", "across"), 20);
+      installAndWithdraw("tor-1", route(0, "group", "across"), 21);
+      recordAndAwaitForgetting(cluster, firstState);
+      listRack(2, far);
+      listRack(3, fresh);
+      cluster.record(A, lines.take());
+
+      cluster.stop(B);
+      cluster.wipe(B);
+      cluster.startAll();
+      cluster.stopAll();
+      cluster.startAll();
+      for (String node : List.of(A, B, C)) {
+        assertThat(expiredFor(cluster, node, "0", "2")).containsExactly("tor-0");
+        assertThat(expiredFor(cluster, node, "0", "3")).as("none of its block went").isEmpty();
+        assertThat(expiredFor(cluster, node, "1", "0")).as("a rack that was known").isEmpty();
+      }
+      new Backup(cluster.folder, backup, EnumSet.allOf(StreamKind.class), (_, _) -> {}).take();
+    }
+    ClusterFolder single = LocalCluster.create(directory.resolve("restored"), 1);
+    new Restore(backup, (_, _) -> {}).into(single, single.names());
+    try (SupervisedCluster restored = new SupervisedCluster(single)) {
+      assertThat(expiredFor(restored, A, "0", "2")).containsExactly("tor-0");
+    }
+  }
+
+  @Test
+  void aRewriteOrARuleThatNeedsAForgottenEntryIsToldThatItExpired() throws Exception {
+    try (SupervisedCluster cluster = new SupervisedCluster(directory, "min_stay = 1s")) {
+      String firstState = firstState();
+      installAndWithdraw("tor-0", route(to(198), "group", "across"), 20);
+      installAndWithdraw("tor-1", Tuple.of("tunnel", Map.of("dst", to(192)), Map.of()), 30);
+      inventory("tor-1", Tuple.of("steer", Map.of("rack", rack(0), "end", to(192)), Map.of()));
+      lines.add("tor-1", Op.UNDERIVE, route(0, "group", "across"), null, line(31));
+      recordAndAwaitForgetting(cluster, firstState);
+
+      Tuple nat = Tuple.of("rewrite", Map.of("name", "n", "dst", rack(1)), Map.of("to", to(198)));
+      lines.derive("tor-0", nat, line(40));
+      declareSteering();
+      lines.time += 30 * Times.MINUTE;
+      cluster.record(A, lines.take());
+
+      assertThat(expiredFor(cluster, A, "0", "1")).containsExactly("tor-0");
+      assertThat(expiredFor(cluster, A, "1", "0")).containsExactly("tor-1");
+    }
+  }
+
+  private void listRack(int number, Prefix prefix) {
+    inventory(
+        "inventory",
+        Tuple.of("rack", Map.of("rack", number, "prefix", prefix), Map.of("switch", "tor-1")));
+    lines.time += 15 * Times.MINUTE;
+  }
+
+  /** About the latest minute. */
+  private JsonNode why(SupervisedCluster cluster, String node, String src, String dst) {
+    Question question =
+        Question.of(src, dst)
+            .during(Times.instant(lines.time - Times.MINUTE), Times.instant(lines.time));
+    return Json.tree(cluster.ask(node).why(question).join());
+  }
+
+  /** The devices for which the answer says {@code expired}. */
+  private List<String> expiredFor(SupervisedCluster cluster, String node, String src, String dst) {
+    JsonNode answer = why(cluster, node, src, dst);
+    assertThat(answer.path("loss").isObject()).as("%s", answer).isTrue();
+    return answer
+        .path("missing")
+        .valueStream()
+        .filter(missing -> missing.path("reason").asText().equals("expired"))
+        .map(missing -> missing.path("device").asText())
+        .toList();
+  }
+
+  @Test
   void aRemovedPremiseIsStillBlamedWhateverItsAddress() throws Exception {
     try (SupervisedCluster cluster = new SupervisedCluster(directory, "min_stay = 1s")) {
       String firstState = firstState();
-      for (String text :
-          List.of(
-              "tunnel(dst: prefix).",
-              "steer(rack: prefix, end: prefix).",
-              "route(table: text, dst: prefix, name: text | action: text, via: text).")) {
-        String name = text.substring(0, text.indexOf('('));
-        lines.derive(
-            "app",
-            Tuple.of("declaration", Map.of("relation", name), Map.of("text", "relation " + text)));
-      }
-      String rule =
-          """
-          steered: route(@S, "pinned", R, "te", "group", "across") :-
-              steer(@S, R, E), tunnel(@S, E).\
-          """;
-      lines.derive("app", Tuple.of("rule", Map.of("name", "steered"), Map.of("text", rule)));
+      declareSteering();
+
       installAndWithdraw("tor-1", Tuple.of("tunnel", Map.of("dst", to(192)), Map.of()), 30);
       inventory("tor-1", Tuple.of("steer", Map.of("rack", rack(0), "end", to(192)), Map.of()));
       lines.add("tor-1", Op.UNDERIVE, route(0, "group", "across"), null, line(31));
@@ -191,6 +260,25 @@ class RetentionTest {
 
       assertThat(linesBlamed(cluster, "1", "0")).containsExactly("30", "31");
     }
+  }
+
+  private void declareSteering() {
+    for (String text :
+        List.of(
+            "tunnel(dst: prefix).",
+            "steer(rack: prefix, end: prefix).",
+            "route(table: text, dst: prefix, name: text | action: text, via: text).")) {
+      String name = text.substring(0, text.indexOf('('));
+      lines.derive(
+          "app",
+          Tuple.of("declaration", Map.of("relation", name), Map.of("text", "relation " + text)));
+    }
+    String rule =
+        """
+          steered: route(@S, "pinned", R, "te", "group", "across") :-
+              steer(@S, R, E), tunnel(@S, E).\
+          """;
+    lines.derive("app", Tuple.of("rule", Map.of("name", "steered"), Map.of("text", rule)));
   }
 
   private void installAndWithdraw(String device, Tuple entry, int line) {
@@ -215,9 +303,7 @@ class RetentionTest {
   }
 
   private List<String> linesBlamed(SupervisedCluster cluster, String src, String dst) {
-    Question question =
-        Question.of(src, dst).during(Times.instant(now - 3 * HOUR), Times.instant(now - 2 * HOUR));
-    return Json.tree(cluster.ask(A).why(question).join()).path("causes").findValuesAsText("line");
+    return why(cluster, A, src, dst).path("causes").findValuesAsText("line");
   }
 
   private List<RecordId> comeAndGo(String device, Prefix dst) {
@@ -445,9 +531,13 @@ class RetentionTest {
   }
 
   private static Tuple route(int rack, String action, String via) {
+    return route(rack(rack), action, via);
+  }
+
+  private static Tuple route(Prefix dst, String action, String via) {
     return Tuple.of(
         "route",
-        Map.of("table", "main", "dst", rack(rack), "name", "r"),
+        Map.of("table", "main", "dst", dst, "name", "r"),
         Map.of("action", action, "via", via));
   }
 

@@ -61,7 +61,7 @@ class ReadCodecFuzzTest extends FuzzSuite {
                 new Read.Packets("tor-17", FLOW.pair(), 1, 9, 20)),
             List.of(RECORD),
             List.of(PACKET),
-            true));
+            Replica.Refresh.PATIENT));
   }
 
   private static byte[] everyItem() {

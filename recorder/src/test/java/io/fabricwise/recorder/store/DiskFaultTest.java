@@ -362,7 +362,11 @@ class DiskFaultTest {
 
     rig.store.close();
     try (Shelf shelf =
-        new Shelf(rig.directory.resolve("state"), rig.directory.resolve("counts"), 1 << 20)) {
+        new Shelf(
+            rig.directory.resolve("state"),
+            rig.directory.resolve("counts"),
+            1 << 20,
+            Shelf.Mode.OPEN)) {
       for (Key.Type type : List.of(Key.Type.STATE_BLOCK, Key.Type.RUN, Key.Type.LIVE_SET)) {
         assertThat(shelf.all(type)).as("values of type %s", type).isEmpty();
       }

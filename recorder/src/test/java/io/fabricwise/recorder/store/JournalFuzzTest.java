@@ -9,6 +9,7 @@ import io.fabricwise.fuzz.FuzzSuite;
 import io.fabricwise.fuzz.Target;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.history.Forgotten;
 import io.fabricwise.recorder.store.journal.Journal;
 import io.fabricwise.recorder.store.shelf.Shelf;
 import java.io.IOException;
@@ -30,7 +31,7 @@ class JournalFuzzTest extends FuzzSuite {
     byte[] file = Files.readAllBytes(sound.resolve(FIRST_FILE));
     List<byte[]> frames = framesIn(sound);
     Path scratch = scratchFolder();
-    Shelf empty = new Shelf(scratchFolder(), scratchFolder(), 0);
+    Shelf empty = new Shelf(scratchFolder(), scratchFolder(), 0, Shelf.Mode.CREATE);
     return List.of(
         Target.of("journal-file", input -> recover(scratch, input), () -> List.of(file)).slow(),
         Target.of(
@@ -74,7 +75,11 @@ class JournalFuzzTest extends FuzzSuite {
       rig.sync();
       state.truncate(3);
       StoreRig.markAndConfirm(state, 5 * SECOND);
-      state.append(List.of(ByteString.copyFrom(new Stub(6 * SECOND, 5, 77, SECOND).entry())));
+      state.append(
+          List.of(
+              ByteString.copyFrom(
+                  new Stub(6 * SECOND, 5, 77, SECOND, Forgotten.parse("route=100.0.0.0/8"))
+                      .entry())));
       counts.skipTo(9, 99);
       counts.append(List.of(ShelfFuzzTest.counts(100 * SECOND)));
       StoreRig.markAndConfirm(counts, 200 * SECOND);

@@ -153,7 +153,7 @@ class ShelfFuzzTest extends FuzzSuite {
       }
       List.of(state, counts, packets).forEach(log -> StoreRig.markAndConfirm(log, END));
     }
-    return new Shelf(directory.resolve("state"), directory.resolve("counts"), 0);
+    return new Shelf(directory.resolve("state"), directory.resolve("counts"), 0, Shelf.Mode.OPEN);
   }
 
   static ByteString route(int seq) {

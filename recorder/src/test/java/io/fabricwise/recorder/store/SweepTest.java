@@ -1,20 +1,25 @@
 package io.fabricwise.recorder.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.fabricwise.model.Op;
+import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.codec.RecordCodec;
+import io.fabricwise.model.history.Forgotten;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Lookup;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.recorder.store.StreamLog.Confirmed;
+import io.fabricwise.recorder.store.shelf.Key;
+import io.fabricwise.recorder.store.shelf.Shelf;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -48,9 +53,9 @@ class SweepTest {
         StoreRig copy = new StoreRig(directory.resolve("copy"))) {
       Roaring64NavigableMap first = someOf(3_000, random);
       Roaring64NavigableMap second = someOf(5_000, random);
-      once.store.expiry().sweep(ID, first, 3_000_001);
-      twice.store.expiry().sweep(ID, first, 3_000_001);
-      twice.store.expiry().sweep(ID, second, 5_000_001);
+      once.store.expiry().sweep(ID, first, 3_000_001, Forgotten.NOTHING);
+      twice.store.expiry().sweep(ID, first, 3_000_001, Forgotten.NOTHING);
+      twice.store.expiry().sweep(ID, second, 5_000_001, Forgotten.NOTHING);
       second.or(first);
 
       copy.store.create(ID, 1);
@@ -72,7 +77,7 @@ class SweepTest {
       }
       StoreRig.markAndConfirm(copy.log(ID), 7_000_000);
       copy.store.flush();
-      copy.store.expiry().sweep(ID, second, 5_000_001);
+      copy.store.expiry().sweep(ID, second, 5_000_001, Forgotten.NOTHING);
       copy.restart();
       twice.restart();
 
@@ -128,7 +133,7 @@ class SweepTest {
     try (StoreRig rig = filled("store", 50_000)) {
       long before = stateBytes(rig);
 
-      rig.store.expiry().sweep(ID, doomed, 201_000_000);
+      rig.store.expiry().sweep(ID, doomed, 201_000_000, Forgotten.NOTHING);
       rig.store.expiry().reclaim(StreamKind.STATE);
 
       assertThat(stateBytes(rig)).isLessThan(before / 4);
@@ -184,5 +189,49 @@ class SweepTest {
     }
     rig.store.flush();
     return rig;
+  }
+
+  private record Text(String text) implements Shelf.Cached {
+    @Override
+    public int heapBytes() {
+      return 1;
+    }
+  }
+
+  @Test
+  void aBlockThatIsSweptWhileItIsBeingDecodedIsNotCached(
+      @TempDir Path state, @TempDir Path counts) {
+    Key key = new Key(Key.Type.STATE_BLOCK, 1, 1);
+    try (Shelf shelf = new Shelf(state, counts, 1 << 20, Shelf.Mode.CREATE)) {
+      shelf.put(key, "whole".getBytes(UTF_8));
+      shelf.get(
+          key,
+          bytes -> {
+            shelf.replace(key, "swept".getBytes(UTF_8));
+            return new Text(new String(bytes, UTF_8));
+          });
+
+      assertThat(shelf.get(key, bytes -> new Text(new String(bytes, UTF_8))).text())
+          .isEqualTo("swept");
+    }
+  }
+
+  @Test
+  void aStubOfTheFirstReleaseDoesNotClaimThatNothingWasForgotten() {
+    Tuple old = Tuple.of("expired", Map.of(), Map.of("last_seq", 5, "hash", 77, "floor", 9));
+    byte[] entry =
+        RecordCodec.encode(
+            new StateRecord(new RecordId("stub", 1, 1), 3, Op.EXPIRED, old, "", List.of(), null));
+    Stub listed =
+        new Stub(
+            3,
+            5,
+            77,
+            9,
+            new Forgotten(
+                List.of(new Forgotten.Range("odd name=?", Prefix.parse("2001::/16"))), true));
+
+    assertThat(Stub.read(entry)).isEqualTo(new Stub(3, 5, 77, 9, Forgotten.UNLISTED));
+    assertThat(Stub.read(listed.entry())).isEqualTo(listed);
   }
 }

@@ -137,6 +137,11 @@ public final class Declaration {
         : value;
   }
 
+  /** Whether a column can hold a tuple's value. */
+  public boolean fits(int column, Value value) {
+    return typed(value, types[column]) != null;
+  }
+
   /** JSON has one kind of string, so only the declaration tells text from a prefix. */
   private static @Nullable Value typed(Value value, Type type) {
     if (type.holds(value)) {

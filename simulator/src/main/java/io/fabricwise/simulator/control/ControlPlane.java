@@ -12,13 +12,19 @@ public interface ControlPlane {
   void load();
 
   /**
-   * When the next step is due: a change, an undoing, the end of convergence, or an edge of a bug's
-   * {@code during}. Infinite if none is left.
+   * When the next step is due: a change, an undoing, the end of convergence, an edge of a bug's
+   * {@code during}, or an app's or a switch's part in one of those. Infinite if none is left.
    */
   double nextStepSeconds();
 
   /** Takes every step that is due by then, in order. */
   void advanceTo(double seconds);
+
+  /**
+   * Has this share's apps and switches do what has waited until then, and gives its background
+   * changes their time. Calls from several threads share the work.
+   */
+  void deliver(double seconds);
 
   /**
    * Makes about this many harmless switch-table changes, with the scenario's hot devices and in-use

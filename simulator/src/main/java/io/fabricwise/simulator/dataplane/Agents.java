@@ -16,7 +16,12 @@ public record Agents(List<Agent> all) implements AutoCloseable {
   }
 
   Agent ofSwitch(int number) {
-    return all.get(number % all.size());
+    return all.get(indexOfSwitch(number, all.size()));
+  }
+
+  /** Which of a share's agents serves a switch. */
+  public static int indexOfSwitch(int number, int agents) {
+    return number % agents;
   }
 
   /** Cluster time. */

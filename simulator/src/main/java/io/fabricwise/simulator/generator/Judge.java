@@ -1,5 +1,7 @@
 package io.fabricwise.simulator.generator;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fabricwise.model.Times;
@@ -8,23 +10,36 @@ import io.fabricwise.model.answer.Loss;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.simulator.run.RunClock;
 import io.fabricwise.simulator.run.check.Proofs;
-import io.fabricwise.simulator.run.check.Score;
-import io.fabricwise.simulator.run.check.Scorer;
-import io.fabricwise.simulator.scenario.Change;
 import io.fabricwise.simulator.scenario.Question;
 import io.fabricwise.simulator.scenario.Scenario;
+import io.fabricwise.simulator.scenario.Seconds;
 import io.fabricwise.simulator.scenario.Span;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
 
-/** Holds an answer to all that a scenario's truth demands, and to what else the oracle knows. */
+/** Holds an answer to the truth of the window that it states. */
 public final class Judge {
+  /** Delays can pile up more faults at one moment than any draft has at its end. */
+  static final int LARGEST_CURE = 5;
+
+  /** A step's records are stamped up to this much after it. */
+  static final double STAMP_SECONDS = 20e-6;
+
+  private static final double MOST_PULLED_BACK_SECONDS = 3;
+  private static final double DEFAULT_WINDOW_SECONDS = 15 * 60;
+
   public enum Grade {
     RIGHT,
-    /** The right causes, not confirmed although every app declared its true rules. */
+    /** The right causes, not confirmed although nothing was taken on trust. */
     UNCONFIRMED,
     INCOMPLETE,
+    /** Not the truth and not confirmed, but right for a twin that left the same records. */
+    TWIN,
     /** Stated as complete and not the truth, or an error in place of an answer. */
     WRONG;
 
@@ -35,115 +50,187 @@ public final class Judge {
     }
   }
 
+  /** A wrong answer's {@code reason} begins with the part of it that is wrong, and a colon. */
   public record Ruling(Grade grade, String reason) {}
+
+  /** What is wrong with an answer, by the part that is checked first. */
+  record Mistake(Part part, String what) {
+    enum Part {
+      WINDOW,
+      VERDICT,
+      CAUSES,
+      LOSS,
+      REPAIR
+    }
+
+    Mistake by(Reading reading) {
+      return reading.equals(Reading.USUAL) ? this : new Mistake(part, what + ", by " + reading);
+    }
+
+    Ruling ruling() {
+      return new Ruling(Grade.WRONG, part.name().toLowerCase(Locale.ROOT) + ": " + what);
+    }
+  }
 
   private final Scenario scenario;
   private final Oracle oracle;
   private final RunClock clock;
-  private final Scorer scorer;
 
   public Judge(Scenario scenario, Oracle oracle, RunClock clock) {
     this.scenario = scenario;
     this.oracle = oracle;
     this.clock = clock;
-    this.scorer = new Scorer(scenario, oracle::blame);
   }
 
-  /** The truth is that of the window which the answer states. */
   public Ruling rule(Question asked, Answer answer) {
+    var moment = new Moment(asked.about().to(), OptionalDouble.of(asked.about().from()), "");
+    return rule(moment, asked.at(), answer);
+  }
+
+  /** For a question about a moment that was asked at {@code now}. */
+  Ruling rule(Moment moment, double now, Answer answer) {
     JsonNode json = Json.MAPPER.valueToTree(answer);
     Optional<String> hole = Proofs.hole(json);
     if (hole.isPresent()) {
-      return new Ruling(Grade.WRONG, hole.get());
+      return new Ruling(Grade.WRONG, "proof: " + hole.get());
     } else if (!answer.complete()) {
       return new Ruling(Grade.INCOMPLETE, "missing " + json.path("missing"));
     }
-    double until = (double) (Times.of(answer.window().until()) - clock.time(0)) / Times.SECOND;
-    return rule(asked, new Span(asked.about().from(), until + 1e-6), answer, json);
+    if (answer.confirmed() && !answer.context().untried().isEmpty()) {
+      return new Ruling(Grade.WRONG, "confirmed: though it takes a deploy on trust");
+    }
+    Span window = window(answer);
+    Optional<Mistake> outside = wrongWindow(moment, now, window);
+    if (outside.isPresent()) {
+      return outside.get().ruling();
+    }
+    // Of several readings' mistakes, the one that got furthest is the most telling.
+    Mistake nearest = null;
+    for (Reading reading :
+        Reading.among(scenario.changes().stream().filter(Transients::isFailure).toList())
+            .toList()) {
+      for (Span edges : nearly(window)) {
+        Optional<Mistake> mistake = mistake(edges, reading, answer);
+        if (mistake.isEmpty()) {
+          return right(answer, reading);
+        }
+        nearest = further(nearest, mistake.get().by(reading));
+      }
+    }
+    return requireNonNull(nearest).ruling();
+  }
+
+  private static Mistake further(@Nullable Mistake one, Mistake other) {
+    return one == null || other.part().compareTo(one.part()) > 0 ? other : one;
+  }
+
+  /** The stated window in the run's seconds, with its last microsecond. */
+  Span window(Answer answer) {
+    return new Span(seconds(answer.window().since()), seconds(answer.window().until()) + 1e-6);
+  }
+
+  double seconds(Instant time) {
+    return (double) (Times.of(time) - clock.time(0)) / Times.SECOND;
+  }
+
+  /** Whether a record of this time was written by a step. */
+  boolean isAt(double stamp, double step) {
+    return Math.abs(stamp - Math.max(step, recordedFrom())) <= STAMP_SECONDS;
+  }
+
+  /** Whether a device may have lost records, so that when something began is not known. */
+  boolean hasGaps() {
+    return !scenario.recorderFaults().isEmpty();
+  }
+
+  double recordedFrom() {
+    return seconds(Times.instant(clock.time(Seconds.INITIAL)));
+  }
+
+  /** An edge that falls on a step may count as before it or after it. */
+  static List<Span> nearly(Span window) {
+    return List.of(
+        window,
+        new Span(window.from() - STAMP_SECONDS, window.to()),
+        new Span(window.from(), window.to() - STAMP_SECONDS));
+  }
+
+  private Optional<Mistake> wrongWindow(Moment moment, double now, Span window) {
+    double until = window.to() - 1e-6;
+    double earliest = Math.min(moment.seconds(), now - MOST_PULLED_BACK_SECONDS);
+    double since = moment.since().orElse(moment.seconds() - DEFAULT_WINDOW_SECONDS);
+    since = Math.max(since, oracle.added().orElse(recordedFrom()));
+    // Counts cannot say on which side of an edge, within one second, their packets vanished.
+    earliest =
+        silentLossTurns(moment.seconds())
+                || mayShowOnlyIn(moment.seconds(), new Span(since, Math.floor(moment.seconds())))
+            ? Math.min(earliest, Math.floor(moment.seconds()))
+            : earliest;
+    since =
+        silentLossTurns(since) || mayShowOnlyIn(since, new Span(Math.ceil(since), moment.seconds()))
+            ? Math.ceil(since)
+            : since;
+    String what = null;
+    if (until > moment.seconds() + STAMP_SECONDS || until < earliest - STAMP_SECONDS) {
+      what = "ends at " + Draft.text(until);
+    } else if (window.from() > since + STAMP_SECONDS) {
+      what = "begins at " + Draft.text(window.from());
+    }
+    return Optional.ofNullable(what).map(text -> new Mistake(Mistake.Part.WINDOW, text));
   }
 
   /**
-   * Loss within the convergence of a failure is not scored: an answer may explain it or pass it
-   * over.
+   * Whether silent loss in the second that holds an edge need not show in the rest of the window.
+   * The records are then those of a loss that lies wholly beyond that edge.
    */
-  private Ruling rule(Question asked, Span window, Answer answer, JsonNode json) {
-    Optional<Finding> finding = oracle.find(window);
-    if (finding.isEmpty()) {
-      return new Ruling(Grade.WRONG, "the oracle has no truth for " + window);
-    }
-    Optional<String> mistake =
-        mistake(asked, window, finding.get(), json).or(() -> wrongPlace(finding.get(), answer));
-    Span spell = finding.get().spell();
-    if (mistake.isPresent()
-        && finding.get().share() > 0
-        && oracle.reruns().isWithinConvergence(spell, finding.get().causes())) {
-      Ruling without = rule(asked, new Span(window.from(), spell.from()), answer, json);
-      return without.grade() == Grade.WRONG
-          ? new Ruling(Grade.WRONG, mistake.get())
-          : new Ruling(without.grade(), "passes over loss within convergence");
-    }
-    return mistake
-        .map(why -> new Ruling(Grade.WRONG, why))
-        .orElseGet(
-            () ->
-                answer.causes().isEmpty() || answer.confirmed() || hidesRules()
-                    ? new Ruling(Grade.RIGHT, "")
-                    : new Ruling(Grade.UNCONFIRMED, "not confirmed"));
+  private boolean mayShowOnlyIn(double edge, Span rest) {
+    return oracle.timeline().leaksAt(edge).stream()
+        .anyMatch(leak -> leak.site().isSilent() && !oracle.isEvident(leak, rest));
   }
 
-  /** Where several sets of causes are equally small, the answer must hold the whole of one. */
-  private Optional<String> mistake(Question asked, Span window, Finding finding, JsonNode answer) {
-    Question.Truth truth = finding.truth();
-    boolean sets = finding.relation().filter("each_sufficient"::equals).isPresent();
-    Optional<String> mistake = Optional.empty();
-    for (List<String> needed : sets ? finding.cures() : List.of(truth.causes())) {
-      var strict =
-          new Question.Truth(
-              truth.verdict(),
-              truth.symptom(),
-              truth.relation(),
-              truth.where(),
-              truth.loss(),
-              truth.ended(),
-              needed,
-              sets ? finding.allowed() : truth.context());
-      var question =
-          new Question(
-              asked.id(),
-              asked.at(),
-              asked.src(),
-              asked.dst(),
-              window,
-              asked.pairPps(),
-              Optional.of(strict),
-              Question.Leeway.NONE);
-      Score score = scorer.score(question, Question.Leeway.NONE, answer);
-      if (score.right()) {
-        boolean related = !sets || answer.path("relation").asText().equals("each_sufficient");
-        return related ? Optional.empty() : Optional.of("the causes are not each_sufficient");
-      }
-      mistake = Optional.of(score.reason());
-    }
-    return mistake;
+  /** Whether silent loss begins or ends in the whole second that holds a moment. */
+  private boolean silentLossTurns(double moment) {
+    return oracle.timeline().leaks().stream()
+        .filter(leak -> leak.site().isSilent())
+        .flatMapToDouble(leak -> DoubleStream.of(leak.span().from(), leak.span().to()))
+        .anyMatch(edge -> Math.floor(edge) == Math.floor(moment));
   }
 
-  private static Optional<String> wrongPlace(Finding finding, Answer answer) {
+  private Optional<Mistake> mistake(Span window, Reading reading, Answer answer) {
+    Finding finding = oracle.find(window, reading, LARGEST_CURE).orElse(null);
+    if (finding == null) {
+      return Optional.of(new Mistake(Mistake.Part.WINDOW, "the oracle has no truth for it"));
+    } else if (!finding.verdict().equals(answer.verdict().word())) {
+      String what = answer.verdict().word() + ", not " + finding.verdict();
+      return Optional.of(new Mistake(Mistake.Part.VERDICT, what));
+    }
     Loss loss = answer.loss();
-    if (loss == null || finding.symptoms().contains("off")) {
+    if (loss == null) {
       return Optional.empty();
-    } else if (!finding.symptoms().contains(loss.symptom().word())) {
-      return Optional.of("symptom is " + loss.symptom() + ", not " + finding.symptoms());
     }
-    return finding.places().containsAll(loss.at())
-        ? Optional.empty()
-        : Optional.of("places the loss at " + loss.at() + ", not " + finding.places());
+    var spell = new SpellCheck(oracle, finding, window, oracle.counts(reading, window), this);
+    return new CauseCheck(oracle, finding, this)
+        .mistake(answer)
+        .map(what -> new Mistake(Mistake.Part.CAUSES, what))
+        .or(() -> spell.wrongLoss(loss).map(what -> new Mistake(Mistake.Part.LOSS, what)))
+        .or(() -> spell.wrongRepair(answer).map(what -> new Mistake(Mistake.Part.REPAIR, what)));
+  }
+
+  private Ruling right(Answer answer, Reading reading) {
+    if (reading.isSupposed()) {
+      return answer.confirmed()
+          ? new Ruling(
+              Grade.WRONG, "confirmed: but right only by a timing that the run did not have")
+          : new Ruling(Grade.TWIN, "right only by a timing that the run did not have");
+    }
+    boolean trusts = hidesRules() || !answer.context().untried().isEmpty();
+    if (answer.causes().isEmpty() || answer.confirmed() || trusts) {
+      return new Ruling(Grade.RIGHT, reading.equals(Reading.USUAL) ? "" : "by another reading");
+    }
+    return new Ruling(Grade.UNCONFIRMED, "not confirmed");
   }
 
   private boolean hidesRules() {
-    return scenario.changes().stream()
-        .anyMatch(
-            change ->
-                change.action() instanceof Change.Deploy deploy
-                    && deploy.bug().filter(bug -> !bug.declared()).isPresent());
+    return scenario.changes().stream().anyMatch(Twins::isHidden);
   }
 }

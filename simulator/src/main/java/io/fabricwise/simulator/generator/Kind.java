@@ -2,6 +2,7 @@ package io.fabricwise.simulator.generator;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.fabricwise.simulator.generator.Faults.Fault;
+import io.fabricwise.simulator.run.check.SilentLoss;
 import io.fabricwise.simulator.scenario.Seconds;
 import java.util.Locale;
 import java.util.function.Predicate;
@@ -32,17 +33,13 @@ public enum Kind {
   MUTATION((d, when) -> Mutations.plant(d, when, true), says("cause")),
   UNDECLARED_MUTATION((d, when) -> Mutations.plant(d, when, false), says("cause")),
   OLD_CAUSE(Faults::longAgo, says("cause")),
-  REPAIRED(
-      Faults::repaired, finding -> finding.share() > 0 && finding.spell().to() < Seconds.NEVER),
+  REPAIRED(Faults::repaired, Finding::isOver),
   FLAPPING(Faults::flapping, says("cause")),
   NEVER_WORKED((d, _) -> Faults.any(d, Draft.lasting(Seconds.INITIAL)), says("never_worked")),
   SILENT_LOSS(Faults::silent, Kind::showsInCounts),
   STOPPED_SOURCE(Faults::stopSource, _ -> true),
   NO_TRAFFIC(Faults::noTraffic, _ -> true),
   HEALTHY(Faults::transients, says("no_fault"));
-
-  /** Silent loss must last this long to be sure to show in the counts. */
-  static final double EVIDENT_SECONDS = 2;
 
   private final Fault fault;
   private final Predicate<Finding> fits;
@@ -72,7 +69,7 @@ public enum Kind {
   /** A decoy can steer the packets off the bad switch before enough are lost to tell. */
   private static boolean showsInCounts(Finding finding) {
     double seconds = Math.min(finding.spell().to(), Draft.ASKED_AT) - finding.spell().from();
-    return finding.verdict().equals("unexplained") && seconds >= EVIDENT_SECONDS;
+    return finding.verdict().equals("unexplained") && seconds >= SilentLoss.EVIDENT_SECONDS;
   }
 
   void plant(Draft draft) {

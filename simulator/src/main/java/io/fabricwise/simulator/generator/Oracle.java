@@ -1,13 +1,13 @@
 package io.fabricwise.simulator.generator;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import io.fabricwise.simulator.control.Blame;
 import io.fabricwise.simulator.control.Controllers;
-import io.fabricwise.simulator.fabric.Addresses;
-import io.fabricwise.simulator.generator.Reruns.Undo;
+import io.fabricwise.simulator.generator.Rescheduled.Pace;
 import io.fabricwise.simulator.generator.Walk.Way;
+import io.fabricwise.simulator.run.check.SilentLoss;
 import io.fabricwise.simulator.scenario.Change;
-import io.fabricwise.simulator.scenario.Match;
 import io.fabricwise.simulator.scenario.Scenario;
 import io.fabricwise.simulator.scenario.Seconds;
 import io.fabricwise.simulator.scenario.Span;
@@ -17,19 +17,18 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
- * Finds the causes of a pair's loss by brute force: it runs the controllers again from the start,
- * once without each change, and then without each pair and triple.
+ * Finds the causes of a pair's loss at any moment by brute force: it runs the controllers again
+ * from the start, once without each change, and then without each pair and triple.
  */
 public final class Oracle {
-  private static final int LARGEST_CURE = 3;
+  /** The most undos that are tried together. */
+  static final int LARGEST_CURE = 3;
 
   /** How long before a loss a change can have begun it. */
   private static final double ONSET_SECONDS = 1;
@@ -38,8 +37,12 @@ public final class Oracle {
   private final Scenario scenario;
   private final int src;
   private final int dst;
-  private final NavigableMap<Double, List<Way>> timeline = new TreeMap<>();
-  private final Map<Walk, Boolean> delivers = new HashMap<>();
+  private final Timeline timeline;
+  private final Map<Rerun, Timeline> undone = new HashMap<>();
+
+  private final Supplier<Oracle> prompt;
+
+  private record Rerun(Set<Undo> undos, Pace pace) {}
 
   public Oracle(Scenario written, int src, int dst) {
     this(new Reruns(written), src, dst);
@@ -50,11 +53,21 @@ public final class Oracle {
     this.scenario = reruns.scenario();
     this.src = src;
     this.dst = dst;
-    reruns.states().forEach((seconds, state) -> timeline.put(seconds, state.between(src, dst)));
+    timeline = new Timeline(reruns, reruns.actual(), src, dst);
+    prompt =
+        Suppliers.memoize(
+            () ->
+                Timing.isDelayed(scenario)
+                    ? new Oracle(scenario.withoutPropagation(), src, dst)
+                    : this);
   }
 
   Reruns reruns() {
     return reruns;
+  }
+
+  Timeline timeline() {
+    return timeline;
   }
 
   Controllers controllers() {
@@ -67,93 +80,97 @@ public final class Oracle {
   }
 
   List<Way> waysAt(double seconds) {
-    return timeline.floorEntry(seconds).getValue();
+    return reruns.actual().states().floorEntry(seconds).getValue().walk().between(src, dst);
+  }
+
+  Optional<Double> added() {
+    return Timeline.added(scenario.changes(), src, dst);
   }
 
   /** Whether the fabric has a path for the pair when nothing is wrong. */
   boolean isJoined() {
-    return cures(undos(Seconds.INITIAL), Seconds.INITIAL);
+    return without(undos(Seconds.INITIAL), Pace.OWN).leaksAt(Seconds.INITIAL).stream()
+        .allMatch(leak -> leak.site().isSilent());
   }
 
   /** Empty if there is loss that no three undos end, as when the fabric itself has no path. */
   public Optional<Finding> find(Span window) {
-    Double last = timeline.lowerKey(window.to());
-    while (last != null && losses(last).isEmpty()) {
-      last = last <= window.from() ? null : timeline.lowerKey(last);
+    return find(window, Reading.USUAL, LARGEST_CURE);
+  }
+
+  Optional<Finding> find(Span window, Reading reading, int largestCure) {
+    Predicate<Leak> counts = counts(reading, window);
+    var stages = timeline.stages();
+    Double last = stages.lowerKey(window.to());
+    while (last != null && timeline.leaksAt(last).stream().noneMatch(counts)) {
+      last = last <= window.from() ? null : stages.lowerKey(last);
     }
     if (last == null) {
       return Optional.of(Finding.NO_FAULT);
     }
-    double began = last;
-    while (began > Seconds.INITIAL && !losses(timeline.lowerKey(began)).isEmpty()) {
-      began = timeline.lowerKey(began);
-    }
-    Double next = timeline.higherKey(last);
-    return explain(
-        last, new Span(began, next == null || next >= window.to() ? Seconds.NEVER : next));
+    double began = timeline.spell(last, counts).from();
+    double ends = timeline.end(last);
+    double moment = Math.nextDown(Math.min(ends, window.to()));
+    var spell = new Span(began, ends < window.to() ? ends : Seconds.NEVER);
+    return new Search(moment, spell, reading, counts).explain(largestCure);
   }
 
-  private Optional<Finding> explain(double moment, Span spell) {
-    List<Way> losses = losses(moment);
-    List<List<Undo>> cures = List.of();
-    List<String> steering = new ArrayList<>();
-    String verdict = "unexplained";
-    if (losses.stream().anyMatch(way -> !way.isSilent())) {
-      Set<Undo> undos = undos(moment);
-      List<Undo> steered = undos.stream().filter(undo -> onlySteered(undo, spell)).toList();
-      steered.forEach(undos::remove);
-      cures = smallestCures(undos, moment);
-      if (cures.isEmpty()) {
-        return Optional.empty();
-      }
-      for (Undo undo : steered) {
-        if (mayBeNamed(undo, spell, losses)
-            && (cures(Set.of(undo), moment) || standsIn(undo, cures, moment))) {
-          steering.add(undo.change().id());
-        }
-      }
-      boolean fromTheStart =
-          cures.stream()
-              .flatMap(List::stream)
-              .allMatch(undo -> undo.change().at() == Seconds.INITIAL && !undo.ofRemoval());
-      verdict = fromTheStart ? "never_worked" : "cause";
-    }
-    return Optional.of(
-        new Finding(
-            verdict,
-            spell,
-            Math.round(losses.stream().mapToDouble(Way::share).sum() * 1e6) / 1e6,
-            losses.stream().map(Way::outcome).collect(Collectors.toCollection(TreeSet::new)),
-            losses.stream()
-                .flatMap(way -> way.places().stream())
-                .collect(Collectors.toCollection(TreeSet::new)),
-            cures.stream()
-                .map(cure -> cure.stream().map(undo -> undo.change().id()).toList())
-                .toList(),
-            steering));
+  /** The leaks that make up spells, for a window. */
+  Predicate<Leak> counts(Reading reading, Span window) {
+    return leak ->
+        leak.site().isSilent()
+            ? reading.faint() || isEvident(leak, window)
+            : timeline.isFault(leak, reading.mildest(leak));
   }
 
-  /** Whether the loss still ends when this undo takes the place of one in a smallest set. */
-  private boolean standsIn(Undo undo, List<List<Undo>> cures, double moment) {
-    return cures.stream()
-        .flatMap(cure -> Sets.combinations(Set.copyOf(cure), cure.size() - 1).stream())
-        .anyMatch(rest -> cures(Set.copyOf(Sets.union(rest, Set.of(undo))), moment));
+  boolean isEvident(Leak silent, Span window) {
+    double from = Math.max(silent.span().from(), window.from());
+    // A second's packets may all have left, in one train, before the loss began.
+    var sure = new Span(Math.ceil(from), window.to());
+    return SilentLoss.isEvident(
+        Math.min(window.to(), silent.span().to()) - from,
+        timeline.lostSeconds(silent, sure) * scenario.traffic().askedPairPps());
   }
 
-  private List<List<Undo>> smallestCures(Set<Undo> undos, double moment) {
-    Set<Undo> tried = new LinkedHashSet<>(undos);
-    for (int size = 1; size <= Math.min(LARGEST_CURE, tried.size()); size++) {
-      List<List<Undo>> cures =
-          Sets.combinations(tried, size).stream()
-              .filter(set -> cures(Set.copyOf(set), moment))
-              .map(List::copyOf)
-              .toList();
-      if (!cures.isEmpty()) {
-        return cures;
+  Timeline without(Set<Undo> undos, Pace pace) {
+    Set<Undo> key = Set.copyOf(undos);
+    return undone.computeIfAbsent(
+        new Rerun(key, Timing.isDelayed(scenario) ? pace : Pace.OWN),
+        rerun ->
+            new Timeline(
+                reruns,
+                Rescheduled.of(
+                    reruns.without(key),
+                    reruns.actual(),
+                    () -> withoutDelays().reruns().without(key),
+                    rerun.pace()),
+                src,
+                dst));
+  }
+
+  Oracle withoutDelays() {
+    return prompt.get();
+  }
+
+  /** The end of a failure or of a deploy is a repair, and so is never tried. */
+  private Set<Undo> undos(double moment) {
+    Set<Undo> undos = new LinkedHashSet<>();
+    for (Change change : scenario.changes()) {
+      if (mayBeCause(change) && change.at() <= moment) {
+        undos.add(new Undo(change, false));
       }
-      tried.removeIf(undo -> isInert(undo.change()));
+      if (change.action() instanceof Change.WriteLine && change.until() <= moment) {
+        undos.add(new Undo(change, true));
+      }
     }
-    return List.of();
+    return undos;
+  }
+
+  /** The others are not recorded, or are inventory. */
+  private static boolean mayBeCause(Change change) {
+    return !(change.action() instanceof Change.SilentDrop
+        || change.action() instanceof Change.AddRack
+        || change.action() instanceof Change.TrafficStop);
   }
 
   /** These change no entry that a packet meets, so sets need not be tried with them. */
@@ -166,43 +183,6 @@ public final class Oracle {
       case Change.Deploy deploy -> deploy.bug().isEmpty();
       default -> false;
     };
-  }
-
-  /** The end of a failure or of a deploy is a repair, and so is never tried. */
-  private Set<Undo> undos(double moment) {
-    Set<Undo> undos = new LinkedHashSet<>();
-    for (Change change : scenario.changes()) {
-      boolean recorded =
-          !(change.action() instanceof Change.SilentDrop
-              || change.action() instanceof Change.TrafficStop);
-      if (recorded && change.at() <= moment) {
-        undos.add(new Undo(change, false));
-      }
-      if (change.action() instanceof Change.WriteLine && change.until() <= moment) {
-        undos.add(new Undo(change, true));
-      }
-    }
-    return undos;
-  }
-
-  private boolean onlySteered(Undo undo, Span spell) {
-    return undo.at() < spell.from()
-        && removedBy(undo)
-            .filter(
-                statement ->
-                    statement instanceof Statement.Drain
-                        || statement instanceof Statement.Shutdown
-                        || statement instanceof Statement.Route)
-            .isPresent();
-  }
-
-  /** An older removal was a repair, unless its route would cover the fault on the same switch. */
-  private boolean mayBeNamed(Undo steered, Span spell, List<Way> losses) {
-    return spell.from() - steered.at() <= ONSET_SECONDS
-        || (removedBy(steered).orElseThrow() instanceof Statement.Route route
-            && losses.stream()
-                .flatMap(way -> way.places().stream())
-                .anyMatch(route.devices()::matches));
   }
 
   /** The statement that an undo puts back. */
@@ -218,35 +198,107 @@ public final class Oracle {
         : Optional.empty();
   }
 
-  private boolean cures(Set<Undo> undone, double moment) {
-    return delivers.computeIfAbsent(
-        reruns.without(undone, moment),
-        state -> state.between(src, dst).stream().noneMatch(Way::lost));
-  }
+  /** The search for the causes of one spell, at one moment of it. */
+  private final class Search {
+    private final double moment;
+    private final Span spell;
+    private final Reading reading;
+    private final List<Leak> leaks;
+    private final List<Way> losses;
+    private final Predicate<Leak> counts;
 
-  /** The lost ways of the state that begins at a moment. */
-  List<Way> losses(double moment) {
-    List<Way> losses = new ArrayList<>();
-    for (Way way : waysAt(moment)) {
-      if (way.lost()) {
-        losses.add(way);
+    Search(double moment, Span spell, Reading reading, Predicate<Leak> counts) {
+      this.moment = moment;
+      this.spell = spell;
+      this.reading = reading;
+      this.counts = counts;
+      leaks =
+          timeline.leaksAt(moment).stream()
+              .filter(leak -> counts.test(leak) && !leak.site().isSilent())
+              .toList();
+      losses = timeline.lostAt(moment, counts);
+    }
+
+    Optional<Finding> explain(int largestCure) {
+      if (leaks.isEmpty()) {
+        return Optional.of(new Finding("unexplained", spell, moment, losses, List.of(), List.of()));
       }
-      for (Change change : scenario.changes()) {
-        if (change.action() instanceof Change.SilentDrop drop
-            && change.span().contains(moment)
-            && covers(drop.src(), src)
-            && covers(drop.dst(), dst)) {
-          drop.devices()
-              .among(way.path())
-              .forEach(
-                  at -> losses.add(new Way(List.of(at), "silent", way.share() * drop.share())));
+      Set<Undo> undos = undos(moment);
+      List<Undo> steered = undos.stream().filter(this::onlySteered).toList();
+      steered.forEach(undos::remove);
+      List<List<Undo>> cures = smallestCures(undos, largestCure);
+      if (cures.isEmpty()) {
+        return Optional.empty();
+      }
+      List<Undo> optional = new ArrayList<>();
+      for (Undo undo : steered) {
+        if (mayBeNamed(undo) && (cures(Set.of(undo)) || standsIn(undo, cures))) {
+          optional.add(undo);
         }
       }
-    }
-    return losses;
-  }
+      undos.stream().filter(undo -> rerun(Set.of(undo)).isUnsure()).forEach(optional::add);
 
-  private boolean covers(Match match, int rack) {
-    return reruns.fabric().prefixes(match).stream().anyMatch(Addresses.rack(rack)::overlaps);
+      // A pair that once delivered did work, however old its causes are.
+      boolean fromTheStart =
+          spell.from() <= Seconds.INITIAL
+              && cures.stream()
+                  .flatMap(List::stream)
+                  .allMatch(undo -> undo.change().at() == Seconds.INITIAL && !undo.ofRemoval());
+      return Optional.of(
+          new Finding(
+              fromTheStart ? "never_worked" : "cause", spell, moment, losses, cures, optional));
+    }
+
+    private List<List<Undo>> smallestCures(Set<Undo> undos, int largest) {
+      Set<Undo> left = new LinkedHashSet<>(undos);
+      for (int size = 1; size <= Math.min(largest, left.size()); size++) {
+        List<List<Undo>> cures =
+            Sets.combinations(left, size).stream().filter(this::cures).map(List::copyOf).toList();
+        if (!cures.isEmpty()) {
+          return cures;
+        }
+        left.removeIf(undo -> isInert(undo.change()));
+      }
+      return List.of();
+    }
+
+    /** Whether the loss still ends when this undo takes the place of one in a smallest set. */
+    private boolean standsIn(Undo undo, List<List<Undo>> cures) {
+      return cures.stream()
+          .flatMap(cure -> Sets.combinations(Set.copyOf(cure), cure.size() - 1).stream())
+          .anyMatch(rest -> cures(Sets.union(rest, Set.of(undo))));
+    }
+
+    private boolean cures(Set<Undo> undos) {
+      return rerun(undos).cures(reading);
+    }
+
+    private Counterfactual rerun(Set<Undo> undos) {
+      return new Counterfactual(Oracle.this, moment, leaks, losses, undos);
+    }
+
+    private boolean onlySteered(Undo undo) {
+      // Silent loss that came first has no causes to find.
+      double began = timeline.spell(moment, counts.and(leak -> !leak.site().isSilent())).from();
+      return undo.at() < began
+          && !timeline.at(began).origins().contains(undo.at())
+          && removedBy(undo)
+              .filter(
+                  statement ->
+                      statement instanceof Statement.Drain
+                          || statement instanceof Statement.Shutdown
+                          || statement instanceof Statement.ImportRoutes
+                          || statement instanceof Statement.Route)
+              .isPresent();
+    }
+
+    /** An older removal was a repair, unless its route would cover the fault on the same switch. */
+    private boolean mayBeNamed(Undo steered) {
+      return spell.from() - reruns.actual().settled(steered.at()) <= ONSET_SECONDS
+          || (removedBy(steered).orElseThrow() instanceof Statement.Route route
+              && losses.stream()
+                  .flatMap(way -> way.places().stream())
+                  .anyMatch(route.devices()::matches));
+    }
   }
 }

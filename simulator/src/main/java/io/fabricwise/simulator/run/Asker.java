@@ -51,7 +51,7 @@ final class Asker implements AutoCloseable {
   Asker(Playback playback, ClusterFolder cluster, Tally tally) {
     this.playback = playback;
     this.simulation = playback.simulation;
-    this.api = ClusterApi.to(cluster).hedgingAfter(Engineer.HEDGE_AFTER);
+    this.api = ClusterApi.to(cluster);
     this.cluster = cluster;
     this.tally = tally;
   }
@@ -111,6 +111,7 @@ final class Asker implements AutoCloseable {
               question.at(),
               question.src(),
               question.dst(),
+              asking.givesWindow(),
               simulation.clock.time(question.about().from()),
               simulation.clock.time(question.about().to()))
           .writeTo(out);

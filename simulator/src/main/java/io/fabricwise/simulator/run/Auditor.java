@@ -121,7 +121,7 @@ final class Auditor {
     Comparator<Asked> wrongFirst =
         Comparator.comparing(one -> one.score().grade() != Score.Grade.WRONG);
     for (Asked asked : tally.asked().stream().sorted(wrongFirst).toList()) {
-      promises.note(Promise.RIGHT_ANSWERS, asked.score().right() ? "" : asked.describe());
+      promises.note(Promise.RIGHT_ANSWERS, asked.score().passes() ? "" : asked.describe());
       promises.note(Promise.CLOSED, asked.hole());
     }
     checkEach(

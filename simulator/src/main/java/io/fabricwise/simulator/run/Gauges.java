@@ -29,7 +29,7 @@ final class Gauges {
       long sentPackets,
       long cpuNanos,
       long networkCpuNanos,
-      boolean backedUp,
+      List<Boolean> backedUp,
       double trafficLagSeconds,
       double changeLagSeconds) {}
 
@@ -48,7 +48,7 @@ final class Gauges {
     }
 
     boolean backedUp() {
-      return shares.stream().anyMatch(Totals::backedUp);
+      return shares.stream().anyMatch(share -> share.backedUp().contains(true));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.fabricwise.simulator.run;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.simulator.run.check.Asked;
@@ -38,6 +39,11 @@ public record Report(
     violations.forEach(json.putArray("violations")::add);
     notes.forEach(json.putArray("notes")::add);
     json.setAll(figures);
+    ArrayNode misses = json.putArray("misses");
+    asked.stream()
+        .filter(one -> !one.score().passes() && one.answer() != null)
+        .forEach(
+            one -> misses.addObject().put("question", one.describe()).set("answer", one.answer()));
     return json;
   }
 

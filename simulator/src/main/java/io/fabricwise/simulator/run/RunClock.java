@@ -80,6 +80,11 @@ public final class RunClock {
     start = time;
   }
 
+  /** The inverse of {@link #time}. All of the pause between history and the run is second 0. */
+  double seconds(long time) {
+    return (double) (time >= start ? time - start : Math.min(0, time - historyEnd)) / Times.SECOND;
+  }
+
   public long time(double seconds) {
     if (Double.isInfinite(seconds)) {
       return initialTime();

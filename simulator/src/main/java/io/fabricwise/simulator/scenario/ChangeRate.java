@@ -4,9 +4,14 @@ import java.util.List;
 
 /** The background of harmless switch-table changes. */
 public record ChangeRate(
-    List<Phase> phases, List<Burst> bursts, List<Hot> hot, double inUseShare, Past history) {
+    List<Phase> phases,
+    List<Burst> bursts,
+    List<Hot> hot,
+    double inUseShare,
+    double rerouteShare,
+    Past history) {
   public static final ChangeRate NONE =
-      new ChangeRate(List.of(), List.of(), List.of(), 0, Past.NONE);
+      new ChangeRate(List.of(), List.of(), List.of(), 0, 0, Past.NONE);
 
   /** The most changes a second in any phase. */
   public double peakPerSecond() {

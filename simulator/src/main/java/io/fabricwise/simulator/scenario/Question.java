@@ -15,6 +15,10 @@ public record Question(
     Optional<Truth> truth,
     Leeway leeway) {
 
+  public Question with(Span window, Optional<Truth> itsTruth) {
+    return new Question(id, at, src, dst, window, pairPps, itsTruth, leeway);
+  }
+
   /**
    * The latest spell of loss in the window. What is empty is not checked.
    *
@@ -30,7 +34,22 @@ public record Question(
       OptionalDouble loss,
       OptionalDouble ended,
       List<String> causes,
-      List<String> context) {}
+      List<String> context) {
+    public static final Truth NO_FAULT =
+        new Truth(
+            Optional.of("no_fault"),
+            Optional.empty(),
+            Optional.empty(),
+            Names.NONE,
+            OptionalDouble.empty(),
+            OptionalDouble.empty(),
+            List.of(),
+            List.of());
+
+    public Truth with(OptionalDouble otherLoss, OptionalDouble otherEnd) {
+      return new Truth(verdict, symptom, relation, where, otherLoss, otherEnd, causes, context);
+    }
+  }
 
   /**
    * What else passes, or is demanded in place of the truth.

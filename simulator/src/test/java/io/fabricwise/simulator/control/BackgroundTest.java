@@ -81,6 +81,50 @@ class BackgroundTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void reroutesMoveTrafficAtEveryTierYieldToFailuresAndSpareAnIncidentsRacks(int workers) {
+    Rehearsal run =
+        Rehearsal.of(
+            """
+            fabric:
+              pod_groups: [{pods: 4, tors_per_pod: 6, planes: [0, 1]}]
+              spines_per_plane: 2
+              zones: 2
+              cores_per_plane: 2
+            tables: {app_workers: %d}
+            change_rate: {phases: [{per_s: 1}], in_use_share: 0.2, reroute_share: 0.3}
+            """
+                .formatted(workers),
+            "{at: 9, kind: config, file: qos.conf, line: 9, stmt: {type: qos, dst: 'pod:1'}}",
+            "{at: 1, kind: link_down, links: [[tor-0, agg-0-0], [agg-3-1, spine-1-2], [spine-0-0, core-0-0]]}");
+    run.afterEachChange = () -> assertThat(run.ends(0, 20)).containsExactly("delivered@tor-20");
+
+    List<Rehearsal.Entry> changes = switchChanges(run, () -> run.control.background(8000));
+
+    Predicate<Rehearsal.Entry> reroutes = entry -> entry.rule().startsWith("prefer_");
+    assertThat(share(changes, reroutes)).isCloseTo(0.3, within(0.02));
+    assertThat(changes.stream().filter(reroutes).map(entry -> entry.id().device().split("-", 2)[0]))
+        .contains("tor", "agg", "spine", "core");
+    assertThat(changes.stream().filter(reroutes).map(entry -> entry.tuple().text("dst")).distinct())
+        .hasSize(18)
+        .noneMatch(dst -> dst.matches("10\\.0\\.([6-9]|1[01])\\..*"));
+    assertThat(run.log("tor-0").all("route"))
+        .filteredOn(route -> route.text("table").equals("pinned"))
+        .singleElement()
+        .satisfies(
+            route -> assertThat(run.log("tor-0").nextHops(route.prefix("dst").host(1))).hasSize(1));
+
+    run.afterEachChange = () -> {};
+    run.at(2);
+    for (int round = 0; round < 10; round++) {
+      for (int pair = 0; pair < 24 * 24; pair++) {
+        assertThat(run.ends(pair / 24, pair % 24)).containsExactly("delivered@tor-" + pair % 24);
+      }
+      run.control.background(500);
+    }
+  }
+
   @Test
   void aBurstLandsOnItsDevicesOnly() {
     Rehearsal run = busy("per_rack");

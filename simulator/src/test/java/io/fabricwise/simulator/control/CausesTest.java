@@ -146,7 +146,10 @@ class CausesTest {
     deploy("after", "8", "", true);
     deploy("other", "11", OMIT.formatted("spine-0-0", 4), declared);
 
-    assertThat(blames(CauseRelation.SINGLE, "bug").confirmed()).isEqualTo(declared);
+    Answer answer = blames(CauseRelation.SINGLE, "bug");
+    // The harmless versions could hide the same bug, so they are taken on trust.
+    assertThat(answer.context().untried()).isNotEmpty();
+    assertThat(answer.confirmed()).isFalse();
   }
 
   @ParameterizedTest

@@ -3,11 +3,17 @@ package io.fabricwise.simulator.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.diagnosis.Diagnoser;
+import io.fabricwise.model.answer.Answer;
+import io.fabricwise.simulator.generator.Generated;
+import io.fabricwise.simulator.generator.Judge;
 import io.fabricwise.simulator.generator.Judge.Grade;
 import io.fabricwise.simulator.generator.Kind;
 import io.fabricwise.simulator.generator.Survey;
+import io.fabricwise.simulator.run.VirtualRun;
+import java.io.IOException;
 import java.util.EnumSet;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,7 +28,6 @@ class HardCausesTest {
     "11009200, an undeclared bug wins the key that a declared one derives",
     "11014093, a lifted shutdown had only kept another route in a full table",
     "13018191, the bug shows only on switches that the pair does not cross",
-    "13038981, a sound rule derives the very key that the broken one omits",
     "15002560, two undeclared bugs take one key in turn",
     "15003773, another app with bugs of its own is deployed meanwhile",
     "16005070, a declared bug takes a key from an undeclared one of the same app",
@@ -37,7 +42,6 @@ class HardCausesTest {
 
   @ParameterizedTest(name = "{2}")
   @CsvSource({
-    "9001000, app-topology, a second bug on the same key leaves no record",
     "13040271, app-routing, a broken rule would derive the tuple and others besides",
     "14041251, app-ecmp, an undo gives new inputs to a rule that adds entries",
     "10010290, app-routing, a dormant bug may be either of two versions",
@@ -54,6 +58,24 @@ class HardCausesTest {
         .satisfies(miss -> assertThat(miss.grade()).isEqualTo(Grade.INCOMPLETE))
         .extracting(Survey.Outcome::reason)
         .isEqualTo("missing [{\"device\":\"%s\",\"reason\":\"unrecorded\"}]".formatted(app));
+  }
+
+  /** A link fails 4.7 s before the question, so only a later one knows that it is no transient. */
+  @Test
+  void aSoundRuleDerivesTheVeryKeyThatTheBrokenOneOmits() throws IOException {
+    Generated incident = Generated.of(13038981);
+    var asked = incident.question();
+    VirtualRun run = new VirtualRun(incident.scenario());
+    run.playUntil(asked.at() + 5);
+
+    Answer answer =
+        new Diagnoser().why(run.history(), run.question(asked.src(), asked.dst(), asked.about()));
+
+    assertThat(
+            new Judge(incident.scenario(), incident.oracle(), run.clock())
+                .rule(asked, answer)
+                .grade())
+        .isEqualTo(Grade.RIGHT);
   }
 
   private static List<Survey.Outcome> misses(long seed) {

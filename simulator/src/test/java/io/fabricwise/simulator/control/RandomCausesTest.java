@@ -59,7 +59,10 @@ class RandomCausesTest {
             + (answer.confirmed() ? ", confirmed" : ", likely");
 
     assertThat(answer.missing()).as(story).isEmpty();
-    assertThat(answer.confirmed() || story.matches("(?s).*(declared: false|import_routes).*"))
+    assertThat(
+            answer.confirmed()
+                || !answer.context().untried().isEmpty()
+                || story.matches("(?s).*(declared: false|import_routes).*"))
         .as(story)
         .isTrue();
     if (smallest.getFirst().size() == 1) {

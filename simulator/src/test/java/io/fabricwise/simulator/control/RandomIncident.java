@@ -83,7 +83,7 @@ final class RandomIncident {
     times.compute(id, (_, at) -> at.contains("until") ? at : at + ", until: " + (END_SECONDS - 4));
   }
 
-  private String[] lines(Set<String> omitted) {
+  String[] lines(Set<String> omitted) {
     return changes.keySet().stream()
         .map(
             id ->

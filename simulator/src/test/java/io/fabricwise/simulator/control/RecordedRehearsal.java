@@ -9,6 +9,7 @@ import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.history.MemoryHistory;
+import io.fabricwise.simulator.scenario.Seconds;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -35,7 +36,11 @@ final class RecordedRehearsal {
 
   RecordedRehearsal(Rehearsal run) {
     this.run = run;
+    // Records are stamped a microsecond apart, and nothing else happens this soon after a step.
+    run.clock = () -> clock + Times.MILLISECOND;
+
     copy(LOADED);
+    state(Seconds.INITIAL);
   }
 
   /** From this second on, nothing that the device reports arrives. */
@@ -50,12 +55,19 @@ final class RecordedRehearsal {
       mark(time(next) - 1);
       run.at(next);
       copy(time(next));
+      state(next);
     }
     mark(time(seconds));
     return DIAGNOSER.why(
         history,
         Question.of(String.valueOf(src), String.valueOf(dst))
             .during(Times.instant(START), Times.instant(time(seconds))));
+  }
+
+  private void state(double seconds) {
+    run.control.writeStatements(seconds);
+    run.control.deliver(seconds);
+    copy(clock);
   }
 
   private static long time(double seconds) {

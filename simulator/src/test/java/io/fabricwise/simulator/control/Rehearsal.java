@@ -6,6 +6,7 @@ import io.fabricwise.model.Op;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Source;
+import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.simulator.control.devices.Network;
 import io.fabricwise.simulator.control.devices.SwitchTables;
@@ -13,6 +14,7 @@ import io.fabricwise.simulator.fabric.Addresses;
 import io.fabricwise.simulator.fabric.Fabric;
 import io.fabricwise.simulator.scenario.Scenario;
 import io.fabricwise.simulator.scenario.ScenarioReader;
+import io.fabricwise.simulator.scenario.Seconds;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -23,6 +25,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** A scenario played into plain maps, with a forwarding walk that knows nothing of rules. */
@@ -36,13 +40,27 @@ final class Rehearsal implements Network {
       """;
 
   record Entry(
-      RecordId id, Op op, Tuple tuple, String rule, List<RecordId> causes, Source source) {}
+      RecordId id,
+      Op op,
+      Tuple tuple,
+      String rule,
+      List<RecordId> causes,
+      Source source,
+      double seconds,
+      long time) {
+    StateRecord record() {
+      return new StateRecord(id, time, op, tuple, rule, List.copyOf(causes), source);
+    }
+  }
 
   final Scenario scenario;
   final Fabric fabric;
   final Controllers control;
   final List<Entry> records = new ArrayList<>();
   Runnable afterEachChange = () -> {};
+  volatile LongSupplier clock = () -> 0;
+  private final AtomicLong latest = new AtomicLong();
+  private double now = Seconds.INITIAL;
   private final Map<RecordId, Entry> byId = new HashMap<>();
   private final Map<String, Device> devices = new HashMap<>();
 
@@ -61,8 +79,28 @@ final class Rehearsal implements Network {
   }
 
   Rehearsal at(double seconds) {
+    now = seconds;
     control.advanceTo(seconds);
+    control.deliver(seconds);
     return this;
+  }
+
+  /** As {@link #at}, stopping at each step, so that every record has its own second. */
+  Rehearsal play(double seconds) {
+    while (control.nextStepSeconds() <= seconds) {
+      at(control.nextStepSeconds());
+    }
+    return at(seconds);
+  }
+
+  @Override
+  public long now() {
+    return latest.accumulateAndGet(clock.getAsLong(), Math::max);
+  }
+
+  @Override
+  public void observe(long time) {
+    latest.accumulateAndGet(time, Math::max);
   }
 
   @Override
@@ -112,6 +150,12 @@ final class Rehearsal implements Network {
         walk(Stream.concat(path.stream(), Stream.of(next)).toList(), src, dst, port, ends);
       }
     }
+  }
+
+  /** Whether a removal can reach a switch in place of the change that it undoes. */
+  private boolean mayOvertake() {
+    return !scenario.fabric().propagation().isInstant()
+        || scenario.changes().stream().anyMatch(change -> change.rolloutSeconds() > 0);
   }
 
   Entry entry(RecordId id) {
@@ -188,12 +232,21 @@ final class Rehearsal implements Network {
         assertThat(causes).allMatch(byId::containsKey);
         if (op == Op.INSERT || op == Op.DERIVE) {
           table(tuple.relation()).put(tuple.key(), tuple);
-        } else {
-          assertThat(table(tuple.relation()).remove(tuple.key()))
-              .as("%s on %s", tuple, name)
-              .isNotNull();
+        } else if (table(tuple.relation()).remove(tuple.key()) == null) {
+          assertThat(mayOvertake())
+              .as("%s is removed from %s, which lacks it", tuple, name)
+              .isTrue();
         }
-        Entry entry = new Entry(new RecordId(name, 1, ++seq), op, tuple, rule, causes, source);
+        Entry entry =
+            new Entry(
+                new RecordId(name, 1, ++seq),
+                op,
+                tuple,
+                rule,
+                List.copyOf(causes),
+                source,
+                now,
+                now());
         records.add(entry);
         byId.put(entry.id(), entry);
         if (fabric.has(name)) {

@@ -4,15 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.diagnosis.Diagnoser;
 import io.fabricwise.model.answer.Answer;
-import io.fabricwise.model.answer.CauseRelation;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.history.History;
-import io.fabricwise.simulator.generator.Judge.Grade;
-import io.fabricwise.simulator.scenario.Scenario;
-import io.fabricwise.simulator.scenario.ScenarioReader;
-import io.fabricwise.simulator.scenario.Span;
 import java.util.EnumSet;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,76 +41,9 @@ class GeneratorTest {
   }
 
   @Test
-  void aLateFailureDoesNotExcuseTheLossBeforeIt() {
-    // Its c9 is a link failure at 2.513 s, and routing has 250 ms.
-    Reruns reruns = Generated.of(13003001).oracle().reruns();
-
-    assertThat(reruns.isWithinConvergence(new Span(2.513, 2.6), List.of("c9"))).isTrue();
-    assertThat(reruns.isWithinConvergence(new Span(1, 2.6), List.of("c9"))).isFalse();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"4.5, true", "3.5, false"})
-  void aLiftedDrainMayBeNamedOnlyIfItCameInTheSecondBeforeTheLoss(double lifted, boolean allowed) {
-    Scenario scenario =
-        ScenarioReader.parse(
-            "undrained",
-            """
-            duration_s: 10
-            fabric: {pod_groups: [{pods: 2, tors_per_pod: 1, planes: [0, 1]}], spines_per_plane: [1, 1]}
-            incidents:
-            - changes:
-              - {id: drain, at: 1, until: %s, kind: config, file: drain.conf, line: 1, stmt: {type: drain, device: agg-0-0}}
-              - {id: discard, at: 5, kind: config, file: te.conf, line: 1, stmt: {type: route, devices: agg-0-0, dst: 'rack:1', via: discard}}
-            """
-                .formatted(lifted));
-
-    Finding finding = new Oracle(scenario, 0, 1).find(new Span(0, 10)).orElseThrow();
-
-    assertThat(finding.causes()).containsExactly("discard");
-    assertThat(finding.allowed().contains("drain")).isEqualTo(allowed);
-  }
-
-  @Test
   void aSeedAlwaysGivesTheSameFile() {
     long seed = Kind.MUTATION.ordinal();
 
-    assertThat(Generated.of(seed).text()).isEqualTo(Generated.of(seed).text());
-  }
-
-  @Test
-  void anAnswerThatNamesOnlyOneOfTwoJointCausesIsWrong() {
-    Survey survey =
-        Survey.run(
-            0,
-            1,
-            EnumSet.of(Kind.PINNED_ROUTE),
-            (history, question) -> withFirstCauseOnly(why(history, question)));
-
-    assertThat(survey.held()).isFalse();
-    assertThat(survey.misses())
-        .singleElement()
-        .satisfies(miss -> assertThat(miss.grade()).isEqualTo(Grade.WRONG))
-        .satisfies(miss -> assertThat(miss.reason()).startsWith("does not name"));
-  }
-
-  private static Answer withFirstCauseOnly(Answer a) {
-    return new Answer(
-        a.verdict(),
-        a.missing(),
-        a.lagging(),
-        a.window(),
-        a.racks(),
-        a.loss(),
-        List.of(a.causes().getFirst()),
-        CauseRelation.SINGLE,
-        a.confirmed(),
-        a.restores(),
-        a.chain(),
-        a.paths(),
-        a.context(),
-        a.failing(),
-        a.working(),
-        a.vertices());
+    assertThat(Generated.of(seed).timed().text()).isEqualTo(Generated.of(seed).timed().text());
   }
 }

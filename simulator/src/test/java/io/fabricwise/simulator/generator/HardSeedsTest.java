@@ -34,6 +34,9 @@ class HardSeedsTest {
     "20002567, an undo gives the same route but has moved it through a full table",
     "16009969, a removed route can stand in for one undo of three",
     "10008444, another revision removes one of two faults 4 ms before the other",
+    "40007965, a drain ends a pinned route's loss before rerouting can",
+    "74001370, a loop returns to a switch whose filter has taken half the packets",
+    "79000105, a new line soon leads around a fault of the first state",
     "63000175, a permit is written and removed in the first state",
     "50001017, a repair elsewhere restates what a failure had caused",
     "60001393, a dead switch's full table would have refused the route"

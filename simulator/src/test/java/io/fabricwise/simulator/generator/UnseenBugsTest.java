@@ -24,6 +24,7 @@ class UnseenBugsTest {
       textBlock =
           """
           40000761 | ecmp 1.1    | `, C != "pod-0"`                | ``
+          9001000  | topology 1.1 | 'rack:1', via: agg-0-0, rule: rule_1 | 'set:empty', via: agg-0-0, rule: rule_1
           11026371 | ecmp 1.1    | `, T != "tor-7"`                | ``
           13040151 | routing 1.1 | `, T != "tor-4"`                | ``
           16003870 | routing 1.1 | 'rack:15', via: tor-16, during: [3 | 'set:empty', via: tor-16, during: [3
@@ -53,6 +54,7 @@ class UnseenBugsTest {
     assertThat(answer.context().untried())
         .map(each -> each.app() + " " + each.version())
         .contains(deploy);
+    assertThat(answer.confirmed()).isFalse();
   }
 
   private static VirtualRun played(Scenario scenario, Question asked) throws IOException {

@@ -101,13 +101,13 @@ class WithheldRecordsTest {
       return GeneratorTest.why(history, run.question(asked.src(), asked.dst(), asked.about()));
     }
 
-    private Ruling rule(Answer answer) {
-      return new Judge(incident.scenario(), incident.oracle(), run.clock()).rule(asked, answer);
+    private Ruling rule(Scenario scenario, Answer answer) {
+      return new Judge(scenario, incident.oracle(), run.clock()).rule(asked, answer);
     }
 
     List<Trial> trials() {
       Answer whole = why(run.history());
-      Ruling ruling = rule(whole);
+      Ruling ruling = rule(incident.scenario(), whole);
       if (ruling.grade() != Grade.RIGHT) {
         return List.of(new Trial("nothing", false, "seed " + incident.seed() + ": " + ruling));
       }
@@ -136,7 +136,8 @@ class WithheldRecordsTest {
       }
       try {
         Answer answer = why(new Withholding(run.history(), withheld));
-        return judge(how.toString(), withheld.toString(), withheld.keySet(), answer);
+        return judge(
+            how.toString(), withheld.toString(), withheld.keySet(), incident.scenario(), answer);
       } catch (BadInputException e) {
         // With no inventory at all, the racks' names mean nothing.
         boolean fair = how == How.ABSENT && withheld.containsKey(Relations.INVENTORY_DEVICE);
@@ -151,8 +152,8 @@ class WithheldRecordsTest {
       String fault =
           "recorder_faults: [{kind: agent_crash, target: %s, at: %s, until: %s}]"
               .formatted(device, at, at + 2);
-      History history = play(ScenarioReader.parse("crash", incident.text() + fault)).history();
-      return judge("CRASH", fault, Set.of(device), why(history));
+      Scenario crashed = ScenarioReader.parse("crash", incident.text() + fault);
+      return judge("CRASH", fault, Set.of(device), crashed, why(play(crashed).history()));
     }
 
     /** A dead switch withholds its own records, and only its monitor's can excuse that. */
@@ -162,8 +163,9 @@ class WithheldRecordsTest {
               c -> c.action() instanceof Change.SwitchDown(Names down) && down.matches(device));
     }
 
-    private Trial judge(String how, String what, Set<String> withheld, Answer answer) {
-      Ruling ruling = rule(answer);
+    private Trial judge(
+        String how, String what, Set<String> withheld, Scenario played, Answer answer) {
+      Ruling ruling = rule(played, answer);
       List<String> named = answer.missing().stream().map(Missing::device).toList();
       boolean passes =
           ruling.grade() == Grade.INCOMPLETE

@@ -42,6 +42,9 @@ class SimulatorTest {
             fault ->
                 assertThat(fault).startsWith("partition of recorder-7 at 2.0 s could not be made"));
     assertThat(report.json().at("/held").asBoolean(true)).isFalse();
+    assertThat(report.json().at("/misses"))
+        .map(miss -> miss.at("/answer/verdict").asText())
+        .containsExactly("no_fault");
     assertThat(report.json().at("/recorded_share").asDouble()).isEqualTo(1);
     assertThat(report.json().at("/copies_restored_s").asDouble()).isPositive().isFinite();
     assertThat(report.json().at("/promise_checks")).hasSize(6).allMatch(count -> count.asInt() > 0);

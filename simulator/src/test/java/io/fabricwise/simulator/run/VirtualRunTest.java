@@ -66,6 +66,32 @@ class VirtualRunTest {
                 """));
   }
 
+  @Test
+  void loadQuestionsWithNoWindowAreRightOnASlowNetworkThatMovesTraffic() throws IOException {
+    assertAllRight(
+        ScenarioReader.parse(
+            "on call",
+            """
+            duration_s: 45
+            fabric: {pod_groups: [{pods: 4, tors_per_pod: 6, planes: [0, 1]}], spines_per_plane: 2,
+                     propagation_ms: {app: [100, 900], switch: [500, 4000]}}
+            change_rate: {phases: [{per_s: 100}], in_use_share: 0.2, reroute_share: 0.1}
+            traffic: {packets_per_s: 1000, active_pairs: 50}
+            incidents:
+            - id: wall
+              changes:
+              - {id: wall, at: 5, until: 25, rollout_s: 6, kind: config, file: acl.conf, line: 7,
+                 stmt: {type: acl, devices: agg-1-*, action: deny, dst: 'pod:1'}}
+              decoys: [{at: 4, kind: app_deploy, app: acl, version: '1.1'}]
+              questions: [{at: 20, src: 0, dst: 7, about: [0, 20], truth: {verdict: cause, loss: 1, causes: [wall]}}]
+            extra_incidents: {count: 6, between: [0, 10]}
+            question_load:
+              per_s: 2
+              default_window_share: 0.7
+              storms: [{at: 3, questions: 80, over_s: 40, incident: wall}]
+            """));
+  }
+
   /** The planted bug: diagnosis finds that an ancestor has not arrived, and keeps it to itself. */
   @Test
   void aMissingAncestorPassedOffAsCompleteIsCaught() throws IOException {

@@ -95,12 +95,22 @@ class ScenarioReaderTest {
           "incidents: [{changes: [{at: 1, kind: flood}]}]" | unknown kind 'flood'
           "incidents: [{changes: [{at: 1, kind: config, removes: x}]}]" | no change has the id 'x'
           "incidents: [{questions: [{at: 1, src: 1, dst: 12}]}]" | there is no rack 12
+          "incidents: [{changes: [{at: 1, kind: app_failover, app: te, rollout_s: 2}]}]" | unknown field 'rollout_s'
           "incidents: [{questions: [{at: 1, src: 1}]}]" | field 'dst' is missing
           """)
   void refusesAMistakeByFileLineAndName(String line, String reason) {
     assertThatThrownBy(() -> parse("seed: 1\n" + line))
         .isInstanceOf(ScenarioException.class)
         .hasMessageStartingWith("test.yaml:3: " + reason);
+  }
+
+  @Test
+  void delaysAreALeastAndAMost() {
+    assertThatThrownBy(
+            () ->
+                ScenarioReader.parse(
+                    "t.yaml", FABRIC.replace("2}", "2, propagation_ms: {app: [9, 1]}}")))
+        .hasMessage("t.yaml:1: app must be [least, most]");
   }
 
   @Test

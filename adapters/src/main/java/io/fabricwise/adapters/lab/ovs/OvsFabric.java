@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.adapters.inventory.Inventory;
 import io.fabricwise.adapters.lab.Bench;
+import io.fabricwise.adapters.lab.Lab.Need;
+import io.fabricwise.adapters.lab.Namespaces;
 import io.fabricwise.adapters.openflow.OpenFlowAdapter;
 import io.fabricwise.agent.Agent;
+import io.fabricwise.agent.AgentOptions;
 import io.fabricwise.model.Prefix;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,7 +20,10 @@ import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -25,6 +31,9 @@ import java.util.stream.Stream;
  * in table 0, translates addresses in table 1 and routes in table 2. Its port 1 is its rack's.
  */
 public final class OvsFabric {
+  public static final List<Need> NEEDS =
+      Stream.concat(OpenVswitch.NEEDS.stream(), Stream.of(new Need("ethtool", "ethtool"))).toList();
+
   static final List<Integer> RACKS = List.of(17, 18, 903, 904);
   static final List<String> SPINES = List.of("spine-0", "spine-1");
 
@@ -32,12 +41,14 @@ public final class OvsFabric {
   public static final int SENDERS = 16;
 
   private static final int FIRST_HOST = 10;
+  private static final int PROBE_ADDRESSES = 4;
 
   private final Bench bench;
   private final RandomGenerator random;
   private final String switches;
   private final OpenVswitch ovs;
   private final Path files;
+  private final Inventory inventory;
   private final Map<Integer, String> hosts = new HashMap<>();
   private int cookies;
 
@@ -57,7 +68,7 @@ public final class OvsFabric {
     switches = bench.namespace("switches");
     ovs = OpenVswitch.in(bench, switches);
     files = Files.createDirectory(bench.folder().resolve("flows"));
-    Path inventory = Files.write(bench.folder().resolve("inventory.txt"), cable());
+    inventory = Inventory.read(Files.write(bench.folder().resolve("inventory.txt"), cable()));
     writeFiles();
     // The adapter comes first: what it finds on a switch at first contact has no recorded origin.
     CountDownLatch recording = new CountDownLatch(bridges().size());
@@ -68,7 +79,7 @@ public final class OvsFabric {
             recording.countDown();
           }
         };
-    bench.keep(OpenFlowAdapter.start(agent, Inventory.read(inventory), files, log));
+    bench.keep(OpenFlowAdapter.start(agent, inventory, files, log));
     if (!recording.await(60, TimeUnit.SECONDS)) {
       throw new IOException("the adapter could not reach every bridge");
     }
@@ -79,6 +90,17 @@ public final class OvsFabric {
       apply(bridge + ".flows");
     }
     Bench.await("the first pings", () -> lostPings() == 0);
+  }
+
+  /** Starts a probe in each rack, and records the switches' kernel. */
+  public void probe(Function<AgentOptions, Agent> connect)
+      throws IOException, InterruptedException {
+    Agent agent = connect.apply(new AgentOptions());
+    bench.keep(agent::abort);
+    Namespaces.watchKernel(bench, switches, agent, inventory, bridges());
+    for (int rack : RACKS) {
+      Namespaces.probe(bench, requireNonNull(hosts.get(rack)), connect, inventory, rack);
+    }
   }
 
   static String leaf(int rack) {
@@ -104,27 +126,31 @@ public final class OvsFabric {
 
   /** Returns the inventory. */
   private List<String> cable() throws IOException, InterruptedException {
-    List<String> inventory = new ArrayList<>();
+    List<String> lines = new ArrayList<>();
     StringBuilder commands = new StringBuilder();
     for (String bridge : bridges()) {
-      inventory.add(ovs.switchLine(bridge));
+      lines.add(ovs.switchLine(bridge));
       commands.append(OpenVswitch.bridge(bridge));
     }
     for (int rack : RACKS) {
       addHost(rack);
-      inventory.add("rack %d %s %s:rack%d".formatted(rack, prefix(rack), leaf(rack), rack));
+      lines.add("rack %d %s %s:rack%d".formatted(rack, prefix(rack), leaf(rack), rack));
+      lines.add(
+          IntStream.range(FIRST_HOST, FIRST_HOST + PROBE_ADDRESSES)
+              .mapToObj(host -> prefix(rack).host(host).addressText())
+              .collect(Collectors.joining(" ", "probe " + rack + " ", "")));
       commands.append(OpenVswitch.port(leaf(rack), "rack" + rack, 1, ""));
       for (int spine = 0; spine < SPINES.size(); spine++) {
         String up = uplink(rack, spine);
         String down = "s" + spine + "-l" + rack;
         bench.cable(switches, up, switches, down);
-        inventory.add("link %s:%s %s:%s".formatted(leaf(rack), up, SPINES.get(spine), down));
+        lines.add("link %s:%s %s:%s".formatted(leaf(rack), up, SPINES.get(spine), down));
         commands.append(OpenVswitch.port(leaf(rack), up, 2 + spine, ""));
         commands.append(OpenVswitch.port(SPINES.get(spine), down, downlink(rack), ""));
       }
     }
     ovs.vsctl(commands.toString());
-    return inventory;
+    return lines;
   }
 
   private static String uplink(int rack, int spine) {
@@ -136,6 +162,8 @@ public final class OvsFabric {
     String host = bench.namespace("rack" + rack);
     hosts.put(rack, host);
     bench.cable(host, "eth0", switches, "rack" + rack);
+    // A switch in user space would pass UDP on with its checksum still to be filled in.
+    bench.runIn(host, "ethtool", "-K", "eth0", "tx", "off");
     List<String> script =
         new ArrayList<>(List.of("link set eth0 address 02:00:00:00:00:01 arp off"));
     for (int i = 0; i < SENDERS; i++) {

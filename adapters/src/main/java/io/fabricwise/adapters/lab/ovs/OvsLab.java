@@ -2,24 +2,25 @@ package io.fabricwise.adapters.lab.ovs;
 
 import io.fabricwise.adapters.lab.Bench;
 import io.fabricwise.adapters.lab.Lab;
+import io.fabricwise.adapters.lab.Lab.Need;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.AgentOptions;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
+import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.answer.Verdict;
 import java.io.IOException;
-import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
 /** Breaks an {@link OvsFabric} among decoys. The seed picks the fault and its line. */
 public final class OvsLab implements Lab {
-  /** With the second that a lost ping takes, longer than any loss needs to count as a fault. */
-  private static final Duration SETTLING = Duration.ofMillis(1_500);
-
   @Override
   public List<Need> needs() {
-    return OpenVswitch.NEEDS;
+    return OvsFabric.NEEDS;
   }
 
   @Override
@@ -30,13 +31,28 @@ public final class OvsLab implements Lab {
     // Closing it would wait for recorders that Ctrl-C has already stopped.
     bench.keep(agent::abort);
     OvsFabric fabric = new OvsFabric(bench, agent, new SplittableRandom(seed));
-    progress.accept("rack 17 pings rack 903: all " + OvsFabric.SENDERS + " answered");
+    fabric.probe(options -> Agent.connect(cluster, options));
+    Question question = Question.of("17", "903");
+    ClusterApi api = ClusterApi.to(cluster);
+    Bench.await(
+        "the tables and the probes to be recorded",
+        () -> Lab.ask(api, question).verdict() == Verdict.NO_FAULT);
+    progress.accept(
+        "rack 17 pings rack 903: all " + OvsFabric.SENDERS + " answered, and its probes arrive");
     fabric.setLink(18, 1, false);
-    strike(fabric, OvsFault.values()[Math.floorMod(seed, OvsFault.values().length)], progress);
-    return Question.of("17", "903");
+    Instant start = api.status().join().time();
+    OvsFault fault = OvsFault.values()[Math.floorMod(seed, OvsFault.values().length)];
+    strike(fabric, fault, progress);
+    Bench.await("the loss to be recorded", () -> isRecorded(fault, Lab.ask(api, question), start));
+    return question;
   }
 
-  /** Returns once real pings have been lost to the fault, and it is old enough to ask about. */
+  static boolean isRecorded(OvsFault fault, Answer answer, Instant start) {
+    return Lab.showsLossAfter(answer, start)
+        && (fault != OvsFault.REPAIRED_FILTER || Lab.showsRepair(answer));
+  }
+
+  /** Returns once real pings have been lost to the fault. */
   public static OvsFault.Planted strike(OvsFabric fabric, OvsFault fault, Consumer<String> progress)
       throws IOException, InterruptedException {
     fabric.decoy();
@@ -60,7 +76,7 @@ public final class OvsLab implements Lab {
       Bench.await("pings to be answered again", () -> fabric.lostPings() == 0);
       progress.accept("repaired: all pings are answered again");
     }
-    Thread.sleep(SETTLING);
+
     return planted;
   }
 }

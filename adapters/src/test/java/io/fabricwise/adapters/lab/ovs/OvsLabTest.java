@@ -1,6 +1,7 @@
 package io.fabricwise.adapters.lab.ovs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.fabricwise.adapters.LiveHistory;
@@ -9,8 +10,10 @@ import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.Verdict;
 import java.nio.file.Files;
-import java.util.List;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,11 +27,15 @@ class OvsLabTest {
 
   @BeforeAll
   static void build() throws Exception {
-    Bench.obstacle(OpenVswitch.NEEDS).ifPresent(why -> abort(why));
+    Bench.obstacle(OvsFabric.NEEDS).ifPresent(why -> abort(why));
     bench = new Bench();
     fabric =
         new OvsFabric(
             bench, bench.keep(LIVE.newAgent()), new SplittableRandom(Long.getLong("seed", 1)));
+    fabric.probe(LIVE::newAgent);
+    Bench.await(
+        "a complete no_fault",
+        () -> LIVE.why(Question.of("17", "903")).verdict() == Verdict.NO_FAULT);
     fabric.setLink(18, 1, false);
   }
 
@@ -45,15 +52,27 @@ class OvsLabTest {
   @ParameterizedTest
   @EnumSource
   void pingsFailAndTheCulpritIsNamed(OvsFault fault) throws Exception {
+    Instant start = Instant.now();
     OvsFault.Planted planted = OvsLab.strike(fabric, fault, _ -> {});
-    LIVE.awaitKnownAfter(LiveHistory.now(), List.of("leaf-17", "leaf-903", "spine-0", "spine-1"));
-    Answer answer = LIVE.why(Question.of("17", "903"));
-    planted.repair().run();
+    Answer answer;
+    try {
+      answer = askUntil(each -> OvsLab.isRecorded(fault, each, start));
+    } finally {
+      planted.repair().run();
+    }
     Bench.await("the repair", () -> fabric.lostPings() == 0);
+    // Otherwise the next fault could carry on this one's spell.
+    askUntil(each -> each.loss() != null && each.loss().ended() != null);
 
     assertThat(LiveHistory.culprits(answer)).containsExactly(planted.culprit());
     assertThat(answer.missing()).isEmpty();
     assertThat(answer.verdict()).isEqualTo(Verdict.CAUSE);
     assertThat(answer.loss().ended() != null).isEqualTo(fault == OvsFault.REPAIRED_FILTER);
+  }
+
+  private static Answer askUntil(Predicate<Answer> wanted) {
+    return await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> LIVE.why(Question.of("17", "903")), wanted);
   }
 }

@@ -112,6 +112,7 @@ public final class RecordLoader {
 
   private void flush() {
     List<LineBatch> batches = List.copyOf(byDevice.values());
+    List<StreamId> begun = batches.stream().map(LineBatch::stream).toList();
     byDevice.clear();
     bytes = 0;
     while (!batches.isEmpty()) {
@@ -121,6 +122,8 @@ public final class RecordLoader {
       }
       batches = send(batches.stream().filter(batch -> batch.lines() > 0).toList());
     }
+    // Only the first batch of a stream may say when it began.
+    begun.forEach(openedByProgress::remove);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.store.index;
 
+import io.fabricwise.model.Relations;
 import io.fabricwise.model.Shape;
 import io.fabricwise.model.codec.Wire;
 import io.fabricwise.recorder.store.block.Rows;
@@ -19,6 +20,7 @@ final class OpenRun implements Terms.Sink {
   private final Int2ObjectOpenHashMap<LongArrayList> columns = new Int2ObjectOpenHashMap<>();
   private final Int2IntOpenHashMap rowsOfRelation = new Int2IntOpenHashMap(4);
   private int rows;
+  private long lastCode;
 
   OpenRun(long firstSeq) {
     this.firstSeq = firstSeq;
@@ -48,8 +50,20 @@ final class OpenRun implements Terms.Sink {
       if (shape.keySize() == 0) {
         add(Terms.column(shape.relation(), Terms.NO_FIELD), 0);
       }
+      boolean hasSrc =
+          !shape.relation().equals(Relations.ACL) && !shape.relation().equals(Relations.FLOW);
+      boolean hasDst = false;
       for (int i = 0; i < shape.keySize(); i++) {
         Terms.ofValue(in, bytes, Terms.column(shape.relation(), shape.name(i)), this);
+        hasSrc |= Terms.isPrefix(lastCode) && shape.name(i).equals("src");
+        hasDst |= Terms.isPrefix(lastCode) && shape.name(i).equals("dst");
+      }
+      // An entry whose address cannot be read may match any: see KeyFilter.
+      if (!hasSrc && Relations.isMatchEntry(shape)) {
+        Terms.ofEveryAddress(Terms.column(shape.relation(), "src"), this);
+      }
+      if (!hasDst && Relations.isMatchEntry(shape)) {
+        Terms.ofEveryAddress(Terms.column(shape.relation(), "dst"), this);
       }
     }
     rows++;
@@ -57,6 +71,7 @@ final class OpenRun implements Terms.Sink {
 
   @Override
   public void add(int column, long code) {
+    lastCode = code;
     LongArrayList postings = columns.get(column);
     if (postings == null) {
       postings = new LongArrayList();

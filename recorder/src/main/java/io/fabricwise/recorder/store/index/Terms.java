@@ -114,6 +114,11 @@ final class Terms {
     return weight >= 3;
   }
 
+  static void ofEveryAddress(int column, Sink sink) {
+    ofPrefix(false, 0, 0, column, sink);
+    ofPrefix(true, 0, 0, column, sink);
+  }
+
   private static void ofPrefix(boolean v6, long high, int length, int column, Sink sink) {
     sink.add(column, prefixCode(v6 ? V6 : V4, high >>> 32, length));
     if (v6) {

@@ -1,8 +1,14 @@
 package io.fabricwise.recorder.store.shelf;
 
 import io.fabricwise.model.BadInputException;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.Locale;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 
 /** Sealed data could not be read or written. */
 public final class ShelfException extends RuntimeException {
@@ -15,7 +21,8 @@ public final class ShelfException extends RuntimeException {
     DISK_FULL,
     /** A file is damaged, so that the shelf cannot be opened or written. */
     DAMAGED,
-    UNWRITABLE
+    /** Anything else, such as a limit or a permission. It says nothing about the files. */
+    ENVIRONMENT
   }
 
   private final Kind kind;
@@ -30,8 +37,48 @@ public final class ShelfException extends RuntimeException {
     this.kind = kind;
   }
 
+  /** For a read of a plain file. */
+  public static ShelfException reading(String what, IOException cause) {
+    boolean lost =
+        cause instanceof EOFException
+            || cause instanceof NoSuchFileException
+            || showsLoss("read: " + cause.getMessage());
+    return new ShelfException(
+        lost ? Kind.UNREADABLE : Kind.ENVIRONMENT,
+        "cannot read " + what + ": " + cause.getMessage(),
+        cause);
+  }
+
   /**
-   * Runs code that decodes sealed values. For speed, the decoders bound only what they allocate,
+   * Only what shows that bytes are wrong or gone counts as damage.
+   *
+   * @param ifDamaged the kind that damage has for this call
+   */
+  static ShelfException of(String what, RocksDBException cause, Kind ifDamaged) {
+    String message = String.valueOf(cause.getMessage());
+    Status status = cause.getStatus();
+    Kind kind = Kind.ENVIRONMENT;
+    if (status != null && status.getSubCode() == Status.SubCode.NoSpace) {
+      kind = Kind.DISK_FULL;
+    } else if (showsLoss(message)
+        // While it opens, RocksDB reports any failure to read a table as corruption.
+        || (status != null
+            && status.getCode() == Status.Code.Corruption
+            && !message.contains("IO error"))) {
+      kind = ifDamaged;
+    }
+    return new ShelfException(kind, what + ": " + message, cause);
+  }
+
+  /** A file has vanished, or the disk cannot read it. Neither has a code of its own. */
+  private static boolean showsLoss(String message) {
+    return message.contains("No such file or directory")
+        || (message.contains("Input/output error")
+            && message.toLowerCase(Locale.ROOT).contains("read"));
+  }
+
+  /**
+   * * Runs code that decodes sealed values. For speed, the decoders bound only what they allocate,
    * and leave their indexes to the JVM's checks. A value that fails either is as unreadable as one
    * that fails its checksum.
    */
@@ -50,6 +97,10 @@ public final class ShelfException extends RuntimeException {
               work.run();
               return true;
             });
+  }
+
+  public boolean isDamage() {
+    return kind == Kind.UNREADABLE || kind == Kind.DAMAGED;
   }
 
   public Kind kind() {

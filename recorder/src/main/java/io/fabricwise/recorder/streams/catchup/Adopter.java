@@ -58,12 +58,22 @@ public final class Adopter {
     CONFLICTS
   }
 
-  Rest adopt(Copy copy) {
+  /** Whose votes a copied tail stands for. */
+  enum Tail {
+    /** Whatever this node may have voted for. */
+    OWN,
+    /** The peer's, whose place this node takes. */
+    INHERITED,
+    /** None, as this node knows: it is taking the shard over, with a disk that is intact. */
+    UNVOTED
+  }
+
+  Rest adopt(Copy copy, Tail votes) {
     long withdrawals = replica.withdrawals();
     if (!StreamEnd.NONE.covers(StreamEnd.confirmed(copy.getHead()))) {
       adoptConfirmed(copy);
     }
-    boolean conflicts = copy.hasTail() && !offerTail(copy);
+    boolean conflicts = copy.hasTail() && !offerTail(copy, votes);
     // The tail was cut to follow what this replica held, so after a withdrawal it must ask again.
     if (withdrawals != replica.withdrawals()) {
       return Rest.MORE;
@@ -143,7 +153,7 @@ public final class Adopter {
     }
   }
 
-  private boolean offerTail(Copy copy) {
+  private boolean offerTail(Copy copy, Tail votes) {
     Batch tail = copy.getTail();
     StreamLog log = replica.find(WireForms.id(tail));
     // The tail of a losing writer must not be grafted onto the winner's prefix.
@@ -151,10 +161,17 @@ public final class Adopter {
       return false;
     }
     // The hash has shown that all before the tail is the peer's too, so it takes the same rank.
+    boolean settled = StreamEnd.confirmed(log).covers(StreamEnd.written(log));
     boolean plain = log == null || Ranking.isPlain(log);
     if (acceptor.offer(plain ? tail : tail.toBuilder().clearClaimed().build())
         instanceof Fit.Held held) {
-      Ranking.promote(held.log(), tail.getClaimed() ? Rank.RANK_FIRM : copy.getRank(), held.mark());
+      Rank rank = tail.getClaimed() ? Rank.RANK_FIRM : copy.getRank();
+      Ranking.inherit(held.log(), held.mark(), rank, copy.getHead().getRanks());
+      if (votes == Tail.INHERITED) {
+        Ranking.noteVote(held.log());
+      } else if (votes == Tail.UNVOTED && settled) {
+        Ranking.noteUnvoted(held.log());
+      }
       return true;
     }
     return false;

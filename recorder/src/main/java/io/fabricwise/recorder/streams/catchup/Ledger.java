@@ -131,7 +131,14 @@ final class Ledger {
     return move != null && hasIntactPredecessor(map) && isSquare(move.from(), device, Lane.PACKETS);
   }
 
-  private boolean hasIntactPredecessor(ClusterMap map) {
+  boolean lacksPredecessor(ClusterMap map) {
+    Move move = shard.move();
+    return role == Role.ARRIVING
+        && move != null
+        && !(hasIntactPredecessor(map) && isSquare(move.from()));
+  }
+
+  boolean hasIntactPredecessor(ClusterMap map) {
     Move move = shard.move();
     return role == Role.ARRIVING
         && move != null

@@ -6,6 +6,7 @@ import io.fabricwise.recorder.store.StreamStore.Lane;
 import io.fabricwise.recorder.store.shelf.ShelfException;
 import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.Network.Link;
+import io.fabricwise.recorder.streams.peers.Term;
 import io.fabricwise.recorder.streams.replica.Ranking;
 import io.fabricwise.recorder.streams.replica.Replica;
 import io.fabricwise.recorder.streams.replica.StreamEnd;
@@ -36,8 +37,10 @@ public final class Supplies {
   private final Host host;
   private final Replica replica;
   private final Standing standing;
+  private final Term term;
 
-  public Supplies(Host host, Replica replica, Standing standing) {
+  public Supplies(Host host, Replica replica, Standing standing, Term term) {
+    this.term = term;
     this.host = host;
     this.replica = replica;
     this.standing = standing;
@@ -48,7 +51,10 @@ public final class Supplies {
         Heads.newBuilder()
             .setId(survey.getId())
             .setMapVersion(host.map().version())
-            .setRun(standing.run());
+            .setRun(standing.run())
+            .setTerm(term.current())
+            .setFloor(term.floor())
+            .addAllProbation(term.onProbationIn(survey.getShardsList()));
     for (String device : survey.getDevicesList()) {
       replica.logsOf(device).forEach(log -> heads.addHeads(WireForms.head(log)));
       if (!standing.hasCaughtUp(device, survey.getPackets() ? Lane.PACKETS : Lane.STATE)) {
@@ -57,19 +63,20 @@ public final class Supplies {
     }
     for (int shard : survey.getShardsList()) {
       heads.addTrust(standing.trust(shard));
-      boolean locksHold = standing.vouchesForLocks(shard);
-      replica.logsOfShard(shard).forEach(log -> heads.addHeads(head(log, locksHold)));
+      replica.logsOfShard(shard).forEach(log -> heads.addHeads(head(log)));
     }
     // A question waits for a survey of devices, so that must not queue behind copies.
     Link link = survey.getDevicesCount() > 0 ? Link.STATE : Link.REPAIR;
     host.network().send(from, link, PeerMessage.newBuilder().setHeads(heads).build());
   }
 
-  private static Head head(StreamLog log, boolean withLock) {
+  private Head head(StreamLog log) {
     Head head = WireForms.head(log);
-    return withLock || !head.hasRanks()
-        ? head
-        : head.toBuilder().setRanks(head.getRanks().toBuilder().clearLocked()).build();
+    return head.hasRanks()
+        ? head.toBuilder()
+            .setRanks(standing.vouchedRanks(head.getDevice(), head.getRanks()))
+            .build()
+        : head;
   }
 
   public void onFetch(String from, Fetch fetch) {

@@ -3,6 +3,7 @@ package io.fabricwise.recorder.streams.catchup;
 import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 
+import com.google.common.collect.Sets;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.recorder.store.StreamStore.Lane;
@@ -10,6 +11,7 @@ import io.fabricwise.recorder.store.StreamStore.Room;
 import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.Network.Link;
 import io.fabricwise.recorder.streams.peers.Peers;
+import io.fabricwise.recorder.streams.peers.Term;
 import io.fabricwise.recorder.streams.replica.Replica;
 import io.fabricwise.recorder.streams.replica.WireForms;
 import io.fabricwise.wire.peer.Head;
@@ -61,6 +63,7 @@ public final class Surveyor {
   private final Standing standing;
   private final Adopter adopter;
   private final Fetcher fetcher;
+  private final Term term;
   private final Map<String, Pass> passes = new LinkedHashMap<>();
   private final ArrayDeque<Lag> lags = new ArrayDeque<>();
 
@@ -70,7 +73,9 @@ public final class Surveyor {
       Peers peers,
       Standing standing,
       Adopter adopter,
-      Fetcher fetcher) {
+      Fetcher fetcher,
+      Term term) {
+    this.term = term;
     this.host = host;
     this.replica = replica;
     this.peers = peers;
@@ -114,6 +119,9 @@ public final class Surveyor {
         counted.add(pass.shards.get(i));
       }
     }
+    term.observe(heads.getTerm());
+    term.inherit(heads, Sets.filter(counted, standing::inheritsVotes));
+    term.onSurveyed(from, pass.shards, heads);
     for (Head head : heads.getHeadsList()) {
       StreamId id = WireForms.id(head);
       if (host.store().room(Lane.of(id.kind())).takes(Room.MARKS)) {

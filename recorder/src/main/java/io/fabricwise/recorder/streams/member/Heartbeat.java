@@ -6,17 +6,20 @@ import io.fabricwise.recorder.cluster.Report;
 import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.Network.Link;
 import io.fabricwise.recorder.streams.catchup.Standing;
+import io.fabricwise.recorder.streams.peers.ClockCheck;
 import io.fabricwise.recorder.streams.peers.ClusterClock;
 import io.fabricwise.recorder.streams.peers.DiskWitness;
 import io.fabricwise.recorder.streams.peers.Peers;
 import io.fabricwise.recorder.streams.peers.Readiness;
 import io.fabricwise.recorder.streams.peers.Rota;
+import io.fabricwise.recorder.streams.peers.Term;
 import io.fabricwise.recorder.streams.replica.ShardLoads;
 import io.fabricwise.wire.peer.PeerMessage;
 import io.fabricwise.wire.peer.Ping;
 import io.fabricwise.wire.peer.Pong;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Pings the peers, and passes what comes back to the liveness, the clock and the disk's witness.
@@ -33,13 +36,16 @@ final class Heartbeat {
   private final Standing standing;
   private final Readiness readiness;
   private final ShardLoads loads;
+  private final Term term;
   private final Rota rota;
+  private final ClockCheck clockCheck;
   private final long run;
   private Ping told = Ping.getDefaultInstance();
   private long nextAt = Long.MIN_VALUE;
   private Arrivals synced = new Arrivals(0, List.of());
   private boolean syncing;
   private volatile Report.Keeper keeper = Report.Keeper.NONE;
+  private boolean warmingUp;
 
   Heartbeat(
       Host host,
@@ -48,7 +54,9 @@ final class Heartbeat {
       DiskWitness witness,
       Standing standing,
       Readiness readiness,
-      ShardLoads loads) {
+      ShardLoads loads,
+      Term term) {
+    this.term = term;
     this.loads = loads;
     this.host = host;
     this.peers = peers;
@@ -58,6 +66,7 @@ final class Heartbeat {
     this.readiness = readiness;
     rota = new Rota(host, peers);
     run = standing.run();
+    clockCheck = new ClockCheck(host, peers, this::pingNow);
   }
 
   /** Safe on any thread. */
@@ -65,19 +74,27 @@ final class Heartbeat {
     keeper = part;
   }
 
+  void announceWarmingUp(boolean still) {
+    warmingUp = still;
+  }
+
   void tick(boolean caughtUp) {
     rota.followMap();
+    clockCheck.tick();
     if (host.now() < nextAt) {
       return;
     }
     nextAt = host.now() + INTERVAL;
     witness.save(standing.isWhole());
+    term.tick();
     syncArrivals();
     Report.Keeper part = keeper;
     Ping report =
         Ping.newBuilder()
             .setRun(run)
             .setCaughtUp(caughtUp)
+            .setDiskInDoubt(!witness.isVouchedFor())
+            .setWarmingUp(warmingUp)
             .setMapVersion(host.map().version())
             .addAllArrived(synced.epoch() == standing.epoch() ? synced.shards() : List.of())
             .setKeeperId(part.id())
@@ -90,6 +107,7 @@ final class Heartbeat {
     Ping ping =
         report.toBuilder()
             .setSentAt(host.now())
+            .setTerm(term.current())
             .setGeneration(witness.generation())
             .putAllLoads(loads.takeReport())
             .putAllLate(rota.late())
@@ -100,6 +118,32 @@ final class Heartbeat {
     PeerMessage rare =
         PeerMessage.newBuilder().setPing(ping.toBuilder().putAllLoads(loads.latest())).build();
     due.forEach(peer -> host.network().send(peer, Link.STATE, rota.isClosest(peer) ? usual : rare));
+  }
+
+  /** Pings two peers out of turn, so that one answers though the other has just failed. */
+  private void pingNow() {
+    Ping ping =
+        told.toBuilder()
+            .setRun(run)
+            .setSentAt(host.now())
+            .setTerm(term.current())
+            .setGeneration(witness.generation())
+            .build();
+    host.peers().stream()
+        .filter(peer -> peers.isUp(peer) && rota.isClosest(peer))
+        .limit(2)
+        .forEach(
+            peer ->
+                host.network()
+                    .send(peer, Link.STATE, PeerMessage.newBuilder().setPing(ping).build()));
+  }
+
+  /** Safe on any thread. */
+  CompletableFuture<Boolean> wasThePresent(long time) {
+    CompletableFuture<Boolean> was = new CompletableFuture<>();
+    long takenAt = host.now();
+    host.loop().execute(() -> clockCheck.start(time, takenAt, was::complete));
+    return was;
   }
 
   /** Another node deletes its copy on the strength of an arrival, so it must be on the disk. */
@@ -118,6 +162,7 @@ final class Heartbeat {
 
   void onPing(String from, Ping ping) {
     peers.pinged(from, ping);
+    term.observe(ping.getTerm());
     rota.followMap();
     for (Map.Entry<String, Long> late : ping.getLateMap().entrySet()) {
       if (rota.onRumour(late.getKey(), late.getValue())) {
@@ -131,6 +176,7 @@ final class Heartbeat {
             .setClusterTime(clock.now())
             .setYourGeneration(witness.remember(from, ping.getGeneration()))
             .setMyGeneration(witness.generation())
+            .setCaughtUp(told.getCaughtUp())
             .setMapVersion(host.map().version());
     host.network().send(from, Link.STATE, PeerMessage.newBuilder().setPong(pong).build());
   }
@@ -141,8 +187,13 @@ final class Heartbeat {
       if (witness.onPong(from, pong, rota.isClosest(from))) {
         standing.startOver();
       }
+      if (pong.getCaughtUp()) {
+        // Before the clock, since requests are let in once the time is known.
+        readiness.onServingPeer();
+      }
       clock.onPong(from, pong);
       peers.answered(from);
+      clockCheck.onPong(pong.getPing().getSentAt(), pong.getClusterTime());
       rota.answered(from, pong.getPing().getSentAt());
       readiness.onRoundTrip(host.now() - pong.getPing().getSentAt());
     }

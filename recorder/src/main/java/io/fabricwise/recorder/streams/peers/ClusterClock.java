@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,8 +17,9 @@ import org.slf4j.LoggerFactory;
  * Cluster time: the median of the nodes' wall clocks, followed gently from the monotonic clock.
  *
  * <p>A node starts from a peer's cluster time, or else from all the wall clocks or a majority that
- * agree, never from its own alone. It then slews. It steps only forwards, when most clocks have
- * been well ahead for a while, as after the machines were suspended.
+ * agree, never from its own alone. It then slews. It steps only forwards: at once to a time that
+ * most nodes have reached, as after its own machine was suspended, and when most wall clocks have
+ * been well ahead for a while.
  */
 public final class ClusterClock {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
@@ -25,6 +27,12 @@ public final class ClusterClock {
   private static final int SLEW_DIVISOR = 20;
   private static final long AGREEMENT = SECOND;
   private static final long PATIENCE = 5 * SECOND;
+
+  /** Well short of the second by which a batch may be ahead. */
+  public static final long MOST_BEHIND = 400 * MILLISECOND;
+
+  /** Long enough to ask every node, and too short for a clock to slew by {@code MOST_BEHIND}. */
+  private static final long READING_LIFE = 4 * SECOND;
 
   /** A sample's error bound grows by a hundredth of its age, so a newer one soon replaces it. */
   private static final int AGEING_DIVISOR = 100;
@@ -34,7 +42,12 @@ public final class ClusterClock {
   /** A peer's wall clock, less this node's monotonic clock. */
   private record Sample(long offset, long roundTrip, long takenAt) {}
 
+  /** The least that a peer's two times can be, less this node's monotonic clock. */
+  private record Reading(long clusterOffset, long wallOffset, long askedAt) {}
+
   private final Host host;
+  private final Map<String, Reading> readings = new HashMap<>();
+  private volatile long confirmedAt = Long.MIN_VALUE;
   private final Map<String, Sample> samples = new HashMap<>();
   private final AtomicLong latest = new AtomicLong();
   private long complainedAt;
@@ -55,9 +68,22 @@ public final class ClusterClock {
     return known == UNSET ? 0 : latest.accumulateAndGet(host.now() + known, Math::max);
   }
 
+  /**
+   * Whether most nodes, asked at or after this monotonic time, had no clock well ahead of {@link
+   * #now}. Safe on any thread.
+   */
+  public boolean isConfirmedSince(long time) {
+    return confirmedAt >= time;
+  }
+
   public void onPong(String peer, Pong pong) {
     long now = host.now();
-    long roundTrip = now - pong.getPing().getSentAt();
+    long askedAt = pong.getPing().getSentAt();
+    if (pong.getClusterTime() != 0) {
+      readings.put(
+          peer, new Reading(pong.getClusterTime() - now, pong.getWallTime() - now, askedAt));
+    }
+    long roundTrip = now - askedAt;
     if (roundTrip > MAX_ROUND_TRIP) {
       return;
     }
@@ -73,6 +99,7 @@ public final class ClusterClock {
 
   public void followMap() {
     samples.keySet().retainAll(host.map().names());
+    readings.keySet().retainAll(host.map().names());
   }
 
   public void tick() {
@@ -103,6 +130,31 @@ public final class ClusterClock {
     }
     long limit = Math.min(elapsed, AGREEMENT) / SLEW_DIVISOR;
     offset = current + (now - levelAt >= PATIENCE ? error : Math.clamp(error, -limit, limit));
+    compareWithMajority(now, nodes / 2 + 1);
+  }
+
+  private void compareWithMajority(long now, int majority) {
+    readings.put(host.name(), new Reading(offset, host.clocks().wall() - now, now));
+    readings.values().removeIf(reading -> now - reading.askedAt() > READING_LIFE);
+    long reached =
+        highestOf(majority, readings.values().stream().mapToLong(Reading::clusterOffset));
+    if (reached > offset + MOST_BEHIND) {
+      LOG.warn("This node's time is {} ms behind; stepping it", (reached - offset) / MILLISECOND);
+      offset = reached;
+    }
+    long most = offset + MOST_BEHIND;
+    confirmedAt =
+        highestOf(
+            majority,
+            readings.values().stream()
+                .filter(each -> each.clusterOffset() <= most && each.wallOffset() <= most)
+                .mapToLong(Reading::askedAt));
+  }
+
+  /** The highest number that {@code count} of these reach. */
+  private static long highestOf(int count, LongStream numbers) {
+    long[] sorted = numbers.sorted().toArray();
+    return sorted.length < count ? Long.MIN_VALUE : sorted[sorted.length - count];
   }
 
   /** The middle of {@code count} sorted offsets that lie close together, if there are so many. */

@@ -39,6 +39,8 @@ public final class DiskWitness {
   private long newestMap;
   private boolean wroteElsewhere;
   private boolean news;
+  private long term;
+  private Map<String, Long> probation;
   private volatile boolean wasRolledBack;
 
   public DiskWitness(Host host, Replica replica) {
@@ -53,6 +55,8 @@ public final class DiskWitness {
           note.getMapVersion());
       generation = note.getGeneration();
       syncedGeneration = generation;
+      term = note.getTerm();
+      probation = note.getProbationMap();
       peerGenerations.putAll(note.getPeerGenerationsMap());
     } catch (IOException e) {
       throw new UncheckedIOException("the disk's note is damaged", e);
@@ -157,14 +161,7 @@ public final class DiskWitness {
       saving = true;
       peerGenerations.keySet().retainAll(host.map().names());
       long written = generation;
-      host.store()
-          .writeNote(
-              DiskNote.newBuilder()
-                  .setGeneration(written)
-                  .setMapVersion(host.map().version())
-                  .putAllPeerGenerations(peerGenerations)
-                  .build()
-                  .toByteArray());
+      writeNote();
       host.afterSync(
           Lane.STATE,
           () -> {
@@ -173,5 +170,33 @@ public final class DiskWitness {
             saving = false;
           });
     }
+  }
+
+  long savedTerm() {
+    return term;
+  }
+
+  Map<String, Long> savedProbation() {
+    return probation;
+  }
+
+  /** The {@link Term} shares the disk's one note. */
+  void saveTerm(long newTerm, Map<String, Long> onProbation) {
+    term = newTerm;
+    probation = onProbation;
+    writeNote();
+  }
+
+  private void writeNote() {
+    host.store()
+        .writeNote(
+            DiskNote.newBuilder()
+                .setGeneration(generation)
+                .setMapVersion(host.map().version())
+                .putAllPeerGenerations(peerGenerations)
+                .setTerm(term)
+                .putAllProbation(probation)
+                .build()
+                .toByteArray());
   }
 }

@@ -17,12 +17,18 @@ public final class BatchCheck {
   private static final long MAX_NUMBER = 999_999_999_999_999_999L;
 
   private final long clusterTime;
+  private final boolean timeConfirmed;
 
-  public BatchCheck(long clusterTime) {
+  /**
+   * @param timeConfirmed whether most nodes have agreed with this time since the frame was written.
+   *     Otherwise this node may be the one that is behind, and a later time is only put off
+   */
+  public BatchCheck(long clusterTime, boolean timeConfirmed) {
     this.clusterTime = clusterTime;
+    this.timeConfirmed = timeConfirmed;
   }
 
-  /** Why the batch can never be accepted, or null. */
+  /** Why the batch cannot be accepted, or null. */
   public @Nullable Refusal refusal(Batch batch) {
     int index = 0;
     try {
@@ -30,16 +36,16 @@ public final class BatchCheck {
       boolean state = batch.getKind() == Kind.KIND_STATE;
       for (long previous = batch.getBegan(); index < batch.getEntriesCount(); index++) {
         long time = Entries.check(batch, index);
-        checkNotAhead(time);
-        if (state && time < previous) {
+        if (isAhead(time)) {
+          return ahead(batch, index, time);
+        } else if (state && time < previous) {
           throw new BadInputException(
               index == 0 ? beforeBeginning(time, previous) : goesBack(time, previous));
         }
         previous = time;
       }
-      checkNotAhead(batch.getCompleteThrough());
-      checkNotAhead(batch.getBegan());
-      return null;
+      long latest = Math.max(batch.getCompleteThrough(), batch.getBegan());
+      return isAhead(latest) ? ahead(batch, index, latest) : null;
     } catch (BadInputException e) {
       return WireForms.refusal(
           Refusal.Why.WHY_INVALID, batch.getFirstSeq() + index, String.valueOf(e.getMessage()));
@@ -77,11 +83,15 @@ public final class BatchCheck {
     return number >= 1 && number <= MAX_NUMBER;
   }
 
-  private void checkNotAhead(long time) {
-    if (time > clusterTime + MAX_AHEAD) {
-      throw new BadInputException(
-          "its time, %s, is more than a second ahead of the cluster's, %s"
-              .formatted(Times.format(time), Times.format(clusterTime)));
-    }
+  private boolean isAhead(long time) {
+    return time > clusterTime + MAX_AHEAD;
+  }
+
+  private Refusal ahead(Batch batch, int index, long time) {
+    return WireForms.refusal(
+        timeConfirmed ? Refusal.Why.WHY_INVALID : Refusal.Why.WHY_BUSY,
+        batch.getFirstSeq() + (timeConfirmed ? index : 0),
+        "its time, %s, is more than a second ahead of the cluster's, %s"
+            .formatted(Times.format(time), Times.format(clusterTime)));
   }
 }

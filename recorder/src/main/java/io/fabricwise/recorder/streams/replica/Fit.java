@@ -3,6 +3,7 @@ package io.fabricwise.recorder.streams.replica;
 import io.fabricwise.recorder.store.Mark;
 import io.fabricwise.recorder.store.StreamLog;
 import io.fabricwise.wire.Refusal;
+import org.jspecify.annotations.Nullable;
 
 /** What one replica makes of a batch. */
 public sealed interface Fit {
@@ -28,7 +29,7 @@ public sealed interface Fit {
   record Hole(long nextSeq) implements Fit {}
 
   /** The replica holds another entry at {@code seq}, or, for 0, another beginning. */
-  record Differs(long seq, boolean certain) implements Fit {}
+  record Differs(long seq, boolean certain, Clash clash) implements Fit {}
 
   /**
    * The batch contradicts a time or a mark.
@@ -36,5 +37,21 @@ public sealed interface Fit {
    * @param certain what it contradicts is confirmed
    * @param latestMark if its own mark is at fault, the latest that would not be
    */
-  record Refused(Refusal refusal, boolean certain, long latestMark) implements Fit {}
+  record Refused(Refusal refusal, boolean certain, long latestMark, @Nullable Clash clash)
+      implements Fit {}
+
+  /**
+   * Two parts that contradict each other, one of a stream held here and one of the batch's stream.
+   * Each is an entry, a mark, or with neither the stream's beginning.
+   */
+  record Clash(StreamLog log, StreamEnd held, StreamEnd offered) {}
+
+  /** What rules the batch out, if that is known and not confirmed. */
+  default @Nullable Clash openClash() {
+    return switch (this) {
+      case Differs differs -> differs.certain() ? null : differs.clash();
+      case Refused refused -> refused.certain() ? null : refused.clash();
+      case Held _, Empty _, Unreadable _, Full _, Hole _ -> null;
+    };
+  }
 }

@@ -8,15 +8,18 @@ import io.fabricwise.recorder.store.StreamLog.Confirmed;
 import io.fabricwise.wire.peer.Head;
 import io.fabricwise.wire.peer.Rank;
 import io.fabricwise.wire.peer.Ranks;
+import io.fabricwise.wire.peer.Ranks.Lock;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * How far a stream is firm and how far locked, kept in its note. Only firm votes confirm, so after
  * a lost disk the survivors' ranks say which of two rivals may have won.
  *
  * <p>What the holder of a claim writes is firm at once, and needs no note. What anyone else writes
- * is tentative, until a second round locks it.
+ * is tentative, until a second round {@link Locks locks} it.
  *
  * <p>Invariant: {@code confirmed <= locked <= firm <= written}.
  */
@@ -53,12 +56,21 @@ public final class Ranking {
       return new Reach(log.length(), log.mark());
     }
     Ranks.Reach noted = rank == Rank.RANK_LOCKED ? noted(log).getLocked() : noted(log).getFirm();
-    Mark mark =
+    return within(noted, log.length(), log.mark()).atLeast(confirmed.length(), confirmed.mark());
+  }
+
+  private static Reach within(Ranks.Reach reach, long length, Mark mark) {
+    return new Reach(
+        Math.min(reach.getLength(), length),
         new Mark(
-            Math.min(noted.getMarkSeq(), log.mark().seq()),
-            Math.min(noted.getMarkTime(), log.mark().time()));
-    return new Reach(Math.min(noted.getLength(), log.length()), mark)
-        .atLeast(confirmed.length(), confirmed.mark());
+            Math.min(reach.getMarkSeq(), mark.seq()), Math.min(reach.getMarkTime(), mark.time())));
+  }
+
+  private static List<Lock> within(List<Lock> locks, long length, Mark mark) {
+    return locks.stream()
+        .map(
+            lock -> lock.toBuilder().setReach(within(lock.getReach(), length, mark).wire()).build())
+        .toList();
   }
 
   public static boolean isFirm(StreamLog log, Mark end) {
@@ -66,8 +78,21 @@ public final class Ranking {
         || reach(log, Rank.RANK_FIRM).extent().covers(new StreamEnd(end.seq(), end.time()));
   }
 
-  static Ranks.Builder ranks(StreamLog log) {
-    return wire(reach(log, Rank.RANK_FIRM), reach(log, Rank.RANK_LOCKED));
+  public static Ranks ranks(StreamLog log) {
+    return ranks(log, reach(log, Rank.RANK_FIRM), List.of());
+  }
+
+  private static Ranks ranks(StreamLog log, Reach firm, List<Lock> added) {
+    List<Lock> all = new ArrayList<>(within(Locks.of(noted(log)), log.length(), log.mark()));
+    all.addAll(added);
+    List<Lock> locks = Locks.beyond(StreamEnd.confirmed(log), all);
+    Reach locked = reachOf(locks.stream().filter(lock -> !lock.getLapsed()), log);
+    return Ranks.newBuilder()
+        .setFirm(firm.wire())
+        .setLocked(locked.wire())
+        .addAllLocks(locks)
+        .setUnvoted(noted(log).getUnvoted())
+        .build();
   }
 
   /** The ranks at which a peer's stream is copied, highest first. */
@@ -88,20 +113,71 @@ public final class Ranking {
     }
   }
 
-  /** Raises the rank of a prefix that the stream holds. */
-  public static void promote(StreamLog log, Rank rank, Mark end) {
-    if (rank == Rank.RANK_TENTATIVE || (rank == Rank.RANK_FIRM && isPlain(log))) {
-      return;
+  /** Makes firm a prefix that the stream holds. */
+  static void makeFirm(StreamLog log, Mark end) {
+    if (!isPlain(log)) {
+      promote(log, end, List.of());
     }
+  }
+
+  /** Locks a prefix that the stream holds. */
+  public static void lock(StreamLog log, Mark end, long term) {
+    Ranks.Reach.Builder reach = new Reach(end.seq(), end).wire();
+    promote(log, end, List.of(Lock.newBuilder().setReach(reach).setTerm(term).build()));
+  }
+
+  /** Gives a prefix that was copied from a peer at this rank what the peer has of it. */
+  public static void inherit(StreamLog log, Mark end, Rank rank, Ranks theirs) {
+    if (rank != Rank.RANK_TENTATIVE) {
+      Ranks taken = rank == Rank.RANK_LOCKED ? theirs : Locks.lapsed(theirs);
+      promote(log, end, within(Locks.of(taken), end.seq(), end));
+    }
+  }
+
+  private static void promote(StreamLog log, Mark end, List<Lock> locks) {
     Reach firm = reach(log, Rank.RANK_FIRM).atLeast(end.seq(), end);
-    Reach locked = reach(log, Rank.RANK_LOCKED);
-    if (rank == Rank.RANK_LOCKED) {
-      save(log, wire(firm, locked.atLeast(end.seq(), end)));
-    } else if (firm.extent().covers(StreamEnd.written(log))
-        && StreamEnd.confirmed(log).covers(locked.extent())) {
-      log.writeNote(ByteString.EMPTY);
-    } else {
-      save(log, wire(firm, locked));
+    Ranks ranks = ranks(log, firm, locks);
+    boolean plain =
+        ranks.getLocksCount() == 0
+            && !ranks.getUnvoted()
+            && firm.extent().covers(StreamEnd.written(log));
+    save(log, plain ? Ranks.getDefaultInstance() : ranks);
+  }
+
+  /** Whether what is unconfirmed and not locked is a mere copy, on which no vote rests. */
+  public static boolean isUnvoted(StreamLog log) {
+    return !isPlain(log) && noted(log).getUnvoted();
+  }
+
+  public static boolean hasNoVote(Head head) {
+    return head.getRanks().getUnvoted() && Locks.unconfirmed(head).isEmpty();
+  }
+
+  /** As far as a vote of this node may rest on the stream. */
+  static Reach voted(StreamLog log) {
+    if (!isUnvoted(log)) {
+      return reach(log, Rank.RANK_TENTATIVE);
+    }
+    return reachOf(ranks(log).getLocksList().stream(), log);
+  }
+
+  private static Reach reachOf(Stream<Lock> locks, StreamLog log) {
+    return locks
+        .map(lock -> within(lock.getReach(), log.length(), log.mark()))
+        .reduce(
+            new Reach(log.confirmed().length(), log.confirmed().mark()),
+            (all, next) -> all.atLeast(next.length(), next.mark()));
+  }
+
+  public static void noteUnvoted(StreamLog log) {
+    save(log, ranks(log).toBuilder().setUnvoted(true).build());
+  }
+
+  /** For a vote of its own, before the sync that it waits for, or one that it inherits. */
+  public static void noteVote(StreamLog log) {
+    if (isUnvoted(log)) {
+      save(log, ranks(log).toBuilder().clearUnvoted().build());
+      promote(log, Mark.NONE, List.of());
     }
   }
 
@@ -112,19 +188,15 @@ public final class Ranking {
     }
   }
 
-  /** A lock on an old copy of a disk may have been lost, and overruled, since. */
+  /** On an old copy of a disk, a lock may have been overruled since, and a copy voted for. */
   public static void unlock(StreamLog log) {
-    if (!isPlain(log) && !StreamEnd.confirmed(log).covers(reach(log, Rank.RANK_LOCKED).extent())) {
-      save(log, ranks(log).clearLocked());
+    if (!isPlain(log)) {
+      save(log, Locks.lapsed(ranks(log)).toBuilder().clearUnvoted().build());
     }
   }
 
-  private static Ranks.Builder wire(Reach firm, Reach locked) {
-    return Ranks.newBuilder().setFirm(firm.wire()).setLocked(locked.wire());
-  }
-
-  private static void save(StreamLog log, Ranks.Builder ranks) {
-    ByteString note = ranks.build().toByteString();
+  private static void save(StreamLog log, Ranks ranks) {
+    ByteString note = ranks.toByteString();
     if (!note.equals(log.note())) {
       log.writeNote(note);
     }

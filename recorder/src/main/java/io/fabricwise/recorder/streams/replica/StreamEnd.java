@@ -8,6 +8,14 @@ import org.jspecify.annotations.Nullable;
 public record StreamEnd(long length, long markTime) {
   public static final StreamEnd NONE = new StreamEnd(0, 0);
 
+  static StreamEnd entry(long seq) {
+    return new StreamEnd(seq, 0);
+  }
+
+  static StreamEnd mark(long time) {
+    return new StreamEnd(0, time);
+  }
+
   public static StreamEnd written(@Nullable StreamLog log) {
     return log == null ? NONE : new StreamEnd(log.length(), log.mark().time());
   }

@@ -50,7 +50,10 @@ public final class Resender {
 
   // The caller hears on the loop, after the confirmation, so it can read what it has written.
   private void send(Attempt attempt) {
-    intake.take(attempt.frame(), reply -> host.loop().execute(() -> onReply(attempt, reply)));
+    intake.take(
+        attempt.frame(),
+        attempt.startedAt(),
+        reply -> host.loop().execute(() -> onReply(attempt, reply)));
   }
 
   private void onReply(Attempt attempt, FrameReply reply) {

@@ -45,11 +45,16 @@ final class AgentWorkload {
   private int serial;
   private boolean writing = true;
 
+  /** How long the agent's machine has stood still, and since when it does now. */
+  private long frozenFor;
+
+  private long frozenAt;
+
   AgentWorkload(SimulatedCluster cluster) {
     this.cluster = cluster;
     this.time = cluster.time;
     restart();
-    time.every(15 * MILLISECOND, () -> agent.poll());
+    time.every(15 * MILLISECOND, this::poll);
     time.every(60 * MILLISECOND, this::write);
     time.every(10 * SECOND, this::restart);
     time.every(SECOND, this::ask);
@@ -58,6 +63,22 @@ final class AgentWorkload {
   /** The changes that are made and not yet acknowledged. */
   Set<RecordId> unacknowledged() {
     return changes.values().stream().filter(this::isUnacknowledged).collect(Collectors.toSet());
+  }
+
+  /** Stops the agent's process and its monotonic clock. */
+  void freeze() {
+    frozenAt = frozenAt == 0 ? time.now() : frozenAt;
+  }
+
+  void thaw() {
+    frozenFor += frozenAt == 0 ? 0 : time.now() - frozenAt;
+    frozenAt = 0;
+  }
+
+  private void poll() {
+    if (frozenAt == 0) {
+      agent.poll();
+    }
   }
 
   void stopWriting() {
@@ -100,7 +121,7 @@ final class AgentWorkload {
     long origin = time.between(0, HOUR);
     AgentOptions options =
         new AgentOptions()
-            .ticker(() -> time.now() - origin)
+            .ticker(() -> (frozenAt == 0 ? time.now() : frozenAt) - frozenFor - origin)
             .seed(time.random.nextLong())
             .whenFull(WhenFull.DROP)
             .memoryBytes(time.chance(0.5) ? 16 << 10 : 1 << 20);
@@ -120,13 +141,14 @@ final class AgentWorkload {
 
   private void write() {
     CompletableFuture<Device> opening = devices.get(time.anyOf(names));
-    if (!writing || !opening.isDone()) {
+    if (!writing || frozenAt != 0 || !opening.isDone()) {
       return;
     }
     Device device = opening.join();
     if (device.isStopped()) {
       throw new Violation(Promise.NO_SILENT_LOSS, device + " is refused, though it has no rival");
     }
+    device.onRestart(_ -> time.after(0, () -> restartedNeedlessly(device)));
     device.restated();
     Tuple tuple = Tuple.of("change", Map.of("number", Value.of(++serial)), Map.of());
     RecordId id = device.insert(tuple, null);
@@ -137,6 +159,10 @@ final class AgentWorkload {
       device.sent(now, flow.pair(), 1);
       device.ended(now, flow, new Train().add(now, 1500, serial & 0xFFFF));
     }
+  }
+
+  private static void restartedNeedlessly(Device device) {
+    throw new Violation(Promise.NO_SILENT_LOSS, device + " has given its records up for lost");
   }
 
   private void ask() {

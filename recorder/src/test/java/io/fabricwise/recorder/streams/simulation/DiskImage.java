@@ -61,14 +61,18 @@ final class DiskImage {
     public String toString() {
       int next = (int) Math.min(confirmed.length() + 1, entries.size());
       return "began %d, %d entries, %s, %s, then hash %x, %s"
-          .formatted(began, entries.size(), mark, confirmed, hashes.get(next), ranks());
+          .formatted(
+              began,
+              entries.size(),
+              mark,
+              confirmed,
+              hashes.get(next),
+              note.isEmpty() ? "all firm" : ranks().toString().replaceAll("\\s+", " "));
     }
 
-    private String ranks() {
+    Ranks ranks() {
       try {
-        return note.isEmpty()
-            ? "all firm"
-            : Ranks.parseFrom(note).toString().replaceAll("\\s+", " ");
+        return Ranks.parseFrom(note);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -13,6 +13,7 @@ import java.util.Map;
 /** Breaks machines and links at random, and mends them again. */
 final class Faults {
   private final SimulatedCluster cluster;
+  private final AgentWorkload agent;
   private final Timeline time;
   private final boolean overlapping;
   private final boolean losingDisks;
@@ -23,13 +24,17 @@ final class Faults {
   /** The machine whose disk was last lost. No other loses its own until the cluster recovers. */
   private Machine bereft;
 
+  final ClockChecker clocks;
+
   private int active;
   private boolean stopped;
 
   /**
    * @param overlapping whether a fault may begin before the cluster has recovered from the last
    */
-  Faults(SimulatedCluster cluster, boolean overlapping, boolean losingDisks) {
+  Faults(SimulatedCluster cluster, AgentWorkload agent, boolean overlapping, boolean losingDisks) {
+    this.agent = agent;
+    this.clocks = new ClockChecker(cluster);
     this.cluster = cluster;
     this.time = cluster.time;
     this.overlapping = overlapping;
@@ -77,7 +82,7 @@ final class Faults {
       return;
     }
     Machine victim = time.anyOf(cluster.machines);
-    switch (time.random.nextInt(12)) {
+    switch (time.random.nextInt(15)) {
       case 0 -> hold("kill", victim, victim::kill, victim::start);
       case 1 -> hold("power loss", victim, victim::cutPower, victim::start);
       case 2 -> hold("pause", victim, victim::pause, victim::resume);
@@ -96,6 +101,9 @@ final class Faults {
         }
       }
       case 8 -> stepClock();
+      case 9 -> freeze(victim);
+      case 10 -> stepAllClocks();
+      case 11 -> hold("freeze", "the agent", agent::freeze, agent::thaw);
       default -> loseDisk(victim);
     }
   }
@@ -157,6 +165,36 @@ final class Faults {
     }
   }
 
+  private void freeze(Machine victim) {
+    clocks.onFreeze(victim, hold("freeze", victim.name, victim::freeze, victim::resume));
+  }
+
+  private void stepAllClocks() {
+    long step = time.between(-4 * SECOND, 4 * SECOND);
+    tell(String.format(Locale.ROOT, "step of all clocks, by %.3f s", step / 1e6));
+    time.wallStep += step;
+    clocks.onStepOfAll(step);
+  }
+
+  /** Takes one node out, or slows it, for good. */
+  void impair() {
+    Machine victim = time.anyOf(cluster.machines);
+    switch (time.random.nextInt(6)) {
+      case 0 -> lasting("kill", victim, victim::kill);
+      case 1 -> lasting("pause", victim, victim::pause);
+      case 2 -> lasting("partition", victim, () -> cluster.isolate(victim));
+      case 3 -> lasting("one-way partition", victim, () -> cutSome(victim));
+      case 4 -> lasting("full disk", victim, () -> victim.diskFull = true);
+      default ->
+          lasting("slow disk", victim, () -> victim.syncTime = time.between(1, 40) * SECOND / 4);
+    }
+  }
+
+  private void lasting(String name, Machine victim, Runnable begin) {
+    tell("lasting " + name + " of " + victim.name);
+    begin.run();
+  }
+
   private Runnable cutSome(Machine victim) {
     List<Runnable> heals = new ArrayList<>();
     List<String> others =
@@ -175,8 +213,13 @@ final class Faults {
   }
 
   private void hold(String name, Machine victim, Runnable begin, Runnable end) {
+    hold(name, victim.name, begin, end);
+  }
+
+  /** Returns how long it will last. */
+  private long hold(String name, String victim, Runnable begin, Runnable end) {
     long lasts = time.between(0, time.chance(0.3) ? 20 * MILLISECOND : 3 * SECOND);
-    tell(String.format(Locale.ROOT, "%s of %s, for %.3f s", name, victim.name, lasts / 1e6));
+    tell(String.format(Locale.ROOT, "%s of %s, for %.3f s", name, victim, lasts / 1e6));
     active++;
     begin.run();
     time.after(
@@ -185,5 +228,6 @@ final class Faults {
           active--;
           end.run();
         });
+    return lasts;
   }
 }

@@ -64,6 +64,11 @@ final class Machine {
     return run.store.memory();
   }
 
+  /** What it holds, whether or not it is running. */
+  DiskImage contents() {
+    return run == null ? disk : memory();
+  }
+
   void start() {
     if (run == null && !destroyed) {
       run = new Run();
@@ -87,6 +92,7 @@ final class Machine {
     cutPower();
     disk = copy.copy();
     cluster.lostADisk = true;
+    cluster.noteLossOf(this);
   }
 
   void pause() {
@@ -95,8 +101,18 @@ final class Machine {
     }
   }
 
+  /** A pause that the process cannot see, as when a virtual machine is suspended. */
+  void freeze() {
+    pause();
+    if (run != null && run.frozenAt == 0) {
+      run.frozenAt = time.now();
+    }
+  }
+
   void resume() {
     if (run != null) {
+      run.origin += run.frozenAt == 0 ? 0 : time.now() - run.frozenAt;
+      run.frozenAt = 0;
       run.paused = false;
       run.wake();
     }
@@ -119,10 +135,11 @@ final class Machine {
   }
 
   private final class Run implements Executor, Clocks {
-    final long origin = time.now() - time.between(-HOUR, HOUR);
+    long origin = time.now() - time.between(-HOUR, HOUR);
     final FakeStore store = new FakeStore(Machine.this, time, cluster.checkers, disk);
     final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     final StreamNode node;
+    long frozenAt;
     boolean paused;
     boolean dead;
     boolean woken;
@@ -136,12 +153,12 @@ final class Machine {
 
     @Override
     public long monotonic() {
-      return time.now() - origin;
+      return (frozenAt == 0 ? time.now() : frozenAt) - origin;
     }
 
     @Override
     public long wall() {
-      return time.now() + wallError;
+      return time.now() + time.wallStep + wallError;
     }
 
     @Override

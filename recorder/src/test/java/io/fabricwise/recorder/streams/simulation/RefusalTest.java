@@ -74,8 +74,17 @@ class RefusalTest extends Story {
   }
 
   @Test
-  void theFutureIsRefused() {
-    assertInvalid(entries(1, 1).setCompleteThrough(time.now() + 2 * SECOND), 2, "ahead");
+  void theFutureIsPutOffForAnAgentAndRefusedToAWriterThatChoseItsTime() {
+    Batch.Builder early = entries(1, 1).setCompleteThrough(time.now() + 2 * SECOND);
+    assertThat(isBusy(attempt(a, early))).isTrue();
+
+    Refusal refusal =
+        outcome(a.node().append(Batches.frame(List.of(early.build())))).getRefusals(0);
+
+    assertThat(refusal.getWhy()).isEqualTo(Refusal.Why.WHY_INVALID);
+    assertThat(refusal.getNextSeq()).isEqualTo(2);
+    assertThat(refusal.getMessage()).contains("ahead");
+    assertThat(a.log(STREAM)).isNull();
     save(a, batch(DEVICE, 1, record(time.now() + SECOND / 2, "nearly now")));
   }
 

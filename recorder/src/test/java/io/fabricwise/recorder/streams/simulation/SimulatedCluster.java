@@ -3,6 +3,7 @@ package io.fabricwise.recorder.streams.simulation;
 import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 
+import io.fabricwise.agent.Transport;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
@@ -11,6 +12,7 @@ import io.fabricwise.wire.Frame;
 import io.fabricwise.wire.FrameReply;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,6 +30,9 @@ final class SimulatedCluster {
 
   /** Whether any disk has been emptied, put back or destroyed. */
   boolean lostADisk;
+
+  /** The shards that those disks held. */
+  final Set<Integer> shardsThatLostADisk = new HashSet<>();
 
   final MapChanges changes;
   final Checkers checkers = new Checkers(this);
@@ -67,6 +72,14 @@ final class SimulatedCluster {
     return map.shardOf(device).nodes().stream().map(this::machine).toList();
   }
 
+  void noteLossOf(Machine machine) {
+    for (int number = 0; number < map.shards().size(); number++) {
+      if (map.shards().get(number).involves(machine.name)) {
+        shardsThatLostADisk.add(number);
+      }
+    }
+  }
+
   /** Sends a frame, and shows the checkers its reply. */
   void send(String node, Object connection, Frame frame, Consumer<FrameReply> onReply) {
     network.request(
@@ -77,6 +90,20 @@ final class SimulatedCluster {
           checkers.replied(frame, reply);
           onReply.accept(reply);
         });
+  }
+
+  /** The network as a real agent sees it. */
+  Transport transport() {
+    return (node, _, listener) ->
+        new Transport.Connection() {
+          @Override
+          public void send(Frame frame) {
+            SimulatedCluster.this.send(node, this, frame, listener::onReply);
+          }
+
+          @Override
+          public void close() {}
+        };
   }
 
   /** Refreshes a device as a question would, and shows the checkers what the node then claims. */
@@ -133,11 +160,11 @@ final class SimulatedCluster {
     return allCaughtUp() && unsettled().isEmpty();
   }
 
-  private String describe(String device) {
+  String describe(String device) {
     StringBuilder text = new StringBuilder();
-    for (Machine replica : replicasOf(device)) {
+    for (Machine replica : map.shardOf(device).holders().stream().map(this::machine).toList()) {
       replica
-          .memory()
+          .contents()
           .logs
           .forEach(
               (id, log) -> {
@@ -150,10 +177,17 @@ final class SimulatedCluster {
   }
 
   Optional<String> unsettled() {
-    for (Machine machine : members()) {
+    return unsettled(Set.of());
+  }
+
+  /** Of the streams in other shards than these. */
+  Optional<String> unsettled(Set<Integer> shards) {
+    for (Machine machine : members().stream().filter(Machine::isRunning).toList()) {
       for (var held : machine.memory().logs.entrySet()) {
         DiskImage.Log log = held.getValue();
-        if (!replicasOf(held.getKey().device()).contains(machine)) {
+        if (shards.contains(map.numberOf(held.getKey().device()))) {
+          continue;
+        } else if (!replicasOf(held.getKey().device()).contains(machine)) {
           return Optional.of(
               held.getKey()
                   + " is still on "
@@ -162,7 +196,7 @@ final class SimulatedCluster {
                   + map.shardOf(held.getKey().device()));
         }
         for (Machine replica : replicasOf(held.getKey().device())) {
-          DiskImage.Log other = replica.log(held.getKey());
+          DiskImage.Log other = replica.contents().logs.get(held.getKey());
           if (other == null
               || other.confirmed.length() != log.entries.size()
               || other.confirmed.mark().time() != log.mark.time()

@@ -7,7 +7,9 @@ import io.fabricwise.model.ClusterMap;
 import io.fabricwise.recorder.streams.simulation.Violation.Promise;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /** One seeded run: a random cluster, workload and faults, and then a recovery that must succeed. */
 final class Simulation {
@@ -30,7 +32,9 @@ final class Simulation {
   private final Timeline time;
   private final boolean changing;
   private Faults faults;
+  private Workload workload;
   private boolean clones;
+  private boolean lasting;
 
   Simulation(long seed) {
     this(seed, UnaryOperator.identity());
@@ -43,6 +47,13 @@ final class Simulation {
   /** A cluster in which many pairs of nodes share no shard. */
   static Simulation large(long seed) {
     return new Simulation(seed, List.of(9, 12), UnaryOperator.identity());
+  }
+
+  /** Rival writers, who must all finish though one node is out, or slow, to the end. */
+  static Simulation withALastingFault(long seed) {
+    Simulation simulation = new Simulation(seed, List.of(3, 3, 4, 5), UnaryOperator.identity());
+    simulation.lasting = true;
+    return simulation;
   }
 
   private Simulation(long seed, List<Integer> sizes, UnaryOperator<ClusterMap> alterMap) {
@@ -69,7 +80,7 @@ final class Simulation {
   /** Throws an error that says how to replay the run, with any {@link Violation} as its cause. */
   Outcome run() {
     try {
-      return play();
+      return lasting ? playWithALastingFault() : play();
     } catch (AssertionError | RuntimeException e) {
       String message =
           String.format(
@@ -87,10 +98,7 @@ final class Simulation {
     }
   }
 
-  private Outcome play() {
-    boolean overlapping = time.chance(0.5);
-    boolean rivalry = time.chance(0.5) || clones;
-    boolean losingDisks = cluster.machines.size() > 1 && time.chance(0.7);
+  private void start(boolean rivalry, boolean overlapping, boolean losingDisks) {
     cluster.network.latency = time.anyOf(List.of(200L, 1_000L, 5_000L, 20_000L));
     cluster.network.loss = time.anyOf(List.of(0.0, 0.0, 0.001, 0.02));
     cluster.network.stalls = time.anyOf(List.of(0.0, 0.0, 0.0002));
@@ -98,9 +106,30 @@ final class Simulation {
       machine.wallError = time.between(-SKEW, SKEW);
       time.after(time.between(0, 300 * MILLISECOND), machine::start);
     }
-    Workload workload = new Workload(cluster, rivalry, clones);
-    faults = new Faults(cluster, overlapping, losingDisks);
-    time.every(200 * MILLISECOND, this::checkClusterTime);
+    workload = new Workload(cluster, rivalry, clones);
+    faults = new Faults(cluster, agent, overlapping, losingDisks);
+    time.every(200 * MILLISECOND, faults.clocks::check);
+  }
+
+  private Outcome playWithALastingFault() {
+    start(true, false, false);
+    faults.stop();
+    time.runUntil(cluster::allCaughtUp, RECOVERY, SECOND / 10);
+    time.runFor(time.between(0, STORM / 2));
+    faults.impair();
+    time.runFor(STORM);
+    workload.stopWriting();
+    agent.stopWriting();
+    if (!time.runUntil(() -> agent.finishIfDone() && workload.isDone(), STORM, SECOND / 10)) {
+      throw new Violation(Promise.NO_SILENT_LOSS, "writers wait for one node: " + workload);
+    }
+    return outcome(false);
+  }
+
+  private Outcome play() {
+    boolean overlapping = time.chance(0.5);
+    boolean rivalry = time.chance(0.5) || clones;
+    start(rivalry, overlapping, cluster.machines.size() > 1 && time.chance(0.7));
     // A large cluster's first map is a few shards short of even.
     if (changing || isLarge()) {
       cluster.changes.start();
@@ -124,7 +153,9 @@ final class Simulation {
         saved
             && time.runUntil(
                 () -> cluster.isSettled() && cluster.changes.isAtRest(), RECOVERY, SECOND / 10);
-    if (!settled && awaitsAnOperator()) {
+    Set<String> disputed = settled ? Set.of() : awaitingAnOperator();
+    if (!disputed.isEmpty()) {
+      checkAllElseHasRecovered(disputed);
       return outcome(true);
     } else if (!saved) {
       throw new Violation(
@@ -134,17 +165,32 @@ final class Simulation {
     }
     cluster.checkers.checkNothingIsLost();
     agent.checkEveryChangeIsRecordedOrInAGap();
+    faults.clocks.checkRecovery(RECOVERY);
     return outcome(false);
   }
 
   /**
-   * Nothing can say which of two clones the lost disk voted for, so a node says that it abstains.
+   * Takes two faults: a machine was cloned, and a disk of its shard was lost. Nothing can say which
+   * clone that disk voted for, so a node says that it abstains on the device.
    */
-  private boolean awaitsAnOperator() {
-    return clones
-        && cluster.lostADisk
-        && cluster.members().stream()
-            .anyMatch(each -> each.isAwake() && !each.node().gauges().disputed().isEmpty());
+  private Set<String> awaitingAnOperator() {
+    return cluster.members().stream()
+        .filter(Machine::isAwake)
+        .flatMap(machine -> machine.node().gauges().disputed().stream())
+        .filter(workload::isCloned)
+        .filter(device -> cluster.shardsThatLostADisk.contains(cluster.map.numberOf(device)))
+        .collect(Collectors.toSet());
+  }
+
+  private void checkAllElseHasRecovered(Set<String> disputed) {
+    if (!agent.finishIfDone() || !workload.isDoneExcept(disputed)) {
+      throw new Violation(Promise.NO_SILENT_LOSS, disputed + " hold up others: " + workload);
+    }
+    Set<Integer> shards = disputed.stream().map(cluster.map::numberOf).collect(Collectors.toSet());
+    if (!time.runUntil(() -> cluster.unsettled(shards).isEmpty(), RECOVERY, SECOND / 10)) {
+      throw new Violation(Promise.RIGHT_ANSWERS, cluster.unsettled(shards).orElseThrow());
+    }
+    cluster.checkers.checkNothingIsLost(shards);
   }
 
   private Outcome outcome(boolean awaitsAnOperator) {
@@ -159,6 +205,8 @@ final class Simulation {
   private String testName() {
     if (isLarge()) {
       return "promisesHoldInLargeClusters";
+    } else if (lasting) {
+      return "rivalWritersGoOnWithoutOneNode";
     }
     return clones ? "clonedWritersBreakNoPromise" : "promisesHold";
   }
@@ -172,21 +220,10 @@ final class Simulation {
         cluster.map.shards().stream().filter(shard -> shard.move() != null).toList();
     return (cluster.members().stream().allMatch(Machine::isRunning)
             ? cluster.unsettled().orElse("the streams are alike")
-            : "a node is not replaced")
+            : "a node is not replaced" + workload)
         + "; moving: "
         + moving
         + " among "
         + cluster.map.members();
-  }
-
-  private void checkClusterTime() {
-    for (Machine machine : cluster.members()) {
-      long now = machine.isAwake() ? machine.node().now() : 0;
-      if (now != 0 && Math.abs(now - time.now()) > SECOND / 2) {
-        throw new Violation(
-            Promise.DETERMINISTIC,
-            machine.name + "'s cluster time is off by " + (now - time.now()));
-      }
-    }
   }
 }

@@ -24,6 +24,11 @@ class SimulationTest {
   }
 
   @Test
+  void rivalWritersGoOnWithoutOneNode() {
+    run(Long.getLong("simulation.seeds", 40), Simulation::withALastingFault);
+  }
+
+  @Test
   void promisesHoldInLargeClusters() {
     run(Long.getLong("simulation.seeds", 15), Simulation::large);
   }

@@ -8,13 +8,19 @@ import static io.fabricwise.recorder.streams.simulation.Batches.record;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.fabricwise.agent.Agent;
+import io.fabricwise.agent.AgentOptions;
+import io.fabricwise.agent.Device;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.Value;
 import io.fabricwise.wire.Batch;
 import io.fabricwise.wire.FrameReply;
 import io.fabricwise.wire.Refusal;
 import io.fabricwise.wire.peer.PeerMessage;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -88,6 +94,27 @@ abstract class Story {
     Runnable heal = cluster.isolate(on);
     assertThat(isBusy(attempt(on, batch))).isTrue();
     return heal;
+  }
+
+  /** A real agent, which is polled from now on. */
+  final Agent agent() {
+    return agent(new AgentOptions());
+  }
+
+  final Agent agent(AgentOptions options) {
+    Agent made =
+        Agent.polled(
+            cluster.transport(), cluster.map.placement(), options.ticker(time::now).seed(1));
+    time.every(15 * MILLISECOND, made::poll);
+    return made;
+  }
+
+  Device open(Agent from) {
+    return outcome(from.open(DEVICE));
+  }
+
+  static Tuple tuple(int number) {
+    return Tuple.of("change", Map.of("number", Value.of(number)), Map.of());
   }
 
   boolean isCertain(Machine machine) {

@@ -17,7 +17,12 @@ final class Timeline {
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
   final RandomGenerator random;
+
+  /** By how much every wall clock has been set, taken together. */
+  long wallStep;
+
   private long now = START;
+  private long lastStamp;
   private long scheduled;
 
   Timeline(long seed) {
@@ -26,6 +31,12 @@ final class Timeline {
 
   long now() {
     return now;
+  }
+
+  /** The time for writers without an agent: the wall clock's, but always later than the last. */
+  long stamp() {
+    lastStamp = Math.max(lastStamp + 1, now + wallStep);
+    return lastStamp;
   }
 
   /** Two runs that agree on this have done the same things. */

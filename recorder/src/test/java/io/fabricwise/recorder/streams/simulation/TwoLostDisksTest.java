@@ -5,20 +5,14 @@ import static io.fabricwise.model.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.agent.Agent;
-import io.fabricwise.agent.AgentOptions;
 import io.fabricwise.agent.Device;
-import io.fabricwise.agent.Transport;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
-import io.fabricwise.model.Tuple;
-import io.fabricwise.model.Value;
 import io.fabricwise.model.codec.RecordCodec;
-import io.fabricwise.wire.Frame;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -110,32 +104,5 @@ class TwoLostDisksTest extends Story {
                         new RecordId(DEVICE, 2, seq), log.entries.get((int) seq - 1).toByteArray())
                     .op())
         .toList();
-  }
-
-  private Device open(Agent from) {
-    return outcome(from.open(DEVICE));
-  }
-
-  private Agent agent() {
-    Agent made =
-        Agent.polled(
-            (node, _, listener) ->
-                new Transport.Connection() {
-                  @Override
-                  public void send(Frame frame) {
-                    cluster.send(node, this, frame, listener::onReply);
-                  }
-
-                  @Override
-                  public void close() {}
-                },
-            cluster.map.placement(),
-            new AgentOptions().ticker(time::now).seed(1));
-    time.every(15 * MILLISECOND, made::poll);
-    return made;
-  }
-
-  private static Tuple tuple(int number) {
-    return Tuple.of("change", Map.of("number", Value.of(number)), Map.of());
   }
 }

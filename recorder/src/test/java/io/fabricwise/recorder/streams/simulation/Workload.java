@@ -7,9 +7,12 @@ import io.fabricwise.wire.Frame;
 import io.fabricwise.wire.FrameReply;
 import io.fabricwise.wire.Refusal;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Writers that crash, come back, linger as zombies and fork, and questions that ask for them. */
 final class Workload {
@@ -17,6 +20,7 @@ final class Workload {
   private final Timeline time;
   private final List<Writer> writers = new ArrayList<>();
   private final List<String> devices = new ArrayList<>();
+  private final Set<String> cloned = new HashSet<>();
   private final boolean clones;
   private boolean writing = true;
 
@@ -44,7 +48,27 @@ final class Workload {
   }
 
   boolean isDone() {
-    return writers.stream().allMatch(Writer::isDone);
+    return isDoneExcept(Set.of());
+  }
+
+  boolean isDoneExcept(Set<String> names) {
+    return writers.stream().allMatch(writer -> writer.isDone() || names.contains(writer.device));
+  }
+
+  /** Whether two of the device's writers have shared a claim. */
+  boolean isCloned(String device) {
+    return cloned.contains(device);
+  }
+
+  /** The streams of the writers that are not done. */
+  @Override
+  public String toString() {
+    return writers.stream()
+        .filter(writer -> !writer.isDone())
+        .map(writer -> writer.device)
+        .distinct()
+        .map(cluster::describe)
+        .collect(Collectors.joining());
   }
 
   private void write() {
@@ -94,6 +118,9 @@ final class Workload {
     if (!writing) {
       return;
     } else if (rivalry && time.chance(0.5) && !latest.stopped) {
+      if (clones) {
+        cloned.add(device);
+      }
       writers.add(latest.fork(clones));
       writers.add(latest.fork(clones));
       return;

@@ -32,10 +32,9 @@ final class Writer {
   private final List<ByteString> entries = new ArrayList<>();
   private int acknowledged;
   private int sent;
-  private long clock;
 
   Writer(Timeline time, String device, long incarnation) {
-    this(time, device, incarnation, time.now(), "first");
+    this(time, device, incarnation, time.stamp(), "first");
   }
 
   private Writer(Timeline time, String device, long incarnation, long began, String voice) {
@@ -44,7 +43,6 @@ final class Writer {
     this.incarnation = incarnation;
     this.began = began;
     this.voice = voice;
-    this.clock = began;
   }
 
   /**
@@ -57,7 +55,6 @@ final class Writer {
     rival.entries.addAll(entries);
     rival.acknowledged = acknowledged;
     rival.sent = sent;
-    rival.clock = clock;
     rival.claims = cloned && claims;
     rival.claimed = cloned && claimed;
     rival.contested = true;
@@ -70,8 +67,7 @@ final class Writer {
   }
 
   void write() {
-    clock = Math.max(clock + 1, time.now());
-    entries.add(Batches.record(clock, voice + " " + entries.size()));
+    entries.add(Batches.record(time.stamp(), voice + " " + entries.size()));
   }
 
   Batch nextBatch() {
@@ -82,8 +78,8 @@ final class Writer {
     int from = time.chance(0.5) ? sent : Math.max(0, acknowledged - (int) time.between(0, 2));
     int to = time.chance(0.7) ? entries.size() : (int) time.between(from, entries.size());
     sent = to;
-    clock = Math.max(clock, time.now());
-    long mark = to == entries.size() ? clock : RecordCodec.time(entries.get(to).toByteArray()) - 1;
+    long mark =
+        to == entries.size() ? time.stamp() : RecordCodec.time(entries.get(to).toByteArray()) - 1;
     return batch
         .setClaimed(claimed)
         .setFirstSeq(from + 1)

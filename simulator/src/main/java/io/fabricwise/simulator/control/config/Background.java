@@ -15,7 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
-import java.util.function.ToIntFunction;
+import java.util.function.ToIntBiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -47,12 +47,12 @@ public final class Background {
 
   private record Edit(BackgroundLine line, long draw) {
     int changes() {
-      return line.slice().switches().size() * (line.moves(draw) ? 2 : 1);
+      return line.changes(draw);
     }
   }
 
-  /** A worker has one rule engine for the tenants' lines, and one for those in use. */
-  private record Engine(int worker, boolean inUse) {}
+  /** A worker has one rule engine for the tenants' lines, and one for the others. */
+  private record Engine(int worker, boolean tenants) {}
 
   /** Draws from some lines. Guarded by its own lock. */
   private static final class Mix {
@@ -114,26 +114,26 @@ public final class Background {
   private final List<BackgroundLine> lines;
   private final List<BackgroundLine> samples;
   private final Predicate<Slices.Slice> isOwn;
-  private final ToIntFunction<BackgroundLine> commit;
+  private final ToIntBiFunction<BackgroundLine, Long> commit;
   private final Part steady;
   private final Map<Engine, EditQueue> queues = new ConcurrentHashMap<>();
   private final Map<Names, Part> bursts = new ConcurrentHashMap<>();
 
-  /** {@code commit} makes an edited line take effect, and returns the number of changes. */
+  /** {@code commit} edits a line with a draw, and returns the number of changes. */
   public Background(
       Scenario scenario,
       Fabric fabric,
       List<BackgroundLine> lines,
       List<BackgroundLine> samples,
       Predicate<Slices.Slice> isOwn,
-      ToIntFunction<BackgroundLine> commit) {
+      ToIntBiFunction<BackgroundLine, Long> commit) {
     this.scenario = scenario;
     this.fabric = fabric;
     this.lines = lines;
     this.samples = samples;
     this.isOwn = isOwn;
     this.commit = commit;
-    List<Share> shares = new ArrayList<>(List.of(inUse()));
+    List<Share> shares = new ArrayList<>(ofKinds());
     for (ChangeRate.Hot hot : scenario.changeRate().hot()) {
       Set<String> apps =
           Schema.APPS.stream().filter(app -> isApp(hot, app)).collect(Collectors.toSet());
@@ -173,8 +173,11 @@ public final class Background {
         && hot.devices().matches(Schema.device(app));
   }
 
-  private Share inUse() {
-    return new Share(scenario.changeRate().inUseShare(), BackgroundLine::inUse);
+  private List<Share> ofKinds() {
+    return List.of(
+        new Share(scenario.changeRate().inUseShare(), BackgroundLine.Tag.class::isInstance),
+        new Share(
+            scenario.changeRate().rerouteShare(), BackgroundLine.Preference.class::isInstance));
   }
 
   private Predicate<BackgroundLine> on(Names devices) {
@@ -194,7 +197,7 @@ public final class Background {
             _ -> {
               Predicate<BackgroundLine> hit =
                   on(devices).or(line -> devices.matches(Schema.device(line.app())));
-              return part(hit, List.of(inUse()), scenario.seed() + 2);
+              return part(hit, ofKinds(), scenario.seed() + 2);
             });
     return make(part, changes);
   }
@@ -214,13 +217,12 @@ public final class Background {
       asked += edit.changes();
       BackgroundLine line = edit.line();
       queues
-          .computeIfAbsent(new Engine(line.slice().worker(), line.inUse()), _ -> new EditQueue())
+          .computeIfAbsent(
+              new Engine(line.slice().worker(), line instanceof BackgroundLine.Tenant),
+              _ -> new EditQueue())
           .submit(
               edit.changes(),
-              () -> {
-                line.edit(edit.draw(), fabric.pods());
-                mix.surplus.addAndGet(commit.applyAsInt(line) - edit.changes());
-              });
+              () -> mix.surplus.addAndGet(commit.applyAsInt(line, edit.draw()) - edit.changes()));
     }
     return asked + mix.surplus.getAndSet(0);
   }

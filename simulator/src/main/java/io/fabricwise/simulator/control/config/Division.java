@@ -27,11 +27,18 @@ public record Division(int workers, List<Slices.Slice> slices) {
 
   /** Outputs, and what else no rule of the whole fabric reads. */
   private static final Set<String> DERIVED_BY_WORKERS =
-      Set.of("tenant_intent", "plan", "summary", Relations.PORT_DOWN, Relations.TABLE_FULL);
+      Set.of(
+          "tenant_intent",
+          "prefer_intent",
+          "plan",
+          "summary",
+          Relations.PORT_DOWN,
+          Relations.TABLE_FULL);
 
   /** A worker's atom, with its relation and the constant device that it is written with. */
   private static final Pattern LOCATED =
-      Pattern.compile("\\b(tenant_line|tenant_intent|tag_line|plan|summary)\\(@\"([\\w-]+)\"");
+      Pattern.compile(
+          "\\b(tenant_line|tenant_intent|prefer_line|prefer_intent|tag_line|plan|summary)\\(@\"([\\w-]+)\"");
 
   public static Division of(Scenario scenario, Fabric fabric) {
     int workers = scenario.tables().appWorkers();
@@ -79,7 +86,7 @@ public record Division(int workers, List<Slices.Slice> slices) {
       return rule;
     }
     String worker =
-        rule.head().relation().equals("tenant_intent")
+        rule.head().relation().endsWith("_intent")
             ? "at(split(Name, \".\"), 1)"
             : "at(split(%s, \"/\"), 1)"
                 .formatted(atoms.group(1).startsWith("tenant") ? "Slice" : "Band");

@@ -33,6 +33,7 @@ public final class FirstConfig {
   private final Fabric fabric;
   private final Set<LineEdits.Place> reserved;
   private final SplittableRandom random;
+  private final Preferences preferences;
   private final Map<String, Map<Integer, String>> files = new LinkedHashMap<>();
   private final Map<String, Integer> lastLines = new HashMap<>();
   private final List<BackgroundLine> background = new ArrayList<>();
@@ -42,6 +43,7 @@ public final class FirstConfig {
     this.fabric = fabric;
     this.reserved = reserved;
     random = new SplittableRandom(seed);
+    preferences = new Preferences(scenario, fabric);
     Schema.APPS.forEach(app -> files.put(app, new TreeMap<>()));
   }
 
@@ -78,8 +80,9 @@ public final class FirstConfig {
     var first = new FirstConfig(scenario, fabric, Set.of(), scenario.seed());
     for (Slices.Slice slice : division.slices()) {
       first.tenantApps(slice).stream().distinct().forEach(app -> first.addTenant(app, slice));
+      first.addPreferences(slice, 1);
       if (first.isTagged(slice)) {
-        first.add(BackgroundLine.tag(first.nextLine("routing"), slice, Addresses.rack(0)));
+        first.add(new BackgroundLine.Tag(first.nextLine("routing"), slice, Addresses.rack(0)));
       }
     }
     return first.background;
@@ -89,6 +92,7 @@ public final class FirstConfig {
     List<Slices.Slice> slices =
         division.slices().stream().filter(slice -> slice.worker() == worker).toList();
     slices.forEach(slice -> tenantApps(slice).forEach(app -> addTenant(app, slice)));
+    slices.forEach(slice -> addPreferences(slice, slice.switches().size()));
     addTags(
         slices.stream().filter(this::isTagged).toList(),
         (int) division.slices().stream().filter(this::isTagged).count());
@@ -118,7 +122,8 @@ public final class FirstConfig {
     Tables tables = scenario.tables();
     ChangeRate rate = scenario.changeRate();
     List<String> apps = new ArrayList<>();
-    for (int i = computedRoutes(slice); i < size(tables.routes(), slice.role()); i++) {
+    int preferred = preferences.hasChoice(slice.switches().getFirst()) ? 1 : 0;
+    for (int i = computedRoutes(slice) + preferred; i < size(tables.routes(), slice.role()); i++) {
       apps.add(ROUTE_APPS.get(apps.size() % ROUTE_APPS.size()));
     }
     for (int i = 0; i < size(tables.aclEntries(), slice.role()); i++) {
@@ -141,7 +146,18 @@ public final class FirstConfig {
   }
 
   private void addTenant(String app, Slices.Slice slice) {
-    add(BackgroundLine.tenant(app, nextLine(app), slice, fabric.pods(), random));
+    add(new BackgroundLine.Tenant(app, nextLine(app), slice, fabric.pods(), random));
+  }
+
+  private void addPreferences(Slices.Slice slice, int most) {
+    slice.switches().stream()
+        .filter(preferences::hasChoice)
+        .limit(most)
+        .forEach(
+            device ->
+                add(
+                    new BackgroundLine.Preference(
+                        nextLine("te"), slice, device, preferences, random.nextLong())));
   }
 
   private int computedRoutes(Slices.Slice slice) {
@@ -177,7 +193,7 @@ public final class FirstConfig {
       Collections.shuffle(routes, random);
       routes.stream()
           .limit(count)
-          .forEach(route -> add(BackgroundLine.tag(nextLine("routing"), slice, route)));
+          .forEach(route -> add(new BackgroundLine.Tag(nextLine("routing"), slice, route)));
     }
   }
 

@@ -31,9 +31,7 @@ final class FullTable {
   }
 
   static boolean concerns(TableChange change) {
-    return change.is(Relations.ROUTE)
-        && change.tuple().text("table").equals("main")
-        && RACKS.contains(change.tuple().prefix("dst"));
+    return change.isComputedRoute() && RACKS.contains(change.tuple().prefix("dst"));
   }
 
   /** Returns whether the change is still to be made. */

@@ -19,6 +19,7 @@ import java.util.Set;
 public final class MakeBeforeBreak {
   public enum Phase {
     SET_ROOM,
+    DROP_PREFERENCE,
     OPEN_PORT,
     ADD_AGG_DOWN,
     ADD_SPINE_DOWN,
@@ -32,6 +33,7 @@ public final class MakeBeforeBreak {
     INSTALL_AT_TOR,
     REMOVE,
     REMOVE_AT_TOR,
+    ADD_PREFERENCE,
     DROP_TOR_UP,
     DROP_AGG_UP,
     DROP_SPINE_UP,
@@ -39,7 +41,13 @@ public final class MakeBeforeBreak {
     SPINE_STARTS_CLIMBING,
     DROP_SPINE_DOWN,
     DROP_AGG_DOWN,
-    CLOSE_PORT
+    CLOSE_PORT;
+
+    /** The last phase that an earlier step must have finished before this one of a later step. */
+    public Phase waitsThrough() {
+      // A spine may point up only once no core sends down to it, whichever step ends that.
+      return this == ADD_SPINE_UP ? DROP_CORE_DOWN : this;
+    }
   }
 
   private record Group(int device, Value name) {}
@@ -78,6 +86,11 @@ public final class MakeBeforeBreak {
       return install ? Phase.CLOSE_PORT : Phase.OPEN_PORT;
     } else if (change.is(Relations.MEMBER)) {
       return install ? addMember(change, role) : dropMember(change, role);
+    } else if (change.is(Relations.ROUTE)
+        && change.app().equals("te")
+        && change.rule().startsWith("prefer_")) {
+      // The computed route beneath a preference works at every moment.
+      return install ? Phase.ADD_PREFERENCE : Phase.DROP_PREFERENCE;
     } else if (role != Role.TOR) {
       return install ? Phase.INSTALL : Phase.REMOVE;
     } else if (!install) {

@@ -44,22 +44,20 @@ final class SwitchWriter {
   private void setFull(int device, boolean isFull, RecordId id) {
     if (isFull) {
       full.putIfAbsent(device, new FullTable(network.tables(device), id));
-    } else {
+    } else if (full.containsKey(device)) {
+      // A removal can overtake the rollout of what it removes.
       requireNonNull(full.remove(device)).release(id, this::make);
     }
   }
 
   /** Sends some of an app's entries again, unchanged, as a restarted app does. */
-  void reissue(String app, RecordId deploy) {
-    for (Map<Tuple.Key, TableChange> entries : remembered) {
-      if (entries != null) {
-        synchronized (entries) {
-          entries.values().stream()
-              .filter(entry -> entry.app().equals(app))
-              .limit(MAX_REISSUED_PER_SWITCH)
-              .forEach(entry -> send(entry.after(deploy)));
-        }
-      }
+  void reissue(int device, String app, RecordId deploy) {
+    Map<Tuple.Key, TableChange> entries = requireNonNull(remembered.get(device));
+    synchronized (entries) {
+      entries.values().stream()
+          .filter(entry -> entry.app().equals(app))
+          .limit(MAX_REISSUED_PER_SWITCH)
+          .forEach(entry -> send(entry.after(deploy)));
     }
   }
 

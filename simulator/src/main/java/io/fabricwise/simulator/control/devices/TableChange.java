@@ -1,6 +1,7 @@
 package io.fabricwise.simulator.control.devices;
 
 import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Relations;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.simulator.hosts.Codec;
 import java.util.List;
@@ -35,7 +36,18 @@ public record TableChange(
     return new TableChange(app, rule, device, tuple, all, install);
   }
 
-  boolean is(String relation) {
+  /** A place in a switch's tables. */
+  public record Entry(int device, Tuple.Key key) {}
+
+  public Entry entry() {
+    return new Entry(device, tuple.key());
+  }
+
+  public boolean isComputedRoute() {
+    return is(Relations.ROUTE) && tuple.text("table").equals("main");
+  }
+
+  public boolean is(String relation) {
     return tuple.relation().equals(relation);
   }
 }

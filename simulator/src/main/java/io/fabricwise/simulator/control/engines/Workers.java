@@ -10,7 +10,6 @@ import io.fabricwise.simulator.control.config.Division;
 import io.fabricwise.simulator.control.config.FirstConfig;
 import io.fabricwise.simulator.control.config.Schema;
 import io.fabricwise.simulator.control.devices.Fact;
-import io.fabricwise.simulator.control.devices.MakeBeforeBreak.Phase;
 import io.fabricwise.simulator.control.devices.Network;
 import io.fabricwise.simulator.control.devices.Switches;
 import io.fabricwise.simulator.fabric.Fabric;
@@ -19,7 +18,9 @@ import io.fabricwise.simulator.hosts.Call.Nothing;
 import io.fabricwise.simulator.hosts.Codec;
 import io.fabricwise.simulator.hosts.Hosts;
 import io.fabricwise.simulator.scenario.Scenario;
+import io.fabricwise.simulator.scenario.Seconds;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -27,9 +28,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.DoubleAccumulator;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,12 +43,19 @@ public final class Workers {
   /** The padding of the files, which no rule reads. */
   private static final String UNREAD = "label_line";
 
-  record Release(int worker, Phase phase) {}
+  /** The scenario's second, and the sender's cluster time. */
+  record Moment(double seconds, long time) {}
 
-  private static final Call<Step, List<Phase>> STEP =
-      new Call<>("step", Step.CODEC, Codec.json(Phase.class).list());
-  private static final Call<Release, Nothing> RELEASE =
-      Call.order("release", Codec.json(Release.class));
+  private static final Call<Step, Step.Unsent> STEP =
+      new Call<>("step", Step.CODEC, Codec.json(Step.Unsent.class));
+  private static final Call<Step.Release, Step.Timetable> RELEASE =
+      new Call<>("release", Codec.json(Step.Release.class), Codec.json(Step.Timetable.class));
+  private static final Call<Moment, Nothing> SEND_DUE =
+      Call.order("send-due", Codec.json(Moment.class));
+  private static final Call<Moment, List<List<Double>>> SETTLED =
+      new Call<>("settled", Codec.json(Moment.class), Codec.SECONDS.list().list());
+  private static final Call<Nothing, Long> EDITED = Call.query("edited", Codec.NUMBER);
+  private static final Call<Double, Nothing> APPLY_DUE = Call.order("apply-due", Codec.SECONDS);
   private static final Call<Nothing, Nothing> CONFIGURE = Call.query("configure", Codec.NOTHING);
   private static final Call<Nothing, Nothing> FILL_TENANTS =
       Call.query("fill-tenants", Codec.NOTHING);
@@ -61,6 +70,8 @@ public final class Workers {
   private final Map<Integer, Worker> own = new TreeMap<>();
   private final Map<Integer, List<Fact>> firstTenants = new ConcurrentHashMap<>();
   private final Map<Integer, List<BackgroundLine>> lines = new ConcurrentSkipListMap<>();
+  private final DoubleAccumulator clock = new DoubleAccumulator(Math::max, Seconds.INITIAL);
+  private final LongAdder edited = new LongAdder();
   private volatile @Nullable Background background;
   private CompletableFuture<?> filling = CompletableFuture.completedFuture(null);
 
@@ -83,7 +94,16 @@ public final class Workers {
     for (int number = 0; number < division.workers(); number++) {
       if (division.shareOf(number, hosts) == hosts.here()) {
         var config = division.divided() ? new ConfigRepository(network, number) : shared;
-        own.put(number, new Worker(fabric, network, switches, division.switchesOf(number), config));
+        BitSet served = division.switchesOf(number);
+        String suffix = division.divided() ? "-" + number : "";
+        own.put(
+            number,
+            new Worker(
+                fabric,
+                switches,
+                config,
+                scenario.fabric().propagation().isInstant(),
+                agenda -> new RuleRunner(scenario, fabric, network, served::get, suffix, agenda)));
       }
     }
     hosts.serve(
@@ -92,7 +112,18 @@ public final class Workers {
           network.observe(step.time());
           return worker(step.worker()).take(step);
         });
-    hosts.obey(RELEASE, release -> worker(release.worker()).release(release.phase()));
+    hosts.serve(RELEASE, release -> worker(release.worker()).release(release));
+    hosts.obey(SEND_DUE, this::sendDue);
+    hosts.serve(
+        SETTLED,
+        moment -> {
+          network.observe(moment.time());
+          return own.values().stream()
+              .flatMap(worker -> worker.settledAt(moment.seconds()).stream())
+              .toList();
+        });
+    hosts.serve(EDITED, _ -> edited.sum());
+    hosts.obey(APPLY_DUE, switches::applyAll);
     hosts.obey(CONFIGURE, _ -> each(own.keySet()).forEach(this::configure));
     hosts.obey(FILL_TENANTS, _ -> fillOwnTenants());
   }
@@ -118,17 +149,55 @@ public final class Workers {
             () -> take(steps), isLarge() ? Thread.ofPlatform().daemon()::start : Runnable::run);
   }
 
-  /** Has each of these workers take its step. No phase begins until the one before is over. */
-  void take(List<Step> steps) {
-    List<List<Phase>> waiting = call(STEP, steps, Step::worker);
-    for (Phase phase : Phase.values()) {
-      List<Release> releases =
-          IntStream.range(0, steps.size())
-              .filter(i -> waiting.get(i).contains(phase))
-              .mapToObj(i -> new Release(steps.get(i).worker(), phase))
-              .toList();
-      call(RELEASE, releases, Release::worker);
+  /** Has each of these workers take its step. Returns what each then holds. */
+  Map<Integer, Step.Unsent> take(List<Step> steps) {
+    List<Step.Unsent> replies = call(STEP, steps, Step::worker);
+    Map<Integer, Step.Unsent> byWorker = new TreeMap<>();
+    for (int i = 0; i < steps.size(); i++) {
+      byWorker.put(steps.get(i).worker(), replies.get(i));
     }
+    return byWorker;
+  }
+
+  List<Step.Timetable> release(List<Step.Release> releases) {
+    return call(RELEASE, releases, Step.Release::worker);
+  }
+
+  /** {@link RuleRunner#settledAt} for every engine of every share. */
+  List<List<Double>> settledAt(double seconds) {
+    return hosts.all(SETTLED, new Moment(seconds, network.now())).stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** The switch-table changes that all shares' harmless edits have led to so far. */
+  long backgroundChanges() {
+    return hosts.all(EDITED).stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Returns once the workers of every share have recorded and sent all that is due. */
+  void send(double seconds) {
+    hosts.all(SEND_DUE, new Moment(seconds, network.now()));
+  }
+
+  /** Returns once the workers and the switches of every share have done all that is due. */
+  void catchUp(double seconds) {
+    send(seconds);
+    hosts.all(APPLY_DUE, seconds);
+  }
+
+  private void sendDue(Moment moment) {
+    network.observe(moment.time());
+    clock.accumulate(moment.seconds());
+    own.values().forEach(worker -> worker.actOnAll(moment.seconds()));
+    switches.flush();
+  }
+
+  /** Has this share's workers and switches do what is due, sharing the work with other callers. */
+  public void deliver(double seconds) {
+    clock.accumulate(seconds);
+    own.values().forEach(worker -> worker.actOnSome(seconds));
+    switches.applySome(seconds);
   }
 
   private <Q, R> List<R> call(Call<Q, R> call, List<Q> requests, ToIntFunction<Q> workerOf) {
@@ -180,7 +249,7 @@ public final class Workers {
   }
 
   private static Step load(int worker, Step.Mode mode, List<Fact> facts) {
-    return new Step(worker, mode, List.of(), facts, 0);
+    return new Step(worker, 0, mode, List.of(), facts, Seconds.INITIAL, 0);
   }
 
   /** Ends the load, and returns once the switches have it all. */
@@ -204,7 +273,13 @@ public final class Workers {
             all,
             hosts.count() == 1 ? all : FirstConfig.samples(scenario, fabric, division),
             slice -> own.containsKey(slice.worker()),
-            line -> worker(line.slice().worker()).edit(line));
+            this::edit);
+  }
+
+  private int edit(BackgroundLine line, long draw) {
+    int changes = worker(line.slice().worker()).edit(line, draw, clock.get());
+    edited.add(changes);
+    return changes;
   }
 
   public Background background() {

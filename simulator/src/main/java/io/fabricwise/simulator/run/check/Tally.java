@@ -1,22 +1,22 @@
 package io.fabricwise.simulator.run.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.fabricwise.simulator.control.Blame;
 import io.fabricwise.simulator.run.plan.Asking;
-import io.fabricwise.simulator.scenario.Names;
+import io.fabricwise.simulator.run.plan.Plan;
 import io.fabricwise.simulator.scenario.Question;
-import io.fabricwise.simulator.scenario.Question.Leeway;
+import io.fabricwise.simulator.scenario.Question.Truth;
 import io.fabricwise.simulator.scenario.RecorderFault;
 import io.fabricwise.simulator.scenario.Scenario;
 import io.fabricwise.simulator.scenario.Span;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
@@ -32,35 +32,47 @@ public final class Tally {
 
   private final Scenario scenario;
   private final Scorer scorer;
+  private final Truths truths;
+  private final Windows windows;
+  private final Excuses excuses;
   private final List<Asked> asked = new ArrayList<>();
   private final Histogram proofVertices = new Histogram(4);
   private final Histogram proofDevices = new Histogram(4);
   private final Histogram latestWaitMicros = new Histogram(3);
-  private final NavigableSet<Double> overloadedAt = new ConcurrentSkipListSet<>();
   private final Map<RecorderFault, Double> servingAt = new ConcurrentHashMap<>();
   private final Map<RecorderFault, Span> observed = new ConcurrentHashMap<>();
-  private int keptWrong;
+  private final Map<String, Integer> keptMisses = new HashMap<>();
 
-  public Tally(Scenario scenario, Function<String, List<Blame>> blame) {
-    this.scenario = scenario;
-    this.scorer = new Scorer(scenario, blame);
+  public Tally(Plan plan, Happenings run) {
+    scenario = plan.scenario();
+    truths = new Truths(plan, run);
+    scorer = new Scorer(scenario, run::blame, truths::undoneAt);
+    windows = new Windows(scenario, run);
+    excuses = new Excuses(plan);
   }
 
   public Scorer scorer() {
     return scorer;
   }
 
-  /**
-   * Notes a moment at which the agents, which all devices share, were full or had just dropped
-   * data.
-   */
-  public void overloaded(double seconds) {
-    overloadedAt.add(seconds);
+  /** Notes that the agent of some devices was so full that it made them wait. */
+  public void backedUp(Span span, Predicate<String> devices) {
+    excuses.behind(span, devices);
+  }
+
+  /** Notes that the agent of some devices dropped what they gave it. */
+  public void dropped(Span span, Predicate<String> devices) {
+    excuses.behind(span, devices);
+    // Counts and packets are handed over up to two seconds after their time.
+    excuses.lost(new Span(span.from() - 2, span.to()), devices);
   }
 
   public void answered(Asking asking, double waitMillis, JsonNode answer) {
     Question question = asking.question();
-    Score score = scorer.score(question, leeway(asking, waitMillis), answer);
+    Score score =
+        answer.path("complete").asBoolean()
+            ? scoreComplete(asking, answer)
+            : scoreIncomplete(asking, waitMillis, answer);
     String hole =
         Proofs.hole(answer).map(why -> "the answer to " + question.id() + " " + why).orElse("");
     long devices = Proofs.devices(answer);
@@ -73,52 +85,73 @@ public final class Tally {
       // Ever fewer are kept, so that those to be asked again span the run without filling the heap.
       boolean keep =
           asking.origin() == Asking.Origin.SCRIPTED
-              || (score.right()
+              || (score.passes()
                   ? asked.size() % (1 + asked.size() / LOAD_ANSWERS_KEPT) == 0
-                  : keptWrong++ < LOAD_ANSWERS_KEPT);
+                  : keptMisses.merge(score.kind(), 1, Integer::sum) <= LOAD_ANSWERS_KEPT);
       asked.add(new Asked(asking, waitMillis, score, keep ? answer : null, "", hole));
     }
   }
 
   public synchronized void failed(Asking asking, double waitMillis, String error) {
-    asked.add(
-        new Asked(
-            asking,
-            waitMillis,
-            Scorer.ofError(leeway(asking, waitMillis), error),
-            null,
-            error,
-            ""));
+    Score score = Scorer.ofError(asking.question().leeway(), error);
+    boolean excused = !score.right() && beyondPromise(waited(asking, waitMillis));
+    asked.add(new Asked(asking, waitMillis, excused ? Score.EXCUSED : score, null, error, ""));
   }
 
-  /** The question's own leeway, and what the faults of the recording system add to it. */
-  private Leeway leeway(Asking asking, double waitMillis) {
+  private Score scoreComplete(Asking asking, JsonNode answer) {
     Question question = asking.question();
-    Leeway own = question.leeway();
-    var waited = new Span(question.at(), question.at() + waitMillis / 1000 + 1e-6);
-    List<String> excused = new ArrayList<>(own.allowIncomplete().patterns());
-    for (RecorderFault fault : scenario.recorderFaults()) {
-      // What a crash lost stays lost.
-      double over =
-          fault.kind() == RecorderFault.Kind.AGENT_CRASH
-              ? Double.POSITIVE_INFINITY
-              : fault.until() + RECOVERY_SECONDS;
-      if (asking.origin() == Asking.Origin.LOAD
-          && fault.kind().hitsAgents()
-          && waited.overlaps(new Span(fault.at(), over))) {
-        excused.addAll(fault.target().patterns());
+    if (asking.origin() == Asking.Origin.SCRIPTED) {
+      if (!windows.endsBeforeSilentLoss(asking, answer)) {
+        return scoreFor(question.about(), asking, answer);
       }
+      // It is true of the window that it states, and does not answer the question.
+      Score stated =
+          scorer.score(
+              question.with(windows.stated(answer), Optional.of(Truth.NO_FAULT)),
+              question.leeway(),
+              answer);
+      return stated.right() ? Score.EXCUSED : stated;
     }
-    if (asking.origin() == Asking.Origin.LOAD
-        && overloadedAt.ceiling(question.about().from()) != null) {
-      excused.addAll(Names.ALL.patterns());
+    // What it says comes first, so that a late window does not hide a wrong cause.
+    Score score = scoreFor(windows.stated(answer), asking, answer);
+    return windows
+        .mistake(asking, answer)
+        .filter(_ -> score.right())
+        .map(why -> new Score(Score.Grade.WRONG, why))
+        .orElse(score);
+  }
+
+  private Score scoreFor(Span window, Asking asking, JsonNode answer) {
+    Question question = asking.question();
+    List<Score> scores = new ArrayList<>();
+    for (Truths.Expected expected : truths.of(asking, window)) {
+      Score score =
+          scorer.score(question.with(window, expected.truth()), question.leeway(), answer);
+      scores.add(
+          Scorer.calledOver(answer)
+              .filter(_ -> expected.goesOn() && score.right())
+              .map(why -> new Score(Score.Grade.WRONG, why))
+              .orElse(score));
     }
-    return new Leeway(
-        own.requireIncomplete(),
-        new Names(excused),
-        own.allowRefusal() || beyondPromise(waited),
-        own.allowExpired(),
-        own.allowBeganUnknown());
+    return scores.stream().filter(Score::right).findFirst().orElse(scores.getFirst());
+  }
+
+  private Score scoreIncomplete(Asking asking, double waitMillis, JsonNode answer) {
+    Question question = asking.question();
+    Score score = scorer.score(question, question.leeway(), answer);
+    Span waited = waited(asking, waitMillis);
+    boolean excused =
+        !score.right()
+            && question.leeway().requireIncomplete().isEmpty()
+            && (beyondPromise(waited)
+                || (asking.origin() == Asking.Origin.LOAD
+                    && excuses.cover(question, waited, answer)));
+    return excused ? Score.EXCUSED : score;
+  }
+
+  private static Span waited(Asking asking, double waitMillis) {
+    double at = asking.question().at();
+    return new Span(at, at + waitMillis / 1000 + 1e-6);
   }
 
   /** Whether more is broken at some moment of the span than the promises allow for. */
@@ -186,17 +219,31 @@ public final class Tally {
             });
   }
 
-  /** The waits that count, in order. One that did not end in a right answer is endless. */
-  public double[] waitMillis(boolean onlyWithOneDown) {
+  /** The waits that count, in order. One whose answer did not pass is endless. */
+  public double[] waitMillis(Predicate<Asked> among) {
     return counted()
-        .filter(one -> !onlyWithOneDown || isOneDown(one.asking().question().at()))
-        .mapToDouble(one -> one.score().right() ? one.waitMillis() : Double.POSITIVE_INFINITY)
+        .filter(among)
+        .mapToDouble(one -> one.score().passes() ? one.waitMillis() : Double.POSITIVE_INFINITY)
         .sorted()
         .toArray();
   }
 
-  private boolean isOneDown(double at) {
-    return scenario.recorderFaults().stream()
-        .anyMatch(fault -> !fault.kind().hitsAgents() && spanOf(fault).contains(at));
+  /** Picks the questions that were asked during a recorder's fault. */
+  public Predicate<Asked> withOneDown() {
+    return one ->
+        scenario.recorderFaults().stream()
+            .anyMatch(
+                fault ->
+                    !fault.kind().hitsAgents()
+                        && spanOf(fault).contains(one.asking().question().at()));
+  }
+
+  /** Picks the first question about each pair. */
+  public Predicate<Asked> firstOfItsPair() {
+    Map<List<Integer>, Asked> firsts = new HashMap<>();
+    Function<Asked, List<Integer>> pair =
+        one -> List.of(one.asking().question().src(), one.asking().question().dst());
+    asked().forEach(one -> firsts.putIfAbsent(pair.apply(one), one));
+    return one -> one.equals(firsts.get(pair.apply(one)));
   }
 }

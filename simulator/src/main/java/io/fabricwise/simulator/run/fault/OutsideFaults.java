@@ -158,7 +158,7 @@ public final class OutsideFaults {
     Map<String, CompletableFuture<Boolean>> answers = new LinkedHashMap<>();
     for (String node : nodes) {
       HttpRequest ready =
-          HttpRequest.newBuilder(cluster.node(node).url().resolve("/ready"))
+          HttpRequest.newBuilder(cluster.node(node).url().resolve("/serving"))
               .timeout(PROBE_LIMIT)
               .build();
       answers.put(

@@ -10,7 +10,9 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -27,6 +29,13 @@ public record Plan(
     Map<RackPair, Double> scriptedPairs,
     ActivePairs activePairs,
     List<Asking> questions) {
+
+  /** The switches on any healthy path between two racks. */
+  public Set<String> switchesBetween(int src, int dst) {
+    return Paths.between(fabric, src, dst, (_, _) -> true).stream()
+        .mapToObj(fabric::name)
+        .collect(Collectors.toSet());
+  }
 
   public static Plan of(Scenario written) {
     Fabric fabric = Fabric.of(written.fabric());

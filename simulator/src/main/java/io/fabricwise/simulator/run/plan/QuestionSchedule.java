@@ -14,16 +14,11 @@ import io.fabricwise.simulator.scenario.ScenarioException;
 import io.fabricwise.simulator.scenario.Span;
 import io.fabricwise.simulator.traffic.ActivePairs;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
-import java.util.Set;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Draws the scripted questions, the question load and its storms into one schedule. */
@@ -31,32 +26,26 @@ final class QuestionSchedule {
   private static final double FAULT_AGE_SECONDS = 6;
   private static final double HEALTHY_WINDOW_SECONDS = 10;
   private static final int PAIRS_TRIED = 1000;
-  private static final Truth NO_FAULT =
-      new Truth(
-          Optional.of("no_fault"),
-          Optional.empty(),
-          Optional.empty(),
-          Names.NONE,
-          OptionalDouble.empty(),
-          OptionalDouble.empty(),
-          List.of(),
-          List.of());
 
   private final Scenario scenario;
-  private final Fabric fabric;
+  private final StormPairs stormPairs;
   private final Footprints footprints;
   private final RandomGenerator random;
   private final List<Asking> schedule = new ArrayList<>();
 
   QuestionSchedule(Scenario scenario, Fabric fabric, RandomGenerator random) {
     this.scenario = scenario;
-    this.fabric = fabric;
     this.footprints = new Footprints(scenario, fabric);
     this.random = random;
+    stormPairs = new StormPairs(fabric, footprints, random);
   }
 
   List<Asking> draw(List<Extra> extras, ActivePairs pairs) {
-    scenario.questions().forEach(asked -> schedule.add(new Asking(asked, Asking.Origin.SCRIPTED)));
+    for (Incident incident : scenario.incidents()) {
+      for (Question asked : incident.questions()) {
+        schedule.add(new Asking(asked, Asking.Origin.SCRIPTED, true, ids(incident), asked.about()));
+      }
+    }
     QuestionLoad load = scenario.questionLoad();
     double at = Math.max(0, load.between().from());
     double end = Math.min(load.between().to(), scenario.durationSeconds());
@@ -67,7 +56,13 @@ final class QuestionSchedule {
         // Windows differ a little, so that no answer can be served from a cache of answers.
         var window =
             new Span(extra.at() - random.nextDouble(3, 5), extra.at() + random.nextDouble(3, 5));
-        add(at, extra.src(), extra.dst(), window, foreseen(window, extra.truth()));
+        add(
+            at,
+            new RackPair(extra.src(), extra.dst()),
+            window,
+            Optional.of(extra.truth()),
+            ids(extra.incident()),
+            window);
       } else {
         addHealthy(at, pairs);
       }
@@ -90,19 +85,14 @@ final class QuestionSchedule {
       RackPair pair = pairs.any(at, random);
       boolean healthy = footprints.healthy(pair.src(), pair.dst());
       if (healthy || tried == PAIRS_TRIED) {
-        add(
-            at,
-            pair.src(),
-            pair.dst(),
-            window,
-            healthy ? foreseen(window, NO_FAULT) : Optional.empty());
+        add(at, pair, window, Optional.of(Truth.NO_FAULT).filter(_ -> healthy), List.of(), window);
         return;
       }
     }
   }
 
-  private Optional<Truth> foreseen(Span window, Truth truth) {
-    return footprints.foreseeable(window) ? Optional.of(truth) : Optional.empty();
+  private static List<String> ids(Incident incident) {
+    return incident.changes().stream().map(Change::id).toList();
   }
 
   private void addStorm(QuestionLoad.Storm storm) {
@@ -128,7 +118,6 @@ final class QuestionSchedule {
     Optional<Truth> truth =
         model
             .truth()
-            .filter(_ -> window.equals(model.about()) || settled(model, storm.at()))
             .map(
                 t ->
                     new Truth(
@@ -137,18 +126,19 @@ final class QuestionSchedule {
                         t.relation(),
                         Names.NONE,
                         OptionalDouble.empty(),
-                        window.equals(model.about()) ? t.ended() : OptionalDouble.empty(),
+                        t.ended(),
                         t.causes(),
                         t.context()));
-    List<RackPair> hit = hitLike(model, incident, storm.questions());
+    List<RackPair> hit = stormPairs.draw(incident, model, storm.questions());
     for (int i = 0; i < storm.questions(); i++) {
       RackPair pair = hit.get(i % hit.size());
       add(
           storm.at() + random.nextDouble() * storm.overSeconds(),
-          pair.src(),
-          pair.dst(),
+          pair,
           window,
-          truth);
+          truth,
+          ids(incident),
+          model.about());
     }
   }
 
@@ -156,64 +146,25 @@ final class QuestionSchedule {
     return question.truth().filter(truth -> !truth.causes().isEmpty()).isPresent();
   }
 
-  private boolean settled(Question model, double at) {
-    return blames(model)
-        && model.truth().orElseThrow().causes().stream()
-            .allMatch(id -> scenario.change(id).at() + FAULT_AGE_SECONDS <= at);
-  }
-
-  /** The model's pair, and others that its causes meet in the same way and nothing else touches. */
-  private List<RackPair> hitLike(Question model, Incident incident, int wanted) {
-    var asked = new RackPair(model.src(), model.dst());
-    if (!blames(model)) {
-      return List.of(asked);
-    }
-    Set<String> own = incident.changes().stream().map(Change::id).collect(Collectors.toSet());
-    Set<String> decoys = incident.decoys().stream().map(Change::id).collect(Collectors.toSet());
-    List<String> causes = model.truth().orElseThrow().causes();
-    // One cause need only be met. Several depend on one another, so the places must be the same.
-    boolean anywhere =
-        own.size() == 1 && model.truth().orElseThrow().symptom().filter("loop"::equals).isEmpty();
-    List<BitSet> places =
-        own.stream().map(id -> footprints.meetings(id, asked.src(), asked.dst())).toList();
-    if (!own.containsAll(causes) || places.stream().allMatch(BitSet::isEmpty)) {
-      return List.of(asked);
-    }
-    List<Integer> racks = new ArrayList<>(IntStream.range(0, fabric.racks()).boxed().toList());
-    Collections.shuffle(racks, random);
-    Stream<RackPair> others =
-        Stream.concat(
-                racks.stream().map(src -> new RackPair(src, asked.dst())),
-                racks.stream().map(dst -> new RackPair(asked.src(), dst)))
-            .filter(pair -> !pair.equals(asked))
-            .filter(
-                pair -> {
-                  List<BitSet> met =
-                      own.stream()
-                          .map(id -> footprints.meetings(id, pair.src(), pair.dst()))
-                          .toList();
-                  return (anywhere && pair.dst() == asked.dst())
-                      ? met.getFirst().intersects(places.getFirst())
-                      : met.equals(places);
-                })
-            .filter(
-                pair ->
-                    footprints.healthyApartFrom(
-                        pair.src(), pair.dst(), id -> own.contains(id) || decoys.contains(id)));
-    return Stream.concat(Stream.of(asked), others).limit(Math.max(1, wanted)).toList();
-  }
-
-  private void add(double at, int src, int dst, Span window, Optional<Truth> truth) {
+  private void add(
+      double at,
+      RackPair pair,
+      Span window,
+      Optional<Truth> truth,
+      List<String> changes,
+      Span truthWindow) {
+    double share = scenario.questionLoad().defaultWindowShare();
+    boolean givesWindow = share == 0 || random.nextDouble() >= share;
     var question =
         new Question(
             "load#" + schedule.size(),
             at,
-            src,
-            dst,
-            window,
+            pair.src(),
+            pair.dst(),
+            givesWindow ? window : new Span(at - Asking.DEFAULT_WINDOW_SECONDS, at),
             OptionalDouble.empty(),
             truth,
             Question.Leeway.NONE);
-    schedule.add(new Asking(question, Asking.Origin.LOAD));
+    schedule.add(new Asking(question, Asking.Origin.LOAD, givesWindow, changes, truthWindow));
   }
 }

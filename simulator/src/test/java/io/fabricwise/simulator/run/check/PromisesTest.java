@@ -127,7 +127,7 @@ class PromisesTest {
 
     promises.checkRepeats(
         new Asked(
-            new Asking(question, Asking.Origin.SCRIPTED),
+            new Asking(question, Asking.Origin.SCRIPTED, true, List.of(), question.about()),
             1,
             Score.RIGHT,
             Json.parse(answer.formatted("a", "b").replace('\'', '"')),

@@ -28,7 +28,7 @@ class ScorerTest {
   private static final String RIGHT =
       """
       {'verdict': 'cause', 'complete': true, 'missing': [], 'relation': 'joint', 'window': {'until': 'T9'},
-       'loss': {'symptom': 'dead_next_hop', 'at': ['tor-1'], 'share': 0.4, 'ended': 'T5'},
+       'loss': {'symptom': 'dead_next_hop', 'at': ['tor-1'], 'share': 0.5, 'ended': 'T5'},
        'causes': [{'kind': 'config', 'file': 'te.conf', 'line': 58, 'change': 'added'}, %s]}
       """
           .formatted(CUT);
@@ -93,7 +93,9 @@ class ScorerTest {
           58 | 59
           added | removed
           agg-0-0 | agg-0-1
-          0.4 | 1.0
+          0.5 | 1.0
+          0.5 | 0.4
+          0.5 | null
           "'T5'" | null
           """)
   void anyOneDepartureIsWrong(String right, String wrong) {
@@ -112,6 +114,18 @@ class ScorerTest {
 
     assertThat(grade("verdict: unexplained, where: [agg-0-0]", answer)).isEqualTo(Grade.RIGHT);
     assertThat(grade("verdict: unexplained, where: [agg-1-0]", answer)).isEqualTo(Grade.WRONG);
+  }
+
+  @Test
+  void aShareThatOnlyCountsShowMayBeOffByTheirSamplingErrorAlone() {
+    String answer = "{'verdict': 'unexplained', 'complete': true, 'loss': {'share': %s}}";
+
+    assertThat(grade("verdict: unexplained, loss: 0.25", answer.formatted(0.3)))
+        .isEqualTo(Grade.RIGHT);
+    assertThat(grade("verdict: unexplained, loss: 0.25", answer.formatted(0.5)))
+        .isEqualTo(Grade.WRONG);
+    assertThat(grade("verdict: unexplained, loss: 1", answer.formatted(0.94)))
+        .isEqualTo(Grade.WRONG);
   }
 
   @Test

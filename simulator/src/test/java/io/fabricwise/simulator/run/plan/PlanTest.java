@@ -1,5 +1,7 @@
 package io.fabricwise.simulator.run.plan;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.simulator.run.plan.ExtraIncidents.Extra;
@@ -8,6 +10,7 @@ import io.fabricwise.simulator.scenario.Scenario;
 import io.fabricwise.simulator.scenario.ScenarioReader;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class PlanTest {
@@ -29,6 +32,31 @@ class PlanTest {
     assertThat(plan.extras())
         .hasSize(4)
         .allMatch(extra -> footprints.healthy(extra.src(), extra.dst()));
+  }
+
+  @Test
+  void aStormDrawsEvenlyFromAllThatItsIncidentHitsAndRepeatsOnlyWhenTheyRunOut() {
+    Plan plan = Plan.of(ScenarioReader.read(Path.of("../scenarios/oncall.yaml")));
+    Function<String, List<Question>> storm =
+        id ->
+            plan.questions().stream()
+                .filter(
+                    asking ->
+                        asking.origin() == Asking.Origin.LOAD && asking.changes().contains(id))
+                .map(Asking::question)
+                .toList();
+
+    List<Question> wall = storm.apply("wall");
+    assertThat(wall).hasSize(500).extracting(Question::src, Question::dst).doesNotHaveDuplicates();
+    assertThat(wall.stream().map(Question::dst).distinct().count()).isBetween(40L, 48L);
+    assertThat(wall.stream().map(Question::src).distinct().count()).isGreaterThan(450);
+    assertThat(storm.apply("sink").stream().collect(groupingBy(Question::src, counting())).values())
+        .hasSize(48)
+        .containsOnly(2L, 3L);
+    assertThat(
+            plan.questions().stream().filter(asking -> !asking.givesWindow()).count()
+                / (double) plan.questions().size())
+        .isBetween(0.68, 0.72);
   }
 
   @Test

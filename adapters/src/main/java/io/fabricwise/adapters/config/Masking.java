@@ -1,0 +1,133 @@
+package io.fabricwise.adapters.config;
+
+import static io.fabricwise.model.Checks.require;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
+
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import io.fabricwise.model.Glob;
+import io.fabricwise.model.Tuple;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads a file so that no secret reaches a record. A masked line gets a fingerprint, so that an
+ * edit of its hidden part is still a change. The fingerprint's key is never recorded: a plain hash
+ * would let any reader test guesses.
+ */
+public final class Masking {
+  private static final int KEY_BYTES = 32;
+  private static final int FINGERPRINT_DIGITS = 16;
+  private static final Logger LOG = LoggerFactory.getLogger(Masking.class);
+
+  /** What bytes that are not UTF-8 were decoded to. */
+  private static final char UNREADABLE = '\uFFFD';
+
+  private static final Pattern UNREADABLE_WORD =
+      Pattern.compile("(?<!\\S)(?![#!])\\S*" + UNREADABLE + "\\S*");
+
+  /** Its key lasts as long as the process. */
+  public static final Masking DEFAULT = new Masking(Hashing.hmacSha256(newKey()), List.of());
+
+  /** A statement, and as much of its line as may be recorded. */
+  record Shown(Tuple tuple, int line, String text) {}
+
+  private final HashFunction hmac;
+  private final List<String> plainFiles;
+
+  private Masking(HashFunction hmac, List<String> plainFiles) {
+    this.hmac = hmac;
+    this.plainFiles = List.copyOf(plainFiles);
+  }
+
+  /** Makes the file, for its owner alone, if there is none. */
+  public static Masking withKeyIn(Path file) throws IOException {
+    if (!Files.exists(file)) {
+      Path folder = Files.createDirectories(file.toAbsolutePath().resolveSibling("."));
+      Path fresh = Files.write(Files.createTempFile(folder, ".key", ""), newKey());
+      try {
+        Files.createLink(file, fresh);
+      } catch (FileAlreadyExistsException _) {
+        // Another adapter on this host was first.
+      } finally {
+        Files.delete(fresh);
+      }
+    }
+    byte[] key = Files.readAllBytes(file);
+    require(key.length >= KEY_BYTES, "%s is too short for a key. Delete it to get a new one", file);
+    return new Masking(Hashing.hmacSha256(key), List.of());
+  }
+
+  /** In files that match one of the patterns, only what is marked as a secret is masked. */
+  public Masking exceptIn(List<String> patterns) {
+    return new Masking(hmac, patterns);
+  }
+
+  List<Shown> read(String file, List<String> written, Dialect dialect) {
+    if (written.stream().anyMatch(line -> line.indexOf(UNREADABLE) >= 0)) {
+      LOG.warn("{} has words that are not UTF-8, so they are masked", file);
+    }
+    List<String> lines =
+        Secrets.mask(file, written).stream()
+            .map(line -> UNREADABLE_WORD.matcher(line).replaceAll(Secrets.MASK))
+            .toList();
+    boolean plain = plainFiles.stream().anyMatch(pattern -> Glob.matches(pattern, file));
+    Map<Integer, Outline.Line> kept = byNumber(plain ? lines : Vocabulary.keep(lines));
+    Map<Integer, Outline.Line> whole = byNumber(written);
+    List<Shown> shown = new ArrayList<>();
+    for (Statement statement : dialect.read(file, lines)) {
+      int number = statement.line();
+      String text = lines.get(number - 1).strip();
+      Outline.Line original = whole.get(number);
+      Outline.Line safe = kept.get(number);
+      if (!statement.tuple().relation().equals(Outline.RELATION)) {
+        shown.add(new Shown(statement.tuple(), number, plain ? text : maskComment(text)));
+      } else if (original != null && safe != null) {
+        shown.add(
+            safe.equals(original)
+                ? new Shown(statement.tuple(), number, text)
+                : new Shown(hide(statement.tuple(), file, original, safe), number, safe.text()));
+      }
+    }
+    return shown;
+  }
+
+  private Tuple hide(Tuple line, String file, Outline.Line original, Outline.Line safe) {
+    // With its place in it, the same secret in two places has two fingerprints.
+    String all = file + "\n" + String.join("\n", original.within()) + "\n" + original.text();
+    Map<String, Object> key = new HashMap<>(line.keyFields());
+    key.put("within", safe.within());
+    key.put("text", safe.text());
+    key.put("fingerprint", hmac.hashString(all, UTF_8).toString().substring(0, FINGERPRINT_DIGITS));
+    return Tuple.of(line.relation(), key, line.valueFields());
+  }
+
+  /** No dialect understands the comment at the end of a line. */
+  private static String maskComment(String text) {
+    int start = text.indexOf('#') + 1;
+    return start == 0
+        ? text
+        : (text.substring(0, start) + " " + Vocabulary.addressesOf(text.substring(start))).strip();
+  }
+
+  private static Map<Integer, Outline.Line> byNumber(List<String> lines) {
+    return Outline.of(lines).stream().collect(toMap(Outline.Line::number, line -> line));
+  }
+
+  private static byte[] newKey() {
+    byte[] key = new byte[KEY_BYTES];
+    new SecureRandom().nextBytes(key);
+    return key;
+  }
+}

@@ -1,0 +1,136 @@
+package io.fabricwise.adapters.openflow;
+
+import io.fabricwise.adapters.Caveats;
+import io.fabricwise.agent.Device;
+import io.fabricwise.model.Cause;
+import io.fabricwise.model.Tuple;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * Records the flows that someone deleted from one switch. An edit that took a flow out of the file
+ * is the reason only if the file was applied: the switch holds what was written with the edit or
+ * after it, and what else went at the same moment although the file still asks for it. Tools delete
+ * before they add, so a removal waits a moment for that. Failing it, the removal has no origin, and
+ * is recorded again if the rest does come.
+ */
+final class Removals {
+  private static final int MAX_WAITING = 200_000;
+
+  private static final Duration LONGEST_HOLD = Duration.ofSeconds(1);
+
+  record Removal(Flow flow, List<Tuple> tuples) {}
+
+  private record Withdrawn(Removal removal, FlowFiles.Line edit, Duration delay) {}
+
+  /** The removals that one save asked for, and the flows that would show that it was applied. */
+  private static final class Save {
+    final Deque<Flow> awaited = new ArrayDeque<>();
+    final List<Withdrawn> removals = new ArrayList<>();
+    final long heardNanos = System.nanoTime();
+    boolean recorded;
+  }
+
+  private final Origins origins;
+  private final Function<Flow.Key, Optional<Flow>> held;
+  private final Deque<Save> waiting = new ArrayDeque<>();
+
+  Removals(Origins origins, Function<Flow.Key, Optional<Flow>> held) {
+    this.origins = origins;
+    this.held = held;
+  }
+
+  void forget() {
+    waiting.clear();
+  }
+
+  /** Called for each round of changes, once the switch's table is up to date. */
+  void record(Device device, List<Removal> removals) {
+    Map<Long, Save> saves = new LinkedHashMap<>();
+    List<Flow> stillAsked = new ArrayList<>();
+    for (Removal removal : removals) {
+      FlowFiles.Line edit = origins.withdrawal(removal.flow()).orElse(null);
+      if (edit == null) {
+        remove(device, removal.tuples(), origins.ofControllersRemoving(removal.flow()));
+        if (origins.isAskedFor(removal.flow())) {
+          stillAsked.add(removal.flow());
+        }
+      } else {
+        Duration delay = Duration.ofNanos(System.nanoTime() - edit.savedNanos());
+        saves
+            .computeIfAbsent(edit.savedNanos(), _ -> new Save())
+            .removals
+            .add(new Withdrawn(removal, edit, delay));
+      }
+    }
+    for (Save save : saves.values()) {
+      save.awaited.addAll(origins.askedSince(save.removals.getFirst().edit()));
+      save.awaited.addAll(stillAsked);
+      waiting.add(save);
+    }
+    waiting.removeIf(save -> creditIfApplied(device, save));
+    int waitingFlows = waiting.stream().mapToInt(Removals::size).sum();
+    while (waitingFlows > MAX_WAITING) {
+      Save oldest = waiting.remove();
+      waitingFlows -= size(oldest);
+      stopHolding(device, oldest);
+    }
+  }
+
+  /** Records what has been held for long enough, and says whether anything is still held. */
+  boolean release(Device device) {
+    for (Save save : waiting) {
+      if (System.nanoTime() - save.heardNanos > LONGEST_HOLD.toNanos()) {
+        stopHolding(device, save);
+      }
+    }
+    return waiting.stream().anyMatch(save -> !save.recorded);
+  }
+
+  private void stopHolding(Device device, Save save) {
+    if (!save.recorded) {
+      stillGone(save).forEach(each -> remove(device, each.removal().tuples(), List.of()));
+      save.recorded = true;
+    }
+  }
+
+  private List<Withdrawn> stillGone(Save save) {
+    return save.removals.stream()
+        .filter(each -> held.apply(each.removal().flow().key()).isEmpty())
+        .toList();
+  }
+
+  private static int size(Save save) {
+    return save.awaited.size() + save.removals.size();
+  }
+
+  private boolean creditIfApplied(Device device, Save save) {
+    while (!save.awaited.isEmpty()) {
+      Flow flow = save.awaited.peek();
+      if (held.apply(flow.key()).filter(flow::isLike).isEmpty() && origins.isAskedFor(flow)) {
+        return false;
+      }
+      save.awaited.remove();
+    }
+    for (Withdrawn each : stillGone(save)) {
+      remove(
+          device,
+          each.removal().tuples().stream()
+              .map(tuple -> Caveats.removedAfter(each.delay(), tuple))
+              .toList(),
+          List.of(each.edit().id()));
+    }
+    return true;
+  }
+
+  private static void remove(Device device, List<Tuple> tuples, List<Cause> origin) {
+    Bridge.replace(device, tuples, List.of(), Bridge.INSTALL, origin);
+  }
+}

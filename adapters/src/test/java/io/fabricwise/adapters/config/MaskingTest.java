@@ -1,0 +1,116 @@
+package io.fabricwise.adapters.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fabricwise.adapters.config.Masking.Shown;
+import io.fabricwise.adapters.frr.FrrDialect;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MaskingTest {
+  @TempDir Path folder;
+
+  private static List<Shown> read(Masking masking, String text) {
+    return masking.read("leaf-1.conf", text.lines().toList(), new FrrDialect(Set.of("leaf-1")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "%s",
+        "%s admin",
+        "%s 10.0.0.9",
+        "%s: admin",
+        "%s=",
+        "%s mtu 1500\n  shutdown",
+        "bindpw %s",
+        "ipmitool -H 10.0.0.9 -U admin -P %s power on",
+        "smux peer .1.3.6.1.4.1.3317.1.2.2 %s",
+        "proxy -v 2c -c %s 192.0.2.9 .1.3",
+        "set mgt-config users ops phash %s",
+        "mysql -uroot -p%s",
+        "10.0.0.9 %s 3",
+        "WIFI=%s",
+        "{\"wpa\":\"%s\"}",
+        "<bind>%s</bind>",
+        "logins:\n  - %s",
+        "login: |\n  %s and more\n    and more",
+        "ipmitool -P \\\n%s power on",
+        "realm %s\n  mtu 1500",
+        "router bgp 65001\n neighbor 10.0.0.1 tcp-ao %s",
+        "ip route 10.0.4.0/24 blackhole # login is %s"
+      })
+  void anArgumentOfAnyShapeIsMasked(String form) {
+    for (String secret :
+        List.of(
+            "swordfish",
+            "SWORDFISH",
+            "sword-fish",
+            "Tr0ub4dor&3",
+            "20270104",
+            "mysecret",
+            "no,way")) {
+      assertThat(read(Masking.DEFAULT, form.formatted(secret)).toString())
+          .contains(Secrets.MASK)
+          .doesNotContain(secret);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "no ip forwarding | no ip forwarding",
+        "neighbor SPINES maximum-prefix 100 | neighbor SPINES maximum-prefix 100",
+        "ip route 10.0.0.0/8 10.1.1.1 table 7 | ip route 10.0.0.0/8 10.1.1.1 table 7",
+        "set as-path prepend 65001 | set as-path prepend 65001",
+        "neighbor SPINES password 7 hunter2 | neighbor SPINES password <masked>",
+        "description to the old lab | description to <masked>",
+        "ntp server 192.0.2.9 | ntp <masked> 192.0.2.9",
+        "frobnicate 192.0.2.9 | <masked> 192.0.2.9",
+        "bindpw network | bindpw <masked>",
+        "proxy -v 2c -c s3cr3t 192.0.2.9 .1.3 | proxy <masked> 192.0.2.9 <masked>"
+      })
+  void whatCannotBeASecretIsKept(String line, String recorded) {
+    assertThat(read(Masking.DEFAULT, line)).extracting(Shown::text).containsExactly(recorded);
+  }
+
+  @Test
+  void aLineWithNothingMaskedCanBeCitedByItsText() {
+    assertThat(read(Masking.DEFAULT, "acl edge\n deny 10.3.135.0/24").getLast().tuple())
+        .isEqualTo(
+            new Outline.Line(2, List.of("acl edge"), "deny 10.3.135.0/24")
+                .statement("leaf-1.conf")
+                .tuple());
+  }
+
+  @Test
+  void aFingerprintOutlivesARestartButCannotBeMadeWithoutTheKey() throws IOException {
+    Path key = folder.resolve("state/mask.key");
+    List<Shown> first = read(Masking.withKeyIn(key), "bindpw hunter2");
+
+    assertThat(read(Masking.withKeyIn(key), "bindpw hunter2")).isEqualTo(first);
+    assertThat(read(Masking.withKeyIn(key), "bindpw hunter3")).isNotEqualTo(first);
+    assertThat(read(Masking.withKeyIn(folder.resolve("other")), "bindpw hunter2"))
+        .isNotEqualTo(first);
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(key)))
+        .isEqualTo("rw-------");
+  }
+
+  @Test
+  void aKeyThatCouldBeGuessedIsRefused() throws IOException {
+    Path key = Files.writeString(folder.resolve("mask.key"), "abc");
+
+    assertThatThrownBy(() -> Masking.withKeyIn(key)).hasMessageContaining("too short");
+  }
+}

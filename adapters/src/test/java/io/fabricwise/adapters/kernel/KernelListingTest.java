@@ -1,0 +1,151 @@
+package io.fabricwise.adapters.kernel;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.fabricwise.adapters.LiveHistory;
+import io.fabricwise.adapters.inventory.Inventory;
+import io.fabricwise.agent.Agent;
+import io.fabricwise.model.StateRecord;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class KernelListingTest {
+  private static final Inventory INVENTORY =
+      Inventory.parse(
+          "fabric.txt", "rack 1 10.1.1.0/24 leaf\nrack 2 10.1.2.0/24 other".getBytes(UTF_8));
+
+  private static final String USUAL =
+      """
+      == RULE
+      0:\tfrom all lookup local
+      1000:\tfrom all lookup [l3mdev-table]
+      == ROUTE
+      default via 192.0.2.1 dev mgmt
+      10.1.2.0/24 nhid 7 via 10.255.0.0 dev up proto bgp metric 20
+      local 10.1.1.1 dev hosts table local proto kernel scope host src 10.1.1.1
+      broadcast 10.1.1.255 dev hosts table local proto kernel scope link src 10.1.1.1
+      == NEIGHBOUR
+      169.254.0.1 dev up lladdr 02:00:00:00:00:01 PERMANENT proto zebra
+      10.1.1.8 dev hosts lladdr 02:00:00:00:00:08 REACHABLE
+      10.1.1.7 dev hosts FAILED
+      == QDISC
+      qdisc fq_codel 0: dev up root refcnt 2 limit 10240p
+      == NETCONF
+      inet all forwarding on rp_filter loose mc_forwarding off
+      """;
+
+  private static List<String> selective(String listing) {
+    return new KernelListing(listing)
+        .selective("leaf", INVENTORY).stream().map(entry -> entry.text("text")).toList();
+  }
+
+  @Test
+  void whatTreatsAWholeRackAlikeIsLeftToTheProbes() {
+    assertThat(selective(USUAL)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "RULE, 100: from all ipproto icmp prohibit",
+    "ROUTE, blackhole 10.1.2.96/27 proto bgp",
+    "ROUTE, 10.1.2.0/24 tos 0x10 via 10.255.0.0 dev up",
+    "ROUTE, local 10.1.1.9 dev hosts table local proto kernel scope host",
+    "ROUTE, local 10.1.2.9 dev lo table local proto kernel scope host",
+    "NEIGHBOUR, 10.1.1.9 dev hosts lladdr 02:00:00:00:00:99 PERMANENT",
+    "QDISC, qdisc clsact ffff: dev up parent ffff:fff1",
+    "XDP, '4: up: <UP> mtu 1500 xdpgeneric qdisc noqueue'",
+    "IPSEC, src 10.1.1.0/24 dst 10.1.2.9/32 dir fwd action block",
+    "NETCONF, inet up forwarding on rp_filter strict mc_forwarding off",
+    "FDB, 02:00:00:00:00:99 dev eth3 master br0 static",
+    "LEGACY_IPTABLES, filter"
+  })
+  void anythingElseIsSelective(String part, String line) {
+    assertThat(selective(USUAL + "== " + part + "\n" + line)).hasSize(1);
+  }
+
+  @Test
+  void aNextHopThatDoesNotAnswerIsSelectiveIfItServesAPartOfARack() {
+    String silent = "== NEIGHBOUR\n10.255.0.0 dev up FAILED\n";
+    assertThat(selective(USUAL + silent)).isEmpty();
+
+    assertThat(selective(USUAL + silent + "== ROUTE\n10.1.2.96/27 via 10.255.0.0 dev up"))
+        .contains("neighbour 10.255.0.0, a next hop, does not answer");
+  }
+
+  @Test
+  void aPartThatCannotBeReadIsNotTakenForEmpty() {
+    assertThat(selective("== NFTABLES\nsh: 2: nft: not found\n== failed"))
+        .containsExactly("nftables cannot be read: sh: 2: nft: not found");
+  }
+
+  @Test
+  void onlyRulesThatCanActOnForwardedPacketsCountAndTheirCommentsAreLeftOut() {
+    String ruleset =
+        """
+        == NFTABLES
+        table inet f {
+        \tset banned {
+        \t\ttype ipv4_addr
+        \t}
+        \tchain own {
+        \t\ttype filter hook input priority filter; policy drop;
+        \t\ttcp dport 23 drop
+        \t}
+        \tchain through {
+        \t\ttype filter hook forward priority filter; policy accept;
+        \t\tcounter jump bans
+        \t\ttcp dport 80 meta mark set 0x1 accept
+        \t}
+        \tchain bans {
+        \t\tct state established accept
+        \t\tip saddr @banned drop comment "swordfish accept"
+        \t}
+        \tchain unused {
+        \t\tdrop
+        \t}
+        }
+        table arp a {
+        \tchain own {
+        \t\ttype filter hook input priority filter; policy drop;
+        \t}
+        }
+        """;
+
+    assertThat(selective(ruleset))
+        .containsExactlyInAnyOrder(
+            "nftables inet f through: tcp dport 80 meta mark set 0x1 accept",
+            "nftables inet f bans: ip saddr @banned drop",
+            "nftables arp a own: type filter hook input priority filter; policy drop;");
+  }
+
+  @Test
+  void theAdapterRecordsWhatComesAndGoesUnlessItIsCalledHarmless() {
+    LiveHistory live = new LiveHistory();
+    AtomicReference<String> listing =
+        new AtomicReference<>("== RULE\n7: from 10.1.1.9 prohibit\n8: from all iif mgmt lookup 9");
+    List<Pattern> harmless = List.of(Pattern.compile("iif mgmt"));
+    try (Agent agent = live.newAgent();
+        var _ =
+            new KernelAdapter(
+                agent, INVENTORY, List.of("leaf"), _ -> listing.get(), harmless, _ -> {})) {
+      await().until(() -> recorded(live).contains("INSERT rule 7: from 10.1.1.9 prohibit"));
+      listing.set(USUAL);
+
+      await().until(() -> recorded(live).size() > 1);
+      assertThat(recorded(live).getLast()).isEqualTo("DELETE rule 7: from 10.1.1.9 prohibit");
+    }
+  }
+
+  private static List<String> recorded(LiveHistory live) {
+    return live.history.export("leaf.kernel").stream()
+        .filter(record -> record.op().adds() || record.op().removes())
+        .map((StateRecord record) -> record.op().name() + " " + record.tuple().text("text"))
+        .toList();
+  }
+}

@@ -1,0 +1,72 @@
+package io.fabricwise.agent;
+
+import io.fabricwise.model.codec.RecordCodec;
+import io.fabricwise.wire.Batch;
+import io.fabricwise.wire.Kind;
+
+/** How far one stream is complete, and how much of that a batch may say. Guarded by its outbox. */
+final class Marks {
+  private final long began;
+  private long newest;
+  private long acknowledged;
+  private long limit = Long.MAX_VALUE;
+  private boolean withheld;
+  private long gapSeq;
+
+  Marks(long began) {
+    this.began = began;
+  }
+
+  /** The entries so far are all there will be through this time. Says whether that is news. */
+  boolean raise(long time) {
+    long through = Math.min(time, limit);
+    boolean news = through > newest && through >= began;
+    newest = news ? through : newest;
+    return news;
+  }
+
+  /** Says only that nothing precedes the beginning. */
+  void markBeginning() {
+    newest = began - 1;
+  }
+
+  long newest() {
+    return newest;
+  }
+
+  void limit(long time) {
+    limit = time;
+  }
+
+  /** While marks are withheld, entries go without them, and nothing waits for them. */
+  void withhold(boolean hold) {
+    withheld = hold;
+  }
+
+  /** This entry is the record of a gap that begins before it, so no mark may go ahead of it. */
+  void awaitGap(long seq) {
+    gapSeq = seq;
+  }
+
+  /** Only state records are in order of time, so only they give a mark short of the end. */
+  long of(Batch.Builder batch, boolean reachesTheEnd) {
+    if (withheld || Batches.lastSeq(batch) < gapSeq) {
+      return 0;
+    } else if (reachesTheEnd) {
+      return newest;
+    } else if (batch.getKind() != Kind.KIND_STATE) {
+      return 0;
+    }
+    long time = RecordCodec.time(batch.getEntries(batch.getEntriesCount() - 1).toByteArray());
+    long through = Math.min(time - 1, limit);
+    return through >= began ? through : 0;
+  }
+
+  void onAcknowledged(long time) {
+    acknowledged = Math.max(acknowledged, time);
+  }
+
+  boolean isAwaited(long time) {
+    return acknowledged < time && !withheld;
+  }
+}

@@ -1,0 +1,99 @@
+package io.fabricwise.agent;
+
+import io.fabricwise.model.Times;
+import io.fabricwise.wire.FrameReply;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/**
+ * Finds out afterwards that the agent's machine stood still, so that its stamps have been too
+ * early. No clock of the machine need show that. It shows in two exchanges with one recorder: more
+ * of its uptime lies between them than passed here from the first frame to the second reply. Slow
+ * replies, a stepped clock and a restarted recorder cannot have that effect.
+ *
+ * <p>Until a reply has <em>vouched</em> for a stamp, a mark passes it only under a {@link
+ * io.fabricwise.wire.Proviso}. So no question sees a misdated change as complete before its gap.
+ *
+ * <p>Confined to the state lane, except for {@link #misdatedSince}.
+ */
+final class Suspensions {
+  static final String REASON = "the agent's machine was suspended";
+
+  /** Two monotonic clocks drift apart by less than one part in this many. */
+  private static final int DRIFT_DIVISOR = 1000;
+
+  /** After this the recorders have all had their say, so the one that was ahead is outvoted. */
+  private static final long PATIENCE = 5 * Times.SECOND;
+
+  private record Exchange(long sentAt, long stampAtSending, long uptime) {}
+
+  private final ClusterClock clock;
+  private final Runnable onChange;
+  private final Consumer<Span> onEnd;
+  private final Map<String, Exchange> latest = new HashMap<>();
+  private volatile OptionalLong misdatedSince = OptionalLong.empty();
+  private long vouchedThrough;
+
+  // The last reply that showed a suspension.
+  private long clusterTime;
+  private long receivedAt;
+
+  /**
+   * @param onChange is run whenever {@link #misdatedSince} has changed
+   * @param onEnd hears, just before that is cleared, the span from then to the corrected present
+   */
+  Suspensions(ClusterClock clock, Runnable onChange, Consumer<Span> onEnd) {
+    this.onEnd = onEnd;
+    this.clock = clock;
+    this.onChange = onChange;
+  }
+
+  /** While the clock is known to be behind: the first stamp that may be too early. */
+  OptionalLong misdatedSince() {
+    return misdatedSince;
+  }
+
+  /** Each change up to this stamp is dated rightly, or its stream has the record of its gap. */
+  long vouchedThrough() {
+    return vouchedThrough;
+  }
+
+  /** Before the clock takes the reply's time, since marks could then pass what was misdated. */
+  void onExchange(String node, Link.Flight flight, Link.Reply reply) {
+    FrameReply message = reply.message();
+    boolean behind = clock.isBehind(message.getClusterTime(), reply.ticks());
+    if (!behind) {
+      vouchedThrough = Math.max(vouchedThrough, flight.stampAtSending - 1);
+    }
+    if (message.getUptime() == 0) {
+      return;
+    }
+    Exchange before =
+        latest.put(node, new Exchange(flight.sentAt, flight.stampAtSending, message.getUptime()));
+    if (before == null) {
+      return;
+    }
+    long here = reply.ticks() - before.sentAt();
+    boolean stoodStill = message.getUptime() - before.uptime() > here + here / DRIFT_DIVISOR;
+    if (stoodStill && behind) {
+      clusterTime = message.getClusterTime();
+      receivedAt = reply.ticks();
+      if (before.stampAtSending() < misdatedSince.orElse(Long.MAX_VALUE)) {
+        misdatedSince = OptionalLong.of(before.stampAtSending());
+        onChange.run();
+      }
+    }
+  }
+
+  /** Ends a suspension's aftermath, if the clock has been put right. */
+  void tend(long ticks) {
+    if (misdatedSince.isPresent()
+        && (!clock.isBehind(clusterTime, receivedAt) || ticks - receivedAt >= PATIENCE)) {
+      onEnd.accept(new Span(misdatedSince.getAsLong(), clock.now() + 1));
+      misdatedSince = OptionalLong.empty();
+      onChange.run();
+    }
+  }
+}

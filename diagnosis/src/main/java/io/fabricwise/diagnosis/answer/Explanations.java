@@ -1,0 +1,117 @@
+package io.fabricwise.diagnosis.answer;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fabricwise.diagnosis.read.Ancestry;
+import io.fabricwise.diagnosis.read.Durations;
+import io.fabricwise.diagnosis.read.Marks;
+import io.fabricwise.diagnosis.read.Proof;
+import io.fabricwise.model.Cause;
+import io.fabricwise.model.Op;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.Explanation;
+import io.fabricwise.model.answer.Lagging;
+import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.answer.PacketList;
+import io.fabricwise.model.answer.Vertex;
+import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.History;
+import io.fabricwise.model.history.Lookup;
+import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.history.Result;
+import io.fabricwise.model.packet.Flow;
+import io.fabricwise.model.packet.Hop;
+import io.fabricwise.model.packet.Packet;
+import io.fabricwise.model.packet.PacketId;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Answers {@code explain}: one record or packet, with all its ancestors. */
+public final class Explanations {
+  private Explanations() {}
+
+  /** A record, or a packet with its whole tree rebuilt from its hops' templates. */
+  public static Explanation of(History history, String id) {
+    Marks marks = new Marks(history);
+    Optional<PacketId> packetId = PacketId.tryParse(id);
+    if (packetId.isEmpty()) {
+      return explanation(marks, null, List.of(RecordId.parse(id)), List.of());
+    }
+    return switch (marks.packet(packetId.get())) {
+      case Lookup.Found<Packet>(Packet packet) ->
+          explanation(marks, PacketList.Item.of(packet), roots(packet.flow()), List.of());
+      case Lookup.Missing<Packet>(Reason reason) ->
+          explanation(
+              marks, null, List.of(), List.of(new Missing(packetId.get().device(), reason)));
+    };
+  }
+
+  private static List<RecordId> roots(Flow flow) {
+    List<RecordId> roots = new ArrayList<>();
+    for (Hop hop : flow.path()) {
+      roots.add(hop.template());
+      hop.choices().forEach(seq -> roots.add(hop.template().withSeq(seq)));
+    }
+    return roots;
+  }
+
+  /**
+   * The version of a key that was current at a time: by default the latest that the device vouches
+   * for.
+   */
+  public static Explanation of(
+      History history, String device, Tuple.Key key, @Nullable Instant at) {
+    Marks marks = new Marks(history);
+    long time = at == null ? marks.now() : Math.min(marks.now(), Times.of(at));
+    Coverage coverage = requireNonNull(marks.including(List.of(device), time).get(device));
+    if (coverage.completeThrough() >= marks.now() - Durations.PULL_BACK) {
+      time = Math.min(time, coverage.completeThrough());
+    }
+    Result<StateRecord> result = marks.read(Ancestry.select(new Cause.ByKey(device, key), time));
+    return explanation(
+        marks,
+        null,
+        result.items().stream()
+            .filter(record -> record.tuple().key().equals(key))
+            .map(StateRecord::id)
+            .toList(),
+        result
+            .coverage()
+            .unknownDuring(time, time)
+            .map(reason -> new Missing(device, reason))
+            .stream()
+            .toList());
+  }
+
+  private static Explanation explanation(
+      Marks history,
+      PacketList.@Nullable Item packet,
+      List<RecordId> roots,
+      List<Missing> lacking) {
+    Proof proof = new Ancestry(history).close(roots);
+    List<Missing> missing = new ArrayList<>(lacking);
+    missing.addAll(proof.missing());
+    if (packet != null) {
+      // A template that was dropped under overload is named by the id of its gap.
+      proof.vertices().stream()
+          .filter(vertex -> vertex.op() == Op.GAP)
+          .forEach(gap -> missing.add(new Missing(gap.device(), Reason.GAP)));
+    }
+    List<String> touched =
+        Stream.concat(
+                proof.vertices().stream().map(Vertex::device),
+                missing.stream().map(Missing::device))
+            .toList();
+    List<Lagging> lagging = history.behind(touched, history.now() - Durations.PULL_BACK);
+    return packet == null
+        ? Explanation.of(missing, lagging, roots, proof.vertices())
+        : new Explanation(missing, lagging, packet, roots, proof.vertices());
+  }
+}

@@ -1,0 +1,81 @@
+package io.fabricwise.diagnosis.answer;
+
+import io.fabricwise.diagnosis.control.Fact;
+import io.fabricwise.diagnosis.loss.tables.Origins;
+import io.fabricwise.diagnosis.read.Ancestry;
+import io.fabricwise.diagnosis.trace.Findings;
+import io.fabricwise.model.Relations;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.CauseRelation;
+import io.fabricwise.model.answer.RootCause;
+import io.fabricwise.model.history.History;
+import io.fabricwise.model.history.KeyFilter;
+import io.fabricwise.model.history.Read;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+
+/** Finds the change that undoes a loss's causes, before it has reached all the switches. */
+final class Repairs {
+  private Repairs() {}
+
+  /** Where all the causes must be undone, that is the last of those changes, and else the first. */
+  static Optional<StateRecord> made(
+      History history, Ancestry ancestry, Findings findings, long until) {
+    List<StateRecord> undoings = new ArrayList<>();
+    for (RootCause cause : findings.causes()) {
+      Ancestry.found(ancestry.records(List.of(cause.vertex()))).stream()
+          .flatMap(record -> undoing(history, ancestry, cause, record, until).stream())
+          .forEach(undoings::add);
+    }
+    return findings.relation() == CauseRelation.EACH_SUFFICIENT
+        ? undoings.stream()
+            .max(StateRecord.ORDER)
+            .filter(_ -> undoings.size() == findings.causes().size())
+        : undoings.stream().min(StateRecord.ORDER);
+  }
+
+  private static Optional<StateRecord> undoing(
+      History history, Ancestry ancestry, RootCause cause, StateRecord record, long until) {
+    if (cause instanceof RootCause.Controller app && !app.textBefore().equals(app.textAfter())) {
+      // A later version keeps a bug, unless it gives the rule its old text again. Where the text
+      // says nothing, only going back to the old version is a repair.
+      Tuple.Key rule = Tuple.Key.of(Relations.RULE, Map.of("name", app.rule()));
+      return versions(history, record.device(), rule, record.time(), until).stream()
+          .filter(
+              text -> app.textBefore().equals(text.op().adds() ? text.tuple().text("text") : ""))
+          .flatMap(text -> Origins.of(ancestry, List.of(text)).value().stream())
+          .filter(deploy -> deploy.time() > record.time())
+          .findFirst();
+    }
+    // If the fault has since been made again, that is another change, with a repair of its own.
+    List<StateRecord> versions =
+        versions(history, record.device(), record.tuple().key(), record.time() - 1, until);
+    Optional<StateRecord> before =
+        versions.stream().filter(each -> each.time() < record.time()).findFirst();
+    // A line that had no earlier text is undone by any other.
+    return versions.stream()
+        .filter(later -> later.time() > record.time())
+        .filter(
+            later ->
+                before.isPresent()
+                    ? Objects.equals(Fact.heldAfter(later), Fact.heldAfter(before.get()))
+                    : !Objects.equals(Fact.heldAfter(later), Fact.heldAfter(record)))
+        .findFirst();
+  }
+
+  private static List<StateRecord> versions(
+      History history, String device, Tuple.Key key, long since, long until) {
+    return history
+        .read(
+            new Read.Select(
+                device, key.relation(), KeyFilter.exactly(key), Math.min(since, until), until))
+        .items()
+        .stream()
+        .filter(each -> each.tuple().key().equals(key))
+        .toList();
+  }
+}

@@ -1,0 +1,58 @@
+package io.fabricwise.diagnosis.answer;
+
+import io.fabricwise.diagnosis.loss.Losses;
+import io.fabricwise.diagnosis.loss.Scope;
+import io.fabricwise.diagnosis.loss.tables.Leak;
+import io.fabricwise.diagnosis.loss.tables.Spell;
+import io.fabricwise.model.Relations;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.history.KeyFilter;
+import io.fabricwise.model.history.Read;
+import io.fabricwise.rules.forwarding.Entry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Loss that the tables predict, where the switch may well be forwarding all the same. */
+final class UnprovenLoss {
+  private UnprovenLoss() {}
+
+  /** The doubts about a spell's last moment in the window. */
+  static List<Answer.Unseen> of(Scope scope, Losses losses, Spell spell) {
+    long moment = spell.moment(losses.span().until());
+    List<Answer.Unseen> doubts = new ArrayList<>();
+    for (Leak leak : spell.at(moment)) {
+      List<String> device = List.of(leak.branch().last().device());
+      if (scope.counts().probesPass(leak, losses.countedUntil())) {
+        doubts.add(
+            new Answer.Unseen(
+                device,
+                "the loss itself, since the probes that could meet it all arrive",
+                "if no probe is hashed to that path, give the probes more addresses"));
+      } else if (isOneEndsGuess(scope, leak, moment)
+          && scope.counts().lostTo(List.of(leak), losses.countedUntil()) == 0) {
+        doubts.add(
+            new Answer.Unseen(
+                device,
+                "that the link to %s loses packets, since only one end takes it for dead"
+                    .formatted(leak.site().detail()),
+                "see whether probes are lost, and whether both ends monitor the link"));
+      }
+    }
+    return doubts.stream().distinct().toList();
+  }
+
+  /** A monitor such as BFD also finds a sound link dead, if the far end does not run it. */
+  private static boolean isOneEndsGuess(Scope scope, Leak leak, long moment) {
+    Entry death = Leak.death(leak.branch());
+    if (death == null || death.tuple().find(Relations.INFERRED) == null) {
+      return false;
+    }
+    Tuple.Key back = Tuple.Key.of(Relations.PORT_DOWN, Map.of("peer", leak.site().device()));
+    Read.Select farEnd =
+        Read.Select.at(leak.site().detail(), back.relation(), KeyFilter.exactly(back), moment);
+    return scope.history().<StateRecord>read(List.of(farEnd)).getFirst().items().isEmpty();
+  }
+}

@@ -1,0 +1,58 @@
+package io.fabricwise.diagnosis.causes;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fabricwise.diagnosis.control.Change;
+import io.fabricwise.diagnosis.control.ControlHistory;
+import io.fabricwise.diagnosis.control.Query;
+import io.fabricwise.diagnosis.trace.Branch;
+import io.fabricwise.diagnosis.trace.Incident;
+import io.fabricwise.diagnosis.trace.Probe;
+import io.fabricwise.model.StateRecord;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Which changes took effect on a branch as its loss began, or later, whenever they were made. */
+final class LossOnset {
+  private final ControlHistory past;
+  private final @Nullable Long began;
+  private final Branch first;
+  private final Map<Branch, Set<StateRecord>> origins = new HashMap<>();
+
+  LossOnset(ControlHistory past, Incident incident) {
+    this.past = past;
+    began = incident.began();
+    first = incident.trace().failing().getFirst();
+  }
+
+  boolean includes(Change change, Branch branch) {
+    return began != null && (change.time() >= began || origins(branch).contains(change.record()));
+  }
+
+  /** When the earliest of them was made. Until then the pair worked. */
+  long time() {
+    return began == null
+        ? 0
+        : origins(first).stream().mapToLong(StateRecord::time).reduce(began, Math::min);
+  }
+
+  private Set<StateRecord> origins(Branch branch) {
+    return origins.computeIfAbsent(
+        branch,
+        _ -> {
+          Set<StateRecord> found = new HashSet<>();
+          past.reads()
+              .<Probe>completeEach(
+                  Trial.probes(branch.hops()),
+                  probe ->
+                      past.reads()
+                          .<StateRecord>each(
+                              past.turns(Query.of(probe), requireNonNull(began) - 1),
+                              turn -> found.addAll(past.triggers(turn))));
+          return found;
+        });
+  }
+}

@@ -1,0 +1,39 @@
+package io.fabricwise.diagnosis.causes;
+
+import io.fabricwise.diagnosis.control.Change;
+import io.fabricwise.model.answer.CauseRelation;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * The outcome of a search.
+ *
+ * @param causes none if nothing was found to end or lessen the loss
+ * @param proofs the trials that end the loss; none if the causes only lessen it
+ * @param steps the trials whose candidates led there
+ * @param unsettled switches at which a change that may still have been on its way would alter it
+ */
+record Solution(
+    List<Trial.Undo> causes,
+    CauseRelation relation,
+    List<Trial> proofs,
+    List<Trial> steps,
+    Set<String> unsettled) {
+  Solution(List<Trial.Undo> causes, CauseRelation relation, List<Trial> proofs, List<Trial> steps) {
+    this(causes, relation, proofs, steps, Set.of());
+  }
+
+  Solution unsettledAt(Set<String> switches) {
+    return new Solution(causes, relation, proofs, steps, switches);
+  }
+
+  Set<Change> changes() {
+    return causes.stream().map(Trial.Undo::change).collect(Collectors.toSet());
+  }
+
+  /** The fewest undos that are known to end the loss. */
+  int size() {
+    return proofs.stream().mapToInt(proof -> proof.undone().size()).min().orElse(Integer.MAX_VALUE);
+  }
+}

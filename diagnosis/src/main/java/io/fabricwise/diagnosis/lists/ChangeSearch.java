@@ -1,0 +1,316 @@
+package io.fabricwise.diagnosis.lists;
+
+import static io.fabricwise.model.Checks.require;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterators;
+import io.fabricwise.diagnosis.read.Durations;
+import io.fabricwise.diagnosis.read.Known;
+import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.model.Glob;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Relations;
+import io.fabricwise.model.Source;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.answer.Vertex;
+import io.fabricwise.model.answer.Window;
+import io.fabricwise.model.api.ChangeList;
+import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.History;
+import io.fabricwise.model.history.KeyFilter;
+import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.history.Result;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists config lines, deploys and events. All devices are read backwards together, so wherever a
+ * page stops, it holds every later change, and the next page starts at that very record. One
+ * instance serves one request.
+ */
+public final class ChangeSearch {
+  static final int MAX_RECORDS = 1_000_000;
+
+  /** How many of an unlisted device's latest records show whether it records changes. */
+  private static final int SAMPLE = 64;
+
+  private static final List<String> EVENTS =
+      List.of(Relations.DEPLOY, Relations.FAILOVER, Relations.LINK_DOWN, Relations.SWITCH_DOWN);
+
+  /** The start of a window, and the last of its records that has been read. */
+  private record Cursor(long since, long time, RecordId id) {
+    private static final Pattern FORM = Pattern.compile("(\\d{1,18})-(\\d{1,18})-(.+)");
+
+    static Cursor parse(String text) {
+      Matcher parts = FORM.matcher(text);
+      require(parts.matches(), "'%s' is not the 'next' of an earlier list of changes", text);
+      return new Cursor(
+          Long.parseLong(parts.group(1)),
+          Long.parseLong(parts.group(2)),
+          RecordId.parse(parts.group(3)));
+    }
+
+    boolean isAfter(StateRecord record) {
+      return record.time() < time || (record.time() == time && record.id().compareTo(id) < 0);
+    }
+
+    @Override
+    public String toString() {
+      return since + "-" + time + "-" + id;
+    }
+  }
+
+  private final History history;
+  private final List<String> devices;
+  private final int maxRecords;
+  private final List<Missing> missing = new ArrayList<>();
+  private @Nullable Writers searched;
+
+  /** {@code devices} are all that have recorded anything. */
+  public ChangeSearch(History history, List<String> devices) {
+    this(history, devices, MAX_RECORDS);
+  }
+
+  ChangeSearch(History history, List<String> devices, int maxRecords) {
+    this.history = history;
+    this.devices = devices;
+    this.maxRecords = maxRecords;
+  }
+
+  /**
+   * With {@code before}, the {@code next} of an earlier list, the window is the rest of that's.
+   * Refuses a filter that names something unknown.
+   */
+  public ChangeList list(
+      ChangeFilter filter,
+      @Nullable Instant since,
+      @Nullable Instant until,
+      @Nullable String before,
+      int limit) {
+    ChangeList list = find(filter, since, until, before, limit);
+    if (!list.records().isEmpty() || !list.complete()) {
+      return list;
+    }
+    if (!filter.file().isEmpty()) {
+      String file = filter.file().replaceFirst("(?<=.):[\\d*?]+$", "");
+      requireALine(ChangeFilter.file(file), "of a file '" + file + "'");
+    }
+    if (!filter.author().isEmpty()) {
+      requireALine(
+          new ChangeFilter("", "", filter.author(), ""), "by an author '" + filter.author() + "'");
+    }
+    return new ChangeList(missing, list.window(), list.next(), list.allDevices(), list.records());
+  }
+
+  private void requireALine(ChangeFilter filter, String what) {
+    Writers writers = requireNonNull(searched);
+    Known<Boolean> found = RecordedLines.any(history, writers, filter, maxRecords);
+    missing.addAll(Lack.missing(found.lacks()));
+    require(
+        found.value() || !found.lacks().isEmpty(),
+        "no line %s is on record, at any time%s",
+        what,
+        writers.readsAll()
+            ? ""
+            : "; a switch or controller is searched only if named as the device");
+  }
+
+  /** The same, but an unknown file or author merely matches nothing. */
+  ChangeList find(
+      ChangeFilter filter,
+      @Nullable Instant since,
+      @Nullable Instant until,
+      @Nullable String before,
+      int limit) {
+    require(
+        filter.device().isEmpty()
+            || devices.stream().anyMatch(device -> Glob.matches(filter.device(), device)),
+        "no device '%s' has recorded anything",
+        filter.device());
+    long now = history.now();
+    Cursor cursor = before == null ? null : Cursor.parse(before);
+    long to = Math.min(now, cursor != null ? cursor.time() : until == null ? now : Times.of(until));
+    long from =
+        cursor != null
+            ? cursor.since()
+            : since == null ? to - Durations.DEFAULT_WINDOW : Times.of(since);
+    require(from <= to, "the window begins at %s, after its end", Times.format(from));
+
+    Writers writers = new Writers(history, devices, filter.device(), Math.max(1, from), to);
+    searched = writers;
+    SortedSet<String> needed = needed(writers, to);
+    Window window = window(writers, needed, Math.max(1, from), Math.max(1, to), now);
+    long end = Times.of(window.until());
+    Predicate<StateRecord> earlyEnough =
+        record -> record.time() <= end && (cursor == null || cursor.isAfter(record));
+    ChangeList list =
+        page(writers, needed, window, newestFirst(writers, window, earlyEnough), filter, limit);
+    require(
+        filter.app().isEmpty()
+            || !list.records().isEmpty()
+            || writers.apps().isEmpty()
+            || writers.apps().stream().anyMatch(app -> Glob.matches(filter.app(), app)),
+        "there is no app '%s'; the inventory has %s",
+        filter.app(),
+        String.join(", ", writers.apps()));
+    return list;
+  }
+
+  private ChangeList page(
+      Writers writers,
+      Set<String> needed,
+      Window window,
+      Iterator<StateRecord> records,
+      ChangeFilter filter,
+      int limit) {
+    long start = Times.of(window.since());
+    List<Vertex> found = new ArrayList<>();
+    Cursor last = null;
+    Cursor next = null;
+    for (int read = 0; next == null && records.hasNext(); read++) {
+      StateRecord record = records.next();
+      if (record.time() < start) {
+        break;
+      }
+      boolean wanted = isChange(record) && filter.matches(record);
+      if (wanted && found.size() == limit) {
+        next = last;
+      } else if (read == maxRecords) {
+        next = last;
+        if (found.size() < limit) {
+          missing.add(new Missing(record.device(), Reason.TOO_LARGE));
+        }
+      } else if (wanted) {
+        found.add(Vertex.of(record, List.of()));
+        needed.add(record.device());
+      }
+      last = new Cursor(start, record.time(), record.id());
+    }
+    noteUnknown(writers, needed, next == null ? start : next.time(), Times.of(window.until()));
+    return new ChangeList(
+        missing,
+        window,
+        next == null ? null : next.toString(),
+        writers.readsAll(),
+        found.reversed());
+  }
+
+  /**
+   * The devices whose silence could hide a change: those that the inventory names, and any other
+   * that was recording changes when last heard. A dead switch hides none.
+   */
+  private SortedSet<String> needed(Writers writers, long until) {
+    SortedSet<String> needed = new TreeSet<>(writers.listed());
+    for (String device : writers.readWhole()) {
+      Coverage coverage = writers.coverage(device);
+      if (!coverage.reachable()
+          || (!needed.contains(device)
+              && Iterators.any(
+                  Iterators.limit(
+                      Iterators.concat(
+                          rewinds(device, coverage, until, each -> each.time() <= until)
+                              .reversed()
+                              .iterator()),
+                      SAMPLE),
+                  ChangeSearch::isChange))) {
+        needed.add(device);
+      }
+    }
+    // Without it, a large history's writers are not known.
+    if (!writers.readsAll()) {
+      needed.add(Relations.INVENTORY_DEVICE);
+    }
+    return needed;
+  }
+
+  /** It starts no earlier than recording did, unless it also ends before that. */
+  private Window window(Writers writers, Set<String> needed, long from, long to, long now) {
+    long end = to;
+    for (String device : needed) {
+      end = Writers.pullBack(end, writers.coverage(device), now);
+    }
+    long began = writers.began();
+    if (began > end || !(writers.readsAll() || writers.hasRepository())) {
+      missing.add(new Missing(Relations.INVENTORY_DEVICE, Reason.UNRECORDED));
+    }
+    return Window.of(Math.min(end, began > end ? from : Math.max(from, began)), end);
+  }
+
+  private void noteUnknown(Writers writers, Set<String> needed, long from, long to) {
+    for (String device : needed) {
+      Optional<Reason> unknown = writers.coverage(device).unknownDuring(from, to);
+      if (unknown.isPresent() && !writers.wasGoneAt(device, from)) {
+        missing.add(new Missing(device, unknown.get()));
+      }
+    }
+  }
+
+  private Iterator<StateRecord> newestFirst(
+      Writers writers, Window window, Predicate<StateRecord> earlyEnough) {
+    long start = Times.of(window.since());
+    long end = Times.of(window.until());
+    List<Iterator<StateRecord>> streams = new ArrayList<>();
+    for (String device : writers.readWhole()) {
+      streams.addAll(rewinds(device, writers.coverage(device), end, earlyEnough));
+    }
+    List<Read.Select> selects = new ArrayList<>();
+    for (String device : writers.readByRelation()) {
+      EVENTS.forEach(
+          relation ->
+              selects.add(new Read.Select(device, relation, KeyFilter.ALL, start - 1, end)));
+    }
+    List<Result<StateRecord>> results = history.read(selects);
+    for (int i = 0; i < selects.size(); i++) {
+      String device = selects.get(i).device();
+      // Another replica may have served this read.
+      results
+          .get(i)
+          .coverage()
+          .unknownDuring(end, end)
+          .filter(_ -> !writers.wasGoneAt(device, start))
+          .ifPresent(reason -> missing.add(new Missing(device, reason)));
+      streams.add(
+          results.get(i).items().stream()
+              .filter(earlyEnough)
+              .sorted(StateRecord.ORDER.reversed())
+              .iterator());
+    }
+    return Iterators.mergeSorted(streams, StateRecord.ORDER.reversed());
+  }
+
+  private List<Iterator<StateRecord>> rewinds(
+      String device, Coverage coverage, long until, Predicate<StateRecord> earlyEnough) {
+    return coverage.lives().stream()
+        .filter(life -> life.began() <= until)
+        .<Iterator<StateRecord>>map(
+            life -> new Rewind(history, device, life, earlyEnough, this::stopAt))
+        .toList();
+  }
+
+  /** Expiry is left to the coverage, which knows its time. */
+  private boolean stopAt(Missing record) {
+    if (record.reason() != Reason.EXPIRED) {
+      missing.add(record);
+    }
+    return false;
+  }
+
+  private static boolean isChange(StateRecord record) {
+    return record.source() instanceof Source.Line
+        || record.source() instanceof Source.Event
+        || (record.op().changesState() && EVENTS.contains(record.tuple().relation()));
+  }
+}

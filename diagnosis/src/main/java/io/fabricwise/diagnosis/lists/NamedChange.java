@@ -1,0 +1,106 @@
+package io.fabricwise.diagnosis.lists;
+
+import static io.fabricwise.model.Checks.require;
+
+import io.fabricwise.diagnosis.read.Ancestry;
+import io.fabricwise.diagnosis.read.Durations;
+import io.fabricwise.diagnosis.read.Known;
+import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.answer.RootCause;
+import io.fabricwise.model.answer.Window;
+import io.fabricwise.model.api.ChangeList;
+import io.fabricwise.model.history.History;
+import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.history.Result;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A change as a user names it: FILE:LINE, or a record's id. */
+final class NamedChange {
+  /** Lines have no index, so one is looked for this many pages back. */
+  private static final int MAX_PAGES = 4;
+
+  private final String text;
+  private final @Nullable RecordId id;
+
+  NamedChange(String text) {
+    this.text = text;
+    id = text.matches(".+:\\d+") ? null : RecordId.parse(text);
+  }
+
+  boolean is(RootCause cause) {
+    return id != null
+        ? cause.vertex().equals(id)
+        : cause instanceof RootCause.Config line
+            && ("/" + line.file() + ":" + line.line()).endsWith("/" + text);
+  }
+
+  /**
+   * When it can have caused loss: from when it was made until it was undone, or now. For a line
+   * that is its latest edit, and the one before. Refuses a change that is not recorded.
+   */
+  Known<Optional<Window>> life(History history, List<String> devices) {
+    Known<Optional<RecordId>> latest =
+        id != null ? Known.fully(Optional.of(id)) : latest(history, devices);
+    if (latest.value().isEmpty()) {
+      return new Known<>(Optional.empty(), latest.lacks());
+    }
+    Ancestry.Link link = new Ancestry(history).records(List.of(latest.value().get())).getFirst();
+    return switch (link) {
+      case Ancestry.Link.To(StateRecord record) -> life(history, record);
+      case Ancestry.Link.Broken(Missing why) -> {
+        require(
+            why.reason() == Reason.EXPIRED || why.reason() == Reason.UNREACHABLE,
+            "no record %s is known",
+            text);
+        yield new Known<>(Optional.empty(), List.of(Lack.of(why)));
+      }
+    };
+  }
+
+  private Known<Optional<Window>> life(History history, StateRecord change) {
+    require(
+        change.causes().isEmpty() || change.op().isBase(),
+        "%s is no change, but follows from one: 'explain' shows which",
+        text);
+    Result<StateRecord> found =
+        history.read(Read.Select.versions(change.device(), change.tuple().key(), history.now()));
+    long since = change.time();
+    long until = Math.max(since, history.now());
+    for (StateRecord version : found.items()) {
+      if (id == null && version.time() < change.time()) {
+        since = version.time();
+      } else if (version.time() > change.time() && version.op().adds() != change.op().adds()) {
+        until = Math.min(until, version.time());
+      }
+    }
+    // A line that was there from the start is of interest for what was done to it since.
+    boolean original = since <= found.coverage().began() + Durations.TRANSIENT;
+    boolean takenBack = !original && since < change.time() && change.op().removes();
+    return Known.fully(
+        Optional.of(
+            Window.of(original ? change.time() : since, takenBack ? change.time() : until)));
+  }
+
+  private Known<Optional<RecordId>> latest(History history, List<String> devices) {
+    String next = null;
+    for (int page = 1; ; page++) {
+      ChangeList found =
+          new ChangeSearch(history, devices)
+              .find(ChangeFilter.file(text), Instant.EPOCH, null, next, 1);
+      next = found.next();
+      if (!found.records().isEmpty()) {
+        return Known.fully(Optional.of(found.records().getLast().id()));
+      } else if (next == null || page == MAX_PAGES) {
+        require(!found.complete(), "no line %s is recorded: 'changes' lists those that are", text);
+        return new Known<>(Optional.empty(), found.missing().stream().map(Lack::of).toList());
+      }
+    }
+  }
+}

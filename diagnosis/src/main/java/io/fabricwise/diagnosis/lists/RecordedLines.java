@@ -1,0 +1,64 @@
+package io.fabricwise.diagnosis.lists;
+
+import io.fabricwise.diagnosis.read.Known;
+import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.History;
+import io.fabricwise.model.history.Lookup;
+import io.fabricwise.model.history.Reason;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Tells a mistyped name from a quiet window, by looking for a line at any time. Devices are read
+ * from both ends, since most files are in the first load and most authors in the latest edits.
+ */
+final class RecordedLines {
+  private static final int MAX_BATCH = 4_096;
+
+  private record Unread(RecordId first, long count, boolean oldestNext) {}
+
+  private RecordedLines() {}
+
+  /** Whether a record that has not expired passes the filter. Only a no can lack anything. */
+  static Known<Boolean> any(History history, Writers writers, ChangeFilter filter, int maxRecords) {
+    Deque<Unread> spans = new ArrayDeque<>();
+    for (String device : writers.readWhole()) {
+      for (Coverage.Life life : writers.coverage(device).lives()) {
+        spans.add(new Unread(new RecordId(device, life.incarnation(), 1), life.lastSeq(), true));
+      }
+    }
+    spans.removeIf(span -> span.count() == 0);
+    Set<Missing> missing = new LinkedHashSet<>();
+    for (int left = maxRecords; left > 0 && !spans.isEmpty(); ) {
+      Unread span = spans.removeFirst();
+      RecordId first = span.first();
+      int count = (int) Math.min(Math.min(MAX_BATCH, Math.ceilDiv(left, 2)), span.count());
+      long rest = span.count() - count;
+      for (Lookup<StateRecord> each :
+          history.range(span.oldestNext() ? first : first.withSeq(first.seq() + rest), count)) {
+        if (each instanceof Lookup.Found<StateRecord>(StateRecord record)
+            && filter.matches(record)) {
+          return Known.fully(true);
+        } else if (each instanceof Lookup.Missing<StateRecord>(Reason reason)
+            && reason != Reason.EXPIRED) {
+          missing.add(new Missing(first.device(), reason));
+        }
+      }
+      left -= count;
+      if (rest > 0) {
+        RecordId next = span.oldestNext() ? first.withSeq(first.seq() + count) : first;
+        spans.add(new Unread(next, rest, !span.oldestNext()));
+      }
+    }
+    spans.forEach(span -> missing.add(new Missing(span.first().device(), Reason.TOO_LARGE)));
+    List<Lack> lacks = missing.stream().map(Lack::of).toList();
+    return new Known<>(false, lacks);
+  }
+}

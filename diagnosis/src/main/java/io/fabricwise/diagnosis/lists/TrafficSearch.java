@@ -1,0 +1,70 @@
+package io.fabricwise.diagnosis.lists;
+
+import io.fabricwise.diagnosis.loss.Scope;
+import io.fabricwise.diagnosis.read.Known;
+import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.read.Marks;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.answer.TrafficChart;
+import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.History;
+import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.history.Result;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A pair's counts over a window, from the same devices that a diagnosis would ask. */
+public final class TrafficSearch {
+  private static final int MAX_SPANS = 600;
+
+  private TrafficSearch() {}
+
+  /** The first and last spans may reach beyond the window, since intervals are never split. */
+  public static TrafficChart chart(History history, Question question) {
+    return Scope.resolve(
+        new Marks(history),
+        question,
+        scope -> scope.settle(span -> lacks(scope, span), found -> chart(scope, found)).value(),
+        unplaced ->
+            new TrafficChart(List.of(unplaced.missing()), unplaced.window(), List.of(), List.of()));
+  }
+
+  private static Known<Scope.Span> lacks(Scope scope, Scope.Span span) {
+    List<Lack> lacks = new ArrayList<>(scope.paths().lacks(span.since(), span.until()));
+    lacks.addAll(scope.counts().lacks(span.since(), span.until()));
+    if (!scope.counts().areKept()) {
+      lacks.add(Lack.of(scope.latest().src().tor(), Reason.UNRECORDED));
+    }
+    return new Known<>(span, lacks);
+  }
+
+  private static Known<TrafficChart> chart(Scope scope, Known<Scope.Span> found) {
+    long since = found.value().since();
+    long until = found.value().until();
+    List<Read<?>> reads = new ArrayList<>();
+    for (String device : scope.paths().switches(since, until)) {
+      reads.add(Marks.of(device, until));
+      reads.add(new Read.Traffic(device, scope.pair(), until, until));
+    }
+    List<Result<Object>> results = scope.history().read(reads);
+    List<TrafficChart.Gap> gaps = new ArrayList<>(scope.counts().unknown(since, until));
+    for (int i = 0; i < reads.size(); i++) {
+      for (Coverage.Hole hole : results.get(i).coverage().holes()) {
+        long from = Math.max(hole.from(), since);
+        long to = Math.min(hole.to(), until);
+        if (from < to) {
+          gaps.add(
+              new TrafficChart.Gap(reads.get(i).device(), Times.instant(from), Times.instant(to)));
+        }
+      }
+    }
+    return Known.fully(
+        new TrafficChart(
+            Lack.missing(found.lacks()),
+            found.value().window(),
+            scope.counts().spans(since, until, (until - since) / MAX_SPANS),
+            gaps.stream().distinct().toList()));
+  }
+}

@@ -1,0 +1,183 @@
+package io.fabricwise.diagnosis.lists;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fabricwise.model.Relations;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.answer.Lagging;
+import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.History;
+import io.fabricwise.model.history.KeyFilter;
+import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Result;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * The devices that may have recorded a change, and how each is read. No index finds config lines,
+ * so a device is read record by record. In a large history that is too much for switches and
+ * controllers, and the inventory's word is taken that the lines are in its repositories.
+ */
+final class Writers {
+  /** Up to both of these, a history is small, and every device is read. */
+  static final int MAX_DEVICES = 200;
+
+  static final long MAX_RECORDS = 200_000;
+
+  private final History history;
+  private final long until;
+  private final SortedMap<String, Coverage> coverage = new TreeMap<>();
+  private final Map<String, Long> retiredAt = new TreeMap<>();
+  private final Set<String> everListed = new HashSet<>();
+  private final SortedSet<String> repositories;
+  private final SortedSet<String> controlPlane = new TreeSet<>();
+  private final SortedSet<String> readWhole = new TreeSet<>();
+  private final SortedSet<String> apps = new TreeSet<>();
+  private final boolean small;
+
+  /** {@code wanted} is read whole, whatever it is. */
+  Writers(History history, List<String> devices, String wanted, long since, long until) {
+    this.history = history;
+    this.until = until;
+    repositories = listed(Relations.REPOSITORY, since);
+    controlPlane.addAll(listed(Relations.CONTROLLER, since));
+    controlPlane.addAll(listed(Relations.MONITOR, since));
+    readCoverage(repositories);
+    readCoverage(controlPlane);
+    if (devices.size() <= MAX_DEVICES) {
+      readCoverage(devices);
+    }
+    small = devices.size() <= MAX_DEVICES && records() <= MAX_RECORDS;
+    readWhole.addAll(small ? devices : withoutARole(devices));
+    readWhole.addAll(repositories);
+    if (devices.contains(wanted)) {
+      readWhole.add(wanted);
+    }
+    readCoverage(readWhole);
+  }
+
+  /** As in a diagnosis, a window's end is pulled back to the mark of a device a little behind. */
+  static long pullBack(long end, Coverage coverage, long now) {
+    long mark = coverage.completeThrough();
+    return mark >= now - Lagging.AFTER_MICROS ? Math.min(end, mark) : end;
+  }
+
+  boolean readsAll() {
+    return small;
+  }
+
+  boolean hasRepository() {
+    return !repositories.isEmpty();
+  }
+
+  /** The controllers' apps, at any time. */
+  SortedSet<String> apps() {
+    return apps;
+  }
+
+  SortedSet<String> readWhole() {
+    return readWhole;
+  }
+
+  /** The controllers and monitors of which only the deploys and events are read. */
+  List<String> readByRelation() {
+    return controlPlane.stream().filter(device -> !readWhole.contains(device)).toList();
+  }
+
+  Coverage coverage(String device) {
+    return requireNonNull(coverage.get(device));
+  }
+
+  /** The devices that the inventory names as sources of changes. */
+  SortedSet<String> listed() {
+    SortedSet<String> all = new TreeSet<>(repositories);
+    all.addAll(controlPlane);
+    return all;
+  }
+
+  /** When the first of them began to record. */
+  long began() {
+    return coverage.values().stream().mapToLong(Coverage::began).min().orElseThrow();
+  }
+
+  /** Whether it had been retired or taken off the inventory, so that its silence hides nothing. */
+  boolean wasGoneAt(String device, long time) {
+    return retiredAt.getOrDefault(device, Long.MAX_VALUE) <= time
+        || (everListed.contains(device)
+            && !repositories.contains(device)
+            && !controlPlane.contains(device));
+  }
+
+  /** Those with this role at any time in the window. */
+  private SortedSet<String> listed(String role, long since) {
+    Read.Select always = new Read.Select(Relations.INVENTORY_DEVICE, role, KeyFilter.ALL, 1, until);
+    Result<StateRecord> all = history.read(always);
+    coverage.put(Relations.INVENTORY_DEVICE, all.coverage());
+    all.items().forEach(record -> everListed.add(record.tuple().text("device")));
+    all.items().stream()
+        .flatMap(record -> Stream.ofNullable(record.tuple().find("app")))
+        .forEach(app -> apps.add(app.toString()));
+    SortedSet<String> devices = new TreeSet<>();
+    for (StateRecord record : always.during(since, until).among(all.items(), all.coverage())) {
+      devices.add(record.tuple().text("device"));
+    }
+    return devices;
+  }
+
+  /** All but the controllers, the monitors and the switches, which are known by racks and links. */
+  private List<String> withoutARole(List<String> devices) {
+    Set<String> known = new HashSet<>(controlPlane);
+    known.add(Relations.INVENTORY_DEVICE);
+    history
+        .read(Read.Select.at(Relations.INVENTORY_DEVICE, Relations.RACK, KeyFilter.ALL, until))
+        .items()
+        .forEach(rack -> known.add(rack.tuple().text("switch")));
+    List<String> others = new ArrayList<>();
+    select(devices.stream().filter(device -> !known.contains(device)).toList(), Relations.LINK)
+        .forEach(
+            (device, links) -> {
+              if (links.items().isEmpty()) {
+                others.add(device);
+              }
+            });
+    return others;
+  }
+
+  private long records() {
+    return coverage.values().stream()
+        .flatMap(each -> each.lives().stream())
+        .mapToLong(Coverage.Life::lastSeq)
+        .sum();
+  }
+
+  private void readCoverage(Collection<String> devices) {
+    select(devices.stream().filter(each -> !coverage.containsKey(each)).toList(), Relations.RETIRED)
+        .forEach(
+            (device, retirement) -> {
+              coverage.put(device, retirement.coverage());
+              retirement.items().forEach(record -> retiredAt.put(device, record.time()));
+            });
+  }
+
+  private Map<String, Result<StateRecord>> select(List<String> devices, String relation) {
+    List<Result<StateRecord>> results =
+        history.read(
+            devices.stream()
+                .map(device -> Read.Select.at(device, relation, KeyFilter.ALL, until))
+                .toList());
+    Map<String, Result<StateRecord>> byDevice = new TreeMap<>();
+    for (int i = 0; i < devices.size(); i++) {
+      byDevice.put(devices.get(i), results.get(i));
+    }
+    return byDevice;
+  }
+}

@@ -1,0 +1,341 @@
+package io.fabricwise.diagnosis.loss;
+
+import com.google.common.collect.Range;
+import io.fabricwise.diagnosis.loss.counts.PairCounts;
+import io.fabricwise.diagnosis.loss.counts.Run;
+import io.fabricwise.diagnosis.loss.counts.UnexplainedLoss;
+import io.fabricwise.diagnosis.loss.counts.UnusedPorts;
+import io.fabricwise.diagnosis.loss.tables.HeardOrder;
+import io.fabricwise.diagnosis.loss.tables.Leak;
+import io.fabricwise.diagnosis.loss.tables.Onset;
+import io.fabricwise.diagnosis.loss.tables.PairPaths;
+import io.fabricwise.diagnosis.loss.tables.PathHistory;
+import io.fabricwise.diagnosis.loss.tables.Spell;
+import io.fabricwise.diagnosis.loss.tables.StartUp;
+import io.fabricwise.diagnosis.loss.tables.Transients;
+import io.fabricwise.diagnosis.read.Ancestry;
+import io.fabricwise.diagnosis.read.Known;
+import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.trace.Site;
+import io.fabricwise.model.answer.Lagging;
+import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.packet.Outcome;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** All the loss in one window, from the tables and the counts together, and which is the latest. */
+public final class Losses {
+
+  /** The loss that an answer is about. */
+  public sealed interface Latest {
+    record None() implements Latest {}
+
+    /** The tables lose packets. */
+    record Fault(Spell spell) implements Latest {}
+
+    /** Only the counts show it. */
+    record Unexplained(Run run) implements Latest {}
+  }
+
+  /** What was missing to judge a leak. It matters only if nothing later is the answer. */
+  private record Doubt(Leak leak, List<Lack> lacks) {}
+
+  private final Scope scope;
+  private final PairCounts counts;
+  private final long until;
+  private final List<Leak> lasting = new ArrayList<>();
+  private final List<Leak> transients = new ArrayList<>();
+
+  private final List<Leak> unused = new ArrayList<>();
+  private final List<Doubt> doubts = new ArrayList<>();
+  private final List<Lack> doubtsOfStart;
+  private final List<Spell> faults;
+  private final long countedUntil;
+  private final UnexplainedLoss unexplained;
+  private final List<Run> runs;
+  private final long since;
+
+  public Losses(Scope scope, Ancestry ancestry, Incidents incidents, Scope.Span span) {
+    this.scope = scope;
+    counts = scope.counts();
+    until = span.until();
+    sort(ancestry, incidents, span);
+    faults = Spell.of(lasting);
+
+    // A fault that is open is the answer whatever the counts say, so it waits for none of them.
+    countedUntil =
+        !faults.isEmpty() && faults.getLast().isOpen() ? PairCounts.closedBy(until) : until;
+    unexplained = new UnexplainedLoss(scope.history(), counts, span.since(), countedUntil);
+    runs = new ArrayList<>(unexplained.runs());
+
+    // Loss that may have ended before the window began is left out of it, and the window says so.
+    boolean cut =
+        runs.size() == 1
+            && faults.isEmpty()
+            && runs.getFirst().lastBegan() < span.since()
+            && runs.getFirst().lastSeen() < until;
+    // Tables that have expired might have shown where that loss ended.
+    doubtsOfStart =
+        cut
+            ? Lack.expired(scope.paths().lacks(runs.getFirst().lastBegan(), span.since()))
+            : List.of();
+    since = cut ? runs.removeFirst().lastSeen() : span.since();
+  }
+
+  private void sort(Ancestry ancestry, Incidents incidents, Scope.Span span) {
+    Transients rerouting = new Transients(scope.history(), ancestry, incidents::isOnlyFailures);
+    StartUp first =
+        new StartUp(
+            scope.history(),
+            ancestry,
+            leak -> counts.lostTo(List.of(leak), until) > 0,
+            incidents::hasCause);
+    for (Leak whole : scope.paths().leaks()) {
+      if (whole.overlaps(span.since(), until)) {
+        Leak leak = whole.within(span.since(), until);
+        Known<Boolean> starting = first.includes(whole, until);
+        Known<Boolean> passing =
+            starting.value() ? Known.fully(false) : rerouting.include(whole, span.since(), until);
+        if (!starting.value()) {
+          (passing.value() ? transients : lasting).add(leak);
+        }
+        doubts.add(new Doubt(leak, starting.lacks()));
+        doubts.add(new Doubt(leak, passing.lacks()));
+      }
+    }
+    for (Spell spell : Spell.of(lasting)) {
+      if (HeardOrder.mayExplain(scope.history(), ancestry, spell)
+          && counts.lostTo(spell.leaks(), until) == 0) {
+        lasting.removeAll(spell.leaks());
+        transients.addAll(spell.leaks());
+      }
+    }
+    transients.sort(Comparator.comparingLong(Leak::from));
+    Set<Site> idle =
+        scope.isWholePair()
+            ? UnusedPorts.among(lasting, counts, PairCounts.closedBy(until))
+            : Set.of();
+    lasting.stream().filter(leak -> idle.contains(leak.site())).forEach(unused::add);
+    lasting.removeIf(leak -> idle.contains(leak.site()));
+  }
+
+  public Latest latest() {
+    if (!runs.isEmpty() && (faults.isEmpty() || isLater(runs.getLast(), faults.getLast()))) {
+      return new Latest.Unexplained(runs.getLast());
+    }
+    return faults.isEmpty() ? new Latest.None() : new Latest.Fault(faults.getLast());
+  }
+
+  /** Counted loss that goes on beside an open fault, and beyond what that accounts for. */
+  public Optional<Run> beside() {
+    return runs.reversed().stream()
+        .findFirst()
+        .filter(run -> !faults.isEmpty() && faults.getLast().isOpen())
+        .filter(run -> !run.isOver() && run.lastBegan() >= faults.getLast().began());
+  }
+
+  private boolean isLater(Run run, Spell fault) {
+    return !fault.isOpen() && unexplained.outlasts(run, fault.ended());
+  }
+
+  /** What could hide a later loss, or change the latest. What came before it cannot. */
+  public List<Lack> lacks() {
+    return switch (latest()) {
+      case Latest.None() -> lacksFrom(since);
+      case Latest.Unexplained(Run run) -> {
+        List<Lack> lacks = lacksFrom(unexplained.shownSince(run));
+        Lack untold = Lack.of(scope.latest().src().tor(), Reason.UNRECORDED);
+        unexplained.returned(run).ifPresent(time -> lacks.add(untold.avoidedBy(time - 1)));
+        if (unexplained.mayBeOver(run)) {
+          lacks.add(untold);
+        }
+        yield lacks;
+      }
+      case Latest.Fault(Spell spell) -> {
+        List<Lack> lacks = lacksFrom(spell.moment(until));
+        if (lacks.isEmpty()
+            && !spell.isOpen()
+            && !runs.isEmpty()
+            && unexplained.mayOutlast(runs.getLast(), spell.ended())) {
+          lacks.add(
+              Lack.of(spell.last().path().flow().src().tor(), Reason.UNRECORDED)
+                  .avoidedBy(spell.ended() - 1));
+        }
+        yield lacks;
+      }
+    };
+  }
+
+  /** What is lacking to know all the loss from a moment on. */
+  public List<Lack> lacksFrom(long from) {
+    List<Lack> lacks = new ArrayList<>(scope.paths().lacks(from, until));
+    if (lacks.stream().anyMatch(lack -> lack.missing().reason() == Reason.LAGGING)) {
+      // A silent switch may be dead, which only a monitor can say.
+      for (Lagging monitor : scope.history().behind(scope.latest().monitors(), until)) {
+        lacks.add(Lack.of(monitor.device(), Reason.LAGGING));
+      }
+    }
+    lacks.addAll(doubtsOfStart);
+    doubts.stream()
+        .filter(doubt -> doubt.leak().to() > from)
+        .forEach(doubt -> lacks.addAll(doubt.lacks()));
+    // Probes come and go, and are needed only to say that nothing was lost.
+    if (!counts.areProbes() || !(latest() instanceof Latest.Fault)) {
+      lacks.addAll(counts.lacks(from, countedUntil));
+      lacks.addAll(unexplained.lacks(from));
+    }
+    for (Leak leak : lasting) {
+      if (leak.covers(from)
+          && scope.isWholePair()
+          && UnusedPorts.mayBeUnused(leak, counts, PairCounts.closedBy(until))) {
+        lacks.addAll(counts.lacks(leak.from(), PairCounts.closedBy(until)));
+      }
+    }
+    if (lacks.isEmpty()
+        && latest() instanceof Latest.Unexplained(Run run)
+        && !unexplained.isInside(run)
+        && unmodelledFrom(run.lastBegan()).isEmpty()) {
+      Missing when = new Missing(scope.latest().src().tor(), Reason.UNRECORDED);
+      lacks.add(new Lack(when, run.lastBegan(), true));
+    }
+    return lacks;
+  }
+
+  /** Where the tables cannot say what became of packets from a moment on, and traffic does not. */
+  public List<PathHistory.Unmodelled> unmodelledFrom(long from) {
+    Set<PathHistory.Unmodelled> met = new LinkedHashSet<>();
+    for (PathHistory path : scope.paths().paths()) {
+      Map<PathHistory.Unmodelled, Range<Long>> spans = new LinkedHashMap<>();
+      long end = Long.MAX_VALUE;
+      for (PathHistory.Phase phase : path.during(from, until).reversed()) {
+        for (PathHistory.Unmodelled each : phase.unmodelled()) {
+          spans.merge(each, Range.closed(phase.from(), end), Range::span);
+        }
+        end = phase.from();
+      }
+      // Probes are one kind of packet, and the entry may be about any other.
+      boolean allArrive = !counts.areProbes() && runs.isEmpty();
+      spans.forEach(
+          (each, span) -> {
+            long last = Math.min(span.upperEndpoint(), countedUntil);
+            if (!(allArrive && each.takesAll() && counts.showArrival(span.lowerEndpoint(), last))) {
+              met.add(each);
+            }
+          });
+    }
+    return List.copyOf(met);
+  }
+
+  /** Where a spell may have begun before the tables show it, since nothing was seen to arrive. */
+  public List<PathHistory.Unmodelled> unmodelledBefore(Spell spell) {
+    long before = spell.began() - 1;
+    return scope
+        .paths()
+        .during(Math.max(since, before), before)
+        .filter(phase -> !counts.showArrival(phase.from(), spell.began()))
+        .flatMap(phase -> phase.unmodelled().stream())
+        .toList();
+  }
+
+  /**
+   * @param time when a fault began, also if that was before the window; null if it is not known
+   * @param unused the shut ports that nobody used, then or since
+   */
+  public record Beginning(@Nullable Long time, Set<Site> unused) {}
+
+  public Known<Beginning> beginning(Spell spell) {
+    Set<Site> idle = unused.stream().map(Leak::site).collect(Collectors.toCollection(HashSet::new));
+    Leak first = spell.leaks().getFirst();
+    List<Lack> lacks = new ArrayList<>();
+    Set<Site> own = spell.sitesAt(spell.moment(until));
+    Long began =
+        Onset.of(
+            scope.history(),
+            first.path(),
+            first.from(),
+            earlier -> {
+              Known<Set<Site>> found =
+                  first.from() > since ? Known.fully(Set.of()) : unusedBefore(earlier, own);
+              lacks.addAll(found.lacks());
+              idle.addAll(found.value());
+              return idle;
+            });
+    boolean again =
+        first.path().during(first.from(), spell.moment(until)).stream()
+            .anyMatch(phase -> Onset.mayHaveBegunAgain(scope.history(), first.path(), phase));
+    return new Known<>(new Beginning(again ? null : began, idle), lacks);
+  }
+
+  /**
+   * A fault that takes all the packets leaves only earlier traffic to show which ports they use.
+   */
+  private Known<Set<Site>> unusedBefore(PathHistory earlier, Set<Site> own) {
+    List<Leak> shut =
+        earlier.leaks().stream()
+            .filter(
+                leak ->
+                    leak.from() < since
+                        && leak.site().outcome() == Outcome.ACL_DENY
+                        && !own.contains(leak.site()))
+            .toList();
+    if (shut.isEmpty() || !scope.isWholePair()) {
+      return Known.fully(Set.of());
+    }
+    PairCounts then =
+        PairCounts.read(
+            scope.history(),
+            scope.inventory(),
+            scope.pair(),
+            new PairPaths(List.of(earlier)),
+            earlier.since(),
+            since);
+    Set<Site> idle = UnusedPorts.among(shut, then, since);
+    boolean undecided =
+        shut.stream()
+            .anyMatch(
+                leak -> !idle.contains(leak.site()) && UnusedPorts.mayBeUnused(leak, then, since));
+    return new Known<>(
+        idle,
+        undecided ? then.lacks(earlier.since(), Math.min(since, earlier.until())) : List.of());
+  }
+
+  public Scope.Span span() {
+    return new Scope.Span(since, until);
+  }
+
+  /** How far the counts were looked at. */
+  public long countedUntil() {
+    return countedUntil;
+  }
+
+  /** In order, as are the other lists. */
+  public List<Spell> faults() {
+    return faults;
+  }
+
+  public List<Leak> transients() {
+    return transients;
+  }
+
+  public List<Leak> unused() {
+    return unused;
+  }
+
+  public List<Run> runs() {
+    return runs;
+  }
+
+  public UnexplainedLoss unexplained() {
+    return unexplained;
+  }
+}

@@ -1,0 +1,119 @@
+package io.fabricwise.diagnosis.loss;
+
+import static io.fabricwise.model.Checks.require;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import io.fabricwise.diagnosis.loss.tables.FlowClass;
+import io.fabricwise.diagnosis.read.Inventory;
+import io.fabricwise.diagnosis.read.Inventory.Rack;
+import io.fabricwise.model.Prefix;
+import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.packet.RackPair;
+import io.fabricwise.rules.forwarding.HeaderSpace;
+import io.fabricwise.rules.forwarding.Ports;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The two racks of a question, as pairs of their prefixes. Refuses racks that are not listed. */
+final class RackEnds {
+  private final Question question;
+  private final List<List<Rack>> pairs;
+
+  /** IPv4 is preferred where there is a choice. */
+  RackEnds(Question question, List<Rack> sources, List<Rack> destinations) {
+    this.question = question;
+    List<List<Rack>> all =
+        Lists.cartesianProduct(
+                one(question.src(), sources, question.srcHost()),
+                one(question.dst(), destinations, question.dstHost()))
+            .stream()
+            .filter(both -> both.getFirst().prefix().v6() == both.getLast().prefix().v6())
+            .toList();
+    require(
+        !all.isEmpty(),
+        "%s and %s have no address family in common",
+        question.src(),
+        question.dst());
+    boolean v6 = all.stream().allMatch(both -> both.getFirst().prefix().v6());
+    pairs = all.stream().filter(both -> both.getFirst().prefix().v6() == v6).toList();
+  }
+
+  /** An address that moved belongs to the rack that had it last. */
+  private static List<Rack> one(String typed, List<Rack> found, @Nullable Prefix host) {
+    require(!found.isEmpty(), "the inventory lists no rack '%s'", typed);
+    Rack last = Collections.max(found, Comparator.comparingLong(Rack::to));
+    require(
+        found.stream().allMatch(rack -> rack.to() < last.to() || rack.number() == last.number()),
+        "'%s' is in more than one rack",
+        typed);
+    List<Rack> own =
+        found.stream()
+            .filter(
+                rack ->
+                    rack.number() == last.number()
+                        && (host == null || rack.prefix().contains(host)))
+            .toList();
+    require(
+        !own.isEmpty(), "%s is not in rack %s, which is %s", host, last.number(), last.prefix());
+    return own;
+  }
+
+  /** Each is a source and a destination. */
+  List<List<Rack>> pairs() {
+    return pairs;
+  }
+
+  RackPair pair() {
+    return new RackPair(pairs.getFirst().getFirst().number(), pairs.getFirst().getLast().number());
+  }
+
+  List<String> sources() {
+    return pairs.stream().map(both -> both.getFirst().tor()).distinct().toList();
+  }
+
+  /** Each from when its source was recording and both of its prefixes were listed. */
+  List<FlowClass> flows(Inventory inventory, Map<String, Coverage> sources) {
+    List<FlowClass> flows = new ArrayList<>();
+    long firstListed = pairs.stream().mapToLong(RackEnds::listed).min().orElseThrow();
+    for (List<Rack> both : pairs) {
+      Rack src = both.getFirst();
+      Rack dst = both.getLast();
+      long recording = requireNonNull(sources.get(src.tor())).began();
+      // An inventory that was written after recording began describes racks that were there.
+      boolean older = recording < inventory.coverage().began() && listed(both) == firstListed;
+      HeaderSpace headers =
+          new HeaderSpace(
+              part(src, question.src(), question.srcHost()),
+              part(dst, question.dst(), question.dstHost()),
+              question.port() == null ? Ports.all() : new Ports.One(question.port()));
+      FlowClass flow =
+          new FlowClass(
+              src,
+              dst,
+              headers,
+              older ? recording : Math.max(recording, listed(both)),
+              inventory.monitors());
+      if (flow.from() < flow.to()) {
+        flows.add(flow);
+      }
+    }
+    return flows;
+  }
+
+  private static long listed(List<Rack> both) {
+    return Math.max(both.getFirst().from(), both.getLast().from());
+  }
+
+  /** Whoever names a rack by an address in it is asking about that address. */
+  private static Prefix part(Rack rack, String typed, @Nullable Prefix host) {
+    return host != null
+        ? host
+        : Prefix.tryParse(typed.strip()).filter(rack.prefix()::contains).orElse(rack.prefix());
+  }
+}

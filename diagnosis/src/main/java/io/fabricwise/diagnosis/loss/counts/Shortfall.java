@@ -1,0 +1,131 @@
+package io.fabricwise.diagnosis.loss.counts;
+
+import io.fabricwise.diagnosis.loss.tables.Leak;
+import io.fabricwise.diagnosis.loss.tables.PairPaths;
+import io.fabricwise.diagnosis.read.Durations;
+import io.fabricwise.model.packet.Counts;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** How many of an interval's packets were lost beyond what the tables account for. */
+final class Shortfall {
+  /** Every switch on the way is asked about this many of a window's last unsteady intervals. */
+  private static final int MOST_LOOKED_INTO = 64;
+
+  private final PairCounts counts;
+  private final PairPaths paths;
+  private final List<Leak> leaks;
+  private final long since;
+  private final long until;
+  private final Map<Interval, Long> inSwitches = new HashMap<>();
+
+  Shortfall(PairCounts counts, SilentPlaces places, long since, long until) {
+    this.counts = counts;
+    this.since = since;
+    this.until = until;
+    paths = counts.paths();
+    leaks = paths.leaks();
+    counts.overlapping(since, until).reversed().stream()
+        .filter(each -> !counts.areProbes() && !isClean(each) && !isSteady(each))
+        .limit(MOST_LOOKED_INTO)
+        .forEach(each -> inSwitches.put(each, Math.min(each.unaccounted(), places.vanished(each))));
+  }
+
+  /** Whether it shows either loss or the absence of loss, and not what a change may have done. */
+  boolean isTelling(Interval interval) {
+    return interval.sent > 0
+        && (isClean(interval) || isSteady(interval) || isSignificant(List.of(interval)));
+  }
+
+  private static boolean isClean(Interval interval) {
+    return !LossRuns.isSuspect(interval.unaccounted(), interval.sent);
+  }
+
+  boolean isSignificant(List<Interval> intervals) {
+    return LossRuns.isSignificant(lost(intervals), Interval.sent(intervals));
+  }
+
+  boolean isSuspect(List<Interval> intervals) {
+    return LossRuns.isSuspect(lost(intervals), Interval.sent(intervals));
+  }
+
+  /**
+   * While a leak opens or closes, packets in flight can end where neither state would send them.
+   */
+  boolean isSteady(Interval interval) {
+    // A packet counts where it was sent, so it cannot meet what was over by then.
+    long from = interval.from - Durations.SILENT_FLOOR_AT_A_CHANGE;
+    long to = interval.to + Counts.GRACE_MICROS;
+    return counts.areProbes()
+        ? lostToLeaks(interval) == 0
+        : leaks.stream()
+            .noneMatch(
+                leak ->
+                    (leak.from() > Math.max(from, leak.path().since()) && leak.from() <= to)
+                        || (leak.to() > from && leak.to() <= to));
+  }
+
+  /**
+   * One large flow in flight can make an unsteady interval look lossy. But it is lost on a link or
+   * to a dead switch, and not inside a switch that lives to count it.
+   */
+  boolean mayBeInFlight(Interval interval) {
+    return !isSteady(interval) && 2 * inSwitches.getOrDefault(interval, 0L) <= lost(interval);
+  }
+
+  long lost(Interval interval) {
+    return Math.max(
+        inSwitches.getOrDefault(interval, 0L),
+        interval.sent - interval.delivered - lostToLeaks(interval));
+  }
+
+  long lost(List<Interval> intervals) {
+    return intervals.stream().mapToLong(this::lost).sum();
+  }
+
+  /** The most that the tables' leaks can have lost, also by way of packets in flight. */
+  private long lostToLeaks(Interval interval) {
+    Probes probes = counts.probes();
+    if (probes != null) {
+      // An adapter may date a change late, and hosts take a moment to find each other again.
+      long from = interval.from - Durations.PULL_BACK;
+      long to = interval.to + Durations.PULL_BACK;
+      double share = leaks.stream().mapToDouble(leak -> probes.mostLostTo(leak, from, to)).sum();
+      return (long) Math.ceil(interval.sent * Math.min(1, share));
+    } else if (isSteady(interval)) {
+      return interval.dropped(drop -> isPredicted(drop, interval) || isOutside(drop, interval));
+    }
+    double micros = 0;
+    for (Leak leak : leaks) {
+      if (leak.overlaps(interval.from - Counts.GRACE_MICROS, interval.to + Counts.GRACE_MICROS)) {
+        boolean counted = interval.dropped(drop -> drop.isAt(leak.site())) > 0;
+        long overlap = Math.min(leak.to(), interval.to) - Math.max(leak.from(), interval.from);
+        micros +=
+            leak.branch().share()
+                * (Durations.SILENT_FLOOR_AT_A_CHANGE + (counted ? 0 : Math.max(0, overlap)));
+      }
+    }
+    return interval.dropped(_ -> true)
+        + Math.round(interval.sent * micros / (interval.to - interval.from));
+  }
+
+  boolean isPredicted(Interval.Drop drop, Interval interval) {
+    return leaks.stream().anyMatch(leak -> leak.covers(interval.from) && drop.isAt(leak.site()));
+  }
+
+  /** Whether its switch had an entry that is not understood, but only outside the window. */
+  private boolean isOutside(Interval.Drop drop, Interval interval) {
+    return !interval.within(since, until)
+        && isUnmodelled(drop.device(), interval.from, interval.to)
+        && !isUnmodelled(
+            drop.device(), Math.max(since, interval.from), Math.min(until, interval.to));
+  }
+
+  private boolean isUnmodelled(String device, long from, long to) {
+    return paths
+        .during(from, to)
+        .flatMap(phase -> phase.unmodelled().stream())
+        .anyMatch(each -> each.device().equals(device));
+  }
+}

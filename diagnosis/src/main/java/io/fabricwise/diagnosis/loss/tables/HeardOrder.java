@@ -1,0 +1,44 @@
+package io.fabricwise.diagnosis.loss.tables;
+
+import io.fabricwise.diagnosis.read.Ancestry;
+import io.fabricwise.diagnosis.read.Durations;
+import io.fabricwise.diagnosis.read.Marks;
+import io.fabricwise.model.Relations;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.history.KeyFilter;
+import io.fabricwise.model.history.Read;
+import java.util.List;
+
+/**
+ * A switch that is watched from outside has its changes dated as they are heard of. So the order in
+ * which one change reached several such switches is not known, nor is any loss between the first
+ * and the last.
+ */
+public final class HeardOrder {
+  private HeardOrder() {}
+
+  /** Whether the spell lies wholly within one change's spreading, so the tables do not prove it. */
+  public static boolean mayExplain(Marks history, Ancestry ancestry, Spell spell) {
+    List<StateRecord> first = spell.leaks().getFirst().begunBy();
+    List<StateRecord> last = spell.last().endedBy();
+    if (first.isEmpty()
+        || last.isEmpty()
+        || spell.ended() - spell.began() > Durations.TRANSIENT
+        || !spell.leaks().stream().allMatch(leak -> Leak.mayBeRerouting(leak.site().outcome()))
+        || !isWatchedFromOutside(history, spell.last().site().device(), spell.began())) {
+      return false;
+    }
+    // Where a chain of triggers breaks off, it stays a spell, whose answer says what is missing.
+    List<StateRecord> ending = Origins.of(ancestry, last).value();
+    return !ending.isEmpty()
+        && ending.stream().allMatch(Origins::isChange)
+        && Origins.of(ancestry, first).value().containsAll(ending);
+  }
+
+  private static boolean isWatchedFromOutside(Marks history, String device, long time) {
+    return !history
+        .read(new Read.Select(device, Relations.UNSEEN, KeyFilter.ALL, time, time))
+        .items()
+        .isEmpty();
+  }
+}

@@ -1,0 +1,126 @@
+package io.fabricwise.diagnosis.loss.tables;
+
+import io.fabricwise.diagnosis.read.Ancestry;
+import io.fabricwise.diagnosis.read.Ancestry.Link;
+import io.fabricwise.diagnosis.read.Known;
+import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.model.Cause;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Relations;
+import io.fabricwise.model.Source;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.history.Reason;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Follows records, trigger by trigger, to the base changes that set them off. */
+public final class Origins {
+  private Origins() {}
+
+  /** Whether a link or switch went down. A feed with no monitor has only the port to say so. */
+  static boolean isFailure(StateRecord origin) {
+    String relation = origin.tuple().relation();
+    if (origin.source() instanceof Source.Event event) {
+      return event.event().equals(Source.Event.LINK_DOWN)
+          || event.event().equals(Source.Event.SWITCH_DOWN);
+    }
+    return origin.source() == null
+        && relation.equals(origin.op().adds() ? Relations.PORT_DOWN : Relations.LINK);
+  }
+
+  static boolean isRecovery(StateRecord origin) {
+    if (origin.source() instanceof Source.Event event) {
+      return event.event().equals(Source.Event.LINK_UP)
+          || event.event().equals(Source.Event.SWITCH_UP);
+    }
+    return origin.op().removes() && origin.tuple().relation().equals(Relations.PORT_DOWN);
+  }
+
+  /** Whether it is an edit, a deploy or an event, and not a timer or of unknown origin. */
+  public static boolean isChange(StateRecord origin) {
+    return origin.source() instanceof Source.Line
+        || origin.source() instanceof Source.Deploy
+        || origin.source() instanceof Source.Event;
+  }
+
+  /** The ends of these records' chains of triggers, in order, and where a chain broke off. */
+  public static Known<List<StateRecord>> of(Ancestry ancestry, Collection<StateRecord> records) {
+    Collection<Link> links = byRecord(ancestry, records).values();
+    List<Lack> lacks = new ArrayList<>();
+    for (Link link : links) {
+      if (link instanceof Link.Broken(Missing missing)) {
+        lacks.add(Lack.of(missing));
+      }
+    }
+    return new Known<>(
+        Ancestry.found(links).stream().distinct().sorted(StateRecord.ORDER).toList(), lacks);
+  }
+
+  /** For each record, the end of its chain of triggers. */
+  static Map<RecordId, Link> byRecord(Ancestry ancestry, Collection<StateRecord> records) {
+    Map<RecordId, Link> reached = new LinkedHashMap<>();
+    records.forEach(record -> reached.put(record.id(), new Link.To(record)));
+    Map<RecordId, Set<RecordId>> passed = new HashMap<>();
+    while (true) {
+      Map<RecordId, StateRecord> climbing = new LinkedHashMap<>();
+      for (Map.Entry<RecordId, Link> chain : reached.entrySet()) {
+        if (chain.getValue() instanceof Link.To(StateRecord record) && !record.causes().isEmpty()) {
+          Set<RecordId> seen = passed.computeIfAbsent(chain.getKey(), _ -> new HashSet<>());
+          if (seen.size() == Ancestry.MAX_VERTICES) {
+            chain.setValue(new Link.Broken(new Missing(record.device(), Reason.TOO_LARGE)));
+          } else if (seen.add(record.id())) {
+            climbing.put(chain.getKey(), withPossibleTriggers(record));
+          }
+        }
+      }
+      if (climbing.isEmpty()) {
+        return reached;
+      }
+      Iterator<List<Link>> causes = ancestry.causes(List.copyOf(climbing.values())).iterator();
+      climbing.keySet().forEach(start -> reached.put(start, trigger(causes.next())));
+    }
+  }
+
+  /**
+   * The first cause, and the last two, where a rule and its deploy stand. A count has thousands.
+   */
+  private static StateRecord withPossibleTriggers(StateRecord record) {
+    List<Cause> causes = new ArrayList<>(record.causes());
+    causes.subList(1, Math.max(1, causes.size() - 2)).clear();
+    return new StateRecord(
+        record.id(),
+        record.time(),
+        record.op(),
+        record.tuple(),
+        record.rule(),
+        causes,
+        record.source());
+  }
+
+  /** The first cause, unless the rule is newer: a rule that is deployed fires on old tuples. */
+  private static Link trigger(List<Link> causes) {
+    Link trigger = causes.getFirst();
+    for (Link link : causes) {
+      if (trigger instanceof Link.To(StateRecord first)
+          && link instanceof Link.To(StateRecord cause)
+          && isCode(cause)
+          && cause.time() > first.time()) {
+        trigger = link;
+      }
+    }
+    return trigger;
+  }
+
+  private static boolean isCode(StateRecord record) {
+    String relation = record.tuple().relation();
+    return relation.equals(Relations.RULE) || relation.equals(Relations.DEPLOY);
+  }
+}

@@ -1,0 +1,80 @@
+package io.fabricwise.diagnosis.loss.tables;
+
+import io.fabricwise.diagnosis.read.Ancestry;
+import io.fabricwise.diagnosis.read.Durations;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.rules.forwarding.Entry;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * The same loss once routing has had its time. Just after a failure every dead member looks alike,
+ * and loses packets in every replay. Only later does it show which would have been a transient.
+ *
+ * @param moment the first after the dead members went, or the last at which they could still have
+ *     gone in time, with nothing but rerouting on the paths until then
+ * @param moved whether none of the first leaks is left by then
+ */
+public record Rerouted(long moment, List<Leak> leaks, boolean moved) {
+
+  /** Empty if none of the leaks is at a next hop that has only just died. */
+  public static Optional<Rerouted> after(Ancestry ancestry, List<Leak> leaks, long moment) {
+    PathHistory path = leaks.getFirst().path();
+    List<Leak> whole =
+        path.leaks().stream()
+            .filter(leak -> leak.covers(moment))
+            .filter(leak -> leaks.stream().anyMatch(own -> own.site().equals(leak.site())))
+            .toList();
+    long limit =
+        whole.stream()
+            .filter(
+                leak ->
+                    path.at(moment).failing().stream()
+                        .anyMatch(
+                            each -> each.site().equals(leak.site()) && Leak.death(each) != null))
+            .mapToLong(leak -> Math.min(leak.to(), leak.from() + Durations.TRANSIENT))
+            .reduce(moment, Math::max);
+    // Older loss must still be there, or its causes would drop out.
+    long unbroken =
+        whole.stream()
+            .filter(leak -> leak.from() + Durations.TRANSIENT <= moment)
+            .mapToLong(leak -> leak.to() - 1)
+            .reduce(Math.min(limit, path.until()), Math::min);
+    List<StateRecord> deaths =
+        Ancestry.found(
+            ancestry.records(
+                whole.stream()
+                    .map(leak -> Leak.death(leak.branch()))
+                    .filter(Objects::nonNull)
+                    .map(Entry::id)
+                    .filter(Objects::nonNull)
+                    .toList()));
+    List<StateRecord> failures = Origins.of(ancestry, deaths).value();
+    long later = unbroken;
+
+    for (PathHistory.Phase phase : path.during(moment + 1, unbroken)) {
+      if (phase.from() > moment
+          && whole.stream().anyMatch(leak -> leak.to() == phase.from())
+          && (phase.failing().isEmpty()
+              || !Origins.of(ancestry, phase.changes()).value().stream()
+                  .allMatch(origin -> origin.source() == null || failures.contains(origin)))) {
+        later = phase.from() - 1;
+        break;
+      }
+    }
+    long at = later;
+    List<Leak> then =
+        path.leaks().stream()
+            .filter(
+                leak ->
+                    leak.covers(at)
+                        && (whole.contains(leak)
+                            || whole.stream()
+                                .anyMatch(first -> first.to() <= at && first.to() <= leak.from())))
+            .toList();
+    return at > moment && !then.isEmpty()
+        ? Optional.of(new Rerouted(at, then, whole.stream().allMatch(leak -> leak.to() <= at)))
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,239 @@
+package io.fabricwise.diagnosis.read;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fabricwise.model.Cause;
+import io.fabricwise.model.Op;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.answer.Vertex;
+import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.History;
+import io.fabricwise.model.history.KeyFilter;
+import io.fabricwise.model.history.Lookup;
+import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.history.Result;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * One question's view of the graph. It remembers what it has read, and resolves causes that were
+ * cited by key. Not thread-safe.
+ */
+public final class Ancestry {
+  /** The most vertices in a proof, and the most links in a chain of triggers. */
+  public static final int MAX_VERTICES = 20_000;
+
+  /** A record, or the device that should have it. */
+  public sealed interface Link {
+    record To(StateRecord record) implements Link {}
+
+    record Broken(Missing missing) implements Link {}
+  }
+
+  private final History history;
+  private final Map<RecordId, Link> byId = new HashMap<>();
+  private final Map<Citation, Link> byKey = new HashMap<>();
+
+  public Ancestry(History history) {
+    this.history = history;
+  }
+
+  /** Saves reading a record that is at hand. */
+  private void remember(StateRecord record) {
+    byId.put(record.id(), new Link.To(record));
+  }
+
+  /** One link for each id, in order. */
+  public List<Link> records(Collection<RecordId> ids) {
+    List<RecordId> unread = ids.stream().filter(id -> !byId.containsKey(id)).distinct().toList();
+    if (!unread.isEmpty()) {
+      history.records(unread).forEach((id, lookup) -> byId.putIfAbsent(id, link(id, lookup)));
+    }
+    return ids.stream().map(id -> requireNonNull(byId.get(id))).toList();
+  }
+
+  /** The records among some links. */
+  public static List<StateRecord> found(Collection<Link> links) {
+    return links.stream()
+        .flatMap(link -> link instanceof Link.To(StateRecord to) ? Stream.of(to) : Stream.of())
+        .toList();
+  }
+
+  private static Link link(RecordId id, Lookup<StateRecord> lookup) {
+    return switch (lookup) {
+      case Lookup.Found<StateRecord>(StateRecord record) -> new Link.To(record);
+      case Lookup.Missing<StateRecord>(Reason reason) ->
+          new Link.Broken(new Missing(id.device(), reason));
+    };
+  }
+
+  /** For each record, its causes, the trigger first. The whole level is read at once. */
+  public List<List<Link>> causes(List<StateRecord> level) {
+    List<RecordId> ids = new ArrayList<>();
+    List<Citation> citations = new ArrayList<>();
+    for (StateRecord record : level) {
+      for (Cause cause : record.causes()) {
+        switch (cause) {
+          case RecordId id -> ids.add(id);
+          case Cause.ByKey key -> citations.add(new Citation(key, record));
+        }
+      }
+    }
+    records(ids);
+    resolve(citations);
+    return level.stream()
+        .map(record -> record.causes().stream().map(cause -> known(cause, record)).toList())
+        .toList();
+  }
+
+  private Link known(Cause cause, StateRecord by) {
+    Link link =
+        requireNonNull(
+            switch (cause) {
+              case RecordId id -> byId.get(id);
+              case Cause.ByKey key -> byKey.get(new Citation(key, by));
+            });
+    // A change that was dropped under overload is cited by the id of its gap.
+    return link instanceof Link.To(StateRecord record) && record.op() == Op.GAP
+        ? new Link.Broken(new Missing(record.device(), Reason.GAP))
+        : link;
+  }
+
+  private void resolve(List<Citation> citations) {
+    List<Citation> unread =
+        citations.stream().filter(each -> !byKey.containsKey(each)).distinct().toList();
+    if (unread.isEmpty()) {
+      return;
+    }
+    List<Result<StateRecord>> results =
+        history.read(unread.stream().map(each -> select(each.cause(), each.time())).toList());
+    List<Doubtful> doubtful = new ArrayList<>();
+    for (int i = 0; i < unread.size(); i++) {
+      Citation citation = unread.get(i);
+      Coverage coverage = results.get(i).coverage();
+      Link link = current(citation, results.get(i));
+      byKey.put(citation, link);
+      if (link instanceof Link.To(StateRecord found) && citation.mayHaveBeenSwept(coverage)) {
+        doubtful.add(new Doubtful(citation, found, coverage));
+      }
+    }
+    if (!doubtful.isEmpty()) {
+      check(doubtful);
+    }
+  }
+
+  private record Doubtful(Citation citation, StateRecord found, Coverage coverage) {}
+
+  private void check(List<Doubtful> doubtful) {
+    List<Result<StateRecord>> results =
+        history.read(
+            doubtful.stream()
+                .map(each -> each.citation().through(each.coverage().expiredBefore()))
+                .toList());
+    for (int i = 0; i < doubtful.size(); i++) {
+      Doubtful each = doubtful.get(i);
+      each.citation()
+          .doubt(each.found(), each.coverage(), results.get(i))
+          .map(reason -> new Link.Broken(new Missing(each.found().device(), reason)))
+          .ifPresent(broken -> byKey.put(each.citation(), broken));
+    }
+  }
+
+  /**
+   * The read that finds a key's version at a time, with those of any longer key that begins alike.
+   */
+  public static Read.Select select(Cause.ByKey cause, long time) {
+    return new Citation(cause, time, false).through(time);
+  }
+
+  private Link current(Citation citation, Result<StateRecord> result) {
+
+    Optional<StateRecord> version =
+        result.items().stream()
+            .filter(each -> each.tuple().key().equals(citation.cause().key()))
+            .findFirst();
+    Optional<Reason> unknown =
+        result.coverage().unknownToCitation(citation.time(), version.isPresent());
+    if (unknown.isPresent() || version.isEmpty()) {
+      return new Link.Broken(
+          new Missing(citation.cause().device(), unknown.orElse(Reason.UNRECORDED)));
+    }
+    remember(version.get());
+    return new Link.To(version.get());
+  }
+
+  /** The record that first said the same. A device that restarts says everything again. */
+  public StateRecord firstStated(StateRecord record) {
+    if (record.id().incarnation() == 1) {
+      return record;
+    }
+    Tuple.Key key = record.tuple().key();
+    long before = record.time() - 1;
+    return history
+        .read(
+            new Read.Select(
+                record.device(), key.relation(), KeyFilter.exactly(key), before, before))
+        .items()
+        .stream()
+        .filter(earlier -> earlier.op().adds() && earlier.tuple().equals(record.tuple()))
+        .findFirst()
+        .map(this::firstStated)
+        .orElse(record);
+  }
+
+  /** Closes some records over their ancestors. Every answer's vertices come from here. */
+  public Proof close(Collection<RecordId> roots) {
+    Set<Missing> missing = new TreeSet<>();
+    Set<RecordId> seen = new HashSet<>();
+    SortedMap<StateRecord, Vertex> vertices = new TreeMap<>(StateRecord.ORDER);
+    List<Link> links = records(roots);
+    while (!links.isEmpty()) {
+      List<StateRecord> level = new ArrayList<>();
+      for (Link link : links) {
+        switch (link) {
+          case Link.Broken(Missing why) -> missing.add(why);
+          case Link.To(StateRecord record) when seen.contains(record.id()) -> {}
+          case Link.To(StateRecord record) when seen.size() == MAX_VERTICES ->
+              missing.add(new Missing(record.device(), Reason.TOO_LARGE));
+          case Link.To(StateRecord record) -> {
+            seen.add(record.id());
+            level.add(record);
+          }
+        }
+      }
+      List<List<Link>> causes = causes(level);
+      for (int i = 0; i < level.size(); i++) {
+        vertices.put(level.get(i), vertex(level.get(i), causes.get(i)));
+      }
+      links = causes.stream().flatMap(List::stream).toList();
+    }
+    return new Proof(List.copyOf(vertices.values()), List.copyOf(missing));
+  }
+
+  /** A missing cause that was cited by id stays listed; one cited by key has no id to list. */
+  private static Vertex vertex(StateRecord record, List<Link> causes) {
+    List<RecordId> ids = new ArrayList<>();
+    for (int i = 0; i < causes.size(); i++) {
+      if (record.causes().get(i) instanceof RecordId id) {
+        ids.add(id);
+      } else if (causes.get(i) instanceof Link.To(StateRecord cause)) {
+        ids.add(cause.id());
+      }
+    }
+    return Vertex.of(record, ids);
+  }
+}

@@ -1,0 +1,59 @@
+package io.fabricwise.diagnosis.read;
+
+import io.fabricwise.model.Cause;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.KeyFilter;
+import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.history.Result;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A cause cited by key at a time. A sweep spares what is cited, but the citing record may have been
+ * loaded after it. The version found may then be older than the one meant.
+ *
+ * @param own whether a device cites one of its own keys
+ */
+public record Citation(Cause.ByKey cause, long time, boolean own) {
+  public Citation(Cause.ByKey cause, StateRecord by) {
+    this(cause, by.time(), cause.device().equals(by.device()));
+  }
+
+  /** Never within one stream, where the citing record precedes whatever replaced its cause. */
+  public boolean mayHaveBeenSwept(Coverage coverage) {
+    long floor = coverage.expiredBefore();
+    return time < floor && !(own && coverage.incarnationAt(time) == coverage.incarnationAt(floor));
+  }
+
+  /** Reads the version that is cited, and those that follow it up to a time. */
+  public Read.Select through(long until) {
+    return new Read.Select(
+        cause.device(), cause.key().relation(), KeyFilter.exactly(cause.key()), time, until, true);
+  }
+
+  /**
+   * Why the version found cannot be trusted, if it cannot. A sweep keeps a key's last version, so
+   * if none follows this one up to the floor, none was removed.
+   *
+   * @param coverage what came with the version
+   * @param toFloor the result of reading {@link #through} that coverage's floor
+   */
+  public Optional<Reason> doubt(StateRecord found, Coverage coverage, Result<StateRecord> toFloor) {
+    Coverage second = toFloor.coverage();
+    if (!second.reachable()) {
+      return Optional.of(Reason.UNREACHABLE);
+    }
+    // The second read may come from a replica that is behind, or that has swept further.
+    long floor = coverage.expiredBefore();
+    boolean comparable =
+        second.expiredBefore() <= floor
+            && second.completeThrough() >= Math.min(floor, coverage.completeThrough());
+    List<StateRecord> versions =
+        toFloor.items().stream().filter(each -> each.tuple().key().equals(cause.key())).toList();
+    return comparable && versions.equals(List.of(found))
+        ? Optional.empty()
+        : Optional.of(Reason.EXPIRED);
+  }
+}

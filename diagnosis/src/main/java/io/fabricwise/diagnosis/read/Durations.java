@@ -1,0 +1,29 @@
+package io.fabricwise.diagnosis.read;
+
+import io.fabricwise.model.Times;
+import io.fabricwise.model.answer.Lagging;
+
+/**
+ * Every duration in diagnosis. They decide what is worth reporting, and never who is blamed: that
+ * follows from what each record had seen.
+ */
+public final class Durations {
+  /** Loss to a failure that takes longer than this to route around is a spell. */
+  public static final long TRANSIENT = 5 * Times.SECOND;
+
+  /**
+   * How far behind a device may be without counting as lagging. A window ends up to this much
+   * earlier for it, and a switch may fall silent this long before it is recorded as down.
+   */
+  public static final long PULL_BACK = Lagging.AFTER_MICROS;
+
+  public static final long DEFAULT_WINDOW = 15 * Times.MINUTE;
+
+  /** The share of packets that may vanish without it being a spell. */
+  public static final double SILENT_FLOOR = 0.001;
+
+  /** The floor is higher where the tables change: by this much of the traffic that they lose. */
+  public static final long SILENT_FLOOR_AT_A_CHANGE = 50 * Times.MILLISECOND;
+
+  private Durations() {}
+}

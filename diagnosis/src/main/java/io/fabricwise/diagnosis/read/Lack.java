@@ -1,0 +1,38 @@
+package io.fabricwise.diagnosis.read;
+
+import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.history.Reason;
+import java.util.List;
+
+/**
+ * Something that a stage needed and did not have.
+ *
+ * @param avoidedBy the latest end of a window that would not need it; 0 if there is none
+ * @param forGood whether waiting would not bring it, so that an old window may be shortened too
+ */
+public record Lack(Missing missing, long avoidedBy, boolean forGood) {
+  public static Lack of(Missing missing) {
+    return new Lack(missing, 0, false);
+  }
+
+  public static Lack of(String device, Reason reason) {
+    return of(new Missing(device, reason));
+  }
+
+  /** A stream that is only behind has all that a window ending at {@code mark} needs. */
+  public static Lack of(String device, Reason reason, long mark) {
+    return of(device, reason).avoidedBy(reason == Reason.LAGGING ? mark : 0);
+  }
+
+  public Lack avoidedBy(long end) {
+    return new Lack(missing, end, forGood);
+  }
+
+  public static List<Lack> expired(List<Lack> lacks) {
+    return lacks.stream().filter(lack -> lack.missing.reason() == Reason.EXPIRED).toList();
+  }
+
+  public static List<Missing> missing(List<Lack> lacks) {
+    return lacks.stream().map(Lack::missing).distinct().sorted().toList();
+  }
+}

@@ -1,0 +1,122 @@
+package io.fabricwise.diagnosis;
+
+import static io.fabricwise.diagnosis.TinyFabric.deny;
+import static io.fabricwise.diagnosis.TinyFabric.instant;
+import static io.fabricwise.diagnosis.TinyFabric.member;
+import static io.fabricwise.diagnosis.TinyFabric.rack;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.model.Op;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Source;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.answer.RootCause;
+import io.fabricwise.model.answer.Verdict;
+import io.fabricwise.model.history.Reason;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Rerouting and repairs that take seconds to reach the switches. */
+class ReroutingTest {
+  private static final Question WHY = Question.of("0", "2");
+
+  private final TinyFabric fabric = new TinyFabric();
+
+  private Answer askAt(double seconds) {
+    return new Diagnoser().why(fabric.through(seconds), WHY);
+  }
+
+  private Answer askUntil(double seconds) {
+    return new Diagnoser().why(fabric.through(100), WHY.during(null, instant(seconds)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, NO_FAULT", "10.001, CAUSE"})
+  void reroutingHasFiveSecondsHoweverTheWindowCutsThem(double rerouted, Verdict verdict) {
+    RecordId cut = fabric.at(5).link(Op.INSERT, "agg-0-0", "spine-0-1");
+    assertThat(askAt(7.9).window().until()).isBefore(instant(5));
+    assertThat(askAt(9).missing()).containsExactly(new Missing("agg-0-0", Reason.IN_FLIGHT));
+    fabric.at(rerouted).underive("agg-0-0", member(2, "spine-0-1"), cut);
+
+    assertThat(askUntil(5.1).verdict()).isEqualTo(verdict);
+    assertThat(askUntil(50).verdict()).isEqualTo(verdict);
+    assertThat(new Diagnoser().why(fabric.history, WHY.during(instant(9.9), null)).verdict())
+        .isEqualTo(verdict);
+  }
+
+  @Test
+  void aLinkThatComesBackBeforeRoutingActsCausedASpell() {
+    RecordId cut = fabric.at(5).link(Op.INSERT, "agg-0-0", "spine-0-1");
+    RecordId back = fabric.at(5.1).link(Op.DELETE, "agg-0-0", "spine-0-1");
+
+    assertThat(askAt(20).causes()).extracting(RootCause::vertex).containsExactly(cut);
+    assertThat(askAt(20).context().repair()).isEqualTo(new Answer.Repair(back, true));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9, NO_FAULT", "11, CAUSE"})
+  void lossThatReroutingOnlyMovesIsTimedAsOne(double avoided, Verdict verdict) {
+    RecordId cut = fabric.at(5).link(Op.INSERT, "spine-0-0", "agg-1-0");
+    fabric.at(8).underive("spine-0-0", member(2, "agg-1-0"), cut);
+    fabric.at(avoided).underive("agg-0-0", member(2, "spine-0-0"), cut);
+
+    assertThat(askUntil(6).verdict()).isEqualTo(verdict);
+    assertThat(askUntil(50).verdict()).isEqualTo(verdict);
+  }
+
+  @Test
+  void aRacksOwnSwitchNeedsNoWaitForRerouting() {
+    fabric.at(4.9).silence("tor-2");
+    RecordId death =
+        fabric
+            .at(5)
+            .insert(
+                "monitor",
+                Tuple.of("switch_down", Map.of("device", "tor-2"), Map.of()),
+                new Source.Event("switch_down", List.of("tor-2"), ""));
+
+    assertThat(askAt(5.1).causes()).extracting(RootCause::vertex).containsExactly(death);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9, 1", "12, 2"})
+  void aDeadMemberBehindAFaultIsASecondCauseOnlyIfItOutlastsATransient(
+      double rerouted, int causes) {
+    fabric.derive("tor-0", deny(rack(2), 0), fabric.at(2).addLine(12));
+    RecordId cut = fabric.at(5).link(Op.INSERT, "agg-1-0", "tor-2");
+    fabric.at(rerouted).underive("spine-0-0", member(2, "agg-1-0"), cut);
+    fabric.underive("spine-0-1", member(2, "agg-1-0"), cut);
+    fabric.underive("tor-0", member(2, "agg-0-0"), cut);
+
+    assertThat(askUntil(6).causes()).hasSize(causes);
+  }
+
+  @Test
+  void aRepairIsOnItsWayUntilItsLastSwitchHasIt() {
+    RecordId line = fabric.at(5).addLine(12);
+    fabric.at(8).derive("tor-0", deny(rack(2), 0), line);
+    fabric.at(9).derive("agg-0-0", deny(rack(2), 0), line);
+    RecordId repair = fabric.at(20).removeLine(12);
+    fabric.at(30).underive("tor-0", deny(rack(2), 0), repair);
+    fabric.at(30.4).underive("agg-0-0", deny(rack(2), 0), repair);
+
+    assertThat(askUntil(19).context().repair()).isNull();
+    for (double until : List.of(20.0, 25.0, 30.2, 40.0)) {
+      Answer answer = askUntil(until);
+      assertThat(answer.causes())
+          .as("until %s, missing %s", until, answer.missing())
+          .extracting(RootCause::vertex)
+          .containsExactly(line);
+      assertThat(answer.context().repair()).isEqualTo(new Answer.Repair(repair, until > 31));
+      assertThat(answer.loss().at()).containsExactly(until == 30.2 ? "agg-0-0" : "tor-0");
+      assertThat(answer.loss().began()).isEqualTo(instant(8));
+    }
+    assertThat(askUntil(40).loss().ended()).isEqualTo(instant(30.4));
+  }
+}

@@ -1,0 +1,34 @@
+# A damaged spool
+
+**Problem.** One flipped bit near the end of the third of four files cost all 6,000 records. Reading stopped at the damage and went on in the next file. A hole in a stream's numbers
+normally means that the entries between were acknowledged from memory, so everything before the hole was deleted, and the cluster then refused everything after it.
+
+## Options
+
+| Option | Of 6,000 | Verdict |
+|---|---|---|
+| Keep what precedes the damage | About 4,500 there, and none if the first run is hit | Other devices' records cite the rest |
+| Mend one bit from the CRC | All, for one bit | Random damage to a batch of 512 KiB looks like a one-bit error about once in a thousand, and would be recorded as fact |
+| Number the later entries anew | Nearly all | Their ids are already cited |
+| A new format, with a checksum for each entry | All but one | A second format to read for ever, for a hundred records |
+| **Runs of 4 KiB in the same format, and gap records for the lost numbers** | All but at most 150 | Chosen |
+
+[Filling a hole](rival-writers.md#after-two-lost-disks) was rejected before, since an id would have two contents. That was for acknowledged entries. These were not, as far as
+anyone knows, so the agent first asks with an empty batch, fills only what two replicas lack and damage can explain, and sends the fillers without its claim. A real entry that one
+replica holds then wins.
+
+Reading finds the next run by trying every byte for a length, a first tag and a checksum that fit, since the length may be what was hit.
+
+## Traps
+
+- A `restated` record after the damage would close the gap, though the lost changes were never restated. So no mark follows a filling.
+- A later process may not see the damage, because its file is gone. I first meant to keep every file until the stream was done, but files are shared between streams.
+  An empty file that names the stream is simpler.
+- A lost change may be the gap record that a counts mark waits for. `acknowledgedSeq()` therefore stops before the first filler.
+- Restarting the device for any damage was the simplest rule. But most of a spool is packets, and their loss would have made the state unknown. Blocks are filled with empty ones.
+- An error of reading used to stop the device and delete its spool. It says nothing about the bytes, so the stream now waits.
+
+## Callbacks
+
+A listener's exception reached the thread that tends all devices, which stopped the agent. Listeners and the watermark are now guarded. `FlowView` is the program's code too, and
+less plainly so: one that threw half way left half a flow in the block, which then could not be sealed. The writer now takes that half back.

@@ -1,0 +1,197 @@
+package io.fabricwise.model.api;
+
+import static io.fabricwise.model.Checks.require;
+import static java.util.Objects.requireNonNullElse;
+
+import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.Times;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Times as someone just paged would type them. The command and the page both pass on what was
+ * typed, so this is their one reading of it, by the cluster's clock. A time with no zone is UTC.
+ */
+public final class TypedTimes {
+  private static final Duration AROUND = Duration.ofMinutes(15);
+
+  /** A time of day this far ahead is a slip or a fast watch, and does not mean yesterday. */
+  private static final Duration NEARLY_NOW = Duration.ofHours(1);
+
+  /** A window that has not ended may cross midnight if it is this short. Else it is backwards. */
+  private static final Duration LONGEST_NIGHT = Duration.ofHours(12);
+
+  private static final String OF_DAY = "\\d\\d?:\\d\\d(?::\\d\\d(?:\\.\\d+)?)?";
+  private static final Pattern CLOCK =
+      Pattern.compile(
+          "(?i)(?:(?<day>\\d{4}-\\d\\d-\\d\\d|today|yesterday)(?:T| at | ))?(?<hour>\\d\\d?)"
+              + "(?<rest>:\\d\\d(?::\\d\\d(?:\\.\\d{1,9})?)?|(?= ?[ap]m))(?: ?(?<half>[ap])m\\b)?"
+              + " ?(?<zone>\\S+)?");
+
+  /** After a time with no date, {@code -10:24} is the window's end, and no offset. */
+  private static final Pattern RANGE =
+      Pattern.compile(
+          "(?i)(?:from )?(.+?)(?: to | until | - | ?– ?|\\.\\.)(.+)|("
+              + OF_DAY
+              + ")-("
+              + OF_DAY
+              + ".*)");
+
+  private static final Pattern UNIT =
+      Pattern.compile(
+          "(?<=\\d) ?(?:(ms)|(s)(?:ec(?:ond)?s?)?|(m)(?:in(?:ute)?s?)?|(h)(?:(?:ou)?rs?)?|(d)(?:ays?)?)(?![a-z]) ?");
+
+  /** An end that was not given is null. */
+  public record Span(@Nullable Instant since, @Nullable Instant until) {}
+
+  /** A reading of a wall clock. {@code day} is a date, a word for one, or null. */
+  private record Clock(@Nullable String day, LocalTime time, @Nullable ZoneId zone) {
+    Clock inZoneOf(@Nullable Clock other) {
+      return zone == null && other != null ? new Clock(day, time, other.zone) : this;
+    }
+
+    /** On its own day if it has one, and else on the day of {@code instant}. */
+    ZonedDateTime onDayOf(Instant instant) {
+      ZoneId where = requireNonNullElse(zone, ZoneOffset.UTC);
+      LocalDate date = LocalDate.ofInstant(instant, where);
+      if (day != null && !day.equalsIgnoreCase("today")) {
+        date = day.equalsIgnoreCase("yesterday") ? date.minusDays(1) : LocalDate.parse(day);
+      }
+      return ZonedDateTime.of(date, time, where);
+    }
+
+    Instant lastBy(Instant limit) {
+      ZonedDateTime same = onDayOf(limit);
+      return (same.toInstant().isAfter(limit) ? same.minusDays(1) : same).toInstant();
+    }
+
+    Instant seenFrom(Instant now) {
+      return day == null ? lastBy(now.plus(NEARLY_NOW)) : onDayOf(now).toInstant();
+    }
+
+    Instant firstAfter(Instant start, Instant now) {
+      ZonedDateTime same = onDayOf(start);
+      Instant next = same.plusDays(1).toInstant();
+      boolean overnight =
+          same.toInstant().isBefore(start)
+              && (next.isBefore(now.plus(NEARLY_NOW)) || next.isBefore(start.plus(LONGEST_NIGHT)));
+      return overnight ? next : same.toInstant();
+    }
+  }
+
+  private TypedTimes() {}
+
+  /** An age, or a time with or without its day. Without, it is the latest such time. */
+  public static Instant moment(String typed, long now) {
+    String text = tidy(typed);
+    require(!RANGE.matcher(text).matches(), "'%s' is a window, where one time is wanted", typed);
+    Clock clock = clock(text);
+    return clock != null ? clock.seenFrom(Times.instant(now)) : ageOrExact(text, now);
+  }
+
+  /**
+   * A window, from its two ends or from {@code when}: {@code A to B}, an age for all since then, or
+   * a time for the half hour around it. {@code since} alone may also be {@code A to B}.
+   */
+  public static Span span(
+      @Nullable String since, @Nullable String until, @Nullable String when, long now) {
+    require(
+        when == null || (since == null && until == null), "give 'when', or 'since' and 'until'");
+    Matcher range = RANGE.matcher(tidy(requireNonNullElse(when, requireNonNullElse(since, ""))));
+    if (until == null && range.matches()) {
+      int first = range.group(1) != null ? 1 : 3;
+      return between(range.group(first), range.group(first + 1), now);
+    } else if (when != null) {
+      Instant then = moment(when, now);
+      return when.contains(":") || clock(tidy(when)) != null
+          ? new Span(then.minus(AROUND), then.plus(AROUND))
+          : new Span(then, null);
+    } else if (since != null && until != null) {
+      return between(since, until, now);
+    }
+    return new Span(
+        since == null ? null : moment(since, now), until == null ? null : moment(until, now));
+  }
+
+  /** An end with no day or no zone takes it from the other. */
+  private static Span between(String since, String until, long now) {
+    Instant from = moment(since, now);
+    Instant to = moment(until, now);
+    Clock start = clock(tidy(since));
+    Clock end = clock(tidy(until));
+    Instant present = Times.instant(now);
+    if (end != null) {
+      end = end.inZoneOf(start);
+      to = end.seenFrom(present);
+    }
+    if (start != null) {
+      start = start.inZoneOf(end);
+      boolean endIsOpen = end != null && end.day() == null;
+      from = start.day() != null || endIsOpen ? start.seenFrom(present) : start.lastBy(to);
+      to = end != null && endIsOpen ? end.firstAfter(from, present) : to;
+    }
+    require(!from.isAfter(to), "the window ends (%s) before it begins (%s)", to, from);
+    // A window that ends now is pulled back to what has been recorded.
+    return new Span(from, tidy(until).equalsIgnoreCase("now") ? null : to);
+  }
+
+  private static @Nullable Clock clock(String text) {
+    Matcher parts = CLOCK.matcher(text);
+    if (!parts.matches()) {
+      return null;
+    }
+    int hour = Integer.parseInt(parts.group("hour"));
+    String half = parts.group("half");
+    if (half != null && hour <= 12) {
+      hour = hour % 12 + (half.equalsIgnoreCase("p") ? 12 : 0);
+    }
+    String rest = parts.group("rest").isEmpty() ? ":00" : parts.group("rest");
+    try {
+      LocalTime time = LocalTime.parse((hour < 10 ? "0" : "") + hour + rest);
+      Clock clock = new Clock(parts.group("day"), time, zone(parts.group("zone")));
+      clock.onDayOf(Instant.EPOCH);
+      return clock;
+    } catch (DateTimeException e) {
+      throw new BadInputException("'" + text + "' is not a time that exists", e);
+    }
+  }
+
+  /** Abbreviations are refused: IST and CST each name several zones. */
+  private static @Nullable ZoneId zone(@Nullable String name) {
+    if (name == null) {
+      return null;
+    }
+    require(
+        name.matches("(?i)z|utc|gmt|(utc|gmt)?[-+][\\d:]+|\\w+/\\S+"),
+        "'%s' is not a zone: write UTC, an offset such as +02:00, or a place such as Europe/Berlin",
+        name);
+    return ZoneId.of(name.contains("/") ? name : name.toUpperCase(Locale.ROOT));
+  }
+
+  private static Instant ageOrExact(String text, long now) {
+    String words = text.toLowerCase(Locale.ROOT).replaceAll("^(the )?(last|past) | ago$", "");
+    String age = UNIT.matcher(words).replaceAll("$1$2$3$4$5");
+    try {
+      return Times.instant(Times.parseOrAge(age, now));
+    } catch (BadInputException e) {
+      throw new BadInputException(
+          "'%s' is neither an age, such as 10m, nor a time, such as 10:15 or 2027-01-04T10:00:00Z"
+              .formatted(text),
+          e);
+    }
+  }
+
+  private static String tidy(String typed) {
+    return typed.replaceAll("\\h+", " ").strip();
+  }
+}

@@ -1,0 +1,132 @@
+package io.fabricwise.model.history;
+
+import static io.fabricwise.model.Checks.require;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.google.common.base.Splitter;
+import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.Prefix;
+import io.fabricwise.model.Value;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds on the removed entries of which a sweep has left no trace on one device. Of any other key
+ * the last version stays, so finding none shows that it never existed. Here it does not.
+ *
+ * @param ranges in order, and none inside another
+ * @param unlisted a sweep did not say what it forgot, as release 0.1.0 did not
+ */
+public record Forgotten(List<Range> ranges, boolean unlisted) {
+  /** The key field that holds the addresses which an entry is for. */
+  public static final String FIELD = "dst";
+
+  public static final Forgotten NOTHING = new Forgotten(List.of(), false);
+  public static final Forgotten UNLISTED = new Forgotten(List.of(), true);
+
+  private static final int BLOCK_BITS_V4 = 8;
+  private static final int BLOCK_BITS_V6 = 16;
+  private static final String UNLISTED_WORD = "?";
+
+  /** A relation's entries whose addresses lie inside a prefix. */
+  public record Range(String relation, Prefix dst) {
+    public boolean contains(Range other) {
+      return relation.equals(other.relation) && dst.contains(other.dst);
+    }
+
+    @Override
+    public String toString() {
+      return URLEncoder.encode(relation, UTF_8) + "=" + dst;
+    }
+  }
+
+  public Forgotten {
+    List<Range> given = ranges;
+    ranges =
+        given.stream()
+            .filter(
+                range ->
+                    given.stream()
+                        .noneMatch(other -> !other.equals(range) && other.contains(range)))
+            .distinct()
+            .sorted(Comparator.comparing(Range::toString))
+            .toList();
+  }
+
+  /** The unit in which addresses are spared or forgotten. A sweep spares every rack's block. */
+  public static Prefix blockOf(Prefix prefix) {
+    return prefix.withLength(
+        Math.min(prefix.length(), prefix.v6() ? BLOCK_BITS_V6 : BLOCK_BITS_V4));
+  }
+
+  public Forgotten plus(Forgotten other) {
+    if (equals(other) || other.equals(NOTHING)) {
+      return this;
+    }
+    return equals(NOTHING)
+        ? other
+        : new Forgotten(
+            Stream.concat(ranges.stream(), other.ranges.stream()).toList(),
+            unlisted || other.unlisted);
+  }
+
+  /** Whether the select asks for removals, and one that it would have found may be in a range. */
+  public boolean mayHide(Read.Select select) {
+    if (!select.withRemoved()) {
+      return false;
+    }
+    Prefix wanted = destinationOf(select);
+    return ranges.stream()
+        .anyMatch(
+            range ->
+                range.relation.equals(select.relation())
+                    && (wanted == null || range.dst.overlaps(wanted)));
+  }
+
+  /** The addresses that a select is confined to, if it is. */
+  public static @Nullable Prefix destinationOf(Read.Select select) {
+    Value exact = select.filter().equal(FIELD);
+    return exact != null ? KeyFilter.prefixOf(exact) : select.filter().overlapping(FIELD);
+  }
+
+  /** Reads what {@link #toString} wrote. */
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  public static Forgotten parse(String text) {
+    if (text.isEmpty()) {
+      return NOTHING;
+    }
+    List<String> words = new ArrayList<>(Splitter.on(' ').splitToList(text));
+    boolean unlisted = words.remove(UNLISTED_WORD);
+    return new Forgotten(words.stream().map(Forgotten::range).toList(), unlisted);
+  }
+
+  private static Range range(String word) {
+    int equals = word.indexOf('=');
+    require(equals > 0, "'%s' is no range of forgotten entries", word);
+    try {
+      return new Range(
+          URLDecoder.decode(word.substring(0, equals), UTF_8),
+          Prefix.parse(word.substring(equals + 1)));
+    } catch (IllegalArgumentException malformed) {
+      throw new BadInputException("'" + word + "' is no range of forgotten entries", malformed);
+    }
+  }
+
+  /** The stored form, such as {@code acl=100.0.0.0/8 route=192.0.0.0/4}. */
+  @JsonValue
+  @Override
+  public String toString() {
+    return Stream.concat(
+            unlisted ? Stream.of(UNLISTED_WORD) : Stream.empty(),
+            ranges.stream().map(Range::toString))
+        .collect(Collectors.joining(" "));
+  }
+}

@@ -1,0 +1,89 @@
+package io.fabricwise.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fabricwise.model.api.TypedTimes;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TypedTimesTest {
+  private static final long NOW = Times.parse("2027-01-04T10:20:00Z");
+
+  /** Takes the day of the month and the time. */
+  private static Instant january(String time) {
+    return time == null ? null : Instant.parse("2027-01-" + time.replace(' ', 'T') + ":00Z");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "10:15, 04 10:15",
+    "10:15 UTC, 04 10:15",
+    "10:15:00z, 04 10:15",
+    "9:05, 04 09:05",
+    "10:21, 04 10:21",
+    "23:50, 03 23:50",
+    "3pm, 03 15:00",
+    "12:10 am, 04 00:10",
+    "yesterday 10:15, 03 10:15",
+    "11:15 +01:00, 04 10:15",
+    "2:15 UTC-8, 04 10:15",
+    "11:15 Europe/Berlin, 04 10:15",
+    "2027-01-02 10:15, 02 10:15",
+    "2027-01-02 10:15:00.000Z, 02 10:15",
+    "2027-01-04T02:15:00-0800, 04 10:15",
+    "2027-01-04t02:15-08:00, 04 10:15",
+    "10m, 04 10:10",
+    "10 min ago, 04 10:10",
+    "last 1 hour 5 minutes, 04 09:15",
+    "now, 04 10:20"
+  })
+  void aMomentIsReadAsItIsMeant(String typed, String meant) {
+    assertThat(TypedTimes.moment(typed, NOW)).isEqualTo(january(meant));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "10:15 to 10:24, 04 10:15, 04 10:24",
+    "10:15 to 13:00, 04 10:15, 04 13:00",
+    "10:15-10:24, 04 10:15, 04 10:24",
+    "from 11:15 to 11:24 +01:00, 04 10:15, 04 10:24",
+    "23:50 to 00:10, 03 23:50, 04 00:10",
+    "18:00 to 08:00, 03 18:00, 04 08:00",
+    "2027-01-02 10:15 to 10:24, 02 10:15, 02 10:24",
+    "10:15 to 2027-01-02 10:24, 02 10:15, 02 10:24",
+    "10:15 to now, 04 10:15,",
+    "2h to 1h, 04 08:20, 04 09:20",
+    "1h, 04 09:20,",
+    "03:10, 04 02:55, 04 03:25"
+  })
+  void aWindowIsReadAsItIsMeant(String typed, String since, String until) {
+    assertThat(TypedTimes.span(null, null, typed, NOW))
+        .isEqualTo(new TypedTimes.Span(january(since), january(until)));
+  }
+
+  @Test
+  void twoOptionsMeanWhatOneBoxDoes() {
+    assertThat(TypedTimes.span("10:15", "10:24", null, NOW))
+        .isEqualTo(TypedTimes.span(null, null, "10:15 to 10:24", NOW))
+        .isEqualTo(TypedTimes.span("10:15 to 10:24", null, null, NOW));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "10:18 to 10:15, before it begins",
+    "10:15 IST, is not a zone",
+    "25:00, is not a time that exists",
+    "2027-02-30 10:00, is not a time that exists",
+    "01/02/2027 10:00, is neither an age",
+    "10, is neither an age",
+    "2 months, is neither an age"
+  })
+  void whatCouldBeMisreadIsRefused(String typed, String message) {
+    assertThatThrownBy(() -> TypedTimes.span(null, null, typed, NOW))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining(message);
+  }
+}

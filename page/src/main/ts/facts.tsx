@@ -1,0 +1,120 @@
+// The rows under a verdict: the loss, its repair, and what the answer rests on or did not see.
+
+import type { ComponentChildren } from "preact";
+import { Go } from "./place";
+import type { Answer, Vertex } from "./replies";
+import { change, count, entry, lasted, list, lost, outcomes, plural, share, time } from "./words";
+
+function repair({ context: { repair }, vertices }: Answer): string | undefined {
+  if (!repair) return undefined;
+  const made = vertices.find(({ id }) => id === repair.vertex);
+  const author = typeof made?.source === "object" && "author" in made.source && made.source.author;
+  const what = made
+    ? `${change(made)} at ${time(made.time)}${author ? ` by ${author}` : ""}`
+    : repair.vertex;
+  return `${what}; ${repair.applied ? "it ended the loss" : "it is still on its way to the switches"}`;
+}
+
+function difference({ differential, vertices }: Answer): ComponentChildren {
+  const side = (name: string, id: string | null) => {
+    const vertex = vertices.find((each) => each.id === id);
+    return (
+      <div>
+        {name}: {id ? <code>{vertex ? entry(vertex) : id}</code> : "nothing in its place"}
+      </div>
+    );
+  };
+  return (
+    (differential?.failing || differential?.working) && (
+      <>
+        {side("failing", differential.failing)}
+        {side("working", differential.working)}
+      </>
+    )
+  );
+}
+
+/** What writers went by, where they did not see the thing itself. */
+const inferred = (vertices: Vertex[]) => [
+  ...new Set(vertices.flatMap(({ value }) => (value.inferred ? [`${value.inferred}`] : []))),
+];
+
+export function Facts({ answer }: { answer: Answer }) {
+  const { loss, context, racks, window } = answer;
+  const fact = (name: string, text: ComponentChildren) =>
+    text && (
+      <>
+        <dt>{name}</dt>
+        <dd>{text}</dd>
+      </>
+    );
+  return (
+    <dl>
+      {loss &&
+        fact(
+          "Loss",
+          `rack ${racks.src} to rack ${racks.dst}: ${lost(loss, context.traffic?.probes)} (${loss.evidence})`,
+        )}
+      {loss && loss.headers.length > 0 && fact("Only", list(loss.headers))}
+      {loss && fact("When", lasted(loss, answer.complete))}
+      {fact("Repair", repair(answer))}
+      {context.unexplained &&
+        fact("Also lost", `${lost(context.unexplained)}, ${lasted(context.unexplained)}`)}
+      {fact("First differs", difference(answer))}
+      {answer.restores !== null &&
+        fact("Undoing", `restores ${share(answer.restores)} of the packets (confirmed by replay)`)}
+      {context.untried.map((each) =>
+        fact(
+          "Assumes",
+          `that version ${each.version} of ${each.app} (deployed ${time(each.time)}) keeps to its rules. If the loss outlasts the undoing, ask again.`,
+        ),
+      )}
+      {inferred(answer.vertices).map((text) => fact("Inferred", text))}
+      {context.unseen.map((each) => fact("Not seen", `on ${list(each.devices)}: ${each.part}`))}
+      {[...new Set(context.unseen.map((each) => each.advice))].map((each) =>
+        fact("To check", each),
+      )}
+      {context.unmodelled.map((each) =>
+        fact(
+          "Unmodelled",
+          <>
+            {each.device}: <code>{each.text}</code> was {each.change} at {time(each.time)}
+            {each.line && ` (${each.line})`}
+          </>,
+        ),
+      )}
+      {context.way_back &&
+        fact(
+          "Way back",
+          <>
+            <b>BROKEN:</b> {lost(context.way_back)}.{" "}
+            <Go to={{ src: `${racks.dst}`, dst: `${racks.src}`, ...window }}>Ask why</Go>
+          </>,
+        )}
+      {context.traffic?.stopped_sending &&
+        fact("Source", `stopped sending at ${time(context.traffic.stopped_sending)}`)}
+      {context.sampled.map((at) =>
+        fact(
+          "Sampled",
+          `${at.device}: ${plural(at.samples, "sample")} of roughly ${count(at.estimate)} packets; ${count(at.dropped)} of the samples dropped; the last at ${time(at.last)}`,
+        ),
+      )}
+      {context.earlier.map((each) => fact("Earlier", `${lost(each)}, ${lasted(each)}`))}
+      {context.transients.map((each) => fact("Transient", `${lost(each)}, ${lasted(each)}`))}
+      {context.unused.map((each) =>
+        fact(
+          "Unused",
+          `${list(each.headers)} would be ${outcomes[each.symptom]}, but carries no traffic`,
+        ),
+      )}
+      {fact("Asked about", context.only)}
+      {fact(
+        "Window",
+        <>
+          {time(window.since)} to {time(window.until)} ·{" "}
+          <Go to={{ view: "changes", ...window }}>all changes in it</Go>
+        </>,
+      )}
+    </dl>
+  );
+}

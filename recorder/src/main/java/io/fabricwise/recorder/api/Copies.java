@@ -1,0 +1,45 @@
+package io.fabricwise.recorder.api;
+
+import io.fabricwise.model.ClusterMap;
+import io.fabricwise.recorder.cluster.Report;
+import io.fabricwise.recorder.streams.Streams;
+import io.fabricwise.recorder.streams.member.StreamNode;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Whether shards have all their copies, as one node sees it. That decides when a node may stop. */
+public final class Copies {
+  private Copies() {}
+
+  /**
+   * Why a shard has no copy to spare, if one has none.
+   *
+   * @param shards those that matter
+   * @param nodes those of their nodes that have to be up, caught up and warm
+   */
+  public static Optional<String> shortfall(
+      StreamNode node, Predicate<ClusterMap.Shard> shards, Predicate<String> nodes) {
+    Set<String> whole =
+        node.nodes().stream()
+            .filter(each -> each.up() && each.caughtUp())
+            .map(Streams.NodeStatus::name)
+            .collect(Collectors.toSet());
+    Map<String, Report> reports = node.reports();
+    for (ClusterMap.Shard shard : node.map().shards().stream().filter(shards).toList()) {
+      for (String name : shard.nodes()) {
+        if (nodes.test(name) && !whole.contains(name)) {
+          return Optional.of(name + " is down or catching up");
+        } else if (nodes.test(name) && reports.getOrDefault(name, Report.UNHEARD).warmingUp()) {
+          return Optional.of(name + " is warming up, and has no cores to spare yet");
+        }
+      }
+      if (shard.move() != null) {
+        return Optional.of("shards are moving");
+      }
+    }
+    return Optional.empty();
+  }
+}

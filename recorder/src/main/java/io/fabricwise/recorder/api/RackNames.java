@@ -1,0 +1,70 @@
+package io.fabricwise.recorder.api;
+
+import static io.fabricwise.model.Checks.require;
+
+import io.fabricwise.model.Prefix;
+import io.fabricwise.model.Relations;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.history.History;
+import io.fabricwise.model.history.KeyFilter;
+import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Result;
+import java.util.List;
+
+/** Finds the racks that a question names by their switches. */
+final class RackNames {
+  private RackNames() {}
+
+  static Question resolve(History history, Question asked) {
+    long time = asked.until() == null ? Long.MAX_VALUE : Times.of(asked.until());
+    Question.Reference flow = asked.working();
+    return new Question(
+        resolve(history, asked.src(), time),
+        resolve(history, asked.dst(), time),
+        asked.since(),
+        asked.until(),
+        asked.port(),
+        asked.srcHost(),
+        asked.dstHost(),
+        flow == null
+            ? null
+            : new Question.Reference(
+                resolve(history, flow.src(), time), resolve(history, flow.dst(), time), flow.at()),
+        asked.asked());
+  }
+
+  private static String resolve(History history, String name, long time) {
+    if (name.matches("\\d{1,9}") || Prefix.tryParse(name).isPresent()) {
+      return name;
+    }
+    List<Long> racks = racksOn(history, name, Math.min(time, history.now()));
+    if (racks.isEmpty()) {
+      // The window may end before the inventory began, which the answer will then say.
+      racks = racksOn(history, name, history.now());
+    }
+    require(
+        !racks.isEmpty(),
+        "'%s' is not a rack: write its number, an address in it, or the name of its switch",
+        name);
+    require(racks.size() == 1, "%s has the racks %s: name one of them", name, racks);
+    return racks.getFirst().toString();
+  }
+
+  private static List<Long> racksOn(History history, String device, long time) {
+    Result<StateRecord> all =
+        history.read(
+            Read.Select.at(Relations.INVENTORY_DEVICE, Relations.RACK, KeyFilter.ALL, time));
+    if (!all.coverage().reachable()) {
+      throw new Routes.NotNowException("too few nodes answer to find the rack of " + device);
+    }
+    return all.items().stream()
+        .map(StateRecord::tuple)
+        .filter(rack -> rack.text("switch").equalsIgnoreCase(device))
+        .map(rack -> rack.number("rack"))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+}

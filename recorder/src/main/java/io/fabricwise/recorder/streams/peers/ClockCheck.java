@@ -1,0 +1,59 @@
+package io.fabricwise.recorder.streams.peers;
+
+import static io.fabricwise.model.Times.SECOND;
+
+import io.fabricwise.recorder.streams.Host;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/**
+ * Asks a peer whether a time that this node took for the present was that. A node whose machine was
+ * frozen cannot tell by itself, and would answer a question about now as of the freeze.
+ */
+public final class ClockCheck {
+  private static final long MOST_BEHIND = SECOND;
+
+  /** {@code time} was cluster time by this node at the monotonic time {@code takenAt}. */
+  private record Waiter(long time, long takenAt, Consumer<Boolean> done) {}
+
+  private final Host host;
+  private final Peers peers;
+  private final Runnable ping;
+  private final Queue<Waiter> waiting = new ArrayDeque<>();
+
+  /** {@code ping} sends one at once. The regular ones make up for any that is lost. */
+  public ClockCheck(Host host, Peers peers, Runnable ping) {
+    this.host = host;
+    this.peers = peers;
+    this.ping = ping;
+  }
+
+  /** Tells {@code done} false if the time was behind, and true also if no peer is there to ask. */
+  public void start(long time, long takenAt, Consumer<Boolean> done) {
+    waiting.add(new Waiter(time, takenAt, done));
+    tick();
+    // Those that come meanwhile share the next ping.
+    if (waiting.size() == 1) {
+      ping.run();
+    }
+  }
+
+  public void onPong(long pingSentAt, long peerTime) {
+    boolean answered = false;
+    while (peerTime != 0 && !waiting.isEmpty() && waiting.element().takenAt() <= pingSentAt) {
+      Waiter first = waiting.remove();
+      first.done().accept(peerTime - first.time() <= host.now() - first.takenAt() + MOST_BEHIND);
+      answered = true;
+    }
+    if (answered && !waiting.isEmpty()) {
+      ping.run();
+    }
+  }
+
+  public void tick() {
+    while (!waiting.isEmpty() && host.peers().stream().noneMatch(peers::isUp)) {
+      waiting.remove().done().accept(true);
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package io.fabricwise.recorder.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.linecorp.armeria.common.AggregatedHttpRequest;
+import com.linecorp.armeria.common.HttpMethod;
+import com.linecorp.armeria.common.RequestHeaders;
+import io.fabricwise.client.ClusterApi;
+import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.api.QuestionParameters;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ParametersTest {
+  private static final Instant ARRIVED = Instant.parse("2026-03-01T10:00:00Z");
+
+  private static Question heldFor(String... millis) {
+    RequestHeaders headers =
+        RequestHeaders.builder(HttpMethod.GET, "/v1/why?src=1&dst=2&since=10m")
+            .scheme("https")
+            .authority("node")
+            .add(ClusterApi.HELD_HEADER, List.of(millis))
+            .build();
+    return new Parameters(
+            AggregatedHttpRequest.of(headers), QuestionParameters.NAMES, Times.of(ARRIVED))
+        .question();
+  }
+
+  @Test
+  void aQuestionCountsFromItsArrivalLessTheTimeThatTheClientHeldIt() {
+    Instant asked = ARRIVED.minusMillis(4500);
+
+    assertThat(heldFor().asked()).isEqualTo(ARRIVED);
+    assertThat(heldFor("4500"))
+        .isEqualTo(Question.of("1", "2").during(asked.minusSeconds(600), null).askedAt(asked));
+  }
+
+  @Test
+  void aHeldTimeThatIsNoDurationIsRefused() {
+    for (String held : List.of("-1", "4s", "99999999999999999999")) {
+      assertThatThrownBy(() -> heldFor(held))
+          .isInstanceOf(BadInputException.class)
+          .hasMessageContaining(ClusterApi.HELD_HEADER);
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package io.fabricwise.recorder.keepers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.fabricwise.model.ClusterMap;
+import io.fabricwise.recorder.cluster.Membership;
+import io.fabricwise.recorder.cluster.Report;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+
+class RosterTest {
+  private static final List<String> NODES = List.of("a", "b", "c", "d", "e", "f");
+
+  @Test
+  void anyKeepersBecomeTheRightOnesByStepsThatRatisTakes() {
+    for (int count = 4; count <= NODES.size(); count++) {
+      List<String> names = NODES.subList(0, count);
+      Map<String, Report> reports =
+          Maps.toMap(
+              names,
+              name ->
+                  new Report(
+                      true,
+                      0,
+                      false,
+                      false,
+                      1,
+                      1,
+                      Set.of(),
+                      new Report.Keeper(name, false, true, false),
+                      Map.of()));
+      List<ClusterMap.Member> members =
+          names.stream().map(name -> new ClusterMap.Member(name, name, 7170)).toList();
+      for (String drained : names) {
+        ClusterMap map = Membership.drain(ClusterMap.first(members, 120), drained);
+        for (Set<String> first : Sets.powerSet(new TreeSet<>(names))) {
+          if (!first.isEmpty()) {
+            assertThat(settle(List.copyOf(first), map, reports))
+                .doesNotContain(drained)
+                .hasSize(count > 5 ? 5 : 3);
+          }
+        }
+      }
+    }
+  }
+
+  private static List<String> settle(
+      List<String> keepers, ClusterMap map, Map<String, Report> reports) {
+    List<String> next = Roster.next(keepers, map, reports);
+    long staying = next.stream().filter(keepers::contains).count();
+    // The rule of Ratis's RaftConfigurationImpl.changeMajority.
+    assertThat(
+            next.size() - staying < staying
+                || (keepers.size() == 1 && next.size() == 2 && staying == 1))
+        .as("%s to %s", keepers, next)
+        .isTrue();
+    return next.equals(keepers) ? next : settle(next, map, reports);
+  }
+}

@@ -1,0 +1,97 @@
+package io.fabricwise.recorder.node;
+
+import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
+
+import io.fabricwise.client.ClusterFolder;
+import io.fabricwise.client.Config;
+import io.fabricwise.client.Members;
+import io.fabricwise.client.local.LocalCluster;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.recorder.store.StreamStore.Lane;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Follows the advice of the alerts RefusingChanges and DiskFilling, with every node over budget.
+ */
+class BudgetTest {
+  private static final String A = "recorder-0";
+  private static final String D = "recorder-3";
+
+  @TempDir Path directory;
+  private final Lines lines = new Lines(Times.of(Instant.now()) - 10 * Times.DAY);
+
+  @Test
+  void aShorterAgeMakesRoomAgain() throws Exception {
+    try (SupervisedCluster cluster = new SupervisedCluster(directory, "changes.budget = 1MiB")) {
+      fill(cluster, 1);
+      awaitRefusing(cluster, cluster.folder.names());
+
+      cluster.setRetention(
+          "changes.budget = 1MiB\nchanges.age = 1d\ncounts.age = 1d\nmin_stay = 1s");
+      for (String node : cluster.folder.names()) {
+        cluster.stop(node);
+        cluster.start(node);
+      }
+
+      assertRecordsAgain(cluster);
+    }
+  }
+
+  @Test
+  void soDoesAnotherNode() throws Exception {
+    ClusterFolder folder = LocalCluster.create(directory, 4);
+    // The notes take 2.0 MB. A short stay only makes the nodes look for space to give back often.
+    Config.DEFAULTS.overlaid("changes.budget = 1850KiB\nmin_stay = 1s").write(directory);
+    try (SupervisedCluster cluster = new SupervisedCluster(folder)) {
+      Members members = new Members(folder, _ -> {});
+      members.drain(D);
+      members.awaitEmpty(D);
+      fill(cluster, 250);
+      awaitRefusing(cluster, folder.names().subList(0, 3));
+
+      members.add(folder.map().member(D).orElseThrow());
+
+      assertRecordsAgain(cluster);
+    }
+  }
+
+  private void fill(SupervisedCluster cluster, int devices) {
+    Random random = new Random(1);
+    for (int i = 0; i < 5_000; i++) {
+      byte[] noise = new byte[400];
+      random.nextBytes(noise);
+      lines.derive(
+          "app-" + i % devices,
+          Tuple.of(
+              "note",
+              Map.of("name", "n"),
+              Map.of("text", Base64.getEncoder().encodeToString(noise))));
+    }
+    cluster.record(A, lines.take());
+  }
+
+  private static void awaitRefusing(SupervisedCluster cluster, List<String> nodes) {
+    for (String node : nodes) {
+      eventually()
+          .until(
+              () -> {
+                cluster.store(node).flush();
+                return !cluster.store(node).hasRoom(Lane.STATE);
+              });
+    }
+  }
+
+  private void assertRecordsAgain(SupervisedCluster cluster) {
+    cluster.awaitCaughtUp();
+    lines.derive("app-0", Tuple.of("note", Map.of("name", "later"), Map.of()));
+    cluster.record(A, lines.take());
+  }
+}

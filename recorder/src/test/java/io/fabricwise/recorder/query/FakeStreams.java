@@ -1,0 +1,74 @@
+package io.fabricwise.recorder.query;
+
+import io.fabricwise.model.Placement;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.recorder.streams.Streams;
+import io.fabricwise.wire.Frame;
+import io.fabricwise.wire.FrameReply;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+
+/**
+ * One shard on the given nodes, as the first of them sees it. Only some kinds of stream can be
+ * brought up to date, and only by a caller that would wait {@code refreshMicros}.
+ */
+record FakeStreams(
+    List<String> names, LongSupplier clock, Set<StreamKind> refreshable, long refreshMicros)
+    implements Streams {
+
+  FakeStreams(List<String> names, LongSupplier clock, Set<StreamKind> refreshable) {
+    this(names, clock, refreshable, 0);
+  }
+
+  @Override
+  public String self() {
+    return names.getFirst();
+  }
+
+  @Override
+  public Placement placement() {
+    return new Placement(1, List.of(names));
+  }
+
+  @Override
+  public boolean holds(String device) {
+    return true;
+  }
+
+  @Override
+  public List<NodeStatus> nodes() {
+    return names.stream().map(name -> new NodeStatus(name, true, true)).toList();
+  }
+
+  @Override
+  public boolean isStandingBy() {
+    return false;
+  }
+
+  @Override
+  public long now() {
+    return clock.getAsLong();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> wasThePresent(long time) {
+    return CompletableFuture.completedFuture(true);
+  }
+
+  @Override
+  public CompletableFuture<FrameReply> append(Frame frame) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Set<String>> refresh(
+      Collection<String> devices, Set<StreamKind> kinds, long timeoutMicros) {
+    return CompletableFuture.completedFuture(
+        refreshable.containsAll(kinds) && timeoutMicros >= refreshMicros
+            ? Set.of()
+            : Set.copyOf(devices));
+  }
+}

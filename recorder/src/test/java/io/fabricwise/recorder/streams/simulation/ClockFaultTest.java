@@ -1,0 +1,153 @@
+package io.fabricwise.recorder.streams.simulation;
+
+import static io.fabricwise.model.Times.HOUR;
+import static io.fabricwise.model.Times.MILLISECOND;
+import static io.fabricwise.model.Times.SECOND;
+import static io.fabricwise.recorder.streams.simulation.Batches.batch;
+import static io.fabricwise.recorder.streams.simulation.Batches.record;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.agent.Agent;
+import io.fabricwise.agent.Device;
+import io.fabricwise.wire.FrameReply;
+import io.fabricwise.wire.Refusal;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A clock that is frozen or stepped may delay a real agent's records, and nothing more. */
+class ClockFaultTest extends Story {
+  private final Agent agent = agent();
+  private final List<Device> devices =
+      IntStream.range(0, 12).mapToObj(i -> outcome(agent.open("tor-" + i))).toList();
+
+  @ParameterizedTest
+  @ValueSource(longs = {2 * SECOND, 20 * SECOND})
+  void oneRecorderIsFrozen(long micros) {
+    for (Machine machine : cluster.machines) {
+      machine.freeze();
+      recordFor(micros);
+      machine.resume();
+      recordFor(SECOND);
+      assertThat(time.now() - machine.node().now()).isLessThan(100 * MILLISECOND);
+      recordFor(9 * SECOND);
+    }
+
+    assertAllIsSaved();
+  }
+
+  @Test
+  void oneRecorderIsFrozenAndThenNeeded() {
+    a.freeze();
+    recordFor(2 * SECOND);
+    b.kill();
+    a.resume();
+    recordFor(10 * SECOND);
+
+    assertAllIsSaved();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3 * SECOND, -3 * SECOND, HOUR})
+  void allWallClocksAreStepped(long micros) {
+    // The nodes follow a step a moment apart, and only some steps catch a batch in between.
+    for (int i = 0; i < 10; i++) {
+      time.wallStep += micros;
+      recordFor(7 * SECOND);
+    }
+
+    assertAllIsSaved();
+  }
+
+  @Test
+  void theClusterRestartsWithItsClocksSetBack() {
+    recordFor(SECOND);
+    restartAllWithClocksOff(-5 * SECOND);
+    recordFor(10 * SECOND);
+
+    assertAllIsSaved();
+  }
+
+  @Test
+  void aDeviceOpensOnceTheClocksHavePassedItsLastMark() {
+    Device before = open(agent);
+    recordFor(SECOND);
+    agent.abort();
+    restartAllWithClocksOff(-8 * SECOND);
+    settle();
+
+    Device after = open(agent());
+
+    assertThat(after.incarnation()).isGreaterThan(before.incarnation());
+  }
+
+  @Test
+  void aNodeThatWasFrozenDoesNotCallThePresentTheFuture() {
+    a.freeze();
+    time.runFor(3 * SECOND);
+    Runnable heal = cluster.isolate(a);
+    a.resume();
+    assertThat(recordThePresent()).isNotEmpty().allMatch(r -> r.getWhy() == Refusal.Why.WHY_BUSY);
+
+    heal.run();
+
+    assertThat(recordThePresent()).isEmpty();
+  }
+
+  @Test
+  void norDoesItAnswerAQuestionAboutNowAsOfTheFreeze() {
+    assertThat(takesItsTimeForThePresent(a)).isTrue();
+    a.freeze();
+    time.runFor(10 * SECOND);
+    a.resume();
+
+    assertThat(takesItsTimeForThePresent(a)).isFalse();
+    time.runFor(SECOND);
+    assertThat(takesItsTimeForThePresent(a)).isTrue();
+  }
+
+  @Test
+  void aQuestionAboutNowWaitsNeitherForAFrozenPeerNorForGood() {
+    b.freeze();
+    CompletableFuture<Boolean> was = a.node().wasThePresent(a.node().now());
+    time.runFor(30 * MILLISECOND);
+    assertThat(was).isCompletedWithValue(true);
+
+    c.freeze();
+    assertThat(takesItsTimeForThePresent(a)).isTrue();
+  }
+
+  private boolean takesItsTimeForThePresent(Machine machine) {
+    return outcome(machine.node().wasThePresent(machine.node().now()));
+  }
+
+  /** As a request to record JSON Lines does. */
+  private Collection<Refusal> recordThePresent() {
+    CompletableFuture<FrameReply> reply =
+        a.node()
+            .append(Batches.frame(List.of(batch(DEVICE, 1, record(time.now(), "now")).build())));
+    return outcome(reply).getRefusalsList();
+  }
+
+  private void restartAllWithClocksOff(long micros) {
+    cluster.machines.forEach(Machine::cutPower);
+    time.wallStep = micros;
+    cluster.machines.forEach(Machine::start);
+  }
+
+  private void recordFor(long micros) {
+    for (long end = time.now() + micros; time.now() < end; time.runFor(30 * MILLISECOND)) {
+      devices.forEach(device -> device.insert(tuple((int) device.lastSeq()), null));
+    }
+  }
+
+  private void assertAllIsSaved() {
+    time.runFor(SECOND);
+    assertThat(devices).allMatch(device -> !device.isStopped() && device.incarnation() == 1);
+    assertThat(agent.stats().acknowledgedRecords()).isEqualTo(agent.stats().offeredRecords());
+  }
+}

@@ -1,0 +1,102 @@
+package io.fabricwise.simulator.generator;
+
+import io.fabricwise.simulator.generator.Rescheduled.Pace;
+import io.fabricwise.simulator.generator.Transients.Status;
+import io.fabricwise.simulator.generator.Walk.Way;
+import io.fabricwise.simulator.scenario.Change;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Whether some undos end the loss at one moment.
+ *
+ * @param leaks the real ones at that moment, in the tables
+ * @param lost the real lost ways
+ */
+record Counterfactual(
+    Oracle oracle, double moment, List<Leak> leaks, List<Way> lost, Set<Undo> undos) {
+
+  boolean cures(Reading reading) {
+    Timeline rerun = oracle.without(undos, reading.pace());
+    return faults(rerun, reading).noneMatch(leak -> leak.span().contains(moment) || isReal(leak))
+        && !(reading.doubtfulInReruns() && (hidesTheFault(rerun) || onlyDelays()))
+        && !(reading.isSupposed() && reading.doubtfulInReruns() && onlyShortens(rerun));
+  }
+
+  /** Whether it ends the loss by some reading, but may not be what did. */
+  boolean isUnsure() {
+    List<Reading> real = Reading.ALL.stream().filter(reading -> !reading.isSupposed()).toList();
+    if (real.stream().allMatch(this::loses)) {
+      return faults(oracle.without(undos, Pace.REAL), Reading.USUAL)
+          .filter(leak -> leak.span().contains(moment))
+          .allMatch(
+              leak ->
+                  !Collections.disjoint(leak.begunBy(), leak.endedBy())
+                      && awaitsNewRerouting(leak));
+    }
+    return !real.stream().allMatch(this::cures);
+  }
+
+  private boolean loses(Reading reading) {
+    return faults(oracle.without(undos, reading.pace()), reading)
+        .anyMatch(leak -> leak.span().contains(moment));
+  }
+
+  private Stream<Leak> faults(Timeline rerun, Reading reading) {
+    return rerun.leaks().stream()
+        .filter(leak -> !leak.site().isSilent())
+        .filter(
+            leak ->
+                rerun.isFault(
+                    leak,
+                    reading.doubtfulInReruns() || isReal(leak) ? Status.DOUBTFUL : Status.FAULT))
+        .filter(leak -> !(reading.pace() == Pace.EARLY && awaitsNewRerouting(leak)));
+  }
+
+  /**
+   * A bug kept the real run from rerouting, so nothing there says how long that would have taken.
+   */
+  private boolean awaitsNewRerouting(Leak leak) {
+    return !leak.site().deadPeer().isEmpty()
+        && undos.stream().anyMatch(undo -> undo.change().action() instanceof Change.Deploy)
+        && !oracle.withoutDelays().timeline().passesAt(leak.site())
+        && oracle.withoutDelays().without(undos, Pace.OWN).passesAt(leak.site());
+  }
+
+  /** Loss that does not count can catch the packets before they reach the fault. */
+  private boolean hidesTheFault(Timeline rerun) {
+    return passing(rerun).stream().anyMatch(early -> lost.stream().anyMatch(early::stopsShortOf));
+  }
+
+  /** The same loss is there at the moment, and the undone changes only went on to prolong it. */
+  private boolean onlyShortens(Timeline rerun) {
+    return passing(rerun).containsAll(lost)
+        || leaks.stream()
+            .filter(leak -> !oracle.timeline().isSure(leak))
+            .anyMatch(leak -> rerun.leaksAt(moment).stream().anyMatch(leak::beginsLike));
+  }
+
+  private List<Way> passing(Timeline rerun) {
+    return rerun.lostAt(moment, leak -> !leak.site().isSilent());
+  }
+
+  /** Whether it is one of the real leaks, which may come at another time. */
+  private boolean isReal(Leak leak) {
+    return leaks.stream().anyMatch(leak::isShifted);
+  }
+
+  /**
+   * Without a repair, a fault's rollout would have gone on slowly, and not have been made again.
+   */
+  private boolean onlyDelays() {
+    return undos.stream().allMatch(Undo::ofRemoval)
+        && oracle.without(undos, Pace.OWN).leaks().stream()
+            .anyMatch(
+                leak ->
+                    leak.span().from() > moment
+                        && undos.stream()
+                            .anyMatch(undo -> leak.begunBy().contains(undo.change().at())));
+  }
+}

@@ -1,0 +1,252 @@
+package io.fabricwise.simulator.generator;
+
+import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.Loss;
+import io.fabricwise.simulator.generator.Timeline.Stage;
+import io.fabricwise.simulator.generator.Walk.Way;
+import io.fabricwise.simulator.run.check.Scorer;
+import io.fabricwise.simulator.run.check.SilentLoss;
+import io.fabricwise.simulator.scenario.Change;
+import io.fabricwise.simulator.scenario.Scenario;
+import io.fabricwise.simulator.scenario.Seconds;
+import io.fabricwise.simulator.scenario.Span;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
+
+/** Holds what an answer says of its spell, and of the repair, to what happened. */
+final class SpellCheck {
+  /** The tables cannot tell that one host is a fortieth of a rack. */
+  private static final double SHARE_TOLERANCE = 0.03;
+
+  /** The counts place an edge of silent loss within this, once enough packets have been sent. */
+  private static final double COUNTED_SECONDS = 2;
+
+  private final Scenario scenario;
+  private final Timeline timeline;
+  private final Finding finding;
+  private final Span window;
+  private final Predicate<Leak> counts;
+  private final Judge judge;
+
+  /** When the spell really ends, in the window or after it. */
+  private final double ends;
+
+  SpellCheck(Oracle oracle, Finding finding, Span window, Predicate<Leak> counts, Judge judge) {
+    this.finding = finding;
+    this.window = window;
+    this.counts = counts;
+    this.judge = judge;
+    scenario = oracle.reruns().scenario();
+    timeline = oracle.timeline();
+    ends = timeline.spell(finding.moment(), counts).to();
+  }
+
+  Optional<String> wrongLoss(Loss loss) {
+    List<Optional<String>> pictures =
+        described().stream().map(at -> wrongPicture(loss, at)).toList();
+    return wrongEnd(loss)
+        .or(() -> wrongBeginning(loss))
+        .or(
+            () ->
+                pictures.stream().anyMatch(Optional::isEmpty)
+                    ? Optional.empty()
+                    : pictures.getLast());
+  }
+
+  private Optional<String> wrongEnd(Loss loss) {
+    double slack = slackSeconds(finding.moment());
+    if (loss.ended() == null) {
+      return complain(ends + slack < window.to(), "goes on, but ended at %s", ends);
+    }
+    double ended = judge.seconds(loss.ended());
+    if (!finding.isOver()) {
+      return complain(ended < window.to() - Judge.STAMP_SECONDS, "ended at %s, but goes on", ended);
+    }
+    return complain(Math.abs(ended - ends) > slack, "ended at %s, not %s", ended, ends);
+  }
+
+  /** Loss that is no spell by itself may be taken as a part of this one, or not. */
+  private Optional<String> wrongBeginning(Loss loss) {
+    double from = finding.spell().from();
+    Instant began = loss.began();
+    if (began == null) {
+      boolean unknown = from < window.from() || judge.hasGaps();
+      return complain(!unknown, "has no beginning, but began at %s", from);
+    }
+    double stated = judge.seconds(began);
+    boolean fits =
+        DoubleStream.of(from, timeline.spell(finding.moment(), _ -> true).from(), beganAsThisSort())
+            .anyMatch(
+                each ->
+                    Math.abs(stated - Math.max(each, judge.recordedFrom())) <= slackSeconds(each));
+    // The counts from before the window need not be read.
+    fits |=
+        finding.cures().isEmpty() && from < stated && stated < window.from() + slackSeconds(from);
+    return complain(!fits, "began at %s, not %s", stated, from);
+  }
+
+  /** Silent loss may bridge two faults, and the picture of the first says nothing of the second. */
+  private double beganAsThisSort() {
+    return timeline.spell(finding.moment(), counts.and(this::isSameSort)).from();
+  }
+
+  /**
+   * Whether it shows where the loss at the last moment does: in the tables, or the counts alone.
+   */
+  private boolean isSameSort(Leak leak) {
+    return leak.site().isSilent() == finding.cures().isEmpty();
+  }
+
+  /** How far off an edge of the loss at a moment may be. */
+  private double slackSeconds(double moment) {
+    List<Way> all = timeline.lostAt(moment, counts);
+    List<Way> lost = all.stream().filter(Way::isSilent).toList();
+    if (lost.isEmpty() || (lost.size() < all.size() && !finding.cures().isEmpty())) {
+      return Judge.STAMP_SECONDS;
+    }
+    double perSecond = Way.share(lost) * scenario.traffic().askedPairPps();
+    double interval = moment < 0 ? scenario.traffic().historyStepSeconds() : 0;
+    return COUNTED_SECONDS + interval + SilentLoss.EVIDENT_PACKETS / perSecond;
+  }
+
+  /**
+   * The moments that {@code at} and {@code share} may describe. For a spell that is over, that is
+   * just before the change that ended it first took effect on the path: on any entry of its
+   * switches, on the loss itself, or anywhere between.
+   */
+  private List<Double> described() {
+    if (!finding.isOver()) {
+      return List.of(finding.moment());
+    }
+    return timeline.at(ends).origins().stream().flatMap(this::before).sorted().toList();
+  }
+
+  /** A step that began loss as well, as a failure does, has no one first effect as a repair. */
+  private Stream<Double> before(double ender) {
+    double began = beganAsThisSort();
+    boolean beganIt = timeline.at(began).origins().contains(ender);
+    boolean reroutes =
+        scenario.changes().stream().anyMatch(c -> Transients.isFailure(c) && c.at() == ender);
+    List<Double> moments = new ArrayList<>();
+    for (double from : timeline.stages().subMap(began, ends).keySet()) {
+      Stage next = timeline.at(timeline.end(from));
+      boolean repairs = next.origins().contains(ender);
+      if (repairs || beganIt || !moments.isEmpty()) {
+        moments.add(from);
+      }
+      if (repairs
+          && !beganIt
+          && !reroutes
+          && next.from() > window.from()
+          && !next.lost().equals(timeline.at(from).lost())) {
+        break;
+      }
+    }
+    return moments.stream();
+  }
+
+  /** A transient, or silent loss beside loss in the tables, may be counted in or left out. */
+  private Optional<String> wrongPicture(Loss loss, double moment) {
+    List<Way> all = timeline.lostAt(moment, _ -> true);
+    List<Way> sure = timeline.lostAt(moment, counts.and(this::isSameSort));
+    Set<String> outcomes = Way.outcomes(all);
+    if (!outcomes.contains("off")) {
+      if (!outcomes.contains(loss.symptom().word())) {
+        return Optional.of("symptom is " + loss.symptom().word() + ", not " + outcomes);
+      } else if (!Way.places(all).containsAll(loss.at())
+          || sure.stream().anyMatch(way -> Collections.disjoint(way.places(), loss.at()))) {
+        return Optional.of("is at " + loss.at() + ", not " + Way.places(sure));
+      }
+    }
+    double least = Way.share(sure);
+    double most = Way.share(all);
+    double tolerance = SHARE_TOLERANCE + (needsCounts(all) ? samplingError(moment) : 0);
+    boolean fits =
+        least - tolerance <= loss.share()
+            && loss.share() <= most + tolerance
+            && (loss.share() < 1 || most >= 1);
+    return complain(!fits, "share is %s, not %s", loss.share(), least);
+  }
+
+  /** Only the counts show how much vanishes, or how much goes to each port. */
+  private static boolean needsCounts(List<Way> lost) {
+    return lost.stream().anyMatch(Way::isSilent)
+        || Walk.PORTS.stream()
+                .map(port -> Way.share(lost.stream().filter(way -> way.port() == port).toList()))
+                .collect(Collectors.toSet())
+                .size()
+            > 1;
+  }
+
+  /** Four deviations, over the whole intervals for which the loss stayed as it was then. */
+  private double samplingError(double moment) {
+    Span steady = timeline.steady(moment);
+    double from = Math.ceil(Math.max(0, Math.max(steady.from(), window.from())));
+    double to = Math.floor(Math.min(steady.to(), window.to()));
+    for (Change change : scenario.changes()) {
+      to = change.action() instanceof Change.TrafficStop ? Math.min(to, change.at()) : to;
+    }
+    double samples =
+        Math.max(0, to - from) * scenario.traffic().askedPairPps() / Scorer.PACKETS_PER_SAMPLE;
+    return 2 / Math.sqrt(samples);
+  }
+
+  /**
+   * The repair must be named if the undoing of a cause ended the loss, or has been made and will
+   * end it alone. Another change that does so may be named, and so may an undoing that will not.
+   */
+  Optional<String> wrongRepair(Answer answer) {
+    Answer.Repair repair = answer.context().repair();
+    Set<Double> enders = ends < Seconds.NEVER ? timeline.at(ends).origins() : Set.of();
+    if (repair == null) {
+      boolean oneIsEnough = finding.cures().stream().allMatch(cure -> cure.size() == 1);
+      Set<Double> due = finding.isOver() || oneIsEnough ? undoings(finding.needed()) : Set.of();
+      return enders.stream()
+          .filter(each -> due.contains(each) && each + Judge.STAMP_SECONDS < window.to())
+          .findFirst()
+          .map(each -> "none is named, but one was made at " + Draft.text(each));
+    }
+    double made =
+        answer.vertices().stream()
+            .filter(vertex -> vertex.id().equals(repair.vertex()))
+            .mapToDouble(vertex -> judge.seconds(vertex.time()))
+            .findFirst()
+            .orElse(Seconds.NEVER);
+    Set<Double> fair = new HashSet<>(enders);
+    if (!finding.isOver()) {
+      fair.addAll(undoings(finding.allowed()));
+    }
+    boolean named = fair.stream().anyMatch(step -> judge.isAt(made, step));
+    return complain(!named || made > window.to(), "the change made at %s is none", made)
+        .or(() -> complain(repair.applied() != finding.isOver(), "applied is " + repair.applied()));
+  }
+
+  /** When each cause is taken back. */
+  private Set<Double> undoings(List<String> causes) {
+    Set<Double> seconds = new HashSet<>();
+    for (Change change : scenario.changes()) {
+      if (causes.contains(change.id())) {
+        seconds.add(change.until());
+      } else if (change.action() instanceof Change.RemoveLine removal
+          && causes.contains(removal.of())) {
+        seconds.add(change.at());
+      }
+    }
+    return seconds;
+  }
+
+  private static Optional<String> complain(boolean wrong, String format, double... numbers) {
+    return wrong
+        ? Optional.of(format.formatted(DoubleStream.of(numbers).mapToObj(Draft::text).toArray()))
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,61 @@
+package io.fabricwise.simulator.run.check;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.fabricwise.simulator.run.plan.Plan;
+import io.fabricwise.simulator.scenario.Question;
+import io.fabricwise.simulator.scenario.RecorderFault;
+import io.fabricwise.simulator.scenario.Span;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
+
+/** When devices could not report, which is all that excuses an incomplete answer. Thread-safe. */
+final class Excuses {
+  /** Devices were behind during the span, or else they lost what they had for it. */
+  private record Outage(Span span, Predicate<String> devices, boolean lostData) {}
+
+  private final Plan plan;
+  private final List<Outage> outages = new CopyOnWriteArrayList<>();
+
+  Excuses(Plan plan) {
+    this.plan = plan;
+    for (RecorderFault fault : plan.scenario().recorderFaults()) {
+      if (fault.kind().hitsAgents()) {
+        behind(fault.span(), fault.target()::matches);
+      }
+      if (fault.kind() == RecorderFault.Kind.AGENT_CRASH) {
+        // It also loses the little that was not yet acknowledged, and takes time to restate.
+        lost(new Span(fault.at() - 1, fault.until() + 1), fault.target()::matches);
+      }
+    }
+  }
+
+  void behind(Span span, Predicate<String> devices) {
+    outages.add(
+        new Outage(new Span(span.from(), span.to() + Tally.RECOVERY_SECONDS), devices, false));
+  }
+
+  void lost(Span span, Predicate<String> devices) {
+    outages.add(new Outage(span, devices, true));
+  }
+
+  /** Whether the answer misses a device that it needs and that had an outage. */
+  boolean cover(Question question, Span waited, JsonNode answer) {
+    Set<String> onPaths = plan.switchesBetween(question.src(), question.dst());
+    // That nothing is lost is known from the switches alone.
+    boolean needsControllers = question.truth().filter(Question.Truth.NO_FAULT::equals).isEmpty();
+    return answer
+        .path("missing")
+        .valueStream()
+        .map(missing -> missing.path("device").asText())
+        .filter(device -> plan.fabric().has(device) ? onPaths.contains(device) : needsControllers)
+        .anyMatch(
+            device ->
+                outages.stream()
+                    .filter(outage -> outage.devices().test(device))
+                    .anyMatch(
+                        outage ->
+                            outage.span().overlaps(outage.lostData() ? question.about() : waited)));
+  }
+}

@@ -1,0 +1,98 @@
+package io.fabricwise.simulator.generator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.codec.Json;
+import io.fabricwise.simulator.generator.Judge.Grade;
+import io.fabricwise.simulator.generator.Judge.Ruling;
+import io.fabricwise.simulator.run.VirtualRun;
+import io.fabricwise.simulator.scenario.Question;
+import io.fabricwise.simulator.scenario.Scenario;
+import io.fabricwise.simulator.scenario.ScenarioReader;
+import java.io.IOException;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Spoils a right answer in one place at a time, to see the judge notice. */
+class JudgeTest {
+  private static final Scenario PINNED_AND_CUT_TWICE =
+      ScenarioReader.parse(
+          "test",
+          """
+          duration_s: 12
+          fabric: {pod_groups: [{pods: 2, tors_per_pod: 1, planes: [0, 1]}], spines_per_plane: [1, 1]}
+          incidents:
+          - changes:
+            - {id: pin, at: 1, kind: config, file: te.conf, line: 1, stmt: {type: route, devices: tor-0, dst: 'rack:1/lo', via: agg-0-0}}
+            - {id: first, at: 2, until: 4, kind: link_down, links: [[tor-0, agg-0-0]]}
+            - {id: second, at: 6, until: 9, kind: link_down, links: [[tor-0, agg-0-0]]}
+            questions: [{at: 12, src: 0, dst: 1, about: [0, 12]}]
+          """);
+
+  private static Ruling rule(Consumer<ObjectNode> spoil) throws IOException {
+    Question asked = PINNED_AND_CUT_TWICE.questions().getFirst();
+    var run = new VirtualRun(PINNED_AND_CUT_TWICE);
+    run.playUntil(asked.at());
+    ObjectNode answer =
+        Json.MAPPER.valueToTree(
+            GeneratorTest.why(run.history(), run.question(0, 1, asked.about())));
+    spoil.accept(answer);
+    return new Judge(PINNED_AND_CUT_TWICE, new Oracle(PINNED_AND_CUT_TWICE, 0, 1), run.clock())
+        .rule(asked, Json.MAPPER.treeToValue(answer, Answer.class));
+  }
+
+  @Test
+  void theAnswerItselfIsRight() throws IOException {
+    assertThat(rule(_ -> {})).isEqualTo(new Ruling(Grade.RIGHT, ""));
+  }
+
+  @ParameterizedTest(name = "{2}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          /window/until  | "2026-06-01T12:00:08Z"     | window: ends at 8
+          /window/since  | "2026-06-01T12:00:01Z"     | window: begins at 1
+          /verdict       | "never_worked"             | verdict: never_worked, not cause
+          /causes/0/line | 2                          | causes: blames config
+          /causes/1/time | "2026-06-01T12:00:02Z"     | causes: blames first
+          /relation      | "each_sufficient"          | causes: their relation
+          /loss/began    | "2026-06-01T12:00:06.001Z" | loss: began at 6.001, not 6
+          /loss/ended    | "2026-06-01T12:00:08.999Z" | loss: ended at 8.999, not 9
+          /loss/ended    | null                       | loss: goes on
+          /loss/share    | 0.45                       | loss: share is 0.45, not 0.5
+          /loss/at       | ["agg-0-0"]                | loss: is at [agg-0-0]
+          /loss/symptom  | "no_route"                 | loss: symptom is no_route
+          /context/repair | null                      | repair: none is named
+          /context/repair/applied | false             | repair: applied is false
+          """)
+  void oneWrongFieldMakesItWrong(String field, String value, String reason) throws IOException {
+    JsonPointer pointer = JsonPointer.compile(field);
+    JsonNode wrong = Json.parse(value);
+
+    Ruling ruling =
+        rule(
+            answer ->
+                ((ObjectNode) answer.at(pointer.head()))
+                    .set(pointer.last().getMatchingProperty(), wrong));
+
+    assertThat(ruling.grade()).isEqualTo(Grade.WRONG);
+    assertThat(ruling.reason()).startsWith(reason);
+  }
+
+  @Test
+  void anAnswerThatNamesOnlyOneOfTwoJointCausesIsWrong() throws IOException {
+    Ruling ruling =
+        rule(answer -> ((ArrayNode) answer.put("relation", "single").get("causes")).remove(0));
+
+    assertThat(ruling.grade()).isEqualTo(Grade.WRONG);
+    assertThat(ruling.reason()).startsWith("causes: does not name");
+  }
+}

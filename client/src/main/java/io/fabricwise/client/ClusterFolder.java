@@ -45,6 +45,13 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
   private static final String AUTHORITY_FOLDER = "authority";
 
   public record Node(String name, String host, int port) {
+    /** Nothing listens on port 0, so a member whose address cannot be used is simply down. */
+    static Node of(ClusterMap.Member member) {
+      return member.hasUsableAddress()
+          ? new Node(member.name(), member.host(), member.port())
+          : new Node(member.name(), "127.0.0.1", 0);
+    }
+
     public URI url() {
       return URI.create("https://" + (host.contains(":") ? "[" + host + "]" : host) + ":" + port);
     }
@@ -254,7 +261,7 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
 
   public List<Node> nodes() {
     return map.members().stream()
-        .map(member -> new Node(member.name(), member.host(), member.port()))
+        .map(Node::of)
         .toList();
   }
 

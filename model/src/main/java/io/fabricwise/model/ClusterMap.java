@@ -1,5 +1,7 @@
 package io.fabricwise.model;
 
+import java.net.URISyntaxException;
+import java.net.URI;
 import static io.fabricwise.model.Checks.require;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -58,6 +60,24 @@ public record ClusterMap(
 
     public Member(String name, String host, int port) {
       this(name, host, port, "", false, false);
+    }
+
+    /** Whether a connection can be opened to it. A stored map may have one to which none can. */
+    public boolean hasUsableAddress() {
+      try {
+        return new URI(null, null, host, port, null, null, null).getHost() != null;
+      } catch (URISyntaxException e) {
+        return false;
+      }
+    }
+
+    /** For a node that is about to become a member. */
+    public Member checked() {
+      require(
+          hasUsableAddress(),
+          "'%s' is not an IP address, or a host name of letters, digits, dots and hyphens",
+          host);
+      return this;
     }
 
     public Member inZone(String other) {

@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.node;
 
+import java.net.BindException;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.client.ClusterFolder;
@@ -75,12 +76,11 @@ public final class NodeMain {
    * Without the clean stop: after a failed sync or a broken invariant, memory is not to be saved.
    */
   private static void crash(Throwable failure) {
-    if (failure instanceof BadInputException || failure instanceof EnvironmentException) {
+    if (failure instanceof BadInputException || failure instanceof EnvironmentException || failure instanceof BindException) {
       LOG.error("{}", failure.getMessage());
     } else {
       LOG.error(
-          "Stopping at once; the other recorders carry on. Start this node again, and if it repeats,"
-              + " check its disk or empty its data folder",
+          "Stopping at once. Start this node again, and keep its data folder as it is",
           failure);
     }
     Runtime.getRuntime().halt(failure instanceof BadInputException ? 2 : 1);

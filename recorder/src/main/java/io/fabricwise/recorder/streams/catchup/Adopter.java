@@ -51,6 +51,23 @@ public final class Adopter {
     }
   }
 
+  /** What a peer has expired was confirmed, so its hash settles the same entries here. */
+  void adoptExpired(Copy copy) {
+    StreamLog log = replica.find(WireForms.id(copy.getHead()));
+    long floor = copy.getFirstSeq() - 1;
+    if (!copy.hasHashAfterExpired()
+        || log == null
+        || floor <= log.confirmed().length()
+        || floor > log.length()) {
+      return;
+    }
+    if (log.hashAt(floor) == copy.getHashAfterExpired()) {
+      replica.confirm(log, floor, Mark.NONE);
+    } else {
+      replica.truncate(log, new Mark(log.confirmed().length(), 0));
+    }
+  }
+
   /** What the peer still holds beyond this replica. */
   enum Rest {
     NOTHING,

@@ -139,7 +139,7 @@ public final class Supplies {
       Copy.Builder copy = begun.get(i).copy();
       StreamLog log = begun.get(i).log();
       if (log != null && copy.getFirstSeq() <= copy.getHead().getConfirmedLength()) {
-        addConfirmed(copy, log, room);
+        addConfirmed(copy, log, room, fetch.getStreams(i).getOnlyIfNext());
       }
       copies.addCopies(copy);
       room -= copies.getCopies(i).getSerializedSize();
@@ -147,11 +147,15 @@ public final class Supplies {
     return copies;
   }
 
-  private static void addConfirmed(Copy.Builder copy, StreamLog log, int room) {
+  private static void addConfirmed(Copy.Builder copy, StreamLog log, int room, boolean onlyIfNext) {
+    long first = copy.getFirstSeq();
     long last = copy.getHead().getConfirmedLength();
     try {
-      Suffix suffix = log.read(copy.getFirstSeq(), last, room);
-      if (suffix.firstSeq() > copy.getFirstSeq()) {
+      Suffix suffix = log.read(first, onlyIfNext ? first : last, room);
+      if (onlyIfNext && suffix.firstSeq() == first && suffix.entries().size() <= last - first) {
+        suffix = log.read(first, last, room);
+      }
+      if (suffix.firstSeq() > first) {
         copy.setFirstSeq(suffix.firstSeq()).setHashAfterExpired(suffix.hashBefore());
       }
       copy.addAllEntries(suffix.entries());

@@ -48,6 +48,11 @@ final class DiskImage {
       hashes.subList((int) length + 1, hashes.size()).clear();
     }
 
+    void expire(Confirmed through) {
+      confirmed = through;
+      Collections.fill(entries.subList(0, (int) through.length()), null);
+    }
+
     void skipTo(long length, long hash) {
       Collections.fill(entries, null);
       while (entries.size() < length) {

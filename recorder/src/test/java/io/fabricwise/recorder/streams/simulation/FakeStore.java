@@ -55,6 +55,17 @@ final class FakeStore implements StreamStore {
     }
   }
 
+  /** Drops all the counts and packets that are confirmed, as a node does that is short of disk. */
+  void expireEarly() {
+    memory.logs.forEach(
+        (id, log) -> {
+          Confirmed confirmed = log.confirmed;
+          if (id.kind() != StreamKind.STATE) {
+            write(Lane.of(id.kind()), image -> image.logs.get(id).expire(confirmed));
+          }
+        });
+  }
+
   @Override
   public List<StreamLog> recovered() {
     return memory.logs.keySet().stream().<StreamLog>map(Handle::new).toList();

@@ -76,6 +76,12 @@ final class Machine {
     }
   }
 
+  void expireEarly() {
+    if (run != null) {
+      run.store.expireEarly();
+    }
+  }
+
   void kill() {
     stop(false);
   }

@@ -1,0 +1,103 @@
+package io.fabricwise.recorder.streams.catchup;
+
+import static io.fabricwise.model.Times.SECOND;
+
+import io.fabricwise.model.ClusterMap;
+import io.fabricwise.model.StreamId;
+import io.fabricwise.recorder.streams.Host;
+import io.fabricwise.recorder.streams.replica.Replica;
+import io.fabricwise.recorder.streams.replica.StreamEnd;
+import io.fabricwise.wire.peer.Copy;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Decides when this replica may skip counts or packets that have expired on a peer. A skip also
+ * expires all that the replica holds of the stream, and that peer may merely be short of disk. So
+ * it waits until every other holder has said that it cannot fill the hole, or is lost.
+ */
+final class Skips {
+  /** How often a peer that cannot help yet is asked again, which also asks the others again. */
+  private static final long RETRY = SECOND;
+
+  /** A peer holds the entries after {@code floor}, through {@code length}. */
+  private record Span(long floor, long length, long heardAt) {}
+
+  private final Host host;
+  private final Replica replica;
+
+  /** Only for streams in which some peer's floor lies beyond this replica's end. */
+  private final Map<StreamId, Map<String, Span>> spans = new HashMap<>();
+
+  Skips(Host host, Replica replica) {
+    this.host = host;
+    this.replica = replica;
+  }
+
+  void followMap() {
+    spans.clear();
+  }
+
+  /** Notes what the peer holds, and says whether its copy begins after a hole. */
+  boolean note(String peer, StreamId id, Copy copy) {
+    long floor = copy.hasHashAfterExpired() ? copy.getFirstSeq() - 1 : 0;
+    boolean hole = floor > end(id);
+    if (hole || spans.containsKey(id)) {
+      // Floors rise all the time. Each peer's first stands, or the last one asked would always lose.
+      spans
+          .computeIfAbsent(id, _ -> new HashMap<>())
+          .merge(
+              peer,
+              new Span(floor, copy.getHead().getLength(), host.now()),
+              (old, now) ->
+                  old.floor() > end(id) ? new Span(old.floor(), now.length(), now.heardAt()) : now);
+    }
+    return hole;
+  }
+
+  /** Forgets a hole that has been filled or skipped. */
+  void review(StreamId id) {
+    Map<String, Span> heard = spans.get(id);
+    if (heard != null && heard.values().stream().allMatch(span -> span.floor() <= end(id))) {
+      spans.remove(id);
+    }
+  }
+
+  /** Whether the peer's floor lies beyond this replica's end, and nobody can fill the hole. */
+  boolean allow(String peer, StreamId id) {
+    Map<String, Span> heard = spans.getOrDefault(id, Map.of());
+    Span theirs = heard.get(peer);
+    if (theirs == null || theirs.floor() <= end(id)) {
+      return false;
+    }
+    for (String other : othersThan(peer, id)) {
+      Span span = heard.get(other);
+      if (span == null || (span.floor() < theirs.floor() && span.length() >= theirs.floor())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  boolean isWorthAsking(String peer, StreamId id) {
+    Span span = spans.getOrDefault(id, Map.of()).get(peer);
+    return span == null
+        || span.floor() <= end(id)
+        || host.now() - span.heardAt() >= RETRY
+        || allow(peer, id);
+  }
+
+  /** The other holders, who might fill the hole. */
+  List<String> othersThan(String peer, StreamId id) {
+    ClusterMap map = host.map();
+    return map.shardOf(id.device()).holders().stream()
+        .filter(node -> !node.equals(peer) && !node.equals(host.name()))
+        .filter(node -> !Ledger.isLost(node, map))
+        .toList();
+  }
+
+  private long end(StreamId id) {
+    return StreamEnd.confirmed(replica.find(id)).length();
+  }
+}

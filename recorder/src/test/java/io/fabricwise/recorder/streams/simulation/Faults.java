@@ -4,6 +4,7 @@ import static io.fabricwise.model.Times.HOUR;
 import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 
+import io.fabricwise.model.ClusterMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -51,6 +52,7 @@ final class Faults {
 
   /** From now on an operator changes the members, and machines die until they are replaced. */
   void changeMembers() {
+    cluster.changes.onSwitch = this::holdBackTheMap;
     time.every(
         3 * SECOND,
         () -> {
@@ -105,6 +107,15 @@ final class Faults {
       case 10 -> stepAllClocks();
       case 11 -> hold("freeze", "the agent", agent::freeze, agent::thaw);
       default -> loseDisk(victim);
+    }
+  }
+
+  /** With a node of the new map cut off as well, writes need the node that the shard has left. */
+  private void holdBackTheMap(List<ClusterMap.Shard> switched) {
+    if (!stopped && time.chance(0.7)) {
+      Machine victim = cluster.machine(time.anyOf(time.anyOf(switched).nodes()));
+      cluster.changes.holdBackNews(
+          hold("late map and partition", victim.name, () -> {}, cluster.isolate(victim)));
     }
   }
 

@@ -11,7 +11,9 @@ import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Hands out ports for local nodes. A node that is stopped, or has yet to start, leaves its port
@@ -22,6 +24,8 @@ final class LoopbackPorts {
   private static final int FIRST = 12_000;
 
   private static final int COUNT = 20_000;
+
+  private static final Duration LOCK_LIMIT = Duration.ofSeconds(2);
 
   private static final Path TURN =
       Path.of(
@@ -42,7 +46,9 @@ final class LoopbackPorts {
   private static synchronized int takeTurn() {
     int any = ThreadLocalRandom.current().nextInt(COUNT);
     try (FileChannel file = FileChannel.open(TURN, CREATE, READ, WRITE, NOFOLLOW_LINKS)) {
-      file.lock();
+      if (!lock(file)) {
+        return any;
+      }
       ByteBuffer last = ByteBuffer.allocate(Integer.BYTES);
       boolean known = file.read(last, 0) == Integer.BYTES;
       int turn = known ? Math.floorMod(last.getInt(0) + 1, COUNT) : any;
@@ -52,6 +58,18 @@ final class LoopbackPorts {
       // Without the file a clash is still unlikely, and the node that meets one says so.
       return any;
     }
+  }
+
+  /** Gives up in the end, since the holder may be a process that was paused. Closing unlocks. */
+  private static boolean lock(FileChannel file) throws IOException {
+    long deadline = System.nanoTime() + LOCK_LIMIT.toNanos();
+    while (file.tryLock() == null) {
+      if (System.nanoTime() - deadline > 0) {
+        return false;
+      }
+      LockSupport.parkNanos(1_000_000);
+    }
+    return true;
   }
 
   private static boolean isFree(int port) {

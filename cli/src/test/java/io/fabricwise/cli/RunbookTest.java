@@ -194,7 +194,8 @@ class RunbookTest {
     hosts.start("a");
     load.awaitProgress();
     eventually().until(() -> probe("a", "/serving") == 200);
-    assertThat(probe("a", "/ready")).isEqualTo(503);
+    awaitReady("a");
+    assertThat(ask("b").post("nodes/stop", new byte[0])).failsWithin(LIMIT);
 
     hosts.start("c");
     assertThat(serialOf(hosts.folder("c"), "c")).isEqualTo(serial);

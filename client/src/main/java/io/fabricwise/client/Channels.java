@@ -1,5 +1,6 @@
 package io.fabricwise.client;
 
+import java.util.concurrent.TimeUnit;
 import io.fabricwise.client.access.Tls;
 import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
@@ -45,6 +46,9 @@ public final class Channels {
                 .build())
         .directExecutor()
         .disableRetry()
+        // A path through the network can fail in silence for one connection, and spare the others.
+        .keepAliveTime(10, TimeUnit.SECONDS)
+        .keepAliveTimeout(15, TimeUnit.SECONDS)
         .proxyDetector(unused -> null)
         .maxInboundMessageSize(MAX_MESSAGE_BYTES);
   }

@@ -1,5 +1,6 @@
 package io.fabricwise.client;
 
+import java.util.function.Predicate;
 import static io.fabricwise.model.Checks.require;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -34,11 +35,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterFolder(Path path, String id, ClusterMap map, Path credential) {
   public static final String FIRST_ADMIN = "admin";
+  public static final String MAP_FILE = "map.json";
 
   private static final int VERSION = 1;
   private static final int MAP_FORMAT = 1;
   private static final String FILE = "cluster.json";
-  private static final String MAP_FILE = "map.json";
   private static final String HOSTS_FOLDER = "hosts";
   private static final String TRUST_FILE = "ca.pem";
   private static final String CREDENTIAL_FILE = "credential.pem";
@@ -98,6 +99,7 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
       folder.issueTo(member);
     }
     Config.DEFAULTS.write(path);
+    save(map, path);
     folder.write();
     return folder;
   }
@@ -117,6 +119,16 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
   }
 
   public static ClusterFolder read(Path path) {
+    ClusterFolder founded = readFounded(path);
+    try {
+      return founded.with(newerOf(founded.map(), path));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** With the cluster's first map, whatever the folder has learned since. */
+  public static ClusterFolder readFounded(Path path) {
     Path file = path.resolve(FILE);
     require(
         existsAt(path),
@@ -138,7 +150,7 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
               Objects.requireNonNullElse(
                   contents.replaceAfterSeconds(), ClusterMap.DEFAULT_REPLACE_AFTER_SECONDS));
       return new ClusterFolder(
-          path, contents.id(), newerOf(first, path), path.resolve(CREDENTIAL_FILE));
+          path, contents.id(), first, path.resolve(CREDENTIAL_FILE));
     } catch (BadInputException e) {
       throw new BadInputException(file + ": " + e.getMessage(), e);
     } catch (IOException e) {
@@ -147,7 +159,7 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
   }
 
   /** The map that was saved in a folder, unless there is none or the given one is as new. */
-  public static ClusterMap newerOf(ClusterMap map, Path folder) throws IOException {
+  private static ClusterMap newerOf(ClusterMap map, Path folder) throws IOException {
     Path file = folder.resolve(MAP_FILE);
     if (!Files.exists(file)) {
       return map;
@@ -163,7 +175,7 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
   }
 
   /** Returns once the map is synced. */
-  public static void save(ClusterMap map, Path folder) throws IOException {
+  private static void save(ClusterMap map, Path folder) throws IOException {
     PrivateFiles.replace(
         folder.resolve(MAP_FILE), Json.write(new SavedMap(MAP_FORMAT, map)) + "\n");
   }
@@ -174,15 +186,28 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
 
   /** Keeps a newer map for the next user of the folder, unless the folder cannot be written. */
   public ClusterFolder remember(ClusterMap learned) {
+    saveUnless(learned, saved -> saved.version() >= learned.version());
+    return learned.version() > map.version() ? with(learned) : this;
+  }
+
+  /**
+   * Keeps the map that the keepers' leader has just given, whatever its version: the folder's may be
+   * from a past that the cluster has been put back from.
+   */
+  public ClusterFolder adopt(ClusterMap agreed) {
+    saveUnless(agreed, agreed::equals);
+    return with(agreed);
+  }
+
+  private void saveUnless(ClusterMap learned, Predicate<ClusterMap> isAsGood) {
     try {
-      if (newerOf(map, path).version() < learned.version()) {
+      if (!isAsGood.test(newerOf(map, path))) {
         save(learned, path);
       }
-    } catch (IOException e) {
+    } catch (IOException | BadInputException e) {
       System.getLogger(ClusterFolder.class.getName())
           .log(System.Logger.Level.DEBUG, "The next user will learn the map again", e);
     }
-    return learned.version() > map.version() ? with(learned) : this;
   }
 
   /** Writes the folder to copy to a node's host. It has that node's credential and no other key. */
@@ -192,6 +217,12 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
     Credential.read(asNode(name).credential()).write(copy.asNode(name).credential());
     copy.describe(this);
     config().write(other);
+    // A host that is set up again from its folder must know that the cluster has grown.
+    for (String node : names()) {
+      if (existsAt(other.resolveSibling(node))) {
+        save(map, other.resolveSibling(node));
+      }
+    }
     return other;
   }
 
@@ -218,9 +249,8 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
 
   private void describe(ClusterFolder original) throws IOException {
     PrivateFiles.replace(trustFile(), Files.readString(original.trustFile()));
-    if (map.version() > 1) {
-      save(map, path);
-    }
+    // Even the first, so that copying this folder over another cluster's replaces its map too.
+    save(map, path);
     PrivateFiles.replace(file(), Files.readString(original.file()));
   }
 
@@ -249,6 +279,10 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
 
   public Authority authority() throws IOException {
     return Authority.open(path.resolve(AUTHORITY_FOLDER), id);
+  }
+
+  public boolean hasAuthority() {
+    return Files.exists(path.resolve(AUTHORITY_FOLDER));
   }
 
   public Path trustFile() {

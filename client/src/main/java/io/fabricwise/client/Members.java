@@ -1,5 +1,6 @@
 package io.fabricwise.client;
 
+import java.util.concurrent.ThreadLocalRandom;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fabricwise.client.access.Credential;
@@ -19,6 +20,9 @@ import java.util.function.Consumer;
 public final class Members {
   /** Long enough for the map's keepers to start, or to choose a new leader. */
   private static final Duration LEADER_LIMIT = Duration.ofSeconds(30);
+
+  /** Every node that is up has heard of a new map by then. */
+  private static final Duration NEWS_LIMIT = Duration.ofSeconds(3);
 
   private static final long POLL_MILLIS = 200;
 
@@ -40,7 +44,16 @@ public final class Members {
 
   /** Asks for the present map. */
   public ClusterFolder refresh() throws IOException, InterruptedException {
-    return learn(ClusterApi.await(api.get("map", Map.of())));
+    long deadline = System.nanoTime() + NEWS_LIMIT.toNanos();
+    while (true) {
+      ClusterMap map = Json.readReply(ClusterApi.await(api.get("map", Map.of())), ClusterMap.class);
+      // If the cluster stays behind the folder, it is the folder that is wrong.
+      if (map.version() >= folder.map().version() || System.nanoTime() - deadline > 0) {
+        folder = folder.remember(map).with(map);
+        return folder;
+      }
+      Thread.sleep(POLL_MILLIS);
+    }
   }
 
   public NodeList list() throws IOException, InterruptedException {
@@ -81,6 +94,8 @@ public final class Members {
           return;
         }
         pause("waiting for the other copies:  " + refused.getMessage());
+        // Two that ask at once are both refused, and must not stay in step.
+        Thread.sleep(ThreadLocalRandom.current().nextLong(POLL_MILLIS));
       }
     }
   }
@@ -105,6 +120,10 @@ public final class Members {
           "waiting for " + name + " to connect to " + peer.name() + " again",
           name + " does not connect to " + peer.name() + " with its new certificate");
     }
+  }
+
+  public boolean answers(String name) throws InterruptedException {
+    return selfIfServing(name).isPresent();
   }
 
   /** The run of the node's process, which must be serving. */
@@ -163,11 +182,12 @@ public final class Members {
   }
 
   private void change(String verb, Object body) throws IOException, InterruptedException {
-    learn(
+    byte[] agreed =
         patiently(
             () -> post(api, "nodes/" + verb, body),
             "waiting for the map's keepers",
-            "the map cannot be changed until most of its keepers are up"));
+            "the map cannot be changed until most of its keepers are up");
+    folder = folder.adopt(Json.readReply(agreed, ClusterMap.class));
   }
 
   private static byte[] post(ClusterApi to, String path, Object body)
@@ -194,10 +214,6 @@ public final class Members {
     }
   }
 
-  private ClusterFolder learn(byte[] map) {
-    folder = folder.remember(Json.readReply(map, ClusterMap.class));
-    return folder;
-  }
 
   private void pause(String note) throws InterruptedException {
     if (!note.equals(lastNote)) {

@@ -124,6 +124,10 @@ public record ClusterMap(
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Move move) {
     public Shard {
       nodes = List.copyOf(nodes);
+      require(
+          !nodes.isEmpty() && Set.copyOf(nodes).size() == nodes.size(),
+          "a shard needs different nodes, not %s",
+          nodes);
     }
 
     /** How many nodes must sync a batch: two, except in a cluster of one. */
@@ -189,6 +193,20 @@ public record ClusterMap(
   /** The version after this one. */
   public ClusterMap next(List<Member> newMembers, List<Shard> newShards) {
     return new ClusterMap(version + 1, replaceAfterSeconds, newMembers, newShards);
+  }
+
+  /** The same map under another number. */
+  public ClusterMap numbered(long other) {
+    return new ClusterMap(other, replaceAfterSeconds, members, shards);
+  }
+
+  /** All that it says but where the nodes are, which may look different from host to host. */
+  public ClusterMap withoutAddresses() {
+    List<Member> nowhere =
+        members.stream()
+            .map(m -> new Member(m.name(), m.name(), 1, m.zone(), m.draining(), m.lost()))
+            .toList();
+    return new ClusterMap(version, replaceAfterSeconds, nowhere, shards);
   }
 
   public List<String> names() {

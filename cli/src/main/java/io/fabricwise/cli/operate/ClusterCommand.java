@@ -34,7 +34,7 @@ public final class ClusterCommand {
       @Mixin Output output)
       throws IOException, InterruptedException {
     ClusterFolder cluster = readOrCreate(folder.path(), count);
-    List<LocalCluster.Running> nodes = new LocalCluster(cluster, List.of()).up();
+    List<LocalCluster.Running> nodes = LocalCluster.withUsersOptions(cluster).up();
     if (nodes.size() == 1) {
       Output.note("A cluster of one node keeps one copy: it is for trying things out.");
     }

@@ -1,5 +1,6 @@
 package io.fabricwise.cli.operate;
 
+import java.nio.file.Files;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.cli.common.FolderOption;
@@ -47,10 +48,10 @@ public final class NodeCommand {
       throws IOException, InterruptedException {
     Members members = members(folder);
     ClusterFolder cluster = members.refresh();
-    boolean local = !node.contains("=");
-    ClusterMap.Member member = local ? localMember(cluster.map(), node) : InitCommand.member(node);
+    boolean nameAlone = !node.contains("=");
+    ClusterMap.Member member = nameAlone ? localMember(cluster.map(), node) : InitCommand.member(node);
     String name = member.name();
-    if (local && cluster.names().contains(name)) {
+    if (nameAlone && cluster.names().contains(name) && !isHalfAdded(cluster, name)) {
       members.add(member);
       output.print(Map.of("name", name), () -> List.of(name + " is in service."));
       return Output.DONE;
@@ -65,8 +66,8 @@ public final class NodeCommand {
     members.add(member);
     cluster = members.folder();
     cluster.issueTo(member);
-    if (local) {
-      LocalCluster here = new LocalCluster(cluster, List.of());
+    if (nameAlone && member.host().equals(LocalCluster.HOST)) {
+      LocalCluster here = LocalCluster.withUsersOptions(cluster);
       here.start(name);
       LocalCluster.Running running = here.awaitServing(name);
       output.print(running, () -> List.of(name + "  " + running.url() + "  pid " + running.pid()));
@@ -107,13 +108,14 @@ public final class NodeCommand {
       throws IOException, InterruptedException {
     Members members = members(folder);
     Authority authority = members.folder().authority();
+    boolean member = members.refresh().names().contains(name);
     require(
-        authority.issued().stream()
+        member || authority.issued().stream()
             .map(Authority.Issued::grant)
             .anyMatch(grant -> grant.name().equals(name) && grant.role() == Role.NODE),
         "no node is named '%s'",
         name);
-    if (members.refresh().names().contains(name)) {
+    if (member) {
       members.drain(name);
       members.awaitEmpty(name);
       members.remove(name);
@@ -139,8 +141,17 @@ public final class NodeCommand {
       throws IOException, InterruptedException {
     Members members = members(folder);
     ClusterFolder cluster = members.refresh();
-    LocalCluster here = new LocalCluster(cluster, List.of());
-    for (ClusterFolder.Node node : names.stream().map(cluster::node).toList()) {
+    LocalCluster here = LocalCluster.withUsersOptions(cluster);
+    List<ClusterFolder.Node> nodes = new ArrayList<>(names.stream().map(cluster::node).toList());
+    // An interrupted restart may have left one stopped, and the others would wait for it.
+    for (ClusterFolder.Node node : List.copyOf(nodes)) {
+      if (Files.exists(cluster.logFile(node.name())) && !members.answers(node.name())) {
+        here.start(node.name());
+        here.awaitServing(node.name());
+        nodes.remove(node);
+      }
+    }
+    for (ClusterFolder.Node node : nodes) {
       boolean local = here.process(node.name()).isPresent();
       long run = members.runOf(node.name());
       members.stopWhenSafe(node.name());
@@ -154,6 +165,13 @@ public final class NodeCommand {
     output.print(
         Map.of("restarted", names), () -> List.of("Restarted " + String.join(", ", names) + "."));
     return Output.DONE;
+  }
+
+  /** Whether an interrupted `node add` has left the member without a credential, or never started. */
+  private static boolean isHalfAdded(ClusterFolder cluster, String name) {
+    return cluster.hasAuthority()
+        && (!cluster.nodesHere().contains(name)
+            || (!cluster.hasHostFolders() && !Files.exists(cluster.logFile(name))));
   }
 
   private static Members members(FolderOption folder) {

@@ -22,12 +22,17 @@ public final class Copies {
    */
   public static Optional<String> shortfall(
       StreamNode node, Predicate<ClusterMap.Shard> shards, Predicate<String> nodes) {
+    Map<String, Report> reports = node.reports();
+    // A node that is over its budget has its copies, and may need the others restarted to get room.
     Set<String> whole =
         node.nodes().stream()
-            .filter(each -> each.up() && each.caughtUp())
+            .filter(
+                each ->
+                    each.up()
+                        && (each.caughtUp()
+                            || reports.getOrDefault(each.name(), Report.UNHEARD).lacksOnlyRoom()))
             .map(Streams.NodeStatus::name)
             .collect(Collectors.toSet());
-    Map<String, Report> reports = node.reports();
     for (ClusterMap.Shard shard : node.map().shards().stream().filter(shards).toList()) {
       for (String name : shard.nodes()) {
         if (nodes.test(name) && !whole.contains(name)) {

@@ -8,7 +8,8 @@ public final class Majority {
   private Majority() {}
 
   public static boolean isHeardBy(Streams node) {
-    List<Streams.NodeStatus> nodes = node.nodes();
-    return 2 * nodes.stream().filter(Streams.NodeStatus::up).count() > nodes.size();
+    List<String> up =
+        node.nodes().stream().filter(Streams.NodeStatus::up).map(Streams.NodeStatus::name).toList();
+    return up.size() == node.nodes().size() || node.placement().isMost(up::contains);
   }
 }

@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.api;
 
+import java.util.function.Supplier;
 import static io.fabricwise.model.Checks.require;
 import static io.fabricwise.recorder.access.Replies.json;
 import static io.fabricwise.recorder.access.Replies.problem;
@@ -55,13 +56,19 @@ public final class NodesApi implements AutoCloseable {
           context.setAdditionalResponseHeader(ClusterApi.MAP_HEADER, node.map().version());
           return next.serve(context, request);
         });
-    server.route().get("/v1/map").build((_, _) -> json(HttpStatus.OK, node.map()));
-    server.route().get("/v1/nodes").build((_, _) -> json(HttpStatus.OK, list()));
+    server.route().get("/v1/map").build((_, _) -> onceThereIsAMap(node::map));
+    server.route().get("/v1/nodes").build((_, _) -> onceThereIsAMap(this::list));
     post(server, "/v1/nodes/add", changes, this::add);
     post(server, "/v1/nodes/drain", changes, request -> changed(keeper.drain(name(request))));
     post(server, "/v1/nodes/remove", changes, request -> changed(keeper.remove(name(request))));
     post(server, "/v1/nodes/stop", changes, _ -> stopIfSafe());
     post(server, MapKeeper.PEER_PATH, calls, this::call);
+  }
+
+  private HttpResponse onceThereIsAMap(Supplier<Object> reply) {
+    return node.map().version() == 0
+        ? problem(HttpStatus.SERVICE_UNAVAILABLE, "this node is waiting for the cluster's map")
+        : json(HttpStatus.OK, reply.get());
   }
 
   private HttpResponse add(AggregatedHttpRequest request) throws IOException {
@@ -90,7 +97,8 @@ public final class NodesApi implements AutoCloseable {
   private HttpResponse stopIfSafe() throws IOException {
     String self = node.self();
     Optional<String> shortfall =
-        Copies.shortfall(node, shard -> shard.involves(self), name -> !name.equals(self));
+        Copies.shortfall(node, shard -> shard.involves(self), name -> !name.equals(self))
+            .or(() -> node.claimStop().join());
     if (shortfall.isPresent()) {
       throw new IOException(shortfall.get());
     }

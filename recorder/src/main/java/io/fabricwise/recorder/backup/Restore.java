@@ -114,6 +114,10 @@ public final class Restore {
         "%s is the cluster that the backup came from. Restore into a new one; a node that has"
             + " lost its disk needs no backup, since the others refill it",
         cluster.path());
+    require(
+        cluster.map().version() == 1,
+        "%s is from a cluster that has run. Restore into a new one, and delete that file if it is left from another",
+        cluster.path().resolve(ClusterFolder.MAP_FILE));
     for (ClusterFolder.Node node : cluster.nodes()) {
       require(
           !isListening(node),

@@ -59,7 +59,8 @@ public final class Planner {
 
   private ClusterMap plan() {
     // A node that hears only a minority is likelier to be the one that is cut off.
-    if (2 * map.names().stream().filter(this::isUp).count() <= members.size()) {
+    if (2 * map.names().stream().filter(this::isUp).count() <= members.size()
+        && !map.placement().isMost(this::isUp)) {
       return map;
     }
     long patience = map.replaceAfterSeconds() * SECOND;

@@ -9,6 +9,7 @@ import java.util.Set;
  * @param silentMicros for how long it has not answered; 0 if it is up
  * @param diskInDoubt its disk may be empty or old, and it has not yet made up for that
  * @param warmingUp it has started lately, and could not yet take over a neighbour's work
+ * @param lacksOnlyRoom it has nothing left to copy, but no room for new records
  * @param mapVersion the map that it was acting on
  * @param run tells one run of its process from the next
  * @param arrived the shards moving to it for which it has synced all that the map's stage requires
@@ -20,13 +21,14 @@ public record Report(
     long silentMicros,
     boolean diskInDoubt,
     boolean warmingUp,
+    boolean lacksOnlyRoom,
     long mapVersion,
     long run,
     Set<Integer> arrived,
     Keeper keeper,
     Map<Integer, Long> loads) {
   public static final Report UNHEARD =
-      new Report(false, 0, true, true, 0, 0, Set.of(), Keeper.NONE, Map.of());
+      new Report(false, 0, true, true, false, 0, 0, Set.of(), Keeper.NONE, Map.of());
 
   /**
    * A node's part in the group that agrees on the map.

@@ -80,7 +80,7 @@ final class Group implements AutoCloseable {
       server.start();
       division = server.getDivision(ID);
     } catch (IOException | RuntimeException e) {
-      server.close();
+      close(server);
       throw e;
     }
   }
@@ -133,7 +133,7 @@ final class Group implements AutoCloseable {
 
   boolean hasStopped() {
     LifeCycle.State state = division.getInfo().getLifeCycleState();
-    return state.isClosingOrClosed() || state == LifeCycle.State.EXCEPTION;
+    return state.isClosingOrClosed() || state == LifeCycle.State.EXCEPTION || machine.hasLogFailed();
   }
 
   boolean isDismissed() {
@@ -168,19 +168,28 @@ final class Group implements AutoCloseable {
   void regroup(List<String> ids) throws IOException {
     if (!ids.contains(server.getId().toString())) {
       // A leader that removes itself can hang in closing its own server, so another does it.
-      // It is named, because a leader that merely steps down tends to be elected again.
-      List<String> staying = keepers().stream().filter(ids::contains).toList();
-      RaftPeerId heir = RaftPeerId.valueOf(staying.get(handovers++ % staying.size()));
-      regrouping =
-          server.transferLeadershipAsync(
-              new TransferLeadershipRequest(
-                  client, server.getId(), ID, CallId.getAndIncrement(), heir, 5_000));
+      handOver(ids);
       return;
     }
     regrouping =
         server.setConfigurationAsync(
             new SetConfigurationRequest(
                 client, server.getId(), ID, CallId.getAndIncrement(), peers(ids)));
+  }
+
+  /** Does not wait. The heir is named, because a leader that steps down tends to be elected again. */
+  void handOver(List<String> candidates) throws IOException {
+    List<String> heirs =
+        keepers().stream()
+            .filter(id -> candidates.contains(id) && !id.equals(server.getId().toString()))
+            .toList();
+    if (!heirs.isEmpty()) {
+      RaftPeerId heir = RaftPeerId.valueOf(heirs.get(handovers++ % heirs.size()));
+      regrouping =
+          server.transferLeadershipAsync(
+              new TransferLeadershipRequest(
+                  client, server.getId(), ID, CallId.getAndIncrement(), heir, 5_000));
+    }
   }
 
   /** Throws unless the map was agreed. It may have been all the same. */
@@ -209,9 +218,13 @@ final class Group implements AutoCloseable {
     }
   }
 
-  /** Waits only so long: Ratis must not keep the node from stopping. */
   @Override
   public void close() {
+    close(server);
+  }
+
+  /** Waits only so long: Ratis must not keep the node from stopping. */
+  private static void close(RaftServer server) {
     Thread closing =
         Thread.ofPlatform().name("map-close").daemon().start(() -> IOUtils.cleanup(LOG, server));
     Uninterruptibles.joinUninterruptibly(closing, 5, TimeUnit.SECONDS);

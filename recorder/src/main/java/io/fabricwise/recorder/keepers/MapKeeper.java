@@ -121,13 +121,27 @@ public final class MapKeeper implements Closeable {
     if (group == null || !group.leads()) {
       return;
     }
-    ClusterMap map = change(current -> Planner.next(current, node.reports()));
+    if (node.cannotSaveMap()) {
+      // It would plan from the reports of the members that it knew, for ever.
+      if (!group.isRegrouping()) {
+        group.handOver(group.keepers());
+      }
+      return;
+    }
+    ClusterMap map = change(this::plan);
     List<String> keepers = group.keepers();
     List<String> wanted = Roster.next(keepers, map, node.reports());
     if (!wanted.equals(keepers) && !group.isRegrouping()) {
       LOG.info("Changing the map's keepers to {}", wanted);
       group.regroup(wanted);
     }
+  }
+
+  /** Two maps share a version only if most keepers were put back to old disks. A later ends that. */
+  private ClusterMap plan(ClusterMap map) {
+    return node.isContested(map)
+        ? map.next(map.members(), map.shards())
+        : Planner.next(map, node.reports());
   }
 
   private byte[] post(String keeperId, RaftOverHttp.Call call, byte[] body) throws IOException {

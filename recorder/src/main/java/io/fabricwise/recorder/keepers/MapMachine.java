@@ -1,5 +1,10 @@
 package io.fabricwise.recorder.keepers;
 
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import java.util.List;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import org.apache.ratis.io.MD5Hash;
+import java.io.File;
 import io.fabricwise.client.access.PrivateFiles;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.codec.Json;
@@ -36,6 +41,7 @@ final class MapMachine extends BaseStateMachine {
   private final Consumer<ClusterMap> onAgreed;
   private volatile @Nullable ClusterMap map;
   private volatile boolean dismissed;
+  private volatile boolean logFailed;
 
   MapMachine(Consumer<ClusterMap> onAgreed) {
     this.onAgreed = onAgreed;
@@ -57,6 +63,11 @@ final class MapMachine extends BaseStateMachine {
     super.initialize(server, group, disk);
     storage.init(disk);
     reinitialize();
+    // Ratis takes a snapshot that it cannot read for none. It would be elected, and never lead.
+    List<LogSegmentPath> log = LogSegmentPath.getLogSegmentPaths(disk);
+    if (!log.isEmpty() && log.getFirst().getStartEnd().getStartIndex() > getLastAppliedTermIndex().getIndex() + 1) {
+      throw new IOException("the snapshot that the log follows is missing or damaged");
+    }
   }
 
   @Override
@@ -74,7 +85,10 @@ final class MapMachine extends BaseStateMachine {
   private void loadSnapshot() throws IOException {
     SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
     if (snapshot != null) {
-      keep(Files.readAllBytes(snapshot.getFile().getPath()));
+      // Ratis keeps a digest, but compares it only with a snapshot that comes from the leader.
+      File file = snapshot.getFile().getPath().toFile();
+      MD5FileUtil.verifySavedMD5(file, MD5FileUtil.computeMd5ForFile(file));
+      keep(Files.readAllBytes(file.toPath()));
       setLastAppliedTermIndex(snapshot.getTermIndex());
     }
   }
@@ -111,11 +125,24 @@ final class MapMachine extends BaseStateMachine {
     }
     TermIndex last = getLastAppliedTermIndex();
     var file = storage.getSnapshotFile(last.getTerm(), last.getIndex()).toPath();
-    PrivateFiles.replace(file, Json.write(held));
-    // Ratis deletes only snapshots that have a digest.
-    FileInfo saved = new FileInfo(file, MD5FileUtil.computeAndSaveMd5ForFile(file.toFile()));
+    // The digest comes first, since a snapshot without one counts as damaged.
+    String json = Json.write(held);
+    MD5Hash digest = MD5Hash.newInstance(MD5FileUtil.newMD5().digest(json.getBytes(UTF_8)));
+    MD5FileUtil.saveMD5File(file.toFile(), digest);
+    PrivateFiles.replace(file, json);
+    FileInfo saved = new FileInfo(file, digest);
     storage.updateLatestSnapshot(new SingleFileSnapshotInfo(saved, last));
     return last.getIndex();
+  }
+
+  /** Ratis never writes to that log again, and leaves its server running. */
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+    logFailed = true;
+  }
+
+  boolean hasLogFailed() {
+    return logFailed;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.keepers;
 
+import java.util.function.Predicate;
+import java.util.Collections;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.recorder.cluster.Report;
 import java.util.ArrayList;
@@ -36,10 +38,8 @@ final class Roster {
             .filter(member -> !member.draining() && !member.lost())
             .map(ClusterMap.Member::name)
             .toList();
-    Optional<String> unfit =
-        keepers.stream()
-            .filter(id -> !serving.contains(nodeOf(id)) || isSuperseded(id, reports))
-            .findFirst();
+    Predicate<String> isUnfit = id -> !serving.contains(nodeOf(id)) || isSuperseded(id, reports);
+    Optional<String> unfit = keepers.stream().filter(isUnfit).findFirst();
     Optional<String> spare =
         serving.stream()
             .map(node -> report(node, reports))
@@ -50,10 +50,13 @@ final class Roster {
     List<String> next = new ArrayList<>(keepers);
     int size = size(serving.size());
     if (keepers.size() > size) {
-      Comparator<Report> use =
-          Comparator.comparing(Report::up).thenComparing(report -> report.keeper().leads());
-      next.sort(Comparator.comparing(id -> report(nodeOf(id), reports), use));
-      next.remove(unfit.orElse(next.getFirst()));
+      // Those that are down go first, or the rest might be left without a majority.
+      next.remove(
+          Collections.min(
+              keepers,
+              Comparator.<String, Boolean>comparing(id -> isAlive(id, reports))
+                  .thenComparing(id -> !isUnfit.test(id))
+                  .thenComparing(id -> report(nodeOf(id), reports).keeper().leads())));
     } else if (spare.isPresent() && (unfit.isPresent() || keepers.size() < size)) {
       // Ratis refuses a change that leaves no more old keepers than new, but for one becoming two.
       if (keepers.size() > 2) {
@@ -79,6 +82,10 @@ final class Roster {
                 .filter(id -> reports.containsKey(nodeOf(id)) && !isSuperseded(id, reports))
                 .count()
         <= keepers.size();
+  }
+
+  private static boolean isAlive(String id, Map<String, Report> reports) {
+    return report(nodeOf(id), reports).up() && !isSuperseded(id, reports);
   }
 
   private static boolean isSuperseded(String id, Map<String, Report> reports) {

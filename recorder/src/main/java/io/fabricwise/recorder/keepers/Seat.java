@@ -76,10 +76,11 @@ final class Seat implements AutoCloseable {
   synchronized void tend() throws IOException {
     // In this order, because a peer counts as heard only after its word has been taken.
     Set<String> heard = node.heardSinceStart();
+    boolean suspect = node.mayHaveOldDisk() && !heard.containsAll(node.placement().holders());
     if (node.hadOldDisk() && !renounced) {
       renounce();
       renounced = true;
-    } else if (id.isEmpty() && 2 * heard.size() > node.map().members().size()) {
+    } else if (id.isEmpty() && !suspect && node.placement().isMost(heard::contains)) {
       choose(heard);
     }
     if (group != null && group.hasStopped()) {

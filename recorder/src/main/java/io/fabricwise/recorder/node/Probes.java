@@ -1,5 +1,9 @@
 package io.fabricwise.recorder.node;
 
+import com.google.common.collect.Maps;
+import java.util.HashSet;
+import java.util.Set;
+import io.fabricwise.model.Times;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
@@ -12,6 +16,9 @@ import java.util.Optional;
 
 /** The routes by which a service manager or a load balancer judges a node. */
 final class Probes {
+  /** A peer that is merely slow to connect has answered by then. */
+  private static final long DEAD_AFTER = 5 * Times.SECOND;
+
   private final StreamNode node;
   private final Gate gate;
   private final Loop loop;
@@ -43,19 +50,26 @@ final class Probes {
 
   /**
    * A rolling restart asks only the node that it has just started, so that one speaks for all.
-   * Later it speaks for itself: one node's death must not take the others out of service.
+   * Later it speaks for itself. A dead node must not take the others out of service, so it is left
+   * to its own probe.
    */
   private Optional<String> whyNoOtherMayStop() {
     if (!Majority.isHeardBy(node)) {
       return Optional.of("it does not hear most of its cluster");
-    } else if (node.nodes().stream()
-        .noneMatch(each -> each.name().equals(node.self()) && each.caughtUp())) {
+    } else if (!node.keepsUp()) {
       return Optional.of("catching up");
     } else if (sawEveryCopy) {
       return Optional.empty();
     }
-    Optional<String> shortfall = Copies.shortfall(node, _ -> true, _ -> true);
-    if (shortfall.isEmpty()) {
+    Set<String> dead =
+        Maps.filterValues(node.reports(), report -> report.silentMicros() > DEAD_AFTER).keySet();
+    // Nodes that lack a dead neighbour's word cannot catch up in full, however long they wait.
+    Set<String> excused = new HashSet<>(dead);
+    dead.forEach(name -> excused.addAll(node.map().neighboursOf(name)));
+    Optional<String> shortfall =
+        Copies.shortfall(
+            node, shard -> dead.stream().noneMatch(shard::involves), name -> !excused.contains(name));
+    if (shortfall.isEmpty() && excused.size() == dead.size()) {
       sawEveryCopy = true;
     }
     return shortfall;

@@ -11,6 +11,7 @@ import java.util.random.RandomGenerator;
 /**
  * All that the protocol uses of the world.
  *
+ * @param diskStamp differs in a copy of the data folder that was made file by file. Never 0
  * @param loop runs the protocol's tasks one at a time, in order; any thread may hand it one
  * @param reader runs the reads that may wait for the disk, away from the loop
  */
@@ -18,6 +19,7 @@ public record Host(
     String name,
     KnownMap known,
     StreamStore store,
+    long diskStamp,
     Network network,
     Clocks clocks,
     RandomGenerator random,

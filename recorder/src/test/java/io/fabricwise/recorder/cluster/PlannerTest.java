@@ -179,6 +179,7 @@ class PlannerTest {
               up ? 0 : MINUTE,
               false,
               false,
+              false,
               map.version(),
               1,
               EVERY_SHARD,

@@ -169,6 +169,81 @@ class KeepersTest {
     assertThat(members.folder().names()).containsExactly(B, C, last);
   }
 
+  @Test
+  void aKeeperWithADamagedSnapshotJoinsAnewAndSpreadsNothing() throws Exception {
+    folder = LocalCluster.create(directory.resolve("cluster"), 3);
+    start(A, B, C);
+    awaitFollowing(A, B, C);
+    Members members = new Members(folder, _ -> {});
+    for (int i = 0; i < 45; i++) {
+      members.add(folder.map().members().getFirst().inZone("zone-" + i));
+    }
+
+    stop(A);
+    for (Path snapshot : keeperFiles(A, "snapshot[.\\d_]+")) {
+      Files.writeString(snapshot, Files.readString(snapshot).replace("\"version\":", "\"version\":9"));
+    }
+    start(A);
+    awaitFollowing(A);
+    assertThat(keeper(A).id()).startsWith(A + ".");
+
+    stop(B);
+    for (Path digest : keeperFiles(B, ".*md5")) {
+      Files.writeString(digest, "cut short");
+    }
+    start(B);
+    awaitFollowing(B);
+    assertThat(keeper(B).id()).startsWith(B + ".");
+
+    members.add(folder.map().members().getFirst().inZone("last"));
+    assertThat(members.folder().map().version()).isEqualTo(47);
+  }
+
+  @Test
+  void aLeaderThatCannotSaveTheMapHandsOver() throws Exception {
+    folder = LocalCluster.create(directory.resolve("cluster"), 3);
+    start(A, B, C);
+    awaitFollowing(A, B, C);
+    await().atMost(LIMIT).until(() -> Stream.of(A, B, C).anyMatch(name -> keeper(name).leads()));
+    String leader = Stream.of(A, B, C).filter(name -> keeper(name).leads()).findAny().orElseThrow();
+    Files.createDirectories(folder.dataDir(leader).resolve("map.json/in the way"));
+
+    new Members(folder, _ -> {}).add(folder.map().members().getFirst().inZone("east"));
+
+    await()
+        .atMost(LIMIT)
+        .until(() -> Stream.of(A, B, C).anyMatch(name -> !name.equals(leader) && keeper(name).leads()));
+  }
+
+  @Test
+  void aLogThatFailedCountsAsAStoppedServer() throws Exception {
+    try (Group group =
+        new Group(A, List.of(A), directory.resolve(A), (_, _, _) -> new byte[0], _ -> {})) {
+      await().atMost(LIMIT).until(group::leads);
+      assertThat(group.hasStopped()).isFalse();
+      // Its next segment cannot be created.
+      MoreFiles.deleteRecursively(directory.resolve(A));
+
+      ClusterMap map = ClusterMap.first(LocalCluster.members(3), 120);
+      for (long version = 2; !group.hasStopped(); version++) {
+        assertThat(version).isLessThan(100);
+        try {
+          group.propose(map.numbered(version));
+        } catch (IOException failed) {
+          await().atMost(Duration.ofSeconds(20)).until(group::hasStopped);
+        }
+      }
+    }
+  }
+
+  private List<Path> keeperFiles(String name, String pattern) throws IOException {
+    try (Stream<Path> files = Files.walk(folder.dataDir(name).resolve("keeper"))) {
+      List<Path> found = files.filter(file -> file.getFileName().toString().matches(pattern)).toList();
+      assertThat(found).isNotEmpty();
+      return found;
+    }
+  }
+
   private void awaitFollowing(String... names) {
     await().atMost(LIMIT).until(() -> Stream.of(names).allMatch(name -> keeper(name).follows()));
   }

@@ -20,20 +20,7 @@ class RosterTest {
   void anyKeepersBecomeTheRightOnesByStepsThatRatisTakes() {
     for (int count = 4; count <= NODES.size(); count++) {
       List<String> names = NODES.subList(0, count);
-      Map<String, Report> reports =
-          Maps.toMap(
-              names,
-              name ->
-                  new Report(
-                      true,
-                      0,
-                      false,
-                      false,
-                      1,
-                      1,
-                      Set.of(),
-                      new Report.Keeper(name, false, true, false),
-                      Map.of()));
+      Map<String, Report> reports = Maps.toMap(names, name -> report(name, true));
       List<ClusterMap.Member> members =
           names.stream().map(name -> new ClusterMap.Member(name, name, 7170)).toList();
       for (String drained : names) {
@@ -49,9 +36,31 @@ class RosterTest {
     }
   }
 
+  @Test
+  void noStepLeavesMostOfTheKeepersDown() {
+    List<String> names = NODES.subList(0, 5);
+    ClusterMap first =
+        ClusterMap.first(
+            names.stream().map(name -> new ClusterMap.Member(name, name, 7170)).toList(), 120);
+    for (Set<String> down : Sets.combinations(Set.copyOf(names), 2)) {
+      for (String drained : names) {
+        Map<String, Report> reports = Maps.toMap(names, name -> report(name, !down.contains(name)));
+        settle(names, Membership.drain(first, drained), reports);
+      }
+    }
+  }
+
+  private static Report report(String name, boolean up) {
+    Report.Keeper keeper = new Report.Keeper(name, false, true, false);
+    return new Report(up, 0, false, false, false, 1, 1, Set.of(), keeper, Map.of());
+  }
+
   private static List<String> settle(
       List<String> keepers, ClusterMap map, Map<String, Report> reports) {
     List<String> next = Roster.next(keepers, map, reports);
+    assertThat(2 * next.stream().filter(id -> reports.get(id).up()).count())
+        .as("twice those of %s that are up", next)
+        .isGreaterThan(next.size());
     long staying = next.stream().filter(keepers::contains).count();
     // The rule of Ratis's RaftConfigurationImpl.changeMajority.
     assertThat(

@@ -48,7 +48,9 @@ public final class Surveyor {
   private static final long GRACE = 100 * MILLISECOND;
 
   private static final class Pass {
+    final Patience patience = new Patience(TIMEOUT);
     int nextShard;
+    long askedAt;
     long surveyId;
     long notBefore = Long.MIN_VALUE;
     long epoch;
@@ -103,9 +105,15 @@ public final class Surveyor {
 
   public void onHeads(String from, Heads heads) {
     Pass pass = passes.get(from);
-    if (pass == null || pass.surveyId != heads.getId() || pass.epoch != standing.epoch()) {
+    if (pass == null) {
+      return;
+    } else if (pass.surveyId != heads.getId() || pass.epoch != standing.epoch()) {
+      if (pass.patience.isLate(heads.getId()) && pass.surveyId != 0) {
+        pass.notBefore = host.now() + pass.patience.timeout();
+      }
       return;
     }
+    pass.patience.onReply(host.now() - pass.askedAt);
     pass.surveyId = 0;
     if (heads.getMapVersion() != host.map().version()
         || heads.getTrustCount() != pass.shards.size()) {
@@ -144,10 +152,16 @@ public final class Surveyor {
   }
 
   private void ask(String peer, Pass pass) {
+    if (!peers.isUp(peer) || pass.epoch != standing.epoch()) {
+      pass.patience.reset();
+      pass.notBefore = Math.min(pass.notBefore, host.now() + SECOND);
+    }
     if (host.now() < pass.notBefore || !peers.isUp(peer) || !standing.maySurvey()) {
       return;
+    } else if (pass.surveyId != 0 && !pass.shards.isEmpty()) {
+      pass.patience.giveUp(pass.surveyId);
     }
-    pass.notBefore = host.now() + TIMEOUT;
+    pass.notBefore = host.now() + pass.patience.timeout();
     List<Integer> owed = standing.unsurveyed(peer, SHARDS_PER_FIRST_PAGE);
     // A repeat keeps its id, or a peer that always took longer than the timeout would never count.
     if (pass.surveyId == 0
@@ -155,6 +169,7 @@ public final class Surveyor {
         || owed.isEmpty()
         || !owed.equals(pass.shards)) {
       pass.epoch = standing.epoch();
+      pass.askedAt = host.now();
       pass.surveyId = host.random().nextLong();
       pass.shards = owed.isEmpty() ? nextPage(peer, pass) : owed;
     }

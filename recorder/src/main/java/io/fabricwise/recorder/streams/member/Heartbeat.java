@@ -1,5 +1,9 @@
 package io.fabricwise.recorder.streams.member;
 
+import io.fabricwise.recorder.streams.peers.StopClaim;
+import java.util.function.Consumer;
+import java.util.Optional;
+import com.google.common.collect.Sets;
 import static io.fabricwise.model.Times.MILLISECOND;
 
 import io.fabricwise.recorder.cluster.Report;
@@ -39,6 +43,7 @@ final class Heartbeat {
   private final Term term;
   private final Rota rota;
   private final ClockCheck clockCheck;
+  private final StopClaim stopClaim;
   private final long run;
   private Ping told = Ping.getDefaultInstance();
   private long nextAt = Long.MIN_VALUE;
@@ -67,6 +72,7 @@ final class Heartbeat {
     rota = new Rota(host, peers);
     run = standing.run();
     clockCheck = new ClockCheck(host, peers, this::pingNow);
+    stopClaim = new StopClaim(host);
   }
 
   /** Safe on any thread. */
@@ -78,13 +84,20 @@ final class Heartbeat {
     warmingUp = still;
   }
 
-  void tick(boolean caughtUp) {
+  /** A neighbour that is down is the caller's to judge. */
+  void claimStop(Consumer<Optional<String>> done) {
+    stopClaim.start(Sets.filter(host.map().neighboursOf(host.name()), peers::isUp), done);
+  }
+
+  void tick(boolean caughtUp, boolean lacksOnlyRoom) {
     rota.followMap();
     clockCheck.tick();
+    stopClaim.tick();
     if (host.now() < nextAt) {
       return;
     }
     nextAt = host.now() + INTERVAL;
+    witness.watch(peers::isUp, rota::isClosest, clock.now());
     witness.save(standing.isWhole());
     term.tick();
     syncArrivals();
@@ -95,7 +108,10 @@ final class Heartbeat {
             .setCaughtUp(caughtUp)
             .setDiskInDoubt(!witness.isVouchedFor())
             .setWarmingUp(warmingUp)
+            .setLacksOnlyRoom(lacksOnlyRoom)
+            .setStopping(stopClaim.isStopping())
             .setMapVersion(host.map().version())
+            .setMapDigest(host.known().digest())
             .addAllArrived(synced.epoch() == standing.epoch() ? synced.shards() : List.of())
             .setKeeperId(part.id())
             .setKeeperBlank(part.blank())
@@ -177,13 +193,15 @@ final class Heartbeat {
             .setYourGeneration(witness.remember(from, ping.getGeneration()))
             .setMyGeneration(witness.generation())
             .setCaughtUp(told.getCaughtUp())
+            .setStopping(stopClaim.isStopping())
             .setMapVersion(host.map().version());
     host.network().send(from, Link.STATE, PeerMessage.newBuilder().setPong(pong).build());
   }
 
   void onPong(String from, Pong pong) {
     rota.followMap();
-    if (pong.getPing().getRun() == run) {
+    // Without a map the node knows nobody, and so neither catches up, learns the time nor serves.
+    if (pong.getPing().getRun() == run && !host.known().isAwaited()) {
       if (witness.onPong(from, pong, rota.isClosest(from))) {
         standing.startOver();
       }
@@ -193,6 +211,7 @@ final class Heartbeat {
       }
       clock.onPong(from, pong);
       peers.answered(from);
+      stopClaim.onPong(from, pong);
       clockCheck.onPong(pong.getPing().getSentAt(), pong.getClusterTime());
       rota.answered(from, pong.getPing().getSentAt());
       readiness.onRoundTrip(host.now() - pong.getPing().getSentAt());

@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.streams.peers;
 
+import java.util.stream.Stream;
+import java.util.Set;
 import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 
@@ -20,6 +22,9 @@ import org.slf4j.LoggerFactory;
  * agree, never from its own alone. It then slews. It steps only forwards: at once to a time that
  * most nodes have reached, as after its own machine was suspended, and when most wall clocks have
  * been well ahead for a while.
+ *
+ * <p>An even number of clocks has two in the middle. If those disagree, the slower counts, unless
+ * the cluster's time has already gone with the faster.
  */
 public final class ClusterClock {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
@@ -50,13 +55,18 @@ public final class ClusterClock {
   private volatile long confirmedAt = Long.MIN_VALUE;
   private final Map<String, Sample> samples = new HashMap<>();
   private final AtomicLong latest = new AtomicLong();
+  private final long reachedBefore;
+  private Set<String> counted;
   private long complainedAt;
   private volatile long offset = UNSET;
   private long tickedAt;
   private long levelAt;
 
-  public ClusterClock(Host host) {
+  /** {@code reached} is a cluster time from before this start, or 0. */
+  public ClusterClock(Host host, long reached) {
     this.host = host;
+    reachedBefore = reached;
+    counted = host.known().placement().holders();
     complainedAt = host.now();
     tickedAt = complainedAt;
     levelAt = complainedAt;
@@ -98,6 +108,7 @@ public final class ClusterClock {
   }
 
   public void followMap() {
+    counted = host.known().placement().holders();
     samples.keySet().retainAll(host.map().names());
     readings.keySet().retainAll(host.map().names());
   }
@@ -107,11 +118,11 @@ public final class ClusterClock {
     long elapsed = now - tickedAt;
     tickedAt = now;
     samples.put(host.name(), new Sample(host.clocks().wall() - now, 0, now));
-    long[] offsets = samples.values().stream().mapToLong(Sample::offset).sorted().toArray();
-    int nodes = host.map().members().size();
+    long[] offsets = ofHolders(samples).mapToLong(Sample::offset).sorted().toArray();
+    int nodes = counted.size();
     long current = offset;
     if (current == UNSET) {
-      offset = offsets.length == nodes ? offsets[(nodes - 1) / 2] : agreed(offsets, nodes / 2 + 1);
+      offset = offsets.length == nodes ? firstMedian(offsets, now) : agreed(offsets, nodes / 2 + 1);
       if (offset == UNSET && offsets.length > nodes / 2 && now - complainedAt >= PATIENCE) {
         complainedAt = now;
         LOG.warn("The nodes that are up disagree on the time: start another, or set their clocks");
@@ -123,7 +134,7 @@ public final class ClusterClock {
     long[] all = Arrays.copyOf(offsets, nodes);
     Arrays.fill(all, offsets.length, nodes, current);
     Arrays.sort(all);
-    long error = all[(nodes - 1) / 2] - current;
+    long error = median(all, current) - current;
     // After a pause the samples are old, and the wait starts again.
     if (error <= AGREEMENT || elapsed > AGREEMENT) {
       levelAt = now;
@@ -133,11 +144,31 @@ public final class ClusterClock {
     compareWithMajority(now, nodes / 2 + 1);
   }
 
+  private long firstMedian(long[] sorted, long now) {
+    long slower = sorted[(sorted.length - 1) / 2];
+    return now + slower < reachedBefore - AGREEMENT ? sorted[sorted.length / 2] : slower;
+  }
+
+  private long median(long[] sorted, long current) {
+    long slower = sorted[(sorted.length - 1) / 2];
+    long faster = sorted[sorted.length / 2];
+    if (faster - slower <= AGREEMENT) {
+      return slower;
+    }
+    long furthest = ofHolders(readings).mapToLong(Reading::clusterOffset).reduce(current, Math::max);
+    // Nothing but a clock that is nearly there may take the time forwards.
+    return faster - furthest <= AGREEMENT ? faster : slower;
+  }
+
+  private <T> Stream<T> ofHolders(Map<String, T> byNode) {
+    return counted.stream().filter(byNode::containsKey).map(byNode::get);
+  }
+
   private void compareWithMajority(long now, int majority) {
     readings.put(host.name(), new Reading(offset, host.clocks().wall() - now, now));
     readings.values().removeIf(reading -> now - reading.askedAt() > READING_LIFE);
     long reached =
-        highestOf(majority, readings.values().stream().mapToLong(Reading::clusterOffset));
+        highestOf(majority, ofHolders(readings).mapToLong(Reading::clusterOffset));
     if (reached > offset + MOST_BEHIND) {
       LOG.warn("This node's time is {} ms behind; stepping it", (reached - offset) / MILLISECOND);
       offset = reached;
@@ -146,7 +177,7 @@ public final class ClusterClock {
     confirmedAt =
         highestOf(
             majority,
-            readings.values().stream()
+            ofHolders(readings)
                 .filter(each -> each.clusterOffset() <= most && each.wallOffset() <= most)
                 .mapToLong(Reading::askedAt));
   }

@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.streams.peers;
 
+import java.util.function.Predicate;
+import java.util.TreeSet;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.recorder.store.StreamStore.Lane;
@@ -21,6 +23,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds out whether this node's disk is the one it last ran with. A node cannot tell by itself, so
  * it counts generations as it writes and its peers remember the highest that they have heard.
+ *
+ * <p>A peer that remembers no later one vouches for the disk, unless it was away while the disk was
+ * being written. Nobody vouches for a disk whose files have been copied. A disk that is not vouched
+ * for has to catch up with all its peers.
  */
 public final class DiskWitness {
   private static final Logger LOG = LoggerFactory.getLogger(DiskWitness.class);
@@ -29,6 +35,11 @@ public final class DiskWitness {
   private final Replica replica;
   private final Map<String, Long> peerGenerations = new TreeMap<>();
   private final Set<String> blank = new HashSet<>();
+  private final Set<String> absent = new TreeSet<>();
+  private long stamp;
+  private long time;
+  private long writesWatched;
+  private volatile boolean suspect;
   private long generation;
   private long syncedGeneration;
   private long highestRemembered;
@@ -48,13 +59,16 @@ public final class DiskWitness {
     this.replica = replica;
     try {
       DiskNote note = DiskNote.parseFrom(host.store().note());
-      require(
-          note.getMapVersion() <= host.map().version(),
-          "%s last ran with map %s, and its map.json is missing or older. Empty its data folder, and the other nodes will refill it",
-          host.name(),
-          note.getMapVersion());
       generation = note.getGeneration();
       syncedGeneration = generation;
+      suspect = generation > 0;
+      // Release 0.1.0 kept no stamp.
+      stamp = suspect && note.getStamp() != 0 ? note.getStamp() : host.diskStamp();
+      if (stamp != host.diskStamp()) {
+        LOG.warn("The data folder is a copy, and may be old. Catching up with every peer first");
+      }
+      absent.addAll(note.getAbsentList());
+      time = note.getClusterTime();
       term = note.getTerm();
       probation = note.getProbationMap();
       peerGenerations.putAll(note.getPeerGenerationsMap());
@@ -75,6 +89,28 @@ public final class DiskWitness {
   /** Whether it has been at any time in this run. Safe on any thread. */
   public boolean wasRolledBack() {
     return wasRolledBack;
+  }
+
+  /** Whether the disk had been used, and has yet to be vouched for. Safe on any thread. */
+  public boolean isSuspect() {
+    return suspect;
+  }
+
+  /** A cluster time that the node has reached, or 0. */
+  public long savedTime() {
+    return time;
+  }
+
+  /** Notes who misses the writes since the last call, and the time. */
+  public void watch(Predicate<String> up, Predicate<String> closest, long clusterTime) {
+    time = Math.max(time, clusterTime);
+    if (isVouchedFor()) {
+      changed |= absent.removeIf(up.or(closest.negate()));
+      if (replica.writes() != writesWatched) {
+        changed |= absent.addAll(host.peers().stream().filter(closest.and(up.negate())).toList());
+      }
+    }
+    writesWatched = replica.writes();
   }
 
   /** Something other than a stream has been written, which an old disk would lack. */
@@ -123,7 +159,13 @@ public final class DiskWitness {
     newestMap = Math.max(newestMap, pong.getMapVersion());
     highestRemembered = Math.max(highestRemembered, pong.getYourGeneration());
     noteIfBlank(peer, pong.getMyGeneration());
-    vouchedFor |= closest && generation > 0;
+    vouchedFor |=
+        closest
+            && generation > 0
+            && pong.getMyGeneration() > 0
+            && !absent.contains(peer)
+            && stamp == host.diskStamp();
+    suspect &= !isVouchedFor();
     if (isRolledBack() && !known) {
       LOG.warn("{} remembers a later state of this disk; copying what is missing first", peer);
       wasRolledBack = true;
@@ -147,19 +189,22 @@ public final class DiskWitness {
     // Under an old map, a node may not know of all the shards that it has to catch up on.
     boolean whole = caughtUp && host.map().version() >= newestMap;
     boolean wrote = replica.writes() != writesNoted || wroteElsewhere;
-    boolean rises = (whole || isVouchedFor()) && (wrote || isRolledBack());
+    boolean rises = (whole || isVouchedFor()) && (wrote || isRolledBack() || (suspect && newestMap > 0));
     boolean concernsAll = rises && (wroteElsewhere || generation == 0 || isRolledBack());
     if (rises) {
       wroteElsewhere = false;
       writesNoted = replica.writes();
       generation = Math.max(generation, highestRemembered) + 1;
       vouchedFor = true;
+      suspect = false;
+      stamp = host.diskStamp();
       changed = true;
     }
     if (changed) {
       changed = false;
       saving = true;
       peerGenerations.keySet().retainAll(host.map().names());
+      absent.retainAll(host.map().names());
       long written = generation;
       writeNote();
       host.afterSync(
@@ -194,6 +239,9 @@ public final class DiskWitness {
                 .setGeneration(generation)
                 .setMapVersion(host.map().version())
                 .putAllPeerGenerations(peerGenerations)
+                .addAllAbsent(absent)
+                .setStamp(stamp)
+                .setClusterTime(time)
                 .setTerm(term)
                 .putAllProbation(probation)
                 .build()

@@ -1,5 +1,9 @@
 package io.fabricwise.recorder.streams.peers;
 
+import io.fabricwise.wire.peer.Ping;
+import java.util.HashSet;
+import java.util.Set;
+import static io.fabricwise.model.Times.MINUTE;
 import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 
@@ -32,16 +36,21 @@ public final class MapGossip {
   private record Behind(long version, long offerAt) {}
 
   private final Map<String, Behind> behind = new HashMap<>();
+  private final Set<String> empty = new HashSet<>();
   private final Host host;
   private final Consumer<ClusterMap> adopt;
   private ClusterMap newest;
   private boolean saving;
+  private long complainAt;
+  private volatile long contested = -1;
+  private volatile boolean stuck;
   private long nextOfferAt = Long.MIN_VALUE;
 
   public MapGossip(Host host, Consumer<ClusterMap> adopt) {
     this.host = host;
     this.adopt = adopt;
     newest = host.map();
+    complainAt = host.now() + 5 * OFFER_INTERVAL;
   }
 
   /** A map has just been agreed. */
@@ -57,7 +66,12 @@ public final class MapGossip {
   public void tick(Peers peers) {
     if (host.now() >= nextOfferAt) {
       nextOfferAt = host.now() + OFFER_INTERVAL;
-      host.peers().stream().filter(peer -> !peers.isUp(peer)).forEach(this::offer);
+      if (host.map().version() > 1) {
+        host.peers().stream().filter(peer -> !peers.isUp(peer)).forEach(this::offer);
+      } else if (host.known().isAwaited() && host.now() >= complainAt) {
+        complainAt = host.now() + MINUTE;
+        LOG.warn("The data folder is empty. Waiting for the map from one of {}", host.peers());
+      }
       behind.keySet().retainAll(host.peers());
     }
   }
@@ -66,8 +80,28 @@ public final class MapGossip {
     learn(Json.read(json.toByteArray(), ClusterMap.class));
   }
 
+  /** Whether a peer acts on another map of this version. Safe on any thread. */
+  public boolean isContested(long version) {
+    return contested == version;
+  }
+
+  /** Whether the node has heard of a map that it could not save. Safe on any thread. */
+  public boolean isStuck() {
+    return stuck;
+  }
+
   /** A peer has said which map it acts on. */
-  public void onVersion(String peer, long version) {
+  public void onPing(String peer, Ping ping) {
+    long version = ping.getMapVersion();
+    if (host.known().isAwaited()) {
+      foundAnewIfAllAreEmpty(peer, version);
+    } else if (version == host.map().version()
+        && ping.getMapDigest() != 0
+        && ping.getMapDigest() != host.known().digest()
+        && contested != version) {
+      LOG.error("{} has another map {}. The keepers' next one will replace both", peer, version);
+      contested = version;
+    }
     Behind known = behind.get(peer);
     if (version >= host.map().version()) {
       behind.remove(peer);
@@ -79,10 +113,17 @@ public final class MapGossip {
     }
   }
 
-  private void offer(String peer) {
-    if (host.map().version() > 1) {
-      host.network().send(peer, Link.STATE, message(host.known().json()));
+  private void foundAnewIfAllAreEmpty(String peer, long version) {
+    if (version > 0) {
+      empty.remove(peer);
+    } else if (empty.add(peer) && empty.containsAll(host.peers())) {
+      LOG.warn("Every node has an empty data folder; starting from the cluster folder's map");
+      learn(host.known().first());
     }
+  }
+
+  private void offer(String peer) {
+    host.network().send(peer, Link.STATE, message(host.known().json()));
   }
 
   private static PeerMessage message(ByteString json) {
@@ -123,6 +164,7 @@ public final class MapGossip {
 
   private void onSaved(ClusterMap map, boolean saved) {
     saving = false;
+    stuck = !saved;
     if (saved) {
       adopt.accept(map);
       save();

@@ -37,7 +37,7 @@ public final class Rota {
   private Set<String> neighbours = Set.of();
   private List<String> strangers = List.of();
   private Map<String, Long> late = Map.of();
-  private long mapVersion;
+  private long mapVersion = -1;
   private int turn;
 
   public Rota(Host host, Peers peers) {

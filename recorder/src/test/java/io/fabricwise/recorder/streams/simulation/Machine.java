@@ -31,8 +31,11 @@ final class Machine {
   private final SimulatedCluster cluster;
   private final Timeline time;
 
-  /** The map in the folder that it was set up with. */
-  private final ClusterMap firstMap;
+  /** The map in the folder that it was set up with, which outlives its disk. */
+  private ClusterMap folderMap;
+
+  /** Changes when its data is put back file by file, and not when a snapshot of the disk is. */
+  long diskStamp = 1;
 
   private Run run;
 
@@ -40,7 +43,7 @@ final class Machine {
     this.name = name;
     this.cluster = cluster;
     this.time = cluster.time;
-    firstMap = cluster.map;
+    folderMap = cluster.map;
   }
 
   boolean isRunning() {
@@ -132,6 +135,18 @@ final class Machine {
     }
   }
 
+  private KnownMap knownMap() {
+    KnownMap.Disk files =
+        map -> {
+          disk.map = map;
+          folderMap = map;
+        };
+    if (disk.map == null && folderMap.version() > 1 && disk.generation() == 0 && disk.logs.isEmpty()) {
+      return KnownMap.awaited(folderMap, files);
+    }
+    return new KnownMap(disk.map == null ? cluster.firstMap : disk.map, files);
+  }
+
   private void stop(boolean powerLost) {
     if (run != null) {
       run.store.crash(powerLost);
@@ -153,8 +168,7 @@ final class Machine {
     Run() {
       Network network = (peer, link, message) -> cluster.network.send(name, peer, link, message);
       Executor reader = task -> time.after(time.between(10, 2_000), () -> execute(task));
-      KnownMap known = new KnownMap(disk.map == null ? firstMap : disk.map, map -> disk.map = map);
-      node = new StreamNode(new Host(name, known, store, network, this, time.random, this, reader));
+      node = new StreamNode(new Host(name, knownMap(), store, diskStamp, network, this, time.random, this, reader));
     }
 
     @Override

@@ -25,6 +25,8 @@ import java.util.stream.IntStream;
 final class SimulatedCluster {
   final Timeline time;
 
+  final ClusterMap firstMap;
+
   /** The newest that has been agreed. */
   ClusterMap map;
 
@@ -43,6 +45,7 @@ final class SimulatedCluster {
   SimulatedCluster(Timeline time, ClusterMap map) {
     this.time = time;
     this.map = map;
+    firstMap = map;
     network = new FakeNetwork(this);
     map.names().forEach(name -> machines.add(new Machine(name, this)));
     changes = new MapChanges(this);

@@ -1,0 +1,159 @@
+package io.fabricwise.recorder.node;
+
+import static io.fabricwise.model.Checks.require;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.hash.Hashing;
+import io.fabricwise.client.ClusterFolder;
+import io.fabricwise.client.access.PrivateFiles;
+import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.ClusterMap;
+import io.fabricwise.model.codec.Json;
+import io.fabricwise.recorder.cluster.KnownMap;
+import io.fabricwise.recorder.store.StreamStore;
+import io.fabricwise.wire.peer.DiskNote;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a data folder holds beside the store: whose it is, and the map that the node acts on.
+ *
+ * <p>The cluster's folder has a map too, which anyone may have put there. That one only says where
+ * to find the others, and whether the cluster has changed since it was founded.
+ */
+final class NodeFiles implements KnownMap.Disk {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeFiles.class);
+  private static final int MAP_FORMAT = 2;
+
+  /** Format 1 had neither of the last two. */
+  private record SavedMap(int format, JsonNode map, String cluster, String checksum) {}
+
+  private final ClusterFolder folder;
+  private final String name;
+  private final Path data;
+  private final Path ownerFile;
+  private final Path mapFile;
+  private final String owner;
+
+  /** Refuses another node's data folder, before anything in it is opened. */
+  NodeFiles(ClusterFolder folder, String name) throws IOException {
+    this.folder = folder;
+    this.name = name;
+    data = folder.dataDir(name);
+    ownerFile = data.resolve("OWNER");
+    mapFile = data.resolve(ClusterFolder.MAP_FILE);
+    owner = "node " + name + " of cluster " + folder.id();
+    if (!Files.notExists(ownerFile)) {
+      String found = new String(Files.readAllBytes(ownerFile), UTF_8).strip();
+      require(
+          found.equals(owner),
+          "%s says that the folder belongs to %s, and this is %s. Nothing was changed. Give each node its own data folder",
+          ownerFile,
+          found,
+          owner);
+    }
+  }
+
+  /** The map to start with. Makes the folder this node's, if it did not name one. */
+  KnownMap open(StreamStore store) throws IOException {
+    DiskNote note = DiskNote.parseFrom(store.note());
+    boolean saved = !Files.notExists(mapFile);
+    boolean used = note.getMapVersion() > 0 || !store.recovered().isEmpty();
+    ClusterMap map =
+        saved
+            ? withAddressesOf(folder.map(), readMap())
+            : used ? ClusterFolder.readFounded(folder.path()).map() : folder.map();
+    require(
+        note.getMapVersion() <= map.version(),
+        "%s last ran with map %s, and %s is missing or older. Put it back. Or, if all the other nodes are up, empty the data folder, and they will refill it",
+        name,
+        note.getMapVersion(),
+        mapFile);
+    if (Files.notExists(ownerFile)) {
+      require(
+          couldBeOwn(map, note, store),
+          "%s holds another node's data, not that of %s. Nothing was changed. Give each node its own data folder",
+          data,
+          name);
+      PrivateFiles.replace(ownerFile, owner + "\n");
+    }
+    if (saved && !new String(Files.readAllBytes(mapFile), UTF_8).equals(text(map))) {
+      // It has new addresses, or no checksum yet.
+      write(map);
+    }
+    folder.remember(map);
+    return saved || map.version() == 1 ? new KnownMap(map, this) : KnownMap.awaited(map, this);
+  }
+
+  /** For a folder that a restore or release 0.1.0 wrote. No disk remembers itself as a peer. */
+  private boolean couldBeOwn(ClusterMap map, DiskNote note, StreamStore store) {
+    return map.member(name).isPresent()
+        && !note.containsPeerGenerations(name)
+        && (map.version() > 1
+            || store.recovered().stream()
+                .allMatch(log -> map.shardOf(log.id().device()).involves(name)));
+  }
+
+  private static ClusterMap withAddressesOf(ClusterMap offered, ClusterMap own) {
+    ClusterMap renumbered = offered.numbered(own.version());
+    boolean onlyMoved =
+        !renumbered.equals(own) && renumbered.withoutAddresses().equals(own.withoutAddresses());
+    return onlyMoved && offered.version() > own.version() ? offered : own;
+  }
+
+  /** Differs in a copy of the folder, unless that was made beneath the file system. Never 0. */
+  long stamp() throws IOException {
+    long born = Files.readAttributes(ownerFile, BasicFileAttributes.class).creationTime().toMillis();
+    long inode = (Long) Files.getAttribute(ownerFile, "unix:ino");
+    return Hashing.murmur3_128().newHasher().putLong(born).putLong(inode).hash().asLong() | 1;
+  }
+
+  private ClusterMap readMap() throws IOException {
+    try {
+      byte[] bytes = Files.readAllBytes(mapFile);
+      JsonNode whole = Json.tree(bytes);
+      boolean old = whole.path("format").asInt() == 1 && !whole.has("checksum");
+      SavedMap saved = Json.readStored(bytes, "format", old ? 1 : MAP_FORMAT, SavedMap.class);
+      require(saved.map() != null, "it holds no map");
+      require(
+          old || checksum(saved.cluster(), saved.map()).equals(saved.checksum()),
+          "its checksum is wrong");
+      require(old || folder.id().equals(saved.cluster()), "it is cluster %s's", saved.cluster());
+      return Json.read(saved.map().toString().getBytes(UTF_8), ClusterMap.class);
+    } catch (BadInputException e) {
+      throw new BadInputException(
+          mapFile
+              + " cannot be used: "
+              + e.getMessage()
+              + ". Nothing was changed. Put the data/map.json of a running node in its place",
+          e);
+    }
+  }
+
+  @Override
+  public void write(ClusterMap map) throws IOException {
+    PrivateFiles.replace(mapFile, text(map));
+    // This outlives an emptied data folder, and then keeps the node from founding the cluster anew.
+    folder.remember(map);
+    LOG.info(
+        "Map {}: {} nodes, {} shards moving",
+        map.version(),
+        map.members().size(),
+        map.shards().stream().filter(shard -> shard.move() != null).count());
+  }
+
+  private String text(ClusterMap map) {
+    JsonNode json = Json.parse(Json.write(map));
+    return Json.write(new SavedMap(MAP_FORMAT, json, folder.id(), checksum(folder.id(), json)))
+        + "\n";
+  }
+
+  private static String checksum(String cluster, JsonNode map) {
+    return Hashing.crc32c().hashString(cluster + " " + map, UTF_8).toString();
+  }
+}

@@ -1,0 +1,146 @@
+package io.fabricwise.recorder.streams.catchup;
+
+import static io.fabricwise.model.Times.MILLISECOND;
+import static io.fabricwise.model.Times.MINUTE;
+import static io.fabricwise.model.Times.SECOND;
+
+import io.fabricwise.model.StreamId;
+import io.fabricwise.recorder.store.StreamLog;
+import io.fabricwise.recorder.streams.Host;
+import io.fabricwise.recorder.streams.Network.Link;
+import io.fabricwise.recorder.streams.peers.Peers;
+import io.fabricwise.recorder.streams.replica.Replica;
+import io.fabricwise.recorder.streams.replica.StreamEnd;
+import io.fabricwise.recorder.streams.replica.WireForms;
+import io.fabricwise.wire.peer.Head;
+import io.fabricwise.wire.peer.Heads;
+import io.fabricwise.wire.peer.PeerMessage;
+import io.fabricwise.wire.peer.Survey;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes the shards that have left this node. A map alone deletes nothing that is confirmed: a
+ * device goes only once each node that the map names for it has shown at least what is here. So a
+ * wrong map costs an error, and the records are there when it has been put right.
+ */
+public final class Leftovers {
+  private static final Logger LOG = LoggerFactory.getLogger(Leftovers.class);
+  private static final long FIRST_WAIT = 200 * MILLISECOND;
+  private static final long LONGEST_WAIT = 30 * SECOND;
+
+  /** One shard, and for each of its devices the nodes that have shown all that is here. */
+  private static final class Leftover {
+    final Map<String, Set<String>> safeOn = new HashMap<>();
+    final long surveyId;
+    final long since;
+    long askAt;
+
+    Leftover(long surveyId, long now) {
+      this.surveyId = surveyId;
+      since = now;
+      askAt = now;
+    }
+  }
+
+  private final Host host;
+  private final Replica replica;
+  private final Peers peers;
+  private final Standing standing;
+  private final Map<Integer, Leftover> left = new TreeMap<>();
+  private long complainAt = Long.MIN_VALUE;
+
+  public Leftovers(Host host, Replica replica, Peers peers, Standing standing) {
+    this.host = host;
+    this.replica = replica;
+    this.peers = peers;
+    this.standing = standing;
+    followMap();
+  }
+
+  public void followMap() {
+    left.clear();
+    for (int number = 0; number < host.map().shards().size(); number++) {
+      if (!host.map().shards().get(number).holders().contains(host.name())) {
+        // A copy that is begun anew must not start from what was unconfirmed in an earlier epoch.
+        replica.dropUnconfirmed(number);
+      }
+      if (!host.map().shards().get(number).involves(host.name())
+          && !replica.devicesOf(number).isEmpty()) {
+        left.put(number, new Leftover(host.random().nextLong(), host.now()));
+      }
+    }
+  }
+
+  /** Asks about one shard at most, and about each ever less often. */
+  public void tick() {
+    for (Map.Entry<Integer, Leftover> entry : left.entrySet()) {
+      Leftover shard = entry.getValue();
+      List<String> nodes = host.map().shards().get(entry.getKey()).nodes();
+      if (host.now() >= shard.askAt && nodes.stream().allMatch(peers::isUp)) {
+        shard.askAt =
+            host.now() + Math.clamp((host.now() - shard.since) / 4, FIRST_WAIT, LONGEST_WAIT);
+        Survey.Builder survey =
+            Survey.newBuilder().setId(shard.surveyId).setRun(standing.run()).addShards(entry.getKey());
+        PeerMessage message = PeerMessage.newBuilder().setSurvey(survey).build();
+        nodes.forEach(node -> host.network().send(node, Link.STATE, message));
+        return;
+      }
+    }
+  }
+
+  public void onHeads(String from, Heads heads) {
+    for (Map.Entry<Integer, Leftover> entry : left.entrySet()) {
+      if (entry.getValue().surveyId == heads.getId()) {
+        compare(entry.getKey(), entry.getValue(), from, heads);
+        return;
+      }
+    }
+  }
+
+  private void compare(int number, Leftover shard, String peer, Heads heads) {
+    Map<StreamId, Head> theirs = new HashMap<>();
+    heads.getHeadsList().forEach(head -> theirs.put(WireForms.id(head), head));
+    for (String device : replica.devicesOf(number)) {
+      Set<String> safeOn = shard.safeOn.computeIfAbsent(device, _ -> new HashSet<>());
+      if (replica.logsOf(device).stream().allMatch(log -> covers(theirs.get(log.id()), log))) {
+        safeOn.add(peer);
+      } else {
+        safeOn.remove(peer);
+        complain(shard, peer, device);
+      }
+      if (safeOn.containsAll(host.replicasOf(device))) {
+        replica.delete(device);
+      }
+    }
+    if (replica.devicesOf(number).isEmpty()) {
+      left.remove(number);
+    }
+  }
+
+  private static boolean covers(@Nullable Head theirs, StreamLog own) {
+    long length = own.confirmed().length();
+    return theirs != null
+        && theirs.getBegan() == own.began()
+        && StreamEnd.confirmed(theirs).covers(StreamEnd.confirmed(own))
+        && (theirs.getConfirmedLength() > length || theirs.getConfirmedHash() == own.hashAt(length));
+  }
+
+  private void complain(Leftover shard, String peer, String device) {
+    if (host.now() - shard.since >= MINUTE && host.now() >= complainAt) {
+      complainAt = host.now() + 10 * MINUTE;
+      LOG.error(
+          "The map gives {} to {}, which lacks records of it that are here. Keeping {} such shards",
+          device,
+          peer,
+          left.size());
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package io.fabricwise.recorder.streams.simulation;
+
+import static io.fabricwise.model.Times.HOUR;
+import static io.fabricwise.model.Times.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.fabricwise.recorder.api.Majority;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Who has a say in whether a node is cut off, and in the time. */
+class MajorityTest extends Story {
+  @Test
+  void aMemberThatHoldsNoShardDoesNotCount() {
+    save(a, entries(1, 1));
+    cluster.changes.add();
+    time.runFor(SECOND);
+
+    cluster.machines.forEach(Machine::cutPower);
+    a.start();
+    b.start();
+
+    save(a, entries(2, 2));
+    assertThat(Majority.isHeardBy(a.node())).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR, HOUR})
+  void oneWrongClockOfTwoMovesNothing(long error) {
+    Timeline own = new Timeline(1);
+    SimulatedCluster two = new SimulatedCluster(own, SimulatedCluster.mapOf(2));
+    two.machines.forEach(Machine::start);
+    own.runFor(2 * SECOND);
+    Machine first = two.machines.getFirst();
+    two.send(first.name, this, Batches.frame(List.of(entries(1, 1).build())), _ -> {});
+    own.runFor(2 * SECOND);
+
+    two.machines.getLast().wallError = error;
+    List<Runnable> events =
+        List.of(() -> {}, () -> two.machines.forEach(Machine::kill), () -> {
+          two.machines.forEach(Machine::kill);
+          first.wipe();
+        });
+    for (Runnable event : events) {
+      event.run();
+      two.machines.forEach(Machine::start);
+      own.runFor(60 * SECOND);
+      for (Machine machine : two.machines) {
+        assertThat(machine.node().now()).isCloseTo(own.now(), within(SECOND));
+      }
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package io.fabricwise.recorder.streams.simulation;
+
+import static io.fabricwise.model.Times.SECOND;
+import static io.fabricwise.recorder.streams.simulation.Batches.batch;
+import static io.fabricwise.recorder.streams.simulation.Batches.record;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** Node a is put back to an earlier disk while b is down, and c has heard nothing since then. */
+class OldDiskTest extends Story {
+  @Test
+  void aPeerThatWasAwayCannotVouchForASnapshot() {
+    save(a, entries(1, 1));
+    c.kill();
+    time.runFor(SECOND);
+    save(a, entries(2, 2));
+    time.runFor(SECOND);
+    DiskImage snapshot = a.disk.copy();
+    save(a, entries(3, 3));
+
+    b.kill();
+    a.restore(snapshot);
+
+    assertNoRivalIsTakenAt(3);
+  }
+
+  @Test
+  void nobodyVouchesForCopiedFiles() {
+    save(a, entries(1, 1));
+    time.runFor(SECOND);
+    a.kill();
+    DiskImage copy = a.disk.copy();
+    c.kill();
+    a.start();
+    save(b, entries(2, 2));
+
+    b.kill();
+    a.restore(copy);
+    a.diskStamp++;
+
+    assertNoRivalIsTakenAt(2);
+  }
+
+  @Test
+  void aCopyThatHasCaughtUpIsVouchedForAgain() {
+    save(a, entries(1, 1));
+    time.runFor(SECOND);
+    a.kill();
+    a.diskStamp++;
+    a.start();
+    settle();
+    time.runFor(SECOND);
+
+    b.kill();
+    a.kill();
+    a.start();
+
+    save(c, entries(2, 2));
+  }
+
+  @Test
+  void twoNodesThatWentDownTogetherVouchForEachOther() {
+    save(a, entries(1, 1));
+    b.kill();
+    time.runFor(SECOND);
+    save(a, entries(2, 2));
+    a.cutPower();
+    c.cutPower();
+
+    a.start();
+    c.start();
+
+    save(a, entries(3, 3));
+  }
+
+  private void assertNoRivalIsTakenAt(long seq) {
+    c.start();
+    // The doubt has to outlast a restart.
+    for (int starts = 0; starts < 2; starts++) {
+      a.kill();
+      a.start();
+      assertThat(isBusy(insist(c, batch(DEVICE, seq, record(T + seq * SECOND, "rival"))))).isTrue();
+      assertThat(a.node().mayHaveOldDisk()).isTrue();
+    }
+
+    b.start();
+    settle();
+    assertThat(shown(a)).endsWith(entry(seq));
+  }
+}

@@ -1,0 +1,112 @@
+package io.fabricwise.recorder.streams.simulation;
+
+import static io.fabricwise.model.Times.MINUTE;
+import static io.fabricwise.model.Times.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.model.ClusterMap;
+import io.fabricwise.model.ClusterMap.Shard;
+import io.fabricwise.recorder.cluster.Membership;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Maps that the keepers never agreed on, and nodes that have lost theirs. */
+class WrongMapTest extends Story {
+  @Test
+  void aMapAloneDeletesNothing() {
+    save(a, entries(1, 3));
+    List<Machine> added = addThree();
+    cluster.checkers.forgetWhatWasTold();
+
+    spread(allShardsOn(added));
+    time.runFor(2 * MINUTE);
+    assertThat(List.of(a, b, c)).allMatch(old -> shown(old).size() == 3);
+
+    spread(allShardsOn(List.of(a, b, c)));
+    settle();
+    assertThat(isCertain(a)).isTrue();
+    assertThat(shown(a)).containsExactly(entry(1), entry(2), entry(3));
+  }
+
+  @Test
+  void aShardThatHasLeftLosesItsUnconfirmedTail() {
+    save(a, entries(1, 1));
+    List<Machine> added = addThree();
+    leaveSoleCopy(a, entries(2, 2));
+    cluster.checkers.forgetWhatWasTold();
+
+    spread(allShardsOn(added));
+
+    assertThat(a.log(STREAM).entries).containsExactly(entry(1));
+  }
+
+  @Test
+  void emptiedFoundersDoNotFoundTheClusterAgain() {
+    save(a, entries(1, 1));
+    List<Machine> added = addThree();
+    List<Machine> founders = List.of(a, b, c);
+    founders.forEach(cluster.changes::drain);
+    cluster.changes.start();
+    assertThat(time.runUntil(cluster.changes::isAtRest, MINUTE, SECOND)).isTrue();
+    cluster.changes.led = false;
+
+    added.forEach(Machine::pause);
+    founders.forEach(Machine::wipe);
+    founders.forEach(Machine::start);
+    time.runFor(10 * SECOND);
+    assertThat(isBusy(insist(a, Batches.batch("tor-2", 1, entry(1))))).isTrue();
+    assertThat(founders).noneMatch(founder -> founder.node().isReady());
+
+    added.forEach(Machine::resume);
+    settle();
+  }
+
+  @Test
+  void aClusterWhoseDisksAreAllEmptiedStartsAgain() {
+    addThree();
+
+    cluster.machines.forEach(Machine::wipe);
+    cluster.machines.forEach(Machine::start);
+
+    settle();
+    save(a, entries(1, 1));
+  }
+
+  @Test
+  void twoMapsOfOneVersionAreNoticed() {
+    ClusterMap one = Membership.add(cluster.map, cluster.map.members().getFirst().inZone("east"));
+    ClusterMap other = Membership.add(cluster.map, cluster.map.members().getFirst().inZone("west"));
+    Runnable heal = cluster.isolate(c);
+    a.inProcess(node -> node.learn(one));
+    c.inProcess(node -> node.learn(other));
+    time.runFor(SECOND);
+    assertThat(a.node().isContested(one)).isFalse();
+
+    heal.run();
+    time.runFor(SECOND);
+
+    assertThat(cluster.machines).allMatch(machine -> machine.node().isContested(one));
+  }
+
+  private List<Machine> addThree() {
+    List<Machine> added = Stream.generate(cluster.changes::add).limit(3).toList();
+    added.forEach(Machine::start);
+    settle();
+    return added;
+  }
+
+  private ClusterMap allShardsOn(List<Machine> machines) {
+    Shard shard =
+        new Shard(cluster.map.version() + 1, machines.stream().map(m -> m.name).toList(), null);
+    return cluster.map.next(
+        cluster.map.members(), Collections.nCopies(cluster.map.shards().size(), shard));
+  }
+
+  private void spread(ClusterMap map) {
+    cluster.map = map;
+    a.inProcess(node -> node.learn(map));
+    time.runFor(SECOND);
+  }
+}

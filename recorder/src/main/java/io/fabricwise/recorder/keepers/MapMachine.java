@@ -65,9 +65,14 @@ final class MapMachine extends BaseStateMachine {
     reinitialize();
     // Ratis takes a snapshot that it cannot read for none. It would be elected, and never lead.
     List<LogSegmentPath> log = LogSegmentPath.getLogSegmentPaths(disk);
-    if (!log.isEmpty() && log.getFirst().getStartEnd().getStartIndex() > getLastAppliedTermIndex().getIndex() + 1) {
+    if (!log.isEmpty() && firstIndexOf(log.getFirst()) > getLastAppliedTermIndex().getIndex() + 1) {
       throw new IOException("the snapshot that the log follows is missing or damaged");
     }
+  }
+
+  /** Its name is log_FIRST-LAST, or log_inprogress_FIRST. */
+  private static long firstIndexOf(LogSegmentPath segment) {
+    return Long.parseLong(segment.getPath().toFile().getName().replaceAll("^\\D+|-.*", ""));
   }
 
   @Override

@@ -11,8 +11,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * A cause cited by key at a time. A sweep spares what is cited, but the citing record may have been
- * loaded after it. The version found may then be older than the one meant.
+ * A cause cited by key at a time. A recorder gives the version that was current then, or none. But
+ * the sweeps of release 0.1.0 left no trace of when a kept version was replaced, so where they have
+ * been, the version found may be older than the one meant.
  *
  * @param own whether a device cites one of its own keys
  */
@@ -24,7 +25,7 @@ public record Citation(Cause.ByKey cause, long time, boolean own) {
   /** Never within one stream, where the citing record precedes whatever replaced its cause. */
   public boolean mayHaveBeenSwept(Coverage coverage) {
     long floor = coverage.expiredBefore();
-    return time < floor && !(own && coverage.incarnationAt(time) == coverage.incarnationAt(floor));
+    return time < floor && !coverage.forgotten().keepsVersionsExact() && !(own && coverage.incarnationAt(time) == coverage.incarnationAt(floor));
   }
 
   /** Reads the version that is cited, and those that follow it up to a time. */

@@ -1,5 +1,7 @@
 package io.fabricwise.model.history;
 
+import io.fabricwise.model.Tuple;
+
 import static io.fabricwise.model.Checks.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -24,17 +26,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ranges in order, and none inside another
  * @param unlisted a sweep did not say what it forgot, as release 0.1.0 did not
+ * @param dated the reader was told when kept versions were replaced by swept ones, so a select that
+ *     asks for removals opens with the very version that was current, or with none
  */
-public record Forgotten(List<Range> ranges, boolean unlisted) {
+public record Forgotten(List<Range> ranges, boolean unlisted, boolean dated) {
   /** The key field that holds the addresses which an entry is for. */
   public static final String FIELD = "dst";
 
   public static final Forgotten NOTHING = new Forgotten(List.of(), false);
   public static final Forgotten UNLISTED = new Forgotten(List.of(), true);
 
-  private static final int BLOCK_BITS_V4 = 8;
+  public static final Forgotten DATED = new Forgotten(List.of(), false, true);
+
+private static final int BLOCK_BITS_V4 = 8;
   private static final int BLOCK_BITS_V6 = 16;
   private static final String UNLISTED_WORD = "?";
+private static final String DATED_WORD = "dated";
 
   /** A relation's entries whose addresses lie inside a prefix. */
   public record Range(String relation, Prefix dst) {
@@ -61,7 +68,19 @@ public record Forgotten(List<Range> ranges, boolean unlisted) {
             .toList();
   }
 
-  /** The unit in which addresses are spared or forgotten. A sweep spares every rack's block. */
+  public Forgotten(List<Range> ranges, boolean unlisted) { this(ranges, unlisted, false); }
+
+/** Whether a version that is found for a time before the floor is the one of that time. */
+public boolean keepsVersionsExact() { return dated && !unlisted; }
+
+/** Whether this may be an entry of the kind that is forgotten once it has been removed. */
+public boolean mayInclude(Tuple entry) {
+Value value = entry.find(FIELD);
+Prefix dst = value == null ? null : KeyFilter.prefixOf(value);
+return dst != null && (unlisted || ranges.stream().anyMatch(range -> range.contains(new Range(entry.relation(), dst))));
+}
+
+/** The unit in which addresses are spared or forgotten. A sweep spares every rack's block. */
   public static Prefix blockOf(Prefix prefix) {
     return prefix.withLength(
         Math.min(prefix.length(), prefix.v6() ? BLOCK_BITS_V6 : BLOCK_BITS_V4));
@@ -75,7 +94,7 @@ public record Forgotten(List<Range> ranges, boolean unlisted) {
         ? other
         : new Forgotten(
             Stream.concat(ranges.stream(), other.ranges.stream()).toList(),
-            unlisted || other.unlisted);
+            unlisted || other.unlisted, dated || other.dated);
   }
 
   /** Whether the select asks for removals, and one that it would have found may be in a range. */
@@ -105,7 +124,8 @@ public record Forgotten(List<Range> ranges, boolean unlisted) {
     }
     List<String> words = new ArrayList<>(Splitter.on(' ').splitToList(text));
     boolean unlisted = words.remove(UNLISTED_WORD);
-    return new Forgotten(words.stream().map(Forgotten::range).toList(), unlisted);
+    boolean dated = words.remove(DATED_WORD);
+return new Forgotten(words.stream().map(Forgotten::range).toList(), unlisted, dated);
   }
 
   private static Range range(String word) {
@@ -124,9 +144,10 @@ public record Forgotten(List<Range> ranges, boolean unlisted) {
   @JsonValue
   @Override
   public String toString() {
-    return Stream.concat(
-            unlisted ? Stream.of(UNLISTED_WORD) : Stream.empty(),
-            ranges.stream().map(Range::toString))
-        .collect(Collectors.joining(" "));
+    List<String> words = new ArrayList<>();
+if (unlisted) { words.add(UNLISTED_WORD); }
+if (dated) { words.add(DATED_WORD); }
+ranges.forEach(range -> words.add(range.toString()));
+return String.join(" ", words);
   }
 }

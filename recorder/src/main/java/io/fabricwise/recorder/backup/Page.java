@@ -13,17 +13,20 @@ import io.fabricwise.wire.Batch;
 import io.fabricwise.wire.Kind;
 import java.util.List;
 
-/** Consecutive entries of one stream. They travel and are saved as a compressed {@link Batch}. */
-record Page(long incarnation, StreamKind kind, long firstSeq, List<ByteString> entries) {
+/**
+ * Consecutive entries of one stream. They travel and are saved as a compressed {@link Batch}.
+ *
+ * @param expiredBefore the entries that have expired lie before this time; 0 if it is not known
+ */
+record Page(long incarnation, StreamKind kind, long firstSeq, long expiredBefore, List<ByteString> entries) {
   /** One entry may take 16 MiB. */
   private static final int MAX_BYTES = 64 << 20;
 
   static Page decode(byte[] bytes) {
     Batch batch;
     try {
-      long size = bytes.length == 0 ? -1 : Zstd.getFrameContentSize(bytes);
-      require(size >= 0 && size <= MAX_BYTES, "malformed page: it has no size, or too great a one");
-      batch = Batch.parseFrom(Compression.expand(bytes));
+      require(bytes.length > 0, "malformed page: it is empty");
+batch = Batch.parseFrom(Compression.expand(bytes, MAX_BYTES));
     } catch (ZstdException | InvalidProtocolBufferException e) {
       throw new BadInputException("malformed page: " + e.getMessage(), e);
     }
@@ -31,7 +34,7 @@ record Page(long incarnation, StreamKind kind, long firstSeq, List<ByteString> e
     return new Page(
         batch.getIncarnation(),
         StreamKind.values()[batch.getKindValue()],
-        batch.getFirstSeq(),
+        batch.getFirstSeq(), batch.getCompleteThrough(),
         batch.getEntriesList());
   }
 
@@ -40,7 +43,7 @@ record Page(long incarnation, StreamKind kind, long firstSeq, List<ByteString> e
         Batch.newBuilder()
             .setIncarnation(incarnation)
             .setKindValue(kind.ordinal())
-            .setFirstSeq(firstSeq)
+            .setFirstSeq(firstSeq).setCompleteThrough(expiredBefore)
             .addAllEntries(entries)
             .build()
             .toByteArray());

@@ -153,6 +153,8 @@ public final class Restore {
       Map<StreamLog, Long> firstSeqs = new HashMap<>();
       for (Manifest.Device device : devices) {
         load(store, device, firstSeqs);
+// Every replica gets these same stubs, so there is nothing to compare.
+store.sweptCopies().beginComparing(device.name()).run();
       }
       flush(store);
       firstSeqs.forEach(
@@ -191,7 +193,7 @@ public final class Restore {
         StreamLog log =
             Objects.requireNonNull(
                 logs.get(new StreamId(device.name(), page.incarnation(), page.kind())));
-        if (skipExpired(log, page.firstSeq() - 1)) {
+        if (skipExpired(log, page.firstSeq() - 1, page.expiredBefore())) {
           firstSeqs.remove(log);
         }
         if (append(store, log, page)) {
@@ -206,18 +208,18 @@ public final class Restore {
       StreamLog log =
           Objects.requireNonNull(
               logs.get(new StreamId(device.name(), head.incarnation(), head.kind())));
-      skipExpired(log, head.length());
+      skipExpired(log, head.length(), 0);
       log.mark(head.mark());
       log.confirm(new StreamLog.Confirmed(log.length(), head.mark()));
     }
   }
 
   /** The hash there may be anything, as long as it is the same on every node. */
-  private static boolean skipExpired(StreamLog log, long through) {
+  private static boolean skipExpired(StreamLog log, long through, long expiredBefore) {
     if (through <= log.length()) {
       return false;
     }
-    log.skipTo(through, 0);
+    log.skipTo(through, 0, expiredBefore);
     return true;
   }
 

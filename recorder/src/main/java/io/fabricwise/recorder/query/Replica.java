@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.query;
 
+import io.fabricwise.wire.DeviceNames;
+
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.history.Lookup;
@@ -27,14 +29,12 @@ interface Replica {
         }
 
         @Override
-        public CompletableFuture<List<String>> devices() {
-          return CompletableFuture.completedFuture(List.of());
-        }
+        public CompletableFuture<DeviceNames> devices() { return CompletableFuture.failedFuture(new IOException("the node has been removed")); }
       };
 
   CompletableFuture<Reply> fetch(Request request);
 
-  CompletableFuture<List<String>> devices();
+  CompletableFuture<DeviceNames> devices();
 
   /**
    * Whether a replica first catches up from its peers, and how long it waits for those that are up.

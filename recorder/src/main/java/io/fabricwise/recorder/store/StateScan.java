@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.store;
 
+import java.util.stream.LongStream;
+
 import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.recorder.store.block.Row;
 import io.fabricwise.recorder.store.block.StateBlock;
@@ -44,7 +46,20 @@ public final class StateScan {
     return seq;
   }
 
-  static void forEachRow(StreamView view, Roaring64NavigableMap seqs, Visitor visitor)
+  static Roaring64NavigableMap stubs(StreamView view) throws IOException {
+Roaring64NavigableMap stubs = new Roaring64NavigableMap();
+Catalog catalog = view.catalog();
+for (long ordinal = 0; ordinal < catalog.end(); ordinal++) {
+  checkNotStopping();
+  Extent extent = catalog.get(ordinal);
+  LongStream.rangeClosed(extent.firstSeq(), extent.lastSeq()).filter(view.stateBlock(extent)::isStub).forEach(stubs::addLong);
+}
+Tail tail = view.tail();
+LongStream.rangeClosed(catalog.length() + 1, view.confirmed().length()).filter(seq -> Stub.isAt(tail.bytes(), tail.start(seq))).forEach(stubs::addLong);
+return stubs;
+}
+
+static void forEachRow(StreamView view, Roaring64NavigableMap seqs, Visitor visitor)
       throws IOException {
     LongIterator each = seqs.getLongIterator();
     long seq = forEachBlock(view, each, (_, block, wanted) -> forEachRowOf(block, wanted, visitor));
@@ -78,9 +93,7 @@ public final class StateScan {
     Catalog catalog = view.catalog();
     long seq = next(seqs);
     for (long ordinal = 0; seq <= catalog.length(); ordinal++) {
-      if (Thread.currentThread().isInterrupted()) {
-        throw new InterruptedIOException("the node is stopping");
-      }
+      checkNotStopping();
       ordinal = catalog.get(ordinal).lastSeq() >= seq ? ordinal : catalog.ordinalOf(seq);
       Extent extent = catalog.get(ordinal);
       StateBlock block = view.stateBlock(extent);
@@ -102,4 +115,6 @@ public final class StateScan {
   private static long next(LongIterator seqs) {
     return seqs.hasNext() ? seqs.next() : Long.MAX_VALUE;
   }
+
+private static void checkNotStopping() throws InterruptedIOException { if (Thread.currentThread().isInterrupted()) { throw new InterruptedIOException("the node is stopping"); } }
 }

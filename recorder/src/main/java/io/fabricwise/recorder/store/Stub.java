@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.store;
 
+import java.util.HashMap;
+
 import com.google.protobuf.ByteString;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
@@ -21,8 +23,10 @@ import java.util.Map;
  * @param hash the stream's hash there
  * @param floor the time before which the sweep left the device's state incomplete
  * @param forgotten what this sweep and earlier ones left no trace of
+ * @param replaces the seq of the kept version that the run's last record replaced, or 0. Without it
+ *     that version would seem to last until the next one that was kept
  */
-public record Stub(long time, long lastSeq, long hash, long floor, Forgotten forgotten) {
+public record Stub(long time, long lastSeq, long hash, long floor, Forgotten forgotten, long replaces) {
   private static final byte FIRST_BYTE = (byte) Op.EXPIRED.ordinal();
   private static final RecordId ANY_ID = new RecordId("stub", 1, 1);
 
@@ -43,7 +47,7 @@ public record Stub(long time, long lastSeq, long hash, long floor, Forgotten for
         tuple.number("last_seq"),
         tuple.number("hash"),
         tuple.number("floor"),
-        tuple.find("forgot") == null ? Forgotten.UNLISTED : Forgotten.parse(tuple.text("forgot")));
+        tuple.find("forgot") == null ? Forgotten.UNLISTED : Forgotten.parse(tuple.text("forgot")), tuple.find("replaces") == null ? 0 : tuple.number("replaces"));
   }
 
   public static Stub read(byte[] entry) {
@@ -51,12 +55,9 @@ public record Stub(long time, long lastSeq, long hash, long floor, Forgotten for
   }
 
   byte[] entry() {
-    Tuple tuple =
-        Tuple.of(
-            "expired",
-            Map.of(),
-            Map.of(
-                "last_seq", lastSeq, "hash", hash, "floor", floor, "forgot", forgotten.toString()));
+    Map<String, Object> values = new HashMap<>(Map.of("last_seq", lastSeq, "hash", hash, "floor", floor, "forgot", forgotten.toString()));
+if (replaces > 0) { values.put("replaces", replaces); }
+Tuple tuple = Tuple.of("expired", Map.of(), values);
     return RecordCodec.encode(
         new StateRecord(ANY_ID, time, Op.EXPIRED, tuple, "", List.of(), null));
   }

@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.store;
 
+import java.util.Arrays;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
@@ -8,7 +10,13 @@ import io.fabricwise.model.history.Forgotten;
 import io.fabricwise.recorder.store.shelf.Key;
 import io.fabricwise.recorder.store.shelf.Shelf;
 
-/** What sweeps have taken from one stream. It only grows, and does so before anything is taken. */
+/**
+ * What sweeps have taken from one stream. It only grows, and does so before anything is taken.
+ *
+ * <p>A sweep takes records in an order that never leaves a false picture. But a copy that has some
+ * stubs from a peer is <em>mixed</em>: it may hold an entry that the peer swept long before the
+ * removal whose stub it got. It is mixed until it has taken on the rest of its peers' stubs.
+ */
 final class SweptFloor {
   /** The state before {@code time} is incomplete, unless that is 0. */
   record Level(long time, Forgotten forgotten) {
@@ -21,6 +29,11 @@ final class SweptFloor {
 
   // Guarded by this.
   private Level saved = Level.NONE;
+private long stubsCopied;
+private boolean mixedOnShelf;
+private volatile boolean mixed;
+/** Release 0.1.0 mixed copies without noting it. */
+private volatile boolean neverCompared;
 
   SweptFloor(Shelf shelf, int stream) {
     this.shelf = shelf;
@@ -36,8 +49,42 @@ final class SweptFloor {
         new Level(Math.max(level.time(), stub.floor()), level.forgotten().plus(stub.forgotten()));
   }
 
-  /** Comes before any block with stubs is written. */
+  synchronized void noteCopy() { stubsCopied++; mixed = true; }
+
+boolean isMixed() { return mixed; }
+
+boolean needsComparing() { return mixed || neverCompared; }
+
+/** The result is to be run once the peers' stubs, as of now or later, are here too. */
+synchronized Runnable beginComparing() {
+long seen = stubsCopied;
+return () -> endComparing(seen);
+}
+
+private synchronized void endComparing(long seen) {
+if (stubsCopied == seen && needsComparing()) { mixed = false; neverCompared = false; saveMixed(); }
+}
+
+private void saveMixed() { shelf.put(comparedKey(), new byte[] {(byte) (mixed ? 0 : 1)}); mixedOnShelf = mixed; }
+
+/** Comes before the stub's block is written. */
+void noteReplaced(Stub stub) {
+if (stub.replaces() != 0) { shelf.put(replacedKey(stub.replaces()), Longs.toByteArray(stub.time())); }
+}
+
+/** Whether a record that has been swept had replaced this version by a time. */
+boolean wasReplacedBy(long seq, long time) {
+byte[] at = time < level.time() ? shelf.find(replacedKey(seq)) : null;
+return at != null && Longs.fromByteArray(at) <= time;
+}
+
+Key replacedKey(long seq) { return new Key(Key.Type.REPLACED_AT, stream, seq); }
+
+private Key comparedKey() { return new Key(Key.Type.STUBS_COMPARED, stream, 0); }
+
+/** Comes before any block with stubs is written. */
   synchronized void save() {
+if (mixed != mixedOnShelf || (!level.equals(saved) && !neverCompared)) { saveMixed(); }
     if (!level.equals(saved)) {
       byte[] forgotten = (level.forgotten() + "\n").getBytes(UTF_8);
       shelf.put(key(), Bytes.concat(Longs.toByteArray(level.time()), forgotten));
@@ -54,6 +101,10 @@ final class SweptFloor {
           new Level(
               Longs.fromByteArray(found),
               rest.isEmpty() ? Forgotten.UNLISTED : Forgotten.parse(rest.strip()));
+byte[] compared = shelf.find(comparedKey());
+neverCompared = compared == null;
+mixed = Arrays.equals(compared, new byte[] {0});
+mixedOnShelf = mixed;
     }
   }
 

@@ -1,5 +1,9 @@
 package io.fabricwise.recorder.upkeep;
 
+import java.util.Set;
+
+import io.fabricwise.recorder.store.SweptCopies.Taken;
+
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.fabricwise.model.StreamId;
@@ -17,6 +21,7 @@ import java.util.Map;
   @JsonSubTypes.Type(Call.Roots.class),
   @JsonSubTypes.Type(Call.Causes.class),
   @JsonSubTypes.Type(Call.Sweep.class),
+@JsonSubTypes.Type(Call.Stubs.class),
   @JsonSubTypes.Type(Call.Swept.class)
 })
 sealed interface Call<T> {
@@ -58,8 +63,9 @@ sealed interface Call<T> {
     /**
      * @param latest the latest cutoff that the node's own retention allows
      * @param byDevice every device that it holds
-     */
-    record Reply(long latest, Map<String, Long> byDevice) {}
+     * @param stayed the records that it has held for long enough
+ */
+record Reply(long latest, Map<String, Long> byDevice, RecordSet stayed) {}
 
     @Override
     public Class<Cutoffs.Reply> replyType() {
@@ -68,8 +74,9 @@ sealed interface Call<T> {
   }
 
   /** Parts the records of devices, given their cutoffs, into roots and the rest. */
-  record Roots(Map<String, Long> cutoffs, Destinations destinations) implements Call<Roots.Reply> {
-    record Reply(RecordSet roots, RecordSet rest, Map<String, Forgotten> forgotten) {}
+  record Roots(Map<String, Long> cutoffs, RecordSet stayed, Destinations destinations) implements Call<Roots.Reply> {
+/** {@code taken} is what this sweep and the earlier ones that left the {@code stubs} take. */
+record Reply(RecordSet roots, RecordSet rest, RecordSet stubs, Map<String, Taken> taken) {}
 
     @Override
     public Class<Roots.Reply> replyType() {
@@ -98,11 +105,19 @@ sealed interface Call<T> {
   }
 
   /** Replies with the number of records that went. */
-  record Sweep(RecordSet records, Map<String, Long> cutoffs, Map<String, Forgotten> forgotten)
+  record Sweep(RecordSet records, Map<String, Taken> taken)
       implements Call<Long> {
     @Override
     public Class<Long> replyType() {
       return Long.class;
     }
   }
+
+/** What has been swept from a node's copies of these devices. */
+record Stubs(List<String> devices) implements Call<Stubs.Reply> {
+/** {@code mixed} are the devices of which the node has yet to compare its own. */
+record Reply(RecordSet stubs, Map<String, Taken> taken, Set<String> mixed) {}
+
+@Override public Class<Stubs.Reply> replyType() { return Stubs.Reply.class; }
+}
 }

@@ -1,5 +1,9 @@
 package io.fabricwise.recorder.upkeep;
 
+import io.fabricwise.recorder.query.ClusterHistory;
+
+import io.fabricwise.recorder.store.SweptCopies.Taken;
+
 import static io.fabricwise.model.Checks.require;
 import static java.util.Objects.requireNonNullElse;
 
@@ -47,11 +51,12 @@ final class ChangeSweep {
   private static final int CALLS_AT_ONCE_ON_A_NODE = 2;
 
   private final Nodes nodes;
-  private final History cluster;
+  private final ClusterHistory cluster;
   private final Placement placement;
   private final List<String> sound;
   private final Map<String, Long> cutoffs = new TreeMap<>();
-  private final Map<String, Forgotten> forgotten = new TreeMap<>();
+  private final Map<String, Taken> taken = new TreeMap<>();
+private final RecordSet stayed = new RecordSet();
   private final RecordSet doomed = new RecordSet();
   private Destinations destinations = Destinations.ANY;
   private long markNanos;
@@ -60,7 +65,7 @@ final class ChangeSweep {
   private record Share(String node, List<String> devices) {}
 
   /** {@code sound} are the nodes that lack nothing, the best first. */
-  ChangeSweep(Nodes nodes, List<String> sound, History cluster, Placement placement) {
+  ChangeSweep(Nodes nodes, List<String> sound, ClusterHistory cluster, Placement placement) {
     this.nodes = nodes;
     this.cluster = cluster;
     this.placement = placement;
@@ -79,22 +84,18 @@ final class ChangeSweep {
       destinations = Destinations.read(cluster, List.copyOf(cutoffs.keySet()));
     }
     RecordSet roots = new RecordSet();
-    askAll(
-        shares(cutoffs.keySet(), this::oneReplica),
-        share -> new Call.Roots(partOf(cutoffs, share), destinations),
-        reply -> {
-          roots.addAll(reply.roots());
-          doomed.addAll(reply.rest());
-          require(reply.forgotten() != null, "a node runs an older release");
-          forgotten.putAll(reply.forgotten());
-        });
-    long thisTime = 31 * doomed.size() + sound.hashCode();
-    boolean isNew = doomed.size() > 0 && thisTime != lastTime;
-    for (RecordSet spared = roots; isNew && spared.size() > 0; ) {
-      spared = doomed.take(causesOf(spared));
-    }
-    markNanos = System.nanoTime() - began;
-    if (isNew) {
+RecordSet stubs = new RecordSet();
+askAll(shares(cutoffs.keySet(), this::oneReplica),
+ share -> new Call.Roots(partOf(cutoffs, share), stayed.of(share.devices()), destinations),
+ reply -> { roots.addAll(reply.roots()); doomed.addAll(reply.rest()); stubs.addAll(reply.stubs()); taken.putAll(reply.taken()); });
+long old = doomed.size() + stubs.size();
+long thisTime = 31 * old + sound.hashCode();
+boolean isNew = old > 0 && thisTime != lastTime;
+for (RecordSet spared = roots; isNew && spared.size() > 0; ) { spared = doomed.take(causesOf(spared)); }
+// Nothing spares these on a replica that still has them: the mark has not seen what they say.
+doomed.addAll(stubs);
+markNanos = System.nanoTime() - began;
+if (isNew) {
       sweep();
     }
     return thisTime;
@@ -146,7 +147,9 @@ final class ChangeSweep {
     long latest = Long.MAX_VALUE;
     for (String node : sound) {
       Call.Cutoffs.Reply reply = nodes.ask(node, new Call.Cutoffs());
-      reply.byDevice().forEach((device, cutoff) -> cutoffs.merge(device, cutoff, Math::max));
+      require(reply.stayed() != null, "%s runs an older release", node);
+stayed.addAll(reply.stayed());
+reply.byDevice().forEach((device, cutoff) -> cutoffs.merge(device, cutoff, Math::max));
       latest = Math.min(latest, reply.latest());
     }
     long bound = latest;
@@ -185,7 +188,7 @@ final class ChangeSweep {
         shares(doomed.devices(), this::soundReplicas),
         share ->
             new Call.Sweep(
-                doomed.of(share.devices()), partOf(cutoffs, share), partOf(forgotten, share)),
+                doomed.of(share.devices()), partOf(taken, share)),
         removed::add);
     if (removed.sum() > 0) {
       for (String node : sound) {

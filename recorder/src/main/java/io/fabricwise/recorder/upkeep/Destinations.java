@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.upkeep;
 
+import io.fabricwise.recorder.query.ClusterHistory;
+
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
@@ -41,7 +43,7 @@ record Destinations(List<Prefix> bounds, Set<String> premises) {
   private static final Pattern ATOM = Pattern.compile("(\\w+)\\s*\\(");
 
   /** As of any time that is still recorded. With no racks, nothing is ruled out. */
-  static Destinations read(History history, List<String> devices) throws IOException {
+  static Destinations read(ClusterHistory history, List<String> devices) throws IOException {
     Read.Select racks =
         new Read.Select(
             Relations.INVENTORY_DEVICE, Relations.RACK, KeyFilter.ALL, 0, history.now());
@@ -58,7 +60,7 @@ record Destinations(List<Prefix> bounds, Set<String> premises) {
     return found;
   }
 
-  private static Set<String> premises(History history, List<String> devices) throws IOException {
+  private static Set<String> premises(ClusterHistory history, List<String> devices) throws IOException {
     long now = history.now();
     List<Read.Select> rules =
         devices.stream()
@@ -87,7 +89,7 @@ record Destinations(List<Prefix> bounds, Set<String> premises) {
   }
 
   /** Also holds the addresses in one field of all that the selects find. */
-  private Destinations with(History history, List<Read.Select> selects, String field)
+  private Destinations with(ClusterHistory history, List<Read.Select> selects, String field)
       throws IOException {
     List<Prefix> wider = new ArrayList<>(bounds);
     for (StateRecord record : readAll(history, selects)) {
@@ -102,11 +104,11 @@ record Destinations(List<Prefix> bounds, Set<String> premises) {
     return new Destinations(wider, premises);
   }
 
-  private static List<StateRecord> readAll(History history, List<Read.Select> selects)
+  private static List<StateRecord> readAll(ClusterHistory history, List<Read.Select> selects)
       throws IOException {
     List<StateRecord> records = new ArrayList<>();
     for (List<Read.Select> some : Lists.partition(selects, SELECTS_AT_ONCE)) {
-      for (Result<StateRecord> result : history.<StateRecord>read(some)) {
+      for (Result<StateRecord> result : history.<StateRecord>readCertain(some)) {
         if (!result.coverage().reachable()) {
           throw new IOException("cannot read where packets may be sent");
         }

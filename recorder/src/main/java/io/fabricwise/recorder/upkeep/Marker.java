@@ -1,5 +1,10 @@
 package io.fabricwise.recorder.upkeep;
 
+import io.fabricwise.recorder.query.ClusterHistory;
+import io.fabricwise.model.history.Coverage;
+
+import io.fabricwise.recorder.store.SweptCopies.Taken;
+
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.client.ClusterApi;
@@ -40,9 +45,9 @@ final class Marker {
   private final Store store;
   private final Expiry expiry;
   private final Streams streams;
-  private final History cluster;
+  private final ClusterHistory cluster;
 
-  Marker(Store store, Streams streams, History cluster) {
+  Marker(Store store, Streams streams, ClusterHistory cluster) {
     this.store = store;
     expiry = store.expiry();
     this.streams = streams;
@@ -52,16 +57,14 @@ final class Marker {
   Call.Roots.Reply roots(Call.Roots call) throws IOException {
     catchUpOn(call.cutoffs().keySet());
     Call.Roots.Reply reply =
-        new Call.Roots.Reply(new RecordSet(), new RecordSet(), new TreeMap<>());
-    for (Map.Entry<String, Long> device : call.cutoffs().entrySet()) {
-      part(device.getKey(), device.getValue() - MARGIN_MICROS, call.destinations(), reply);
-    }
+        new Call.Roots.Reply(new RecordSet(), new RecordSet(), new RecordSet(), new TreeMap<>());
+    for (String device : call.cutoffs().keySet()) { part(device, call, reply); }
     // A shard that moved away meanwhile would have looked empty.
     catchUpOn(call.cutoffs().keySet());
     return reply;
   }
 
-  private void catchUpOn(Collection<String> devices) throws IOException {
+  void catchUpOn(Collection<String> devices) throws IOException {
     Set<String> unsure;
     try {
       // Not with join: a node that is stopping never replies, and interrupts instead.
@@ -75,38 +78,42 @@ final class Marker {
     }
   }
 
-  private void part(String device, long before, Destinations destinations, Call.Roots.Reply reply)
-      throws IOException {
-    Roots roots = new Roots(destinations);
-    RecordSet old = new RecordSet();
-    for (StreamLog log : store.streamsOf(device)) {
-      if (log.id().kind() == StreamKind.STATE) {
-        long length = log.confirmed().length();
-        long firstYoung = expiry.firstSince(log.id(), before, length);
-        addRange(old.seqs(log.id()), 1, firstYoung);
-        addRange(reply.roots().seqs(log.id()), firstYoung, length + 1);
-      }
-    }
-    for (Map.Entry<StreamId, Roaring64NavigableMap> stream : old.streams().entrySet()) {
-      expiry.scan(stream.getKey(), stream.getValue(), roots.readerOf(stream.getKey()));
-    }
-    RecordSet kept = roots.finish();
-    reply.forgotten().put(device, roots.forgotten());
-    for (Map.Entry<StreamId, Roaring64NavigableMap> stream :
-        roots.templates().streams().entrySet()) {
-      expiry.scan(stream.getKey(), stream.getValue(), roots.templateReaderOf(stream.getKey()));
-    }
-    reply.roots().addAll(old.take(kept));
-    reply.rest().addAll(old);
+  private void part(String device, Call.Roots call, Call.Roots.Reply reply) throws IOException {
+long cutoff = requireNonNull(call.cutoffs().get(device));
+RecordSet old = new RecordSet();
+RecordSet all = new RecordSet();
+for (StreamLog log : store.streamsOf(device)) {
+  if (log.id().kind() == StreamKind.STATE) {
+    long length = log.confirmed().length();
+    old.addRange(log.id(), 1, expiry.firstSince(log.id(), cutoff - MARGIN_MICROS, length));
+    all.addRange(log.id(), 1, length + 1);
   }
+}
+// History may have been loaded since the cutoff was fixed. Such a device waits for the next sweep.
+if (!call.stayed().containsAll(old) || store.sweptCopies().isMixed(device)) { reply.roots().addAll(all); return; }
+var _ = all.take(old);
+reply.roots().addAll(all);
 
-  private static void addRange(Roaring64NavigableMap seqs, long from, long end) {
-    if (from < end) {
-      seqs.addRange(from, end);
-    }
-  }
+Roots roots = new Roots(call.destinations());
+RecordSet held = new RecordSet();
+for (Map.Entry<StreamId, Roaring64NavigableMap> stream : old.streams().entrySet()) {
+  StateScan.Visitor reader = roots.readerOf(stream.getKey());
+  Roaring64NavigableMap heldHere = held.seqs(stream.getKey());
+  expiry.scan(stream.getKey(), stream.getValue(), (seq, row) -> { heldHere.addLong(seq); reader.row(seq, row); });
+}
+RecordSet kept = roots.finish();
+for (Map.Entry<StreamId, Roaring64NavigableMap> stream : roots.templates().streams().entrySet()) {
+  expiry.scan(stream.getKey(), stream.getValue(), roots.templateReaderOf(stream.getKey()));
+}
+var _ = old.take(held);
+reply.stubs().addAll(old);
+reply.roots().addAll(held.take(kept));
+reply.rest().addAll(held);
+// A replica that missed earlier sweeps now loses what they took, whatever the age is set to today.
+reply.taken().put(device, store.sweptCopies().taken(device).plus(new Taken(cutoff, roots.forgotten())));
+}
 
-  RecordSet causes(Call.Causes call) throws IOException {
+RecordSet causes(Call.Causes call) throws IOException {
     RecordSet cited = new RecordSet();
     List<Read.Select> byKey = new ArrayList<>();
     StateScan.Visitor reader =
@@ -143,12 +150,13 @@ final class Marker {
   private void resolve(
       List<Read.Select> selects, Map<String, Call.Causes.Risk> atRisk, RecordSet cited)
       throws IOException {
-    List<Result<StateRecord>> results = cluster.read(selects);
+    List<Result<StateRecord>> results = cluster.readCertain(selects);
     for (int i = 0; i < selects.size(); i++) {
       Read.Select select = selects.get(i);
       // A young record may be ahead of the device that it cites, whose old versions are all there.
       long needed = Math.min(select.until(), requireNonNull(atRisk.get(select.device())).cutoff());
-      if (results.get(i).coverage().completeThrough() < needed) {
+      Coverage coverage = results.get(i).coverage();
+if (!coverage.reachable() || coverage.completeThrough() < needed) {
         throw new IOException("cannot read what was cited of " + select.device());
       }
       results.get(i).items().forEach(version -> cited.add(version.id()));

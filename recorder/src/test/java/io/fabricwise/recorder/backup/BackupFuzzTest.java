@@ -13,7 +13,7 @@ import java.util.List;
 class BackupFuzzTest extends FuzzSuite {
   @Override
   protected List<Target> targets() {
-    Page page = new Page(2, StreamKind.COUNTS, 7, List.of(ByteString.copyFromUtf8("an entry")));
+    Page page = new Page(2, StreamKind.COUNTS, 7, 0, List.of(ByteString.copyFromUtf8("an entry")));
     Head head = new Head(2, StreamKind.COUNTS, 1_000, 7, new Mark(7, 2_000));
     Manifest manifest =
         new Manifest(

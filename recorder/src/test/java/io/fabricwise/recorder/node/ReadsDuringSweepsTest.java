@@ -1,5 +1,13 @@
 package io.fabricwise.recorder.node;
 
+import io.fabricwise.recorder.store.LocalHistory;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import io.fabricwise.model.Cause;
+import java.util.concurrent.atomic.AtomicBoolean;
+import io.fabricwise.diagnosis.read.Ancestry;
+import java.util.function.BooleanSupplier;
+
 import static io.fabricwise.model.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -57,14 +65,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Three nodes keep two seconds of everything, while a switch rewrites its entries without pause.
+ * Three nodes keep two seconds of everything, while a switch rewrites its entries without pause. One
+ * of them misses sweeps, and later comes back with an old disk.
  * Whatever a read finds must be what a history that forgets nothing finds, or be called unknown.
  */
 class ReadsDuringSweepsTest {
   private static final String TOR = "tor-0";
   private static final RackPair PAIR = new RackPair(17, 903);
-  private static final long AGE = 2 * SECOND;
-  private static final int SWEEPS = Integer.getInteger("sweeps", 8);
+  private static final String AWAY = "recorder-2";
+private static final long AGE = 2 * SECOND;
+  private static final int SWEEPS = Integer.getInteger("sweeps", 9);
   private static final List<String> RELATIONS = List.of("route", "route", "applied", "link");
 
   private final MemoryHistory truth = new MemoryHistory();
@@ -74,66 +84,47 @@ class ReadsDuringSweepsTest {
   private long clock;
   private volatile long recordedThrough;
   private volatile long lastSeq;
-  private volatile boolean done;
+  private final Map<String, Reader> readers = new TreeMap<>();
+private final Random changes = new Random(0);
+
+private record Reader(Queries queries, AtomicBoolean done, Future<?> reading) {}
 
   @Test
   void everyKindOfReadIsRightOrSaysThatItExpired(@TempDir Path directory) throws Exception {
     String ages = "changes.age = 2s\ncounts.age = 2s\npackets.age = 2s";
     try (SupervisedCluster cluster = new SupervisedCluster(directory, ages);
-        Closer queries = Closer.create();
+        
         ExecutorService threads = Executors.newCachedThreadPool()) {
       cluster.record("recorder-0", oneRack());
       StreamNode writer = cluster.streams("recorder-0");
       began = writer.now();
       clock = began;
-      Random changes = new Random(0);
       write(writer, changes);
-      List<Future<?>> readers = new ArrayList<>();
-      for (String node : cluster.folder.names()) {
-        StreamNode streams = cluster.streams(node);
-        // Nobody empties these caches after a sweep, as happens to a node that misses its end.
-        Queries own =
-            new Queries(
-                cluster.store(node).history(streams::now),
-                streams,
-                () -> cluster.folder.asNode(node));
-        queries.register(own::close);
-        Random random = new Random(readers.size() + 1);
-        readers.add(
-            threads.submit(
-                () -> {
-                  while (!done) {
-                    readSomething(own.history(), random);
-                    LockSupport.parkNanos(200_000);
-                  }
-                }));
-      }
+try {
+cluster.folder.names().forEach(node -> startReading(cluster, node, threads));
+writeThroughSweeps(cluster);
 
-      Set<Long> floors = new HashSet<>();
-      try {
-        await()
-            .atMost(Duration.ofSeconds(30L * SWEEPS))
-            .pollInterval(Duration.ofMillis(20))
-            .pollInSameThread()
-            .until(
-                () -> {
-                  write(writer, changes);
-                  floors.add(
-                      cluster
-                          .store("recorder-0")
-                          .history(() -> 0)
-                          .coverage(TOR, StreamKind.STATE)
-                          .expiredBefore());
-                  // Eight kinds of read, each seen both known and unknown.
-                  return (floors.size() > SWEEPS && outcomes.elementSet().size() == 16)
-                      || readers.stream().anyMatch(Future::isDone);
-                });
-      } finally {
-        done = true;
-      }
-      for (Future<?> reader : readers) {
-        reader.get();
-      }
+stopReading(AWAY);
+cluster.stop(AWAY);
+cluster.copyDisk(AWAY, directory.resolve("old-disk"));
+writeThroughSweeps(cluster);
+cluster.start(AWAY);
+startReading(cluster, AWAY, threads);
+writeThroughSweeps(cluster);
+
+stopReading(AWAY);
+cluster.stop(AWAY);
+cluster.putDiskBack(AWAY, directory.resolve("old-disk"));
+cluster.start(AWAY);
+startReading(cluster, AWAY, threads);
+writeThroughSweeps(cluster);
+// Nine kinds of read, each seen both known and unknown.
+writeUntil(cluster, () -> outcomes.elementSet().size() == 18);
+} finally {
+readers.values().forEach(reader -> reader.done().set(true));
+}
+for (String node : cluster.folder.names()) { stopReading(node); }
+
 
       Read.Select statement =
           Read.Select.at(
@@ -144,7 +135,40 @@ class ReadsDuringSweepsTest {
     }
   }
 
-  private void readSomething(History cluster, Random random) {
+  private void startReading(SupervisedCluster cluster, String node, ExecutorService threads) {
+StreamNode streams = cluster.streams(node);
+// Nobody empties these caches after a sweep, as happens to a node that misses its end.
+Queries own = new Queries(cluster.store(node).history(streams::now), streams, () -> cluster.folder.asNode(node));
+Random random = new Random(readers.size() + 1);
+AtomicBoolean done = new AtomicBoolean();
+Runnable reading = () -> {
+  while (!done.get()) {
+    if (streams.now() != 0) { readSomething(own.history(), random); }
+    LockSupport.parkNanos(200_000);
+  }
+};
+readers.put(node, new Reader(own, done, threads.submit(reading)));
+}
+
+private void stopReading(String node) throws InterruptedException, ExecutionException {
+Reader reader = readers.remove(node);
+try (Queries _ = reader.queries()) { reader.done().set(true); reader.reading().get(); }
+}
+
+private void writeThroughSweeps(SupervisedCluster cluster) {
+LocalHistory first = cluster.store("recorder-0").history(() -> 0);
+Set<Long> floors = new HashSet<>();
+writeUntil(cluster, () -> { floors.add(first.coverage(TOR, StreamKind.STATE).expiredBefore()); return floors.size() > SWEEPS / 3; });
+}
+
+private void writeUntil(SupervisedCluster cluster, BooleanSupplier enough) {
+await().atMost(Duration.ofSeconds(15L * SWEEPS)).pollInterval(Duration.ofMillis(20)).pollInSameThread().until(() -> {
+  write(cluster.streams("recorder-0"), changes);
+  return enough.getAsBoolean() || readers.values().stream().anyMatch(reader -> reader.reading().isDone());
+});
+}
+
+private void readSomething(History cluster, Random random) {
     long until = Math.max(began, recordedThrough - random.nextLong(3 * AGE));
     long since = Math.max(began, until - random.nextInt(2) * random.nextLong(AGE));
     String relation = RELATIONS.get(random.nextInt(RELATIONS.size()));
@@ -155,7 +179,15 @@ class ReadsDuringSweepsTest {
           default -> KeyFilter.ALL.overlaps("dst", destination(random).withLength(16));
         };
     Read.Select select = new Read.Select(TOR, relation, filter, since, until);
-    switch (random.nextInt(8)) {
+    switch (random.nextInt(9)) {
+case 8 -> {
+Cause cited = new Cause.ByKey(TOR, Tuple.of("route", Map.of("dst", destination(random)), Map.of()).key());
+Tuple any = Tuple.of("note", Map.of(), Map.of());
+RecordId id = new RecordId(random.nextBoolean() ? TOR : "app", 1, 1);
+List<StateRecord> citing = List.of(new StateRecord(id, until, Op.DERIVE, any, "rule", List.of(cited), null));
+List<Ancestry.Link> found = new Ancestry(cluster).causes(citing).getFirst();
+if (isKnown("citation", found.getFirst() instanceof Ancestry.Link.To)) { assertThat(found).isEqualTo(new Ancestry(truth).causes(citing).getFirst()); }
+}
       case 0 -> check("select", cluster, select);
       case 1 ->
           check("removals", cluster, new Read.Select(TOR, relation, filter, since, until, true));

@@ -1,5 +1,8 @@
 package io.fabricwise.recorder.node;
 
+import java.util.stream.Stream;
+import java.nio.file.Files;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -65,7 +68,9 @@ final class SupervisedCluster implements AutoCloseable {
     awaitCaughtUp();
   }
 
-  void start(String name) throws IOException, InterruptedException {
+  
+
+void start(String name) throws IOException, InterruptedException {
     Supervisor node =
         new Supervisor(
             folder.dataDir(name),
@@ -90,7 +95,15 @@ final class SupervisedCluster implements AutoCloseable {
     MoreFiles.deleteRecursively(folder.dataDir(name), RecursiveDeleteOption.ALLOW_INSECURE);
   }
 
-  void awaitCaughtUp() {
+  void copyDisk(String name, Path to) throws IOException { copy(folder.dataDir(name), to); }
+
+void putDiskBack(String name, Path from) throws IOException { wipe(name); copy(from, folder.dataDir(name)); }
+
+private static void copy(Path from, Path to) throws IOException {
+try (Stream<Path> files = Files.walk(from)) { for (Path file : files.toList()) { Files.copy(file, to.resolve(from.relativize(file))); } }
+}
+
+void awaitCaughtUp() {
     for (String name : running.keySet()) {
       eventually()
           .until(
@@ -99,6 +112,7 @@ final class SupervisedCluster implements AutoCloseable {
                       && streams(name).nodes().stream()
                           .allMatch(node -> node.up() && node.caughtUp()));
       eventually().until(() -> status(name) != null);
+eventually().until(() -> store(name).sweptCopies().toCompare().isEmpty());
     }
   }
 

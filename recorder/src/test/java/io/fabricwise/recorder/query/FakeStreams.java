@@ -1,5 +1,8 @@
 package io.fabricwise.recorder.query;
 
+import io.fabricwise.recorder.store.Store;
+
+
 import io.fabricwise.model.Placement;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.recorder.streams.Streams;
@@ -15,13 +18,19 @@ import java.util.function.LongSupplier;
  * One shard on the given nodes, as the first of them sees it. Only some kinds of stream can be
  * brought up to date, and only by a caller that would wait {@code refreshMicros}.
  */
-record FakeStreams(
+public record FakeStreams(
     List<String> names, LongSupplier clock, Set<StreamKind> refreshable, long refreshMicros)
     implements Streams {
 
-  FakeStreams(List<String> names, LongSupplier clock, Set<StreamKind> refreshable) {
+  public FakeStreams(List<String> names, LongSupplier clock, Set<StreamKind> refreshable) {
     this(names, clock, refreshable, 0);
   }
+
+/** The history of a cluster in which every node has this store. */
+public static ClusterHistory historyOf(Store store, Streams streams) {
+Replica replica = new LocalReplica(store.history(streams::now), streams, Runnable::run);
+return new ClusterHistory(streams, _ -> replica);
+}
 
   @Override
   public String self() {
@@ -34,6 +43,11 @@ record FakeStreams(
   }
 
   @Override
+public CompletableFuture<Witness> witness() {
+return CompletableFuture.completedFuture(new Witness(placement(), List.of(names), refreshable.isEmpty() ? Set.of() : Set.of(0)));
+}
+
+@Override
   public boolean holds(String device) {
     return true;
   }

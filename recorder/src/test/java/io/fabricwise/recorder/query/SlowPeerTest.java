@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.query;
 
+import io.fabricwise.wire.DeviceNames;
+
 import static io.fabricwise.model.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -99,7 +101,7 @@ class SlowPeerTest {
       }
 
       @Override
-      public CompletableFuture<List<String>> devices() {
+      public CompletableFuture<DeviceNames> devices() {
         return replica.devices();
       }
     };

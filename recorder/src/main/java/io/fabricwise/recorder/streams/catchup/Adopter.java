@@ -100,7 +100,7 @@ public final class Adopter {
         && log.canExpire()
         && log.confirmed().length() < copy.getFirstSeq() - 1) {
       replica.truncate(log, new Mark(log.confirmed().length(), 0));
-      log.skipTo(copy.getFirstSeq() - 1, copy.getHashAfterExpired());
+      log.skipTo(copy.getFirstSeq() - 1, copy.getHashAfterExpired(), copy.getExpiredBefore());
     }
     adoptEntries(log, copy.getFirstSeq(), copy.getEntriesList());
     long length = head.getConfirmedLength();

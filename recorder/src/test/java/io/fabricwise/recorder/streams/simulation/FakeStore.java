@@ -271,7 +271,7 @@ final class FakeStore implements StreamStore {
     }
 
     @Override
-    public void skipTo(long length, long hash) {
+    public void skipTo(long length, long hash, long expiredBefore) {
       check(log.confirmed.length() == length() && length > length(), "%s: bad skip", id);
       change(each -> each.skipTo(length, hash));
     }

@@ -25,7 +25,9 @@ public record Citation(Cause.ByKey cause, long time, boolean own) {
   /** Never within one stream, where the citing record precedes whatever replaced its cause. */
   public boolean mayHaveBeenSwept(Coverage coverage) {
     long floor = coverage.expiredBefore();
-    return time < floor && !coverage.forgotten().keepsVersionsExact() && !(own && coverage.incarnationAt(time) == coverage.incarnationAt(floor));
+    return time < floor
+        && !coverage.forgotten().keepsVersionsExact()
+        && !(own && coverage.incarnationAt(time) == coverage.incarnationAt(floor));
   }
 
   /** Reads the version that is cited, and those that follow it up to a time. */

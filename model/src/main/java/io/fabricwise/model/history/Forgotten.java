@@ -1,7 +1,5 @@
 package io.fabricwise.model.history;
 
-import io.fabricwise.model.Tuple;
-
 import static io.fabricwise.model.Checks.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,13 +8,13 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.base.Splitter;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Prefix;
+import io.fabricwise.model.Tuple;
 import io.fabricwise.model.Value;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,10 +36,10 @@ public record Forgotten(List<Range> ranges, boolean unlisted, boolean dated) {
 
   public static final Forgotten DATED = new Forgotten(List.of(), false, true);
 
-private static final int BLOCK_BITS_V4 = 8;
+  private static final int BLOCK_BITS_V4 = 8;
   private static final int BLOCK_BITS_V6 = 16;
   private static final String UNLISTED_WORD = "?";
-private static final String DATED_WORD = "dated";
+  private static final String DATED_WORD = "dated";
 
   /** A relation's entries whose addresses lie inside a prefix. */
   public record Range(String relation, Prefix dst) {
@@ -68,19 +66,25 @@ private static final String DATED_WORD = "dated";
             .toList();
   }
 
-  public Forgotten(List<Range> ranges, boolean unlisted) { this(ranges, unlisted, false); }
+  public Forgotten(List<Range> ranges, boolean unlisted) {
+    this(ranges, unlisted, false);
+  }
 
-/** Whether a version that is found for a time before the floor is the one of that time. */
-public boolean keepsVersionsExact() { return dated && !unlisted; }
+  /** Whether a version that is found for a time before the floor is the one of that time. */
+  public boolean keepsVersionsExact() {
+    return dated && !unlisted;
+  }
 
-/** Whether this may be an entry of the kind that is forgotten once it has been removed. */
-public boolean mayInclude(Tuple entry) {
-Value value = entry.find(FIELD);
-Prefix dst = value == null ? null : KeyFilter.prefixOf(value);
-return dst != null && (unlisted || ranges.stream().anyMatch(range -> range.contains(new Range(entry.relation(), dst))));
-}
+  /** Whether this may be an entry of the kind that is forgotten once it has been removed. */
+  public boolean mayInclude(Tuple entry) {
+    Value value = entry.find(FIELD);
+    Prefix dst = value == null ? null : KeyFilter.prefixOf(value);
+    return dst != null
+        && (unlisted
+            || ranges.stream().anyMatch(range -> range.contains(new Range(entry.relation(), dst))));
+  }
 
-/** The unit in which addresses are spared or forgotten. A sweep spares every rack's block. */
+  /** The unit in which addresses are spared or forgotten. A sweep spares every rack's block. */
   public static Prefix blockOf(Prefix prefix) {
     return prefix.withLength(
         Math.min(prefix.length(), prefix.v6() ? BLOCK_BITS_V6 : BLOCK_BITS_V4));
@@ -94,7 +98,8 @@ return dst != null && (unlisted || ranges.stream().anyMatch(range -> range.conta
         ? other
         : new Forgotten(
             Stream.concat(ranges.stream(), other.ranges.stream()).toList(),
-            unlisted || other.unlisted, dated || other.dated);
+            unlisted || other.unlisted,
+            dated || other.dated);
   }
 
   /** Whether the select asks for removals, and one that it would have found may be in a range. */
@@ -125,7 +130,7 @@ return dst != null && (unlisted || ranges.stream().anyMatch(range -> range.conta
     List<String> words = new ArrayList<>(Splitter.on(' ').splitToList(text));
     boolean unlisted = words.remove(UNLISTED_WORD);
     boolean dated = words.remove(DATED_WORD);
-return new Forgotten(words.stream().map(Forgotten::range).toList(), unlisted, dated);
+    return new Forgotten(words.stream().map(Forgotten::range).toList(), unlisted, dated);
   }
 
   private static Range range(String word) {
@@ -145,9 +150,13 @@ return new Forgotten(words.stream().map(Forgotten::range).toList(), unlisted, da
   @Override
   public String toString() {
     List<String> words = new ArrayList<>();
-if (unlisted) { words.add(UNLISTED_WORD); }
-if (dated) { words.add(DATED_WORD); }
-ranges.forEach(range -> words.add(range.toString()));
-return String.join(" ", words);
+    if (unlisted) {
+      words.add(UNLISTED_WORD);
+    }
+    if (dated) {
+      words.add(DATED_WORD);
+    }
+    ranges.forEach(range -> words.add(range.toString()));
+    return String.join(" ", words);
   }
 }

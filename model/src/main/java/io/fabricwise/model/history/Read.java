@@ -68,12 +68,14 @@ public sealed interface Read<T> {
     }
 
     /**
- * Whether {@link #among} will not do. Only a recorder knows if a version that it has kept had been
- * replaced by {@code since}, by one that it has swept.
- */
-public boolean needsOwnRead(Coverage coverage) { return withRemoved && since > 0 && since < coverage.expiredBefore(); }
+     * Whether {@link #among} will not do. Only a recorder knows if a version that it has kept had
+     * been replaced by {@code since}, by one that it has swept.
+     */
+    public boolean needsOwnRead(Coverage coverage) {
+      return withRemoved && since > 0 && since < coverage.expiredBefore();
+    }
 
-/** Every version of one key. */
+    /** Every version of one key. */
     public static Select versions(String device, Tuple.Key key, long until) {
       return new Select(device, key.relation(), KeyFilter.exactly(key), 0, until);
     }

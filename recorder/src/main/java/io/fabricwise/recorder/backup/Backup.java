@@ -1,16 +1,11 @@
 package io.fabricwise.recorder.backup;
 
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.TimeUnit;
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.concurrent.ExecutionException;
-import org.jspecify.annotations.Nullable;
-
 import static io.fabricwise.model.Checks.require;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.hash.HashingOutputStream;
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
@@ -33,12 +28,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a running cluster into a folder. It first notes where every stream ends, and then copies
@@ -55,13 +54,14 @@ public final class Backup {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   private static final Duration PAUSE = Duration.ofMillis(250);
-private static final Duration SECOND_OPINION = Duration.ofSeconds(10);
+  private static final Duration SECOND_OPINION = Duration.ofSeconds(10);
 
   private final ClusterFolder cluster;
   private final ClusterApi anyNode;
   private final Map<List<String>, ClusterApi> holders = new ConcurrentHashMap<>();
-  private final Cache<String, Boolean> silent = Caffeine.newBuilder().expireAfterWrite(PATIENCE).build();
-private final Path folder;
+  private final Cache<String, Boolean> silent =
+      Caffeine.newBuilder().expireAfterWrite(PATIENCE).build();
+  private final Path folder;
   private final Set<StreamKind> kinds;
   private final Progress progress;
   private final AtomicLong entriesCopied = new AtomicLong();
@@ -105,16 +105,22 @@ private final Path folder;
   }
 
   /** A node that is cut off, or is stuck with an old map, cannot vouch for the list of devices. */
-private Status completeStatus() throws IOException, InterruptedException {
-Status status = ClusterApi.await(anyNode.status());
-for (ClusterFolder.Node node : cluster.nodes()) {
-  if (!status.complete()) { Status sofar = status; status = anyNode.only(node).status().exceptionally(_ -> sofar).join(); }
-}
-if (!status.complete()) { throw new IOException("too few nodes are up and have caught up to list every device: see `fabricwise status`"); }
-return status;
-}
+  private Status completeStatus() throws IOException, InterruptedException {
+    Status status = ClusterApi.await(anyNode.status());
+    for (ClusterFolder.Node node : cluster.nodes()) {
+      if (!status.complete()) {
+        Status sofar = status;
+        status = anyNode.only(node).status().exceptionally(_ -> sofar).join();
+      }
+    }
+    if (!status.complete()) {
+      throw new IOException(
+          "too few nodes are up and have caught up to list every device: see `fabricwise status`");
+    }
+    return status;
+  }
 
-static boolean isVacant(Path folder) throws IOException {
+  static boolean isVacant(Path folder) throws IOException {
     if (!Files.isDirectory(folder)) {
       return !Files.exists(folder);
     }
@@ -156,30 +162,58 @@ static boolean isVacant(Path folder) throws IOException {
   }
 
   /** Replicas let counts and packets go at different times, so one's lack is not the last word. */
-private byte[] page(String device, Head head, long from) throws IOException, InterruptedException {
-Map<String, String> parameters = Map.of("device", device, "incarnation", Long.toString(head.incarnation()), "kind", head.kind().word(), "from", Long.toString(from), "to", Long.toString(head.length()));
-byte[] best = get(device, "page", parameters);
-long first = Page.decode(best).firstSeq();
-for (String node : cluster.map().shardOf(device).holders()) {
-  if (first == from) { break; }
-  byte[] other = pageOf(node, parameters);
-  long itsFirst = other == null ? first : Page.decode(other).firstSeq();
-  if (other != null && itsFirst < first) { best = other; first = itsFirst; }
-}
-return best;
-}
+  private byte[] page(String device, Head head, long from)
+      throws IOException, InterruptedException {
+    Map<String, String> parameters =
+        Map.of(
+            "device",
+            device,
+            "incarnation",
+            Long.toString(head.incarnation()),
+            "kind",
+            head.kind().word(),
+            "from",
+            Long.toString(from),
+            "to",
+            Long.toString(head.length()));
+    byte[] best = get(device, "page", parameters);
+    long first = Page.decode(best).firstSeq();
+    for (String node : cluster.map().shardOf(device).holders()) {
+      if (first == from) {
+        break;
+      }
+      byte[] other = pageOf(node, parameters);
+      long itsFirst = other == null ? first : Page.decode(other).firstSeq();
+      if (other != null && itsFirst < first) {
+        best = other;
+        first = itsFirst;
+      }
+    }
+    return best;
+  }
 
-/** Null if the node does not give it. One that is silent is not waited for again and again. */
-private byte @Nullable [] pageOf(String node, Map<String, String> parameters) throws InterruptedException {
-if (silent.getIfPresent(node) != null) { return null; }
-try {
-  return only(List.of(node)).get("backup/page", parameters).get(SECOND_OPINION.toNanos(), TimeUnit.NANOSECONDS);
-} catch (TimeoutException e) { silent.put(node, true); return null; } catch (ExecutionException downOrBehind) { return null; }
-}
+  /** Null if the node does not give it. One that is silent is not waited for again and again. */
+  private byte @Nullable [] pageOf(String node, Map<String, String> parameters)
+      throws InterruptedException {
+    if (silent.getIfPresent(node) != null) {
+      return null;
+    }
+    try {
+      return only(List.of(node))
+          .get("backup/page", parameters)
+          .get(SECOND_OPINION.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (TimeoutException e) {
+      silent.put(node, true);
+      return null;
+    } catch (ExecutionException downOrBehind) {
+      return null;
+    }
+  }
 
-private ClusterApi only(List<String> nodes) {
-return holders.computeIfAbsent(nodes, names -> anyNode.only(names.stream().map(cluster::node).toList()));
-}
+  private ClusterApi only(List<String> nodes) {
+    return holders.computeIfAbsent(
+        nodes, names -> anyNode.only(names.stream().map(cluster::node).toList()));
+  }
 
   /** Asks the device's nodes, and then any, since its shard may have moved. */
   private byte[] get(String device, String path, Map<String, String> parameters)

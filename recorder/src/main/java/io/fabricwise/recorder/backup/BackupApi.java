@@ -66,13 +66,21 @@ public final class BackupApi implements AutoCloseable {
             .filter(each -> each.id().equals(id) && each.confirmed().length() >= to)
             .findFirst()
             .orElseThrow(() -> new NotNowException("this node lacks entry " + to + " of " + id));
-    if (id.kind() == StreamKind.STATE && store.sweptCopies().isMixed(id.device())) { throw new NotNowException("this node is still catching up on " + id.device()); }
-StreamLog.Suffix suffix = log.read(from, to, PAGE_BYTES);
+    if (id.kind() == StreamKind.STATE && store.sweptCopies().isMixed(id.device())) {
+      throw new NotNowException("this node is still catching up on " + id.device());
+    }
+    StreamLog.Suffix suffix = log.read(from, to, PAGE_BYTES);
     checkHeld(id.device());
     return HttpResponse.of(
         HttpStatus.OK,
         MediaType.OCTET_STREAM,
-        new Page(id.incarnation(), id.kind(), suffix.firstSeq(), suffix.expiredBefore(), suffix.entries()).encode());
+        new Page(
+                id.incarnation(),
+                id.kind(),
+                suffix.firstSeq(),
+                suffix.expiredBefore(),
+                suffix.entries())
+            .encode());
   }
 
   private static StreamKind kind(Parameters given) {

@@ -2,7 +2,6 @@ package io.fabricwise.recorder.backup;
 
 import static io.fabricwise.model.Checks.require;
 
-import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -18,7 +17,12 @@ import java.util.List;
  *
  * @param expiredBefore the entries that have expired lie before this time; 0 if it is not known
  */
-record Page(long incarnation, StreamKind kind, long firstSeq, long expiredBefore, List<ByteString> entries) {
+record Page(
+    long incarnation,
+    StreamKind kind,
+    long firstSeq,
+    long expiredBefore,
+    List<ByteString> entries) {
   /** One entry may take 16 MiB. */
   private static final int MAX_BYTES = 64 << 20;
 
@@ -26,7 +30,7 @@ record Page(long incarnation, StreamKind kind, long firstSeq, long expiredBefore
     Batch batch;
     try {
       require(bytes.length > 0, "malformed page: it is empty");
-batch = Batch.parseFrom(Compression.expand(bytes, MAX_BYTES));
+      batch = Batch.parseFrom(Compression.expand(bytes, MAX_BYTES));
     } catch (ZstdException | InvalidProtocolBufferException e) {
       throw new BadInputException("malformed page: " + e.getMessage(), e);
     }
@@ -34,7 +38,8 @@ batch = Batch.parseFrom(Compression.expand(bytes, MAX_BYTES));
     return new Page(
         batch.getIncarnation(),
         StreamKind.values()[batch.getKindValue()],
-        batch.getFirstSeq(), batch.getCompleteThrough(),
+        batch.getFirstSeq(),
+        batch.getCompleteThrough(),
         batch.getEntriesList());
   }
 
@@ -43,7 +48,8 @@ batch = Batch.parseFrom(Compression.expand(bytes, MAX_BYTES));
         Batch.newBuilder()
             .setIncarnation(incarnation)
             .setKindValue(kind.ordinal())
-            .setFirstSeq(firstSeq).setCompleteThrough(expiredBefore)
+            .setFirstSeq(firstSeq)
+            .setCompleteThrough(expiredBefore)
             .addAllEntries(entries)
             .build()
             .toByteArray());

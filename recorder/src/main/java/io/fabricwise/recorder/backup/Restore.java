@@ -153,8 +153,8 @@ public final class Restore {
       Map<StreamLog, Long> firstSeqs = new HashMap<>();
       for (Manifest.Device device : devices) {
         load(store, device, firstSeqs);
-// Every replica gets these same stubs, so there is nothing to compare.
-store.sweptCopies().beginComparing(device.name()).run();
+        // Every replica gets these same stubs, so there is nothing to compare.
+        store.sweptCopies().beginComparing(device.name()).run();
       }
       flush(store);
       firstSeqs.forEach(

@@ -1,29 +1,29 @@
 package io.fabricwise.recorder.query;
 
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.TimeUnit;
-import java.util.ArrayList;
-import io.fabricwise.model.history.Read;
-import java.util.concurrent.BlockingQueue;
-import java.util.HashSet;
-import java.util.TreeSet;
-import io.fabricwise.model.history.Result;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.HashMap;
-import io.fabricwise.model.StreamKind;
-import java.util.concurrent.CancellationException;
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Sets;
+import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.history.Coverage;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.List;
-import java.util.Map;
+import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Result;
 import io.fabricwise.recorder.streams.Streams;
 import io.fabricwise.wire.DeviceNames;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lists the cluster's devices. What was acknowledged is on two of a shard's nodes, so "there are no
@@ -31,85 +31,125 @@ import java.util.Set;
  * they hold and have not confirmed, as after a crash, is checked device by device.
  */
 final class DeviceCensus {
-/** A new map reaches every node that can take it well within this time. */
-private static final Duration MAP_PATIENCE = Duration.ofSeconds(1);
-private static final Duration PAUSE = Duration.ofMillis(20);
+  /** A new map reaches every node that can take it well within this time. */
+  private static final Duration MAP_PATIENCE = Duration.ofSeconds(1);
 
-private record Reply(String node, @Nullable DeviceNames devices) {}
+  private static final Duration PAUSE = Duration.ofMillis(20);
 
-private final Streams streams;
-private final Replicas replicas;
-private final Set<String> confirmed = new TreeSet<>();
-private final Set<String> unconfirmed = new TreeSet<>();
-private boolean mapsDiffered;
+  private record Reply(String node, @Nullable DeviceNames devices) {}
 
-private DeviceCensus(Streams streams, Replicas replicas) { this.streams = streams; this.replicas = replicas; }
+  private final Streams streams;
+  private final Replicas replicas;
+  private final Set<String> confirmed = new TreeSet<>();
+  private final Set<String> unconfirmed = new TreeSet<>();
+  private boolean mapsDiffered;
 
-static ClusterHistory.Devices take(Streams streams, Replicas replicas, ClusterHistory history) {
-DeviceCensus census = new DeviceCensus(streams, replicas);
-try {
-  long deadline = System.nanoTime() + MAP_PATIENCE.toNanos();
-  boolean witnessed = census.askAll();
-  while (!witnessed && census.mapsDiffered && System.nanoTime() < deadline) { Thread.sleep(PAUSE); witnessed = census.askAll(); }
-  boolean decided = census.checkUnconfirmed(history);
-  return new ClusterHistory.Devices(List.copyOf(census.confirmed), witnessed && decided);
-} catch (InterruptedException e) {
-  Thread.currentThread().interrupt();
-  throw new CancellationException("the node is stopping");
-}
-}
-
-/** Returns as soon as every shard has its witnesses, so that a paused node costs nothing. */
-private boolean askAll() throws InterruptedException {
-mapsDiffered = false;
-long deadline = System.nanoTime() + Gather.LIMIT.toNanos();
-Streams.Witness own;
-try { own = streams.witness().get(Gather.LIMIT.toNanos(), TimeUnit.NANOSECONDS); } catch (ExecutionException | TimeoutException stuck) { return false; }
-BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
-List<String> asked = replicas.up();
-for (String node : asked) { var _ = replicas.get(node).devices().whenComplete((devices, _) -> replies.add(new Reply(node, devices))); }
-Map<String, Set<Integer>> caughtUp = new HashMap<>();
-for (int left = asked.size(); left > 0; left--) {
-  Reply reply = replies.poll(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
-  if (reply == null) { break; }
-  DeviceNames devices = reply.devices();
-  if (devices != null) {
-    confirmed.addAll(devices.getNamesList());
-    unconfirmed.addAll(devices.getUnconfirmedList());
-    if (devices.getMapVersion() == own.placement().version()) { caughtUp.put(reply.node(), Set.copyOf(devices.getCaughtUpList())); }
-    else if (devices.getMapVersion() == 0) { caughtUp.put(reply.node(), duringUpgrade(reply.node(), own)); }
-    else { mapsDiffered = true; }
+  private DeviceCensus(Streams streams, Replicas replicas) {
+    this.streams = streams;
+    this.replicas = replicas;
   }
-  if (shards(own).allMatch(shard -> isWitnessed(shard, own, caughtUp))) { return true; }
-}
-return false;
-}
 
-private static IntStream shards(Streams.Witness own) { return IntStream.range(0, own.holders().size()); }
+  static ClusterHistory.Devices take(Streams streams, Replicas replicas, ClusterHistory history) {
+    DeviceCensus census = new DeviceCensus(streams, replicas);
+    try {
+      long deadline = System.nanoTime() + MAP_PATIENCE.toNanos();
+      boolean witnessed = census.askAll();
+      while (!witnessed && census.mapsDiffered && System.nanoTime() < deadline) {
+        Thread.sleep(PAUSE);
+        witnessed = census.askAll();
+      }
+      boolean decided = census.checkUnconfirmed(history);
+      return new ClusterHistory.Devices(List.copyOf(census.confirmed), witnessed && decided);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CancellationException("the node is stopping");
+    }
+  }
 
-/** A node of 0.1.0 says only in its heartbeats whether it has caught up. */
-private Set<Integer> duringUpgrade(String node, Streams.Witness own) {
-return streams.nodes().stream().anyMatch(each -> each.name().equals(node) && each.caughtUp()) ? shards(own).boxed().collect(Collectors.toSet()) : Set.of();
-}
+  /** Returns as soon as every shard has its witnesses, so that a paused node costs nothing. */
+  private boolean askAll() throws InterruptedException {
+    mapsDiffered = false;
+    long deadline = System.nanoTime() + Gather.LIMIT.toNanos();
+    Streams.Witness own;
+    try {
+      own = streams.witness().get(Gather.LIMIT.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (ExecutionException | TimeoutException stuck) {
+      return false;
+    }
+    BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
+    List<String> asked = replicas.up();
+    for (String node : asked) {
+      var _ =
+          replicas
+              .get(node)
+              .devices()
+              .whenComplete((devices, _) -> replies.add(new Reply(node, devices)));
+    }
+    Map<String, Set<Integer>> caughtUp = new HashMap<>();
+    for (int left = asked.size(); left > 0; left--) {
+      Reply reply = replies.poll(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
+      if (reply == null) {
+        break;
+      }
+      DeviceNames devices = reply.devices();
+      if (devices != null) {
+        confirmed.addAll(devices.getNamesList());
+        unconfirmed.addAll(devices.getUnconfirmedList());
+        if (devices.getMapVersion() == own.placement().version()) {
+          caughtUp.put(reply.node(), Set.copyOf(devices.getCaughtUpList()));
+        } else if (devices.getMapVersion() == 0) {
+          caughtUp.put(reply.node(), duringUpgrade(reply.node(), own));
+        } else {
+          mapsDiffered = true;
+        }
+      }
+      if (shards(own).allMatch(shard -> isWitnessed(shard, own, caughtUp))) {
+        return true;
+      }
+    }
+    return false;
+  }
 
-private static boolean isWitnessed(int shard, Streams.Witness own, Map<String, Set<Integer>> caughtUp) {
-List<String> nodes = own.placement().shards().get(shard);
-long witnesses = nodes.stream().filter(node -> caughtUp.getOrDefault(node, Set.of()).contains(shard)).count();
-return witnesses >= Math.max(1, nodes.size() - 1) || caughtUp.keySet().containsAll(own.holders().get(shard));
-}
+  private static IntStream shards(Streams.Witness own) {
+    return IntStream.range(0, own.holders().size());
+  }
 
-/** Adds those that turn out to be confirmed, and says whether that is known of them all. */
-private boolean checkUnconfirmed(ClusterHistory history) {
-List<Read<?>> reads = new ArrayList<>();
-for (String device : Sets.difference(unconfirmed, confirmed)) {
-  for (StreamKind kind : StreamKind.values()) { reads.add(ClusterHistory.coverageOf(device, kind)); }
-}
-List<Result<Object>> results = history.<Object>readCertain(reads);
-Set<String> undecided = new HashSet<>();
-for (int i = 0; i < reads.size(); i++) {
-  Coverage coverage = results.get(i).coverage();
-  if (!coverage.lives().isEmpty()) { confirmed.add(reads.get(i).device()); } else if (!coverage.reachable()) { undecided.add(reads.get(i).device()); }
-}
-return confirmed.containsAll(undecided);
-}
+  /** A node of 0.1.0 says only in its heartbeats whether it has caught up. */
+  private Set<Integer> duringUpgrade(String node, Streams.Witness own) {
+    return streams.nodes().stream().anyMatch(each -> each.name().equals(node) && each.caughtUp())
+        ? shards(own).boxed().collect(Collectors.toSet())
+        : Set.of();
+  }
+
+  private static boolean isWitnessed(
+      int shard, Streams.Witness own, Map<String, Set<Integer>> caughtUp) {
+    List<String> nodes = own.placement().shards().get(shard);
+    long witnesses =
+        nodes.stream()
+            .filter(node -> caughtUp.getOrDefault(node, Set.of()).contains(shard))
+            .count();
+    return witnesses >= Math.max(1, nodes.size() - 1)
+        || caughtUp.keySet().containsAll(own.holders().get(shard));
+  }
+
+  /** Adds those that turn out to be confirmed, and says whether that is known of them all. */
+  private boolean checkUnconfirmed(ClusterHistory history) {
+    List<Read<?>> reads = new ArrayList<>();
+    for (String device : Sets.difference(unconfirmed, confirmed)) {
+      for (StreamKind kind : StreamKind.values()) {
+        reads.add(ClusterHistory.coverageOf(device, kind));
+      }
+    }
+    List<Result<Object>> results = history.<Object>readCertain(reads);
+    Set<String> undecided = new HashSet<>();
+    for (int i = 0; i < reads.size(); i++) {
+      Coverage coverage = results.get(i).coverage();
+      if (!coverage.lives().isEmpty()) {
+        confirmed.add(reads.get(i).device());
+      } else if (!coverage.reachable()) {
+        undecided.add(reads.get(i).device());
+      }
+    }
+    return confirmed.containsAll(undecided);
+  }
 }

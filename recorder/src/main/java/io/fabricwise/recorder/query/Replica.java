@@ -1,7 +1,5 @@
 package io.fabricwise.recorder.query;
 
-import io.fabricwise.wire.DeviceNames;
-
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.history.Lookup;
@@ -10,6 +8,7 @@ import io.fabricwise.model.history.Result;
 import io.fabricwise.model.packet.Packet;
 import io.fabricwise.model.packet.PacketId;
 import io.fabricwise.recorder.store.index.LastChanges;
+import io.fabricwise.wire.DeviceNames;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -29,7 +28,9 @@ interface Replica {
         }
 
         @Override
-        public CompletableFuture<DeviceNames> devices() { return CompletableFuture.failedFuture(new IOException("the node has been removed")); }
+        public CompletableFuture<DeviceNames> devices() {
+          return CompletableFuture.failedFuture(new IOException("the node has been removed"));
+        }
       };
 
   CompletableFuture<Reply> fetch(Request request);

@@ -1,7 +1,5 @@
 package io.fabricwise.recorder.store;
 
-import java.util.stream.LongStream;
-
 import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.recorder.store.block.Row;
 import io.fabricwise.recorder.store.block.StateBlock;
@@ -9,6 +7,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import org.roaringbitmap.longlong.LongIterator;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
@@ -47,19 +46,23 @@ public final class StateScan {
   }
 
   static Roaring64NavigableMap stubs(StreamView view) throws IOException {
-Roaring64NavigableMap stubs = new Roaring64NavigableMap();
-Catalog catalog = view.catalog();
-for (long ordinal = 0; ordinal < catalog.end(); ordinal++) {
-  checkNotStopping();
-  Extent extent = catalog.get(ordinal);
-  LongStream.rangeClosed(extent.firstSeq(), extent.lastSeq()).filter(view.stateBlock(extent)::isStub).forEach(stubs::addLong);
-}
-Tail tail = view.tail();
-LongStream.rangeClosed(catalog.length() + 1, view.confirmed().length()).filter(seq -> Stub.isAt(tail.bytes(), tail.start(seq))).forEach(stubs::addLong);
-return stubs;
-}
+    Roaring64NavigableMap stubs = new Roaring64NavigableMap();
+    Catalog catalog = view.catalog();
+    for (long ordinal = 0; ordinal < catalog.end(); ordinal++) {
+      checkNotStopping();
+      Extent extent = catalog.get(ordinal);
+      LongStream.rangeClosed(extent.firstSeq(), extent.lastSeq())
+          .filter(view.stateBlock(extent)::isStub)
+          .forEach(stubs::addLong);
+    }
+    Tail tail = view.tail();
+    LongStream.rangeClosed(catalog.length() + 1, view.confirmed().length())
+        .filter(seq -> Stub.isAt(tail.bytes(), tail.start(seq)))
+        .forEach(stubs::addLong);
+    return stubs;
+  }
 
-static void forEachRow(StreamView view, Roaring64NavigableMap seqs, Visitor visitor)
+  static void forEachRow(StreamView view, Roaring64NavigableMap seqs, Visitor visitor)
       throws IOException {
     LongIterator each = seqs.getLongIterator();
     long seq = forEachBlock(view, each, (_, block, wanted) -> forEachRowOf(block, wanted, visitor));
@@ -116,5 +119,9 @@ static void forEachRow(StreamView view, Roaring64NavigableMap seqs, Visitor visi
     return seqs.hasNext() ? seqs.next() : Long.MAX_VALUE;
   }
 
-private static void checkNotStopping() throws InterruptedIOException { if (Thread.currentThread().isInterrupted()) { throw new InterruptedIOException("the node is stopping"); } }
+  private static void checkNotStopping() throws InterruptedIOException {
+    if (Thread.currentThread().isInterrupted()) {
+      throw new InterruptedIOException("the node is stopping");
+    }
+  }
 }

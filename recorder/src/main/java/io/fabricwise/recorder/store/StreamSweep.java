@@ -1,19 +1,18 @@
 package io.fabricwise.recorder.store;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import java.util.ArrayList;
-import java.util.List;
-import io.fabricwise.recorder.store.shelf.Key;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-
 import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.model.history.Forgotten;
 import io.fabricwise.recorder.store.block.StateBlock;
+import io.fabricwise.recorder.store.shelf.Key;
 import io.fabricwise.recorder.store.shelf.ShelfException;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** Puts stubs in the place of some of a stream's sealed records. It never holds up the sealer. */
@@ -22,15 +21,17 @@ final class StreamSweep {
   private final long floor;
   private final Forgotten forgotten;
   private final Sealer sealer;
-private final Registry registry;
-private final Roaring64NavigableMap kept = new Roaring64NavigableMap();
-/** For each doomed version that directly follows a kept one of its key, that one. */
-private final Long2LongOpenHashMap replaced = new Long2LongOpenHashMap();
+  private final Registry registry;
+  private final Roaring64NavigableMap kept = new Roaring64NavigableMap();
+
+  /** For each doomed version that directly follows a kept one of its key, that one. */
+  private final Long2LongOpenHashMap replaced = new Long2LongOpenHashMap();
+
   private final Roaring64NavigableMap swept = new Roaring64NavigableMap();
 
   StreamSweep(Registry registry, StreamView view, long floor, Forgotten forgotten) {
     this.registry = registry;
-this.view = view;
+    this.view = view;
     this.floor = floor;
     // A new run may take in older stubs, so it has to say all that they did.
     this.forgotten = view.stream().swept().level().forgotten().plus(forgotten);
@@ -40,63 +41,99 @@ this.view = view;
   /** Returns those that were not stubs already. */
   Roaring64NavigableMap run(Roaring64NavigableMap seqs) throws IOException {
     findReplaced(seqs);
-StateScan.forEachBlock(view, seqs.getLongIterator(), this::sweep);
+    StateScan.forEachBlock(view, seqs.getLongIterator(), this::sweep);
     return swept;
   }
 
-private void findReplaced(Roaring64NavigableMap doomed) throws IOException {
-Roaring64NavigableMap all = new Roaring64NavigableMap();
-long last = Math.min(doomed.last(), view.catalog().length());
-if (last > 0) { all.addRange(1, last + 1); }
-Long2LongOpenHashMap keptOfKey = new Long2LongOpenHashMap();
-StateScan.forEachRow(view, all, (seq, row) -> {
-  if (!row.op().changesState()) { return; }
-  if (!doomed.contains(seq)) { kept.addLong(seq); keptOfKey.put(row.keyFingerprint(), seq); return; }
-  long before = keptOfKey.remove(row.keyFingerprint());
-  if (before != 0) { replaced.put(seq, before); }
-});
-// A stub later in the last block may speak of a version after the last doomed one.
-kept.addRange(last + 1, view.catalog().length() + 2);
-}
+  private void findReplaced(Roaring64NavigableMap doomed) throws IOException {
+    Roaring64NavigableMap all = new Roaring64NavigableMap();
+    long last = Math.min(doomed.last(), view.catalog().length());
+    if (last > 0) {
+      all.addRange(1, last + 1);
+    }
+    Long2LongOpenHashMap keptOfKey = new Long2LongOpenHashMap();
+    StateScan.forEachRow(
+        view,
+        all,
+        (seq, row) -> {
+          if (!row.op().changesState()) {
+            return;
+          }
+          if (!doomed.contains(seq)) {
+            kept.addLong(seq);
+            keptOfKey.put(row.keyFingerprint(), seq);
+            return;
+          }
+          long before = keptOfKey.remove(row.keyFingerprint());
+          if (before != 0) {
+            replaced.put(seq, before);
+          }
+        });
+    // A stub later in the last block may speak of a version after the last doomed one.
+    kept.addRange(last + 1, view.catalog().length() + 2);
+  }
 
   private void sweep(long ordinal, StateBlock block, LongPredicate doomed) {
     Extent extent = view.catalog().get(ordinal);
     long first = extent.firstSeq();
     byte[][] entries = new byte[(int) (extent.lastSeq() - first) + 1][];
-    block.forEach(_ -> true, (seq, row, from, to) -> entries[(int) (seq - first)] = Arrays.copyOfRange(row, from, to));
-@Nullable Stub[] stubs = new Stub[entries.length];
-long[] hashes = new long[entries.length];
-long hash = view.catalog().hashBefore(ordinal);
-for (int i = 0; i < entries.length; i++) {
-  if (block.isStub(first + i)) { stubs[i] = i > 0 && Arrays.equals(entries[i], entries[i - 1]) ? stubs[i - 1] : Stub.read(entries[i]); }
-  Stub stub = stubs[i];
-  hash = stub != null ? stub.hash() : StreamHash.next(hash, entries[i], 0, entries[i].length);
-  hashes[i] = hash;
-}
-if (hash != extent.hash() && !block.isStub(extent.lastSeq())) { throw new ShelfException(view.stream().id() + " is damaged at " + first, null); }
-List<Key> needless = new ArrayList<>();
-byte[] run = null;
-for (int i = entries.length - 1; i >= 0; i--) {
-  long seq = first + i;
-  Stub old = stubs[i];
-  if (old == null && !doomed.test(seq)) { run = null; continue; }
-  long replaces = old == null ? replaced.get(seq) : old.replaces();
-  if (old != null && replaces != 0 && !kept.contains(replaces)) { needless.add(view.stream().swept().replacedKey(replaces)); replaces = 0; }
-  // A run ends wherever a record says something that the run after it would not.
-  if (run == null || (replaces != 0 && (old == null || old.lastSeq() == seq))) {
-    run = (old == null ? new Stub(RecordCodec.time(entries[i]), seq, hashes[i], floor, forgotten, replaces)
-      : new Stub(old.time(), old.lastSeq(), old.hash(), Math.max(floor, old.floor()), forgotten, replaces)).entry();
-  }
-  entries[i] = run;
-}
-sealer.rewrite(view.stream(), extent, Arrays.asList(entries));
-registry.obsolete.addAll(Set.copyOf(needless));
-for (long seq = first; seq <= extent.lastSeq(); seq++) {
+    block.forEach(
+        _ -> true,
+        (seq, row, from, to) -> entries[(int) (seq - first)] = Arrays.copyOfRange(row, from, to));
+    @Nullable Stub[] stubs = new Stub[entries.length];
+    long[] hashes = new long[entries.length];
+    long hash = view.catalog().hashBefore(ordinal);
+    for (int i = 0; i < entries.length; i++) {
+      if (block.isStub(first + i)) {
+        stubs[i] =
+            i > 0 && Arrays.equals(entries[i], entries[i - 1])
+                ? stubs[i - 1]
+                : Stub.read(entries[i]);
+      }
+      Stub stub = stubs[i];
+      hash = stub != null ? stub.hash() : StreamHash.next(hash, entries[i], 0, entries[i].length);
+      hashes[i] = hash;
+    }
+    if (hash != extent.hash() && !block.isStub(extent.lastSeq())) {
+      throw new ShelfException(view.stream().id() + " is damaged at " + first, null);
+    }
+    List<Key> needless = new ArrayList<>();
+    byte[] run = null;
+    for (int i = entries.length - 1; i >= 0; i--) {
+      long seq = first + i;
+      Stub old = stubs[i];
+      if (old == null && !doomed.test(seq)) {
+        run = null;
+        continue;
+      }
+      long replaces = old == null ? replaced.get(seq) : old.replaces();
+      if (old != null && replaces != 0 && !kept.contains(replaces)) {
+        needless.add(view.stream().swept().replacedKey(replaces));
+        replaces = 0;
+      }
+      // A run ends wherever a record says something that the run after it would not.
+      if (run == null || (replaces != 0 && (old == null || old.lastSeq() == seq))) {
+        run =
+            (old == null
+                    ? new Stub(
+                        RecordCodec.time(entries[i]), seq, hashes[i], floor, forgotten, replaces)
+                    : new Stub(
+                        old.time(),
+                        old.lastSeq(),
+                        old.hash(),
+                        Math.max(floor, old.floor()),
+                        forgotten,
+                        replaces))
+                .entry();
+      }
+      entries[i] = run;
+    }
+    sealer.rewrite(view.stream(), extent, Arrays.asList(entries));
+    registry.obsolete.addAll(Set.copyOf(needless));
+    for (long seq = first; seq <= extent.lastSeq(); seq++) {
       if (doomed.test(seq)) {
         swept.addLong(seq);
       }
     }
   }
-
-  
 }

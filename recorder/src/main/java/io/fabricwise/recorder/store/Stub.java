@@ -1,7 +1,5 @@
 package io.fabricwise.recorder.store;
 
-import java.util.HashMap;
-
 import com.google.protobuf.ByteString;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
@@ -9,6 +7,7 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.model.history.Forgotten;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -26,7 +25,8 @@ import java.util.Map;
  * @param replaces the seq of the kept version that the run's last record replaced, or 0. Without it
  *     that version would seem to last until the next one that was kept
  */
-public record Stub(long time, long lastSeq, long hash, long floor, Forgotten forgotten, long replaces) {
+public record Stub(
+    long time, long lastSeq, long hash, long floor, Forgotten forgotten, long replaces) {
   private static final byte FIRST_BYTE = (byte) Op.EXPIRED.ordinal();
   private static final RecordId ANY_ID = new RecordId("stub", 1, 1);
 
@@ -47,7 +47,8 @@ public record Stub(long time, long lastSeq, long hash, long floor, Forgotten for
         tuple.number("last_seq"),
         tuple.number("hash"),
         tuple.number("floor"),
-        tuple.find("forgot") == null ? Forgotten.UNLISTED : Forgotten.parse(tuple.text("forgot")), tuple.find("replaces") == null ? 0 : tuple.number("replaces"));
+        tuple.find("forgot") == null ? Forgotten.UNLISTED : Forgotten.parse(tuple.text("forgot")),
+        tuple.find("replaces") == null ? 0 : tuple.number("replaces"));
   }
 
   public static Stub read(byte[] entry) {
@@ -55,9 +56,14 @@ public record Stub(long time, long lastSeq, long hash, long floor, Forgotten for
   }
 
   byte[] entry() {
-    Map<String, Object> values = new HashMap<>(Map.of("last_seq", lastSeq, "hash", hash, "floor", floor, "forgot", forgotten.toString()));
-if (replaces > 0) { values.put("replaces", replaces); }
-Tuple tuple = Tuple.of("expired", Map.of(), values);
+    Map<String, Object> values =
+        new HashMap<>(
+            Map.of(
+                "last_seq", lastSeq, "hash", hash, "floor", floor, "forgot", forgotten.toString()));
+    if (replaces > 0) {
+      values.put("replaces", replaces);
+    }
+    Tuple tuple = Tuple.of("expired", Map.of(), values);
     return RecordCodec.encode(
         new StateRecord(ANY_ID, time, Op.EXPIRED, tuple, "", List.of(), null));
   }

@@ -1,55 +1,78 @@
 package io.fabricwise.recorder.store;
 
-import io.fabricwise.model.history.Forgotten;
-import java.util.TreeMap;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
-import org.roaringbitmap.longlong.Roaring64NavigableMap;
+import io.fabricwise.model.history.Forgotten;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.io.IOException;
+import java.util.TreeMap;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** What sweeps have taken from this node's copies, for comparing with other copies. */
 public final class SweptCopies {
-/** A device's state before {@code floor} is incomplete. */
-public record Taken(long floor, Forgotten forgotten) {
-public static final Taken NOTHING = new Taken(0, Forgotten.NOTHING);
+  /** A device's state before {@code floor} is incomplete. */
+  public record Taken(long floor, Forgotten forgotten) {
+    public static final Taken NOTHING = new Taken(0, Forgotten.NOTHING);
 
-public Taken plus(Taken other) { return new Taken(Math.max(floor, other.floor), forgotten.plus(other.forgotten)); }
-}
+    public Taken plus(Taken other) {
+      return new Taken(Math.max(floor, other.floor), forgotten.plus(other.forgotten));
+    }
+  }
 
-private final Registry registry;
-private final Housekeeper housekeeper;
+  private final Registry registry;
+  private final Housekeeper housekeeper;
 
-SweptCopies(Registry registry, Housekeeper housekeeper) { this.registry = registry; this.housekeeper = housekeeper; }
+  SweptCopies(Registry registry, Housekeeper housekeeper) {
+    this.registry = registry;
+    this.housekeeper = housekeeper;
+  }
 
-private List<StoredStream> stateOf(String device) { return registry.of(device).stream().filter(stream -> stream.id().kind() == StreamKind.STATE).toList(); }
+  private List<StoredStream> stateOf(String device) {
+    return registry.of(device).stream()
+        .filter(stream -> stream.id().kind() == StreamKind.STATE)
+        .toList();
+  }
 
-public Taken taken(String device) {
-return stateOf(device).stream().map(stream -> stream.swept().level()).map(level -> new Taken(level.time(), level.forgotten())).reduce(Taken.NOTHING, Taken::plus);
-}
+  public Taken taken(String device) {
+    return stateOf(device).stream()
+        .map(stream -> stream.swept().level())
+        .map(level -> new Taken(level.time(), level.forgotten()))
+        .reduce(Taken.NOTHING, Taken::plus);
+  }
 
-/** Whether it may show a removed entry as live, as {@link SweptFloor} explains. */
-public boolean isMixed(String device) { return stateOf(device).stream().anyMatch(stream -> stream.swept().isMixed()); }
+  /** Whether it may show a removed entry as live, as {@link SweptFloor} explains. */
+  public boolean isMixed(String device) {
+    return stateOf(device).stream().anyMatch(stream -> stream.swept().isMixed());
+  }
 
-public List<String> toCompare() {
-return registry.all().stream().filter(stream -> stream.swept().needsComparing()).map(stream -> stream.id().device()).distinct().toList();
-}
+  public List<String> toCompare() {
+    return registry.all().stream()
+        .filter(stream -> stream.swept().needsComparing())
+        .map(stream -> stream.id().device())
+        .distinct()
+        .toList();
+  }
 
-/** Call this before the peers are asked for their stubs, and run the result once those are here. */
-public Runnable beginComparing(String device) {
-List<Runnable> ends = stateOf(device).stream().map(stream -> stream.swept().beginComparing()).toList();
-// Only what is sealed can be swept.
-stateOf(device).forEach(housekeeper::seal);
-return () -> ends.forEach(Runnable::run);
-}
+  /**
+   * Call this before the peers are asked for their stubs, and run the result once those are here.
+   */
+  public Runnable beginComparing(String device) {
+    List<Runnable> ends =
+        stateOf(device).stream().map(stream -> stream.swept().beginComparing()).toList();
+    // Only what is sealed can be swept.
+    stateOf(device).forEach(housekeeper::seal);
+    return () -> ends.forEach(Runnable::run);
+  }
 
-/** The seqs of the stubs in each of the device's streams. */
-public Map<StreamId, Roaring64NavigableMap> stubs(String device) throws IOException {
-Map<StreamId, Roaring64NavigableMap> stubs = new TreeMap<>();
-for (StoredStream stream : stateOf(device)) {
-  if (stream.swept().level().time() > 0) { stubs.put(stream.id(), StateScan.stubs(stream.view())); }
-}
-return stubs;
-}
+  /** The seqs of the stubs in each of the device's streams. */
+  public Map<StreamId, Roaring64NavigableMap> stubs(String device) throws IOException {
+    Map<StreamId, Roaring64NavigableMap> stubs = new TreeMap<>();
+    for (StoredStream stream : stateOf(device)) {
+      if (stream.swept().level().time() > 0) {
+        stubs.put(stream.id(), StateScan.stubs(stream.view()));
+      }
+    }
+    return stubs;
+  }
 }

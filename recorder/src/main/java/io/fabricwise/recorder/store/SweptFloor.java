@@ -1,7 +1,5 @@
 package io.fabricwise.recorder.store;
 
-import java.util.Arrays;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
@@ -9,6 +7,7 @@ import com.google.common.primitives.Longs;
 import io.fabricwise.model.history.Forgotten;
 import io.fabricwise.recorder.store.shelf.Key;
 import io.fabricwise.recorder.store.shelf.Shelf;
+import java.util.Arrays;
 
 /**
  * What sweeps have taken from one stream. It only grows, and does so before anything is taken.
@@ -29,11 +28,12 @@ final class SweptFloor {
 
   // Guarded by this.
   private Level saved = Level.NONE;
-private long stubsCopied;
-private boolean mixedOnShelf;
-private volatile boolean mixed;
-/** Release 0.1.0 mixed copies without noting it. */
-private volatile boolean neverCompared;
+  private long stubsCopied;
+  private boolean mixedOnShelf;
+  private volatile boolean mixed;
+
+  /** Release 0.1.0 mixed copies without noting it. */
+  private volatile boolean neverCompared;
 
   SweptFloor(Shelf shelf, int stream) {
     this.shelf = shelf;
@@ -49,42 +49,64 @@ private volatile boolean neverCompared;
         new Level(Math.max(level.time(), stub.floor()), level.forgotten().plus(stub.forgotten()));
   }
 
-  synchronized void noteCopy() { stubsCopied++; mixed = true; }
+  synchronized void noteCopy() {
+    stubsCopied++;
+    mixed = true;
+  }
 
-boolean isMixed() { return mixed; }
+  boolean isMixed() {
+    return mixed;
+  }
 
-boolean needsComparing() { return mixed || neverCompared; }
+  boolean needsComparing() {
+    return mixed || neverCompared;
+  }
 
-/** The result is to be run once the peers' stubs, as of now or later, are here too. */
-synchronized Runnable beginComparing() {
-long seen = stubsCopied;
-return () -> endComparing(seen);
-}
+  /** The result is to be run once the peers' stubs, as of now or later, are here too. */
+  synchronized Runnable beginComparing() {
+    long seen = stubsCopied;
+    return () -> endComparing(seen);
+  }
 
-private synchronized void endComparing(long seen) {
-if (stubsCopied == seen && needsComparing()) { mixed = false; neverCompared = false; saveMixed(); }
-}
+  private synchronized void endComparing(long seen) {
+    if (stubsCopied == seen && needsComparing()) {
+      mixed = false;
+      neverCompared = false;
+      saveMixed();
+    }
+  }
 
-private void saveMixed() { shelf.put(comparedKey(), new byte[] {(byte) (mixed ? 0 : 1)}); mixedOnShelf = mixed; }
+  private void saveMixed() {
+    shelf.put(comparedKey(), new byte[] {(byte) (mixed ? 0 : 1)});
+    mixedOnShelf = mixed;
+  }
 
-/** Comes before the stub's block is written. */
-void noteReplaced(Stub stub) {
-if (stub.replaces() != 0) { shelf.put(replacedKey(stub.replaces()), Longs.toByteArray(stub.time())); }
-}
+  /** Comes before the stub's block is written. */
+  void noteReplaced(Stub stub) {
+    if (stub.replaces() != 0) {
+      shelf.put(replacedKey(stub.replaces()), Longs.toByteArray(stub.time()));
+    }
+  }
 
-/** Whether a record that has been swept had replaced this version by a time. */
-boolean wasReplacedBy(long seq, long time) {
-byte[] at = time < level.time() ? shelf.find(replacedKey(seq)) : null;
-return at != null && Longs.fromByteArray(at) <= time;
-}
+  /** Whether a record that has been swept had replaced this version by a time. */
+  boolean wasReplacedBy(long seq, long time) {
+    byte[] at = time < level.time() ? shelf.find(replacedKey(seq)) : null;
+    return at != null && Longs.fromByteArray(at) <= time;
+  }
 
-Key replacedKey(long seq) { return new Key(Key.Type.REPLACED_AT, stream, seq); }
+  Key replacedKey(long seq) {
+    return new Key(Key.Type.REPLACED_AT, stream, seq);
+  }
 
-private Key comparedKey() { return new Key(Key.Type.STUBS_COMPARED, stream, 0); }
+  private Key comparedKey() {
+    return new Key(Key.Type.STUBS_COMPARED, stream, 0);
+  }
 
-/** Comes before any block with stubs is written. */
+  /** Comes before any block with stubs is written. */
   synchronized void save() {
-if (mixed != mixedOnShelf || (!level.equals(saved) && !neverCompared)) { saveMixed(); }
+    if (mixed != mixedOnShelf || (!level.equals(saved) && !neverCompared)) {
+      saveMixed();
+    }
     if (!level.equals(saved)) {
       byte[] forgotten = (level.forgotten() + "\n").getBytes(UTF_8);
       shelf.put(key(), Bytes.concat(Longs.toByteArray(level.time()), forgotten));
@@ -101,10 +123,10 @@ if (mixed != mixedOnShelf || (!level.equals(saved) && !neverCompared)) { saveMix
           new Level(
               Longs.fromByteArray(found),
               rest.isEmpty() ? Forgotten.UNLISTED : Forgotten.parse(rest.strip()));
-byte[] compared = shelf.find(comparedKey());
-neverCompared = compared == null;
-mixed = Arrays.equals(compared, new byte[] {0});
-mixedOnShelf = mixed;
+      byte[] compared = shelf.find(comparedKey());
+      neverCompared = compared == null;
+      mixed = Arrays.equals(compared, new byte[] {0});
+      mixedOnShelf = mixed;
     }
   }
 

@@ -1,15 +1,12 @@
 package io.fabricwise.recorder.upkeep;
 
-import java.util.Set;
-
-import io.fabricwise.recorder.store.SweptCopies.Taken;
-
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.fabricwise.model.StreamId;
-import io.fabricwise.model.history.Forgotten;
+import io.fabricwise.recorder.store.SweptCopies.Taken;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** What one node's upkeep asks of another's. Each is safe to repeat. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "call")
@@ -21,7 +18,7 @@ import java.util.Map;
   @JsonSubTypes.Type(Call.Roots.class),
   @JsonSubTypes.Type(Call.Causes.class),
   @JsonSubTypes.Type(Call.Sweep.class),
-@JsonSubTypes.Type(Call.Stubs.class),
+  @JsonSubTypes.Type(Call.Stubs.class),
   @JsonSubTypes.Type(Call.Swept.class)
 })
 sealed interface Call<T> {
@@ -64,8 +61,8 @@ sealed interface Call<T> {
      * @param latest the latest cutoff that the node's own retention allows
      * @param byDevice every device that it holds
      * @param stayed the records that it has held for long enough
- */
-record Reply(long latest, Map<String, Long> byDevice, RecordSet stayed) {}
+     */
+    record Reply(long latest, Map<String, Long> byDevice, RecordSet stayed) {}
 
     @Override
     public Class<Cutoffs.Reply> replyType() {
@@ -74,9 +71,10 @@ record Reply(long latest, Map<String, Long> byDevice, RecordSet stayed) {}
   }
 
   /** Parts the records of devices, given their cutoffs, into roots and the rest. */
-  record Roots(Map<String, Long> cutoffs, RecordSet stayed, Destinations destinations) implements Call<Roots.Reply> {
-/** {@code taken} is what this sweep and the earlier ones that left the {@code stubs} take. */
-record Reply(RecordSet roots, RecordSet rest, RecordSet stubs, Map<String, Taken> taken) {}
+  record Roots(Map<String, Long> cutoffs, RecordSet stayed, Destinations destinations)
+      implements Call<Roots.Reply> {
+    /** {@code taken} is what this sweep and the earlier ones that left the {@code stubs} take. */
+    record Reply(RecordSet roots, RecordSet rest, RecordSet stubs, Map<String, Taken> taken) {}
 
     @Override
     public Class<Roots.Reply> replyType() {
@@ -105,19 +103,21 @@ record Reply(RecordSet roots, RecordSet rest, RecordSet stubs, Map<String, Taken
   }
 
   /** Replies with the number of records that went. */
-  record Sweep(RecordSet records, Map<String, Taken> taken)
-      implements Call<Long> {
+  record Sweep(RecordSet records, Map<String, Taken> taken) implements Call<Long> {
     @Override
     public Class<Long> replyType() {
       return Long.class;
     }
   }
 
-/** What has been swept from a node's copies of these devices. */
-record Stubs(List<String> devices) implements Call<Stubs.Reply> {
-/** {@code mixed} are the devices of which the node has yet to compare its own. */
-record Reply(RecordSet stubs, Map<String, Taken> taken, Set<String> mixed) {}
+  /** What has been swept from a node's copies of these devices. */
+  record Stubs(List<String> devices) implements Call<Stubs.Reply> {
+    /** {@code mixed} are the devices of which the node has yet to compare its own. */
+    record Reply(RecordSet stubs, Map<String, Taken> taken, Set<String> mixed) {}
 
-@Override public Class<Stubs.Reply> replyType() { return Stubs.Reply.class; }
-}
+    @Override
+    public Class<Stubs.Reply> replyType() {
+      return Stubs.Reply.class;
+    }
+  }
 }

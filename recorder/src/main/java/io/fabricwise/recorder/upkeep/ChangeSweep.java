@@ -1,17 +1,13 @@
 package io.fabricwise.recorder.upkeep;
 
-import io.fabricwise.recorder.query.ClusterHistory;
-
-import io.fabricwise.recorder.store.SweptCopies.Taken;
-
 import static io.fabricwise.model.Checks.require;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.fabricwise.model.Placement;
-import io.fabricwise.model.history.Forgotten;
-import io.fabricwise.model.history.History;
+import io.fabricwise.recorder.query.ClusterHistory;
+import io.fabricwise.recorder.store.SweptCopies.Taken;
 import io.fabricwise.recorder.upkeep.Call.Causes.Risk;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -56,7 +52,7 @@ final class ChangeSweep {
   private final List<String> sound;
   private final Map<String, Long> cutoffs = new TreeMap<>();
   private final Map<String, Taken> taken = new TreeMap<>();
-private final RecordSet stayed = new RecordSet();
+  private final RecordSet stayed = new RecordSet();
   private final RecordSet doomed = new RecordSet();
   private Destinations destinations = Destinations.ANY;
   private long markNanos;
@@ -84,18 +80,26 @@ private final RecordSet stayed = new RecordSet();
       destinations = Destinations.read(cluster, List.copyOf(cutoffs.keySet()));
     }
     RecordSet roots = new RecordSet();
-RecordSet stubs = new RecordSet();
-askAll(shares(cutoffs.keySet(), this::oneReplica),
- share -> new Call.Roots(partOf(cutoffs, share), stayed.of(share.devices()), destinations),
- reply -> { roots.addAll(reply.roots()); doomed.addAll(reply.rest()); stubs.addAll(reply.stubs()); taken.putAll(reply.taken()); });
-long old = doomed.size() + stubs.size();
-long thisTime = 31 * old + sound.hashCode();
-boolean isNew = old > 0 && thisTime != lastTime;
-for (RecordSet spared = roots; isNew && spared.size() > 0; ) { spared = doomed.take(causesOf(spared)); }
-// Nothing spares these on a replica that still has them: the mark has not seen what they say.
-doomed.addAll(stubs);
-markNanos = System.nanoTime() - began;
-if (isNew) {
+    RecordSet stubs = new RecordSet();
+    askAll(
+        shares(cutoffs.keySet(), this::oneReplica),
+        share -> new Call.Roots(partOf(cutoffs, share), stayed.of(share.devices()), destinations),
+        reply -> {
+          roots.addAll(reply.roots());
+          doomed.addAll(reply.rest());
+          stubs.addAll(reply.stubs());
+          taken.putAll(reply.taken());
+        });
+    long old = doomed.size() + stubs.size();
+    long thisTime = 31 * old + sound.hashCode();
+    boolean isNew = old > 0 && thisTime != lastTime;
+    for (RecordSet spared = roots; isNew && spared.size() > 0; ) {
+      spared = doomed.take(causesOf(spared));
+    }
+    // Nothing spares these on a replica that still has them: the mark has not seen what they say.
+    doomed.addAll(stubs);
+    markNanos = System.nanoTime() - began;
+    if (isNew) {
       sweep();
     }
     return thisTime;
@@ -148,8 +152,8 @@ if (isNew) {
     for (String node : sound) {
       Call.Cutoffs.Reply reply = nodes.ask(node, new Call.Cutoffs());
       require(reply.stayed() != null, "%s runs an older release", node);
-stayed.addAll(reply.stayed());
-reply.byDevice().forEach((device, cutoff) -> cutoffs.merge(device, cutoff, Math::max));
+      stayed.addAll(reply.stayed());
+      reply.byDevice().forEach((device, cutoff) -> cutoffs.merge(device, cutoff, Math::max));
       latest = Math.min(latest, reply.latest());
     }
     long bound = latest;
@@ -186,9 +190,7 @@ reply.byDevice().forEach((device, cutoff) -> cutoffs.merge(device, cutoff, Math:
     LongAdder removed = new LongAdder();
     askAll(
         shares(doomed.devices(), this::soundReplicas),
-        share ->
-            new Call.Sweep(
-                doomed.of(share.devices()), partOf(taken, share)),
+        share -> new Call.Sweep(doomed.of(share.devices()), partOf(taken, share)),
         removed::add);
     if (removed.sum() > 0) {
       for (String node : sound) {

@@ -1,7 +1,5 @@
 package io.fabricwise.recorder.upkeep;
 
-import io.fabricwise.recorder.query.ClusterHistory;
-
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
@@ -12,10 +10,10 @@ import io.fabricwise.model.Relations;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Value;
 import io.fabricwise.model.history.Forgotten;
-import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Result;
+import io.fabricwise.recorder.query.ClusterHistory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -60,7 +58,8 @@ record Destinations(List<Prefix> bounds, Set<String> premises) {
     return found;
   }
 
-  private static Set<String> premises(ClusterHistory history, List<String> devices) throws IOException {
+  private static Set<String> premises(ClusterHistory history, List<String> devices)
+      throws IOException {
     long now = history.now();
     List<Read.Select> rules =
         devices.stream()

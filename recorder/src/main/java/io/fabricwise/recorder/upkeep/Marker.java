@@ -1,10 +1,5 @@
 package io.fabricwise.recorder.upkeep;
 
-import io.fabricwise.recorder.query.ClusterHistory;
-import io.fabricwise.model.history.Coverage;
-
-import io.fabricwise.recorder.store.SweptCopies.Taken;
-
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.client.ClusterApi;
@@ -15,14 +10,16 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
+import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Forgotten;
-import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Result;
+import io.fabricwise.recorder.query.ClusterHistory;
 import io.fabricwise.recorder.store.Expiry;
 import io.fabricwise.recorder.store.StateScan;
 import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.store.StreamLog;
+import io.fabricwise.recorder.store.SweptCopies.Taken;
 import io.fabricwise.recorder.streams.Streams;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -58,7 +55,9 @@ final class Marker {
     catchUpOn(call.cutoffs().keySet());
     Call.Roots.Reply reply =
         new Call.Roots.Reply(new RecordSet(), new RecordSet(), new RecordSet(), new TreeMap<>());
-    for (String device : call.cutoffs().keySet()) { part(device, call, reply); }
+    for (String device : call.cutoffs().keySet()) {
+      part(device, call, reply);
+    }
     // A shard that moved away meanwhile would have looked empty.
     catchUpOn(call.cutoffs().keySet());
     return reply;
@@ -79,41 +78,55 @@ final class Marker {
   }
 
   private void part(String device, Call.Roots call, Call.Roots.Reply reply) throws IOException {
-long cutoff = requireNonNull(call.cutoffs().get(device));
-RecordSet old = new RecordSet();
-RecordSet all = new RecordSet();
-for (StreamLog log : store.streamsOf(device)) {
-  if (log.id().kind() == StreamKind.STATE) {
-    long length = log.confirmed().length();
-    old.addRange(log.id(), 1, expiry.firstSince(log.id(), cutoff - MARGIN_MICROS, length));
-    all.addRange(log.id(), 1, length + 1);
+    long cutoff = requireNonNull(call.cutoffs().get(device));
+    RecordSet old = new RecordSet();
+    RecordSet all = new RecordSet();
+    for (StreamLog log : store.streamsOf(device)) {
+      if (log.id().kind() == StreamKind.STATE) {
+        long length = log.confirmed().length();
+        old.addRange(log.id(), 1, expiry.firstSince(log.id(), cutoff - MARGIN_MICROS, length));
+        all.addRange(log.id(), 1, length + 1);
+      }
+    }
+    // History may have been loaded since the cutoff was fixed. Such a device waits for the next
+    // sweep.
+    if (!call.stayed().containsAll(old) || store.sweptCopies().isMixed(device)) {
+      reply.roots().addAll(all);
+      return;
+    }
+    var _ = all.take(old);
+    reply.roots().addAll(all);
+
+    Roots roots = new Roots(call.destinations());
+    RecordSet held = new RecordSet();
+    for (Map.Entry<StreamId, Roaring64NavigableMap> stream : old.streams().entrySet()) {
+      StateScan.Visitor reader = roots.readerOf(stream.getKey());
+      Roaring64NavigableMap heldHere = held.seqs(stream.getKey());
+      expiry.scan(
+          stream.getKey(),
+          stream.getValue(),
+          (seq, row) -> {
+            heldHere.addLong(seq);
+            reader.row(seq, row);
+          });
+    }
+    RecordSet kept = roots.finish();
+    for (Map.Entry<StreamId, Roaring64NavigableMap> stream :
+        roots.templates().streams().entrySet()) {
+      expiry.scan(stream.getKey(), stream.getValue(), roots.templateReaderOf(stream.getKey()));
+    }
+    var _ = old.take(held);
+    reply.stubs().addAll(old);
+    reply.roots().addAll(held.take(kept));
+    reply.rest().addAll(held);
+    // A replica that missed earlier sweeps now loses what they took, whatever the age is set to
+    // today.
+    reply
+        .taken()
+        .put(device, store.sweptCopies().taken(device).plus(new Taken(cutoff, roots.forgotten())));
   }
-}
-// History may have been loaded since the cutoff was fixed. Such a device waits for the next sweep.
-if (!call.stayed().containsAll(old) || store.sweptCopies().isMixed(device)) { reply.roots().addAll(all); return; }
-var _ = all.take(old);
-reply.roots().addAll(all);
 
-Roots roots = new Roots(call.destinations());
-RecordSet held = new RecordSet();
-for (Map.Entry<StreamId, Roaring64NavigableMap> stream : old.streams().entrySet()) {
-  StateScan.Visitor reader = roots.readerOf(stream.getKey());
-  Roaring64NavigableMap heldHere = held.seqs(stream.getKey());
-  expiry.scan(stream.getKey(), stream.getValue(), (seq, row) -> { heldHere.addLong(seq); reader.row(seq, row); });
-}
-RecordSet kept = roots.finish();
-for (Map.Entry<StreamId, Roaring64NavigableMap> stream : roots.templates().streams().entrySet()) {
-  expiry.scan(stream.getKey(), stream.getValue(), roots.templateReaderOf(stream.getKey()));
-}
-var _ = old.take(held);
-reply.stubs().addAll(old);
-reply.roots().addAll(held.take(kept));
-reply.rest().addAll(held);
-// A replica that missed earlier sweeps now loses what they took, whatever the age is set to today.
-reply.taken().put(device, store.sweptCopies().taken(device).plus(new Taken(cutoff, roots.forgotten())));
-}
-
-RecordSet causes(Call.Causes call) throws IOException {
+  RecordSet causes(Call.Causes call) throws IOException {
     RecordSet cited = new RecordSet();
     List<Read.Select> byKey = new ArrayList<>();
     StateScan.Visitor reader =
@@ -156,7 +169,7 @@ RecordSet causes(Call.Causes call) throws IOException {
       // A young record may be ahead of the device that it cites, whose old versions are all there.
       long needed = Math.min(select.until(), requireNonNull(atRisk.get(select.device())).cutoff());
       Coverage coverage = results.get(i).coverage();
-if (!coverage.reachable() || coverage.completeThrough() < needed) {
+      if (!coverage.reachable() || coverage.completeThrough() < needed) {
         throw new IOException("cannot read what was cited of " + select.device());
       }
       results.get(i).items().forEach(version -> cited.add(version.id()));

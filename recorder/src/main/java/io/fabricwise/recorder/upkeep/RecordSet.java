@@ -32,11 +32,17 @@ final class RecordSet {
   }
 
   /** Adds the seqs in {@code [from, end)}, which may be none. */
-void addRange(StreamId stream, long from, long end) { if (from < end) { seqs(stream).addRange(from, end); } }
+  void addRange(StreamId stream, long from, long end) {
+    if (from < end) {
+      seqs(stream).addRange(from, end);
+    }
+  }
 
-boolean containsAll(RecordSet other) { return other.of(other.devices()).take(this).size() == other.size(); }
+  boolean containsAll(RecordSet other) {
+    return other.of(other.devices()).take(this).size() == other.size();
+  }
 
-/** The streams that have any. */
+  /** The streams that have any. */
   SortedMap<StreamId, Roaring64NavigableMap> streams() {
     SortedMap<StreamId, Roaring64NavigableMap> streams = new TreeMap<>();
     byDevice.forEach(

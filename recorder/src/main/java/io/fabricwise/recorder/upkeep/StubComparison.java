@@ -1,79 +1,104 @@
 package io.fabricwise.recorder.upkeep;
 
-import com.google.common.collect.Maps;
-import java.util.TreeMap;
-import java.io.IOException;
-import io.fabricwise.model.Placement;
-import io.fabricwise.recorder.store.SweptCopies;
-import com.google.common.collect.Lists;
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.List;
-import java.util.TreeSet;
-import java.util.Map;
-import io.fabricwise.recorder.streams.Streams;
 import static java.util.Objects.requireNonNull;
 
-import io.fabricwise.recorder.store.SweptCopies.Taken;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import io.fabricwise.model.Placement;
+import io.fabricwise.recorder.store.SweptCopies;
+import io.fabricwise.recorder.streams.Streams;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Makes a copy that got stubs from a peer lose all that its peers have lost. Until then it could
  * hold an entry without its removal, and so leaves some reads to the others.
  */
 final class StubComparison {
-private static final int DEVICES_PER_CALL = 64;
+  private static final int DEVICES_PER_CALL = 64;
 
-private final SweptCopies copies;
-private final Streams streams;
-private final Nodes nodes;
-private final Marker marker;
-private final Ageing ageing;
+  private final SweptCopies copies;
+  private final Streams streams;
+  private final Nodes nodes;
+  private final Marker marker;
+  private final Ageing ageing;
 
-StubComparison(SweptCopies copies, Streams streams, Nodes nodes, Marker marker, Ageing ageing) {
-this.copies = copies; this.streams = streams; this.nodes = nodes; this.marker = marker; this.ageing = ageing;
-}
-
-Call.Stubs.Reply stubs(List<String> devices) throws IOException {
-Call.Stubs.Reply reply = new Call.Stubs.Reply(new RecordSet(), new TreeMap<>(), new TreeSet<>());
-for (String device : devices) {
-  if (copies.isMixed(device)) { reply.mixed().add(device); }
-  copies.stubs(device).forEach((stream, seqs) -> reply.stubs().seqs(stream).or(seqs));
-  // After the stubs, since a floor rises before they are written.
-  reply.taken().put(device, copies.taken(device));
-}
-return reply;
-}
-
-void step() throws IOException, InterruptedException {
-Placement placement = streams.placement();
-Map<List<String>, List<String>> byHolders = copies.toCompare().stream().collect(Collectors.groupingBy(placement::nodesOf));
-IOException postponed = null;
-for (Map.Entry<List<String>, List<String>> share : byHolders.entrySet()) {
-  List<String> peers = new ArrayList<>(share.getKey());
-  if (!peers.remove(streams.self())) { continue; }
-  for (List<String> devices : Lists.partition(share.getValue(), DEVICES_PER_CALL)) {
-    try { compare(devices, peers); } catch (IOException failure) { postponed = failure; }
+  StubComparison(SweptCopies copies, Streams streams, Nodes nodes, Marker marker, Ageing ageing) {
+    this.copies = copies;
+    this.streams = streams;
+    this.nodes = nodes;
+    this.marker = marker;
+    this.ageing = ageing;
   }
-}
-if (postponed != null) { throw postponed; }
-}
 
-private void compare(List<String> devices, List<String> peers) throws IOException, InterruptedException {
-marker.catchUpOn(devices);
-Map<String, Runnable> ends = Maps.toMap(devices, copies::beginComparing);
-List<Call.Stubs.Reply> replies = new ArrayList<>();
-for (String peer : peers.stream().filter(nodes::isUp).toList()) { replies.add(nodes.ask(peer, new Call.Stubs(devices))); }
-RecordSet own = stubs(devices).stubs();
-for (Call.Stubs.Reply reply : replies) {
-  RecordSet more = reply.stubs().of(devices);
-  var _ = more.take(own);
-  if (ageing.sweep(new Call.Sweep(more, reply.taken())) > 0) { ageing.sweepIsOver(); }
-}
-for (String device : devices) {
-  // One peer will do if its copy is sound, and has lost all that this one had.
-  if (replies.size() == peers.size() || replies.stream().anyMatch(reply -> !reply.mixed().contains(device) && reply.stubs().containsAll(own.of(List.of(device))))) {
-    requireNonNull(ends.get(device)).run();
+  Call.Stubs.Reply stubs(List<String> devices) throws IOException {
+    Call.Stubs.Reply reply =
+        new Call.Stubs.Reply(new RecordSet(), new TreeMap<>(), new TreeSet<>());
+    for (String device : devices) {
+      if (copies.isMixed(device)) {
+        reply.mixed().add(device);
+      }
+      copies.stubs(device).forEach((stream, seqs) -> reply.stubs().seqs(stream).or(seqs));
+      // After the stubs, since a floor rises before they are written.
+      reply.taken().put(device, copies.taken(device));
+    }
+    return reply;
   }
-}
-}
+
+  void step() throws IOException, InterruptedException {
+    Placement placement = streams.placement();
+    Map<List<String>, List<String>> byHolders =
+        copies.toCompare().stream().collect(Collectors.groupingBy(placement::nodesOf));
+    IOException postponed = null;
+    for (Map.Entry<List<String>, List<String>> share : byHolders.entrySet()) {
+      List<String> peers = new ArrayList<>(share.getKey());
+      if (!peers.remove(streams.self())) {
+        continue;
+      }
+      for (List<String> devices : Lists.partition(share.getValue(), DEVICES_PER_CALL)) {
+        try {
+          compare(devices, peers);
+        } catch (IOException failure) {
+          postponed = failure;
+        }
+      }
+    }
+    if (postponed != null) {
+      throw postponed;
+    }
+  }
+
+  private void compare(List<String> devices, List<String> peers)
+      throws IOException, InterruptedException {
+    marker.catchUpOn(devices);
+    Map<String, Runnable> ends = Maps.toMap(devices, copies::beginComparing);
+    List<Call.Stubs.Reply> replies = new ArrayList<>();
+    for (String peer : peers.stream().filter(nodes::isUp).toList()) {
+      replies.add(nodes.ask(peer, new Call.Stubs(devices)));
+    }
+    RecordSet own = stubs(devices).stubs();
+    for (Call.Stubs.Reply reply : replies) {
+      RecordSet more = reply.stubs().of(devices);
+      var _ = more.take(own);
+      if (ageing.sweep(new Call.Sweep(more, reply.taken())) > 0) {
+        ageing.sweepIsOver();
+      }
+    }
+    for (String device : devices) {
+      // One peer will do if its copy is sound, and has lost all that this one had.
+      if (replies.size() == peers.size()
+          || replies.stream()
+              .anyMatch(
+                  reply ->
+                      !reply.mixed().contains(device)
+                          && reply.stubs().containsAll(own.of(List.of(device))))) {
+        requireNonNull(ends.get(device)).run();
+      }
+    }
+  }
 }

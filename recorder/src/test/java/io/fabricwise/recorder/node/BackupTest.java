@@ -1,8 +1,5 @@
 package io.fabricwise.recorder.node;
 
-import java.util.stream.IntStream;
-import io.fabricwise.wire.Batch;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,6 +20,7 @@ import io.fabricwise.recorder.backup.Restore;
 import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.store.StoreOptions;
 import io.fabricwise.recorder.streams.simulation.Batches;
+import io.fabricwise.wire.Batch;
 import io.fabricwise.wire.Kind;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,6 +30,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -102,31 +101,55 @@ class BackupTest {
   }
 
   @Test
-void itTakesPacketsFromTheReplicaThatKeptTheMost() throws Exception {
-long began = (Times.of(Instant.now()) / Times.SECOND - 60) * Times.SECOND;
-List<String> devices = IntStream.range(0, 12).mapToObj(i -> "tor-" + i).toList();
-try (SupervisedCluster cluster = new SupervisedCluster(directory.resolve("source"), "")) {
-  for (String device : devices) {
-    Batch.Builder batch = Batches.batch(device, 1).setKind(Kind.KIND_PACKETS).setBegan(began);
-    IntStream.of(0, 10, 20).forEach(second -> batch.addEntries(Batches.packetBlock(began + second * Times.SECOND, 10)));
-    assertThat(cluster.streams(A).append(Batches.frame(List.of(batch.build()))).join().getRefusalsList()).isEmpty();
-  }
-  for (String node : cluster.folder.names()) {
-    assertThat(cluster.streams(node).refresh(devices, Set.of(StreamKind.PACKETS), 30 * Times.SECOND).join()).isEmpty();
-    cluster.store(node).flush();
-    cluster.store(node).expiry().expire(StreamKind.PACKETS, began + (node.equals(A) ? 5 : 15) * Times.SECOND, 0);
-  }
-  new Backup(cluster.folder, directory.resolve("backup"), EnumSet.allOf(StreamKind.class), (_, _) -> {}).take();
-}
-ClusterFolder target = LocalCluster.create(directory.resolve("target"), 1);
-restore(directory.resolve("backup"), target);
+  void itTakesPacketsFromTheReplicaThatKeptTheMost() throws Exception {
+    long began = (Times.of(Instant.now()) / Times.SECOND - 60) * Times.SECOND;
+    List<String> devices = IntStream.range(0, 12).mapToObj(i -> "tor-" + i).toList();
+    try (SupervisedCluster cluster = new SupervisedCluster(directory.resolve("source"), "")) {
+      for (String device : devices) {
+        Batch.Builder batch = Batches.batch(device, 1).setKind(Kind.KIND_PACKETS).setBegan(began);
+        IntStream.of(0, 10, 20)
+            .forEach(
+                second -> batch.addEntries(Batches.packetBlock(began + second * Times.SECOND, 10)));
+        assertThat(
+                cluster
+                    .streams(A)
+                    .append(Batches.frame(List.of(batch.build())))
+                    .join()
+                    .getRefusalsList())
+            .isEmpty();
+      }
+      for (String node : cluster.folder.names()) {
+        assertThat(
+                cluster
+                    .streams(node)
+                    .refresh(devices, Set.of(StreamKind.PACKETS), 30 * Times.SECOND)
+                    .join())
+            .isEmpty();
+        cluster.store(node).flush();
+        cluster
+            .store(node)
+            .expiry()
+            .expire(StreamKind.PACKETS, began + (node.equals(A) ? 5 : 15) * Times.SECOND, 0);
+      }
+      new Backup(
+              cluster.folder,
+              directory.resolve("backup"),
+              EnumSet.allOf(StreamKind.class),
+              (_, _) -> {})
+          .take();
+    }
+    ClusterFolder target = LocalCluster.create(directory.resolve("target"), 1);
+    restore(directory.resolve("backup"), target);
 
-try (Store store = Store.open(target.dataDir(A), StoreOptions.DEFAULTS, _ -> {})) {
-  for (String device : devices) { assertThat(store.history(() -> 0).coverage(device, StreamKind.PACKETS).expiredBefore()).isBetween(began, began + Times.SECOND); }
-}
-}
+    try (Store store = Store.open(target.dataDir(A), StoreOptions.DEFAULTS, _ -> {})) {
+      for (String device : devices) {
+        assertThat(store.history(() -> 0).coverage(device, StreamKind.PACKETS).expiredBefore())
+            .isBetween(began, began + Times.SECOND);
+      }
+    }
+  }
 
-@Test
+  @Test
   void packetsThatWereLeftOutCountAsExpired() throws Exception {
     ClusterFolder target = LocalCluster.create(directory, 1);
     restore(shared.resolve("no-packets"), target);

@@ -1,23 +1,16 @@
 package io.fabricwise.recorder.node;
 
-import io.fabricwise.recorder.store.LocalHistory;
-import java.util.TreeMap;
-import java.util.concurrent.ExecutionException;
-import io.fabricwise.model.Cause;
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.fabricwise.diagnosis.read.Ancestry;
-import java.util.function.BooleanSupplier;
-
 import static io.fabricwise.model.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
-import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import io.fabricwise.diagnosis.lists.Browser;
+import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Marks;
+import io.fabricwise.model.Cause;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
@@ -43,6 +36,7 @@ import io.fabricwise.model.history.Result;
 import io.fabricwise.model.packet.Counts;
 import io.fabricwise.model.packet.RackPair;
 import io.fabricwise.recorder.query.Queries;
+import io.fabricwise.recorder.store.LocalHistory;
 import io.fabricwise.recorder.streams.member.StreamNode;
 import io.fabricwise.recorder.streams.simulation.Batches;
 import io.fabricwise.wire.Batch;
@@ -57,23 +51,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Three nodes keep two seconds of everything, while a switch rewrites its entries without pause. One
- * of them misses sweeps, and later comes back with an old disk.
- * Whatever a read finds must be what a history that forgets nothing finds, or be called unknown.
+ * Three nodes keep two seconds of everything, while a switch rewrites its entries without pause.
+ * One of them misses sweeps, and later comes back with an old disk. Whatever a read finds must be
+ * what a history that forgets nothing finds, or be called unknown.
  */
 class ReadsDuringSweepsTest {
   private static final String TOR = "tor-0";
   private static final RackPair PAIR = new RackPair(17, 903);
   private static final String AWAY = "recorder-2";
-private static final long AGE = 2 * SECOND;
+  private static final long AGE = 2 * SECOND;
   private static final int SWEEPS = Integer.getInteger("sweeps", 9);
   private static final List<String> RELATIONS = List.of("route", "route", "applied", "link");
 
@@ -85,46 +83,46 @@ private static final long AGE = 2 * SECOND;
   private volatile long recordedThrough;
   private volatile long lastSeq;
   private final Map<String, Reader> readers = new TreeMap<>();
-private final Random changes = new Random(0);
+  private final Random changes = new Random(0);
 
-private record Reader(Queries queries, AtomicBoolean done, Future<?> reading) {}
+  private record Reader(Queries queries, AtomicBoolean done, Future<?> reading) {}
 
   @Test
   void everyKindOfReadIsRightOrSaysThatItExpired(@TempDir Path directory) throws Exception {
     String ages = "changes.age = 2s\ncounts.age = 2s\npackets.age = 2s";
     try (SupervisedCluster cluster = new SupervisedCluster(directory, ages);
-        
         ExecutorService threads = Executors.newCachedThreadPool()) {
       cluster.record("recorder-0", oneRack());
       StreamNode writer = cluster.streams("recorder-0");
       began = writer.now();
       clock = began;
       write(writer, changes);
-try {
-cluster.folder.names().forEach(node -> startReading(cluster, node, threads));
-writeThroughSweeps(cluster);
+      try {
+        cluster.folder.names().forEach(node -> startReading(cluster, node, threads));
+        writeThroughSweeps(cluster);
 
-stopReading(AWAY);
-cluster.stop(AWAY);
-cluster.copyDisk(AWAY, directory.resolve("old-disk"));
-writeThroughSweeps(cluster);
-cluster.start(AWAY);
-startReading(cluster, AWAY, threads);
-writeThroughSweeps(cluster);
+        stopReading(AWAY);
+        cluster.stop(AWAY);
+        cluster.copyDisk(AWAY, directory.resolve("old-disk"));
+        writeThroughSweeps(cluster);
+        cluster.start(AWAY);
+        startReading(cluster, AWAY, threads);
+        writeThroughSweeps(cluster);
 
-stopReading(AWAY);
-cluster.stop(AWAY);
-cluster.putDiskBack(AWAY, directory.resolve("old-disk"));
-cluster.start(AWAY);
-startReading(cluster, AWAY, threads);
-writeThroughSweeps(cluster);
-// Nine kinds of read, each seen both known and unknown.
-writeUntil(cluster, () -> outcomes.elementSet().size() == 18);
-} finally {
-readers.values().forEach(reader -> reader.done().set(true));
-}
-for (String node : cluster.folder.names()) { stopReading(node); }
-
+        stopReading(AWAY);
+        cluster.stop(AWAY);
+        cluster.putDiskBack(AWAY, directory.resolve("old-disk"));
+        cluster.start(AWAY);
+        startReading(cluster, AWAY, threads);
+        writeThroughSweeps(cluster);
+        // Nine kinds of read, each seen both known and unknown.
+        writeUntil(cluster, () -> outcomes.elementSet().size() == 18);
+      } finally {
+        readers.values().forEach(reader -> reader.done().set(true));
+      }
+      for (String node : cluster.folder.names()) {
+        stopReading(node);
+      }
 
       Read.Select statement =
           Read.Select.at(
@@ -136,39 +134,58 @@ for (String node : cluster.folder.names()) { stopReading(node); }
   }
 
   private void startReading(SupervisedCluster cluster, String node, ExecutorService threads) {
-StreamNode streams = cluster.streams(node);
-// Nobody empties these caches after a sweep, as happens to a node that misses its end.
-Queries own = new Queries(cluster.store(node).history(streams::now), streams, () -> cluster.folder.asNode(node));
-Random random = new Random(readers.size() + 1);
-AtomicBoolean done = new AtomicBoolean();
-Runnable reading = () -> {
-  while (!done.get()) {
-    if (streams.now() != 0) { readSomething(own.history(), random); }
-    LockSupport.parkNanos(200_000);
+    StreamNode streams = cluster.streams(node);
+    // Nobody empties these caches after a sweep, as happens to a node that misses its end.
+    Queries own =
+        new Queries(
+            cluster.store(node).history(streams::now), streams, () -> cluster.folder.asNode(node));
+    Random random = new Random(readers.size() + 1);
+    AtomicBoolean done = new AtomicBoolean();
+    Runnable reading =
+        () -> {
+          while (!done.get()) {
+            if (streams.now() != 0) {
+              readSomething(own.history(), random);
+            }
+            LockSupport.parkNanos(200_000);
+          }
+        };
+    readers.put(node, new Reader(own, done, threads.submit(reading)));
   }
-};
-readers.put(node, new Reader(own, done, threads.submit(reading)));
-}
 
-private void stopReading(String node) throws InterruptedException, ExecutionException {
-Reader reader = readers.remove(node);
-try (Queries _ = reader.queries()) { reader.done().set(true); reader.reading().get(); }
-}
+  private void stopReading(String node) throws InterruptedException, ExecutionException {
+    Reader reader = readers.remove(node);
+    try (Queries _ = reader.queries()) {
+      reader.done().set(true);
+      reader.reading().get();
+    }
+  }
 
-private void writeThroughSweeps(SupervisedCluster cluster) {
-LocalHistory first = cluster.store("recorder-0").history(() -> 0);
-Set<Long> floors = new HashSet<>();
-writeUntil(cluster, () -> { floors.add(first.coverage(TOR, StreamKind.STATE).expiredBefore()); return floors.size() > SWEEPS / 3; });
-}
+  private void writeThroughSweeps(SupervisedCluster cluster) {
+    LocalHistory first = cluster.store("recorder-0").history(() -> 0);
+    Set<Long> floors = new HashSet<>();
+    writeUntil(
+        cluster,
+        () -> {
+          floors.add(first.coverage(TOR, StreamKind.STATE).expiredBefore());
+          return floors.size() > SWEEPS / 3;
+        });
+  }
 
-private void writeUntil(SupervisedCluster cluster, BooleanSupplier enough) {
-await().atMost(Duration.ofSeconds(15L * SWEEPS)).pollInterval(Duration.ofMillis(20)).pollInSameThread().until(() -> {
-  write(cluster.streams("recorder-0"), changes);
-  return enough.getAsBoolean() || readers.values().stream().anyMatch(reader -> reader.reading().isDone());
-});
-}
+  private void writeUntil(SupervisedCluster cluster, BooleanSupplier enough) {
+    await()
+        .atMost(Duration.ofSeconds(15L * SWEEPS))
+        .pollInterval(Duration.ofMillis(20))
+        .pollInSameThread()
+        .until(
+            () -> {
+              write(cluster.streams("recorder-0"), changes);
+              return enough.getAsBoolean()
+                  || readers.values().stream().anyMatch(reader -> reader.reading().isDone());
+            });
+  }
 
-private void readSomething(History cluster, Random random) {
+  private void readSomething(History cluster, Random random) {
     long until = Math.max(began, recordedThrough - random.nextLong(3 * AGE));
     long since = Math.max(began, until - random.nextInt(2) * random.nextLong(AGE));
     String relation = RELATIONS.get(random.nextInt(RELATIONS.size()));
@@ -180,14 +197,19 @@ private void readSomething(History cluster, Random random) {
         };
     Read.Select select = new Read.Select(TOR, relation, filter, since, until);
     switch (random.nextInt(9)) {
-case 8 -> {
-Cause cited = new Cause.ByKey(TOR, Tuple.of("route", Map.of("dst", destination(random)), Map.of()).key());
-Tuple any = Tuple.of("note", Map.of(), Map.of());
-RecordId id = new RecordId(random.nextBoolean() ? TOR : "app", 1, 1);
-List<StateRecord> citing = List.of(new StateRecord(id, until, Op.DERIVE, any, "rule", List.of(cited), null));
-List<Ancestry.Link> found = new Ancestry(cluster).causes(citing).getFirst();
-if (isKnown("citation", found.getFirst() instanceof Ancestry.Link.To)) { assertThat(found).isEqualTo(new Ancestry(truth).causes(citing).getFirst()); }
-}
+      case 8 -> {
+        Cause cited =
+            new Cause.ByKey(
+                TOR, Tuple.of("route", Map.of("dst", destination(random)), Map.of()).key());
+        Tuple any = Tuple.of("note", Map.of(), Map.of());
+        RecordId id = new RecordId(random.nextBoolean() ? TOR : "app", 1, 1);
+        List<StateRecord> citing =
+            List.of(new StateRecord(id, until, Op.DERIVE, any, "rule", List.of(cited), null));
+        List<Ancestry.Link> found = new Ancestry(cluster).causes(citing).getFirst();
+        if (isKnown("citation", found.getFirst() instanceof Ancestry.Link.To)) {
+          assertThat(found).isEqualTo(new Ancestry(truth).causes(citing).getFirst());
+        }
+      }
       case 0 -> check("select", cluster, select);
       case 1 ->
           check("removals", cluster, new Read.Select(TOR, relation, filter, since, until, true));

@@ -1,8 +1,5 @@
 package io.fabricwise.recorder.node;
 
-import java.util.stream.Stream;
-import java.nio.file.Files;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -21,6 +18,7 @@ import io.fabricwise.recorder.store.StoreOptions;
 import io.fabricwise.recorder.streams.Clocks;
 import io.fabricwise.recorder.streams.member.StreamNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -28,6 +26,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
 
 /** Recorders in this process, run as {@link NodeMain} runs them. */
@@ -68,9 +67,7 @@ final class SupervisedCluster implements AutoCloseable {
     awaitCaughtUp();
   }
 
-  
-
-void start(String name) throws IOException, InterruptedException {
+  void start(String name) throws IOException, InterruptedException {
     Supervisor node =
         new Supervisor(
             folder.dataDir(name),
@@ -95,15 +92,24 @@ void start(String name) throws IOException, InterruptedException {
     MoreFiles.deleteRecursively(folder.dataDir(name), RecursiveDeleteOption.ALLOW_INSECURE);
   }
 
-  void copyDisk(String name, Path to) throws IOException { copy(folder.dataDir(name), to); }
+  void copyDisk(String name, Path to) throws IOException {
+    copy(folder.dataDir(name), to);
+  }
 
-void putDiskBack(String name, Path from) throws IOException { wipe(name); copy(from, folder.dataDir(name)); }
+  void putDiskBack(String name, Path from) throws IOException {
+    wipe(name);
+    copy(from, folder.dataDir(name));
+  }
 
-private static void copy(Path from, Path to) throws IOException {
-try (Stream<Path> files = Files.walk(from)) { for (Path file : files.toList()) { Files.copy(file, to.resolve(from.relativize(file))); } }
-}
+  private static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, to.resolve(from.relativize(file)));
+      }
+    }
+  }
 
-void awaitCaughtUp() {
+  void awaitCaughtUp() {
     for (String name : running.keySet()) {
       eventually()
           .until(
@@ -112,7 +118,7 @@ void awaitCaughtUp() {
                       && streams(name).nodes().stream()
                           .allMatch(node -> node.up() && node.caughtUp()));
       eventually().until(() -> status(name) != null);
-eventually().until(() -> store(name).sweptCopies().toCompare().isEmpty());
+      eventually().until(() -> store(name).sweptCopies().toCompare().isEmpty());
     }
   }
 

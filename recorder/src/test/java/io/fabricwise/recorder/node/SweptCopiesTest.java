@@ -1,132 +1,172 @@
 package io.fabricwise.recorder.node;
 
-import java.time.Duration;
-import io.fabricwise.recorder.store.LocalHistory;
-
-import io.fabricwise.model.history.Result;
-import io.fabricwise.model.history.Reason;
-import java.util.stream.Stream;
-import io.fabricwise.model.Times;
-import java.util.Map;
-import io.fabricwise.model.history.Read;
-import io.fabricwise.model.RecordId;
-import io.fabricwise.model.answer.Missing;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import io.fabricwise.diagnosis.read.Ancestry;
-import java.nio.file.Files;
-import org.junit.jupiter.api.io.TempDir;
-import io.fabricwise.model.history.KeyFilter;
-import io.fabricwise.model.Tuple;
-import io.fabricwise.model.answer.Explanation;
-import io.fabricwise.model.history.Lookup;
-import io.fabricwise.model.StateRecord;
-import io.fabricwise.model.Op;
-import io.fabricwise.model.Source;
-import java.util.List;
-import java.io.IOException;
-import io.fabricwise.model.Cause;
-import io.fabricwise.model.StreamKind;
-import java.time.Instant;
-import io.fabricwise.model.answer.Vertex;
-import io.fabricwise.model.Prefix;
+import static io.fabricwise.model.Times.DAY;
 import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
-import static io.fabricwise.model.Times.DAY;
+
+import io.fabricwise.diagnosis.read.Ancestry;
+import io.fabricwise.model.Cause;
+import io.fabricwise.model.Op;
+import io.fabricwise.model.Prefix;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Source;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.Explanation;
+import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.answer.Vertex;
+import io.fabricwise.model.history.KeyFilter;
+import io.fabricwise.model.history.Lookup;
+import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.history.Result;
+import io.fabricwise.recorder.store.LocalHistory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Replicas that were swept at different times, or not at all, still tell one story. */
 class SweptCopiesTest {
-private static final String A = "recorder-0";
-private static final String B = "recorder-1";
-private static final String C = "recorder-2";
-private static final String TOR = "tor-0";
+  private static final String A = "recorder-0";
+  private static final String B = "recorder-1";
+  private static final String C = "recorder-2";
+  private static final String TOR = "tor-0";
 
-@TempDir Path directory;
-private final long now = Times.of(Instant.now());
-private final Lines lines = new Lines(now - 100 * DAY);
+  @TempDir Path directory;
+  private final long now = Times.of(Instant.now());
+  private final Lines lines = new Lines(now - 100 * DAY);
 
-@Test void anOldDiskDoesNotBringARemovedEntryBack() throws Exception {
-try (SupervisedCluster cluster = new SupervisedCluster(directory, "min_stay = 1s")) {
-lines.add("inventory", Op.INSERT, Tuple.of("rack", Map.of("rack", 0, "prefix", Prefix.parse("10.0.0.0/24")), Map.of("switch", TOR)), Source.INVENTORY);
-lines.add(TOR, Op.INSERT, Tuple.of("link", Map.of("peer", "spine"), Map.of()), Source.INVENTORY);
-Tuple route = Tuple.of("route", Map.of("dst", Prefix.parse("192.0.2.0/24")), Map.of());
-RecordId entry = lines.derive(TOR, route);
-cluster.record(A, lines.take());
-eventually().until(() -> lookUp(cluster, A, entry) instanceof Lookup.Found);
-cluster.stop(A);
-Path old = directory.resolve("old-disk");
-cluster.copyDisk(A, old);
-cluster.startAll();
-RecordId removal = lines.add(TOR, Op.UNDERIVE, route, null);
-lines.time = now;
-cluster.record(B, lines.take());
-for (String node : List.of(A, B, C)) { awaitSwept(cluster, node, removal); }
+  @Test
+  void anOldDiskDoesNotBringARemovedEntryBack() throws Exception {
+    try (SupervisedCluster cluster = new SupervisedCluster(directory, "min_stay = 1s")) {
+      lines.add(
+          "inventory",
+          Op.INSERT,
+          Tuple.of(
+              "rack",
+              Map.of("rack", 0, "prefix", Prefix.parse("10.0.0.0/24")),
+              Map.of("switch", TOR)),
+          Source.INVENTORY);
+      lines.add(
+          TOR, Op.INSERT, Tuple.of("link", Map.of("peer", "spine"), Map.of()), Source.INVENTORY);
+      Tuple route = Tuple.of("route", Map.of("dst", Prefix.parse("192.0.2.0/24")), Map.of());
+      RecordId entry = lines.derive(TOR, route);
+      cluster.record(A, lines.take());
+      eventually().until(() -> lookUp(cluster, A, entry) instanceof Lookup.Found);
+      cluster.stop(A);
+      Path old = directory.resolve("old-disk");
+      cluster.copyDisk(A, old);
+      cluster.startAll();
+      RecordId removal = lines.add(TOR, Op.UNDERIVE, route, null);
+      lines.time = now;
+      cluster.record(B, lines.take());
+      for (String node : List.of(A, B, C)) {
+        awaitSwept(cluster, node, removal);
+      }
 
-cluster.stop(A);
-cluster.putDiskBack(A, old);
-cluster.start(A);
+      cluster.stop(A);
+      cluster.putDiskBack(A, old);
+      cluster.start(A);
 
-Read.Select live = Read.Select.at(TOR, "route", KeyFilter.ALL, now - DAY);
-LocalHistory returned = cluster.store(A).history(() -> now);
-Result<StateRecord> firstKnown = eventually().pollInterval(Duration.ofMillis(5)).until(() -> returned.read(live), result -> result.coverage().unknownDuring(live.since(), live.until()).isEmpty());
-assertThat(firstKnown.items()).isEmpty();
-}
-}
+      Read.Select live = Read.Select.at(TOR, "route", KeyFilter.ALL, now - DAY);
+      LocalHistory returned = cluster.store(A).history(() -> now);
+      Result<StateRecord> firstKnown =
+          eventually()
+              .pollInterval(Duration.ofMillis(5))
+              .until(
+                  () -> returned.read(live),
+                  result -> result.coverage().unknownDuring(live.since(), live.until()).isEmpty());
+      assertThat(firstKnown.items()).isEmpty();
+    }
+  }
 
-@Test void aReplicaThatMissedASweepGetsItsFloorWithItsLosses() throws Exception {
-try (SupervisedCluster cluster = new SupervisedCluster(directory, "min_stay = 1s")) {
-RecordId first = lines.derive(TOR, policy(1));
-for (int version = 2; version <= 4; version++) { lines.time = now - 40 * DAY + version; lines.derive(TOR, policy(version)); }
-// Without a mark nothing is old yet.
-cluster.record(A, lines.take().replaceAll(".*\"progress\".*\n", ""));
-eventually().until(() -> lookUp(cluster, C, first) instanceof Lookup.Found);
-cluster.stop(C);
-lines.time = now;
-cluster.record(A, lines.take());
-awaitSwept(cluster, A, first);
+  @Test
+  void aReplicaThatMissedASweepGetsItsFloorWithItsLosses() throws Exception {
+    try (SupervisedCluster cluster = new SupervisedCluster(directory, "min_stay = 1s")) {
+      RecordId first = lines.derive(TOR, policy(1));
+      for (int version = 2; version <= 4; version++) {
+        lines.time = now - 40 * DAY + version;
+        lines.derive(TOR, policy(version));
+      }
+      // Without a mark nothing is old yet.
+      cluster.record(A, lines.take().replaceAll(".*\"progress\".*\n", ""));
+      eventually().until(() -> lookUp(cluster, C, first) instanceof Lookup.Found);
+      cluster.stop(C);
+      lines.time = now;
+      cluster.record(A, lines.take());
+      awaitSwept(cluster, A, first);
 
-cluster.setRetention("min_stay = 1s\nchanges.age = 60d");
-cluster.startAll();
-awaitSwept(cluster, C, first);
+      cluster.setRetention("min_stay = 1s\nchanges.age = 60d");
+      cluster.startAll();
+      awaitSwept(cluster, C, first);
 
-assertThat(cluster.store(C).history(() -> now).coverage(TOR, StreamKind.STATE).expiredBefore()).isGreaterThan(now - 40 * DAY);
-}
-}
+      assertThat(
+              cluster.store(C).history(() -> now).coverage(TOR, StreamKind.STATE).expiredBefore())
+          .isGreaterThan(now - 40 * DAY);
+    }
+  }
 
-@Test void aCitationByKeyGetsTheVersionOfItsTimeOrNone() throws Exception {
-try (SupervisedCluster cluster = new SupervisedCluster(directory, "min_stay = 1s")) {
-Cause byKey = new Cause.ByKey("app", policy(0).key());
-RecordId kept = lines.derive("app", policy(1));
-RecordId lasting = lines.derive(TOR, Tuple.of("entry", Map.of(), Map.of()), byKey);
-RecordId swept = lines.derive("app", policy(2));
-long whileSweptWasCurrent = lines.time;
-lines.derive("app", policy(3));
-lines.derive("app", policy(4));
-lines.time = now;
-cluster.record(A, lines.take());
-for (String node : List.of(A, B, C)) { awaitSwept(cluster, node, swept); }
-cluster.stop(C);
-cluster.wipe(C);
-cluster.startAll();
+  @Test
+  void aCitationByKeyGetsTheVersionOfItsTimeOrNone() throws Exception {
+    try (SupervisedCluster cluster = new SupervisedCluster(directory, "min_stay = 1s")) {
+      Cause byKey = new Cause.ByKey("app", policy(0).key());
+      RecordId kept = lines.derive("app", policy(1));
+      RecordId lasting = lines.derive(TOR, Tuple.of("entry", Map.of(), Map.of()), byKey);
+      RecordId swept = lines.derive("app", policy(2));
+      long whileSweptWasCurrent = lines.time;
+      lines.derive("app", policy(3));
+      lines.derive("app", policy(4));
+      lines.time = now;
+      cluster.record(A, lines.take());
+      for (String node : List.of(A, B, C)) {
+        awaitSwept(cluster, node, swept);
+      }
+      cluster.stop(C);
+      cluster.wipe(C);
+      cluster.startAll();
 
-for (String node : List.of(A, C)) {
-Explanation proof = cluster.explain(node, lasting);
-assertThat(proof.complete()).isTrue();
-assertThat(proof.vertices()).extracting(Vertex::id).containsExactlyInAnyOrder(kept, lasting);
+      for (String node : List.of(A, C)) {
+        Explanation proof = cluster.explain(node, lasting);
+        assertThat(proof.complete()).isTrue();
+        assertThat(proof.vertices())
+            .extracting(Vertex::id)
+            .containsExactlyInAnyOrder(kept, lasting);
 
-// As a cache, or a replica that the sweep has yet to reach, may still give it.
-StateRecord stale = new StateRecord(new RecordId("app", 1, 3), whileSweptWasCurrent, Op.DERIVE, policy(9), "rule", List.of(byKey), null);
-assertThat(new Ancestry(cluster.store(node).history(() -> now)).causes(List.of(stale)).getFirst())
-  .containsExactly(new Ancestry.Link.Broken(new Missing("app", Reason.EXPIRED)));
-}
-}
-}
+        // As a cache, or a replica that the sweep has yet to reach, may still give it.
+        StateRecord stale =
+            new StateRecord(
+                new RecordId("app", 1, 3),
+                whileSweptWasCurrent,
+                Op.DERIVE,
+                policy(9),
+                "rule",
+                List.of(byKey),
+                null);
+        assertThat(
+                new Ancestry(cluster.store(node).history(() -> now))
+                    .causes(List.of(stale))
+                    .getFirst())
+            .containsExactly(new Ancestry.Link.Broken(new Missing("app", Reason.EXPIRED)));
+      }
+    }
+  }
 
-private static Tuple policy(int version) { return Tuple.of("policy", Map.of("name", "p"), Map.of("version", version)); }
+  private static Tuple policy(int version) {
+    return Tuple.of("policy", Map.of("name", "p"), Map.of("version", version));
+  }
 
-private Lookup<StateRecord> lookUp(SupervisedCluster cluster, String node, RecordId id) { return cluster.store(node).history(() -> now).records(List.of(id)).get(id); }
+  private Lookup<StateRecord> lookUp(SupervisedCluster cluster, String node, RecordId id) {
+    return cluster.store(node).history(() -> now).records(List.of(id)).get(id);
+  }
 
-private void awaitSwept(SupervisedCluster cluster, String node, RecordId id) { eventually().until(() -> lookUp(cluster, node, id).equals(new Lookup.Missing<>(Reason.EXPIRED))); }
-
-
+  private void awaitSwept(SupervisedCluster cluster, String node, RecordId id) {
+    eventually()
+        .until(() -> lookUp(cluster, node, id).equals(new Lookup.Missing<>(Reason.EXPIRED)));
+  }
 }

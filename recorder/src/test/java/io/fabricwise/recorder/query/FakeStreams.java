@@ -1,10 +1,8 @@
 package io.fabricwise.recorder.query;
 
-import io.fabricwise.recorder.store.Store;
-
-
 import io.fabricwise.model.Placement;
 import io.fabricwise.model.StreamKind;
+import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.streams.Streams;
 import io.fabricwise.wire.Frame;
 import io.fabricwise.wire.FrameReply;
@@ -26,11 +24,11 @@ public record FakeStreams(
     this(names, clock, refreshable, 0);
   }
 
-/** The history of a cluster in which every node has this store. */
-public static ClusterHistory historyOf(Store store, Streams streams) {
-Replica replica = new LocalReplica(store.history(streams::now), streams, Runnable::run);
-return new ClusterHistory(streams, _ -> replica);
-}
+  /** The history of a cluster in which every node has this store. */
+  public static ClusterHistory historyOf(Store store, Streams streams) {
+    Replica replica = new LocalReplica(store.history(streams::now), streams, Runnable::run);
+    return new ClusterHistory(streams, _ -> replica);
+  }
 
   @Override
   public String self() {
@@ -43,11 +41,12 @@ return new ClusterHistory(streams, _ -> replica);
   }
 
   @Override
-public CompletableFuture<Witness> witness() {
-return CompletableFuture.completedFuture(new Witness(placement(), List.of(names), refreshable.isEmpty() ? Set.of() : Set.of(0)));
-}
+  public CompletableFuture<Witness> witness() {
+    return CompletableFuture.completedFuture(
+        new Witness(placement(), List.of(names), refreshable.isEmpty() ? Set.of() : Set.of(0)));
+  }
 
-@Override
+  @Override
   public boolean holds(String device) {
     return true;
   }

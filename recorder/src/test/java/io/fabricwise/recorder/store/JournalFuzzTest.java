@@ -78,7 +78,8 @@ class JournalFuzzTest extends FuzzSuite {
       state.append(
           List.of(
               ByteString.copyFrom(
-                  new Stub(6 * SECOND, 5, 77, SECOND, Forgotten.parse("route=100.0.0.0/8"), 0).entry())));
+                  new Stub(6 * SECOND, 5, 77, SECOND, Forgotten.parse("route=100.0.0.0/8"), 0)
+                      .entry())));
       counts.skipTo(9, 99, 0);
       counts.append(List.of(ShelfFuzzTest.counts(100 * SECOND)));
       StoreRig.markAndConfirm(counts, 200 * SECOND);

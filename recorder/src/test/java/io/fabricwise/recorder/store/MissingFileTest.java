@@ -124,18 +124,21 @@ class MissingFileTest {
   }
 
   @Test
-void aStoreWithPeersKeepsItsTablesTooWhenItsManifestIsCutShort() throws IOException {
-open(whole).close();
-Path manifest = whole.resolve("state").resolve(Files.readString(whole.resolve("state/CURRENT")).strip());
-byte[] bytes = Files.readAllBytes(manifest);
-Files.write(manifest, Arrays.copyOf(bytes, bytes.length - 100));
-Map<String, HashCode> before = contents(whole);
+  void aStoreWithPeersKeepsItsTablesTooWhenItsManifestIsCutShort() throws IOException {
+    open(whole).close();
+    Path manifest =
+        whole.resolve("state").resolve(Files.readString(whole.resolve("state/CURRENT")).strip());
+    byte[] bytes = Files.readAllBytes(manifest);
+    Files.write(manifest, Arrays.copyOf(bytes, bytes.length - 100));
+    Map<String, HashCode> before = contents(whole);
 
-assertThatThrownBy(() -> Store.open(whole, StoreOptions.DEFAULTS, _ -> {}).close()).isInstanceOf(DamagedStoreException.class).hasMessageContaining("MANIFEST");
-assertThat(contents(whole)).isEqualTo(before);
-}
+    assertThatThrownBy(() -> Store.open(whole, StoreOptions.DEFAULTS, _ -> {}).close())
+        .isInstanceOf(DamagedStoreException.class)
+        .hasMessageContaining("MANIFEST");
+    assertThat(contents(whole)).isEqualTo(before);
+  }
 
-@Test
+  @Test
   void theLossOfAJournalFileCanBeAccepted() throws IOException {
     Files.delete(whole.resolve(journalFiles().getLast()));
     assertThatThrownBy(() -> open(whole)).hasMessageContaining("ACCEPT_LOSS");

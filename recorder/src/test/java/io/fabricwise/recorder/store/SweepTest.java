@@ -229,9 +229,10 @@ class SweepTest {
             77,
             9,
             new Forgotten(
-                List.of(new Forgotten.Range("odd name=?", Prefix.parse("2001::/16"))), true), 2);
+                List.of(new Forgotten.Range("odd name=?", Prefix.parse("2001::/16"))), true),
+            2);
 
-assertThat(Stub.read(entry)).isEqualTo(new Stub(3, 5, 77, 9, Forgotten.UNLISTED, 0));
+    assertThat(Stub.read(entry)).isEqualTo(new Stub(3, 5, 77, 9, Forgotten.UNLISTED, 0));
     assertThat(Stub.read(listed.entry())).isEqualTo(listed);
   }
 }

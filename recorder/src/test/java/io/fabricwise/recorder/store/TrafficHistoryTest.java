@@ -162,7 +162,12 @@ class TrafficHistoryTest {
     rig.restart();
 
     assertThat(rig.log(PACKETS).read(1, 51, 1000))
-        .isEqualTo(new StreamLog.Suffix(51, 1234, ((StoredStream) rig.log(PACKETS)).catalog().reach(), List.of(packetBlocks.getLast())));
+        .isEqualTo(
+            new StreamLog.Suffix(
+                51,
+                1234,
+                ((StoredStream) rig.log(PACKETS)).catalog().reach(),
+                List.of(packetBlocks.getLast())));
     assertThat(
             rig.history()
                 .coverage("tor-1", StreamKind.PACKETS)
@@ -171,36 +176,44 @@ class TrafficHistoryTest {
   }
 
   @Test
-void aCopyOfWhatIsLeftExpiresNoMoreThanItsSource(@TempDir Path directory) throws IOException {
-addCounts(10 * SECOND, 6); confirm(20 * SECOND); rig.store.flush();
-for (int second = 100; second < 110; second++) { addCounts(second * SECOND, 6); }
-confirm(120 * SECOND);
-rig.store.expiry().expire(StreamKind.COUNTS, 50 * SECOND, 0);
-StreamLog.Suffix left = rig.log(COUNTS).read(1, 11, Integer.MAX_VALUE);
+  void aCopyOfWhatIsLeftExpiresNoMoreThanItsSource(@TempDir Path directory) throws IOException {
+    addCounts(10 * SECOND, 6);
+    confirm(20 * SECOND);
+    rig.store.flush();
+    for (int second = 100; second < 110; second++) {
+      addCounts(second * SECOND, 6);
+    }
+    confirm(120 * SECOND);
+    rig.store.expiry().expire(StreamKind.COUNTS, 50 * SECOND, 0);
+    StreamLog.Suffix left = rig.log(COUNTS).read(1, 11, Integer.MAX_VALUE);
 
-try (StoreRig copy = new StoreRig(directory)) {
-StreamLog log = copy.store.create(COUNTS, SECOND);
-log.skipTo(left.firstSeq() - 1, left.hashBefore(), left.expiredBefore());
-log.append(left.entries());
-StoreRig.markAndConfirm(log, 120 * SECOND);
-copy.sync(); copy.cutPowerAndRestart(); copy.restart();
+    try (StoreRig copy = new StoreRig(directory)) {
+      StreamLog log = copy.store.create(COUNTS, SECOND);
+      log.skipTo(left.firstSeq() - 1, left.hashBefore(), left.expiredBefore());
+      log.append(left.entries());
+      StoreRig.markAndConfirm(log, 120 * SECOND);
+      copy.sync();
+      copy.cutPowerAndRestart();
+      copy.restart();
 
-assertThat(copy.history().coverage("tor-1", StreamKind.COUNTS).expiredBefore()).isEqualTo(11 * SECOND);
-}
-}
+      assertThat(copy.history().coverage("tor-1", StreamKind.COUNTS).expiredBefore())
+          .isEqualTo(11 * SECOND);
+    }
+  }
 
-@Test
-void oneCountFromTheFarFutureDoesNotMakeTheBudgetTakeAllTheOthers() throws IOException {
-StreamLog other = rig.store.create(new StreamId("tor-2", 1, StreamKind.COUNTS), SECOND);
-long far = 1_000_000_000 * SECOND;
-Counts.PairRow mistaken = new Counts.PairRow(far, far + SECOND, pair(), null, 1, null);
-other.append(List.of(ByteString.copyFrom(new CountsBlock(List.of(mistaken), List.of()).encode())));
-StoreRig.markAndConfirm(other, 1002 * SECOND);
+  @Test
+  void oneCountFromTheFarFutureDoesNotMakeTheBudgetTakeAllTheOthers() throws IOException {
+    StreamLog other = rig.store.create(new StreamId("tor-2", 1, StreamKind.COUNTS), SECOND);
+    long far = 1_000_000_000 * SECOND;
+    Counts.PairRow mistaken = new Counts.PairRow(far, far + SECOND, pair(), null, 1, null);
+    other.append(
+        List.of(ByteString.copyFrom(new CountsBlock(List.of(mistaken), List.of()).encode())));
+    StoreRig.markAndConfirm(other, 1002 * SECOND);
 
-theOldestCountsGoAtTheBudgetAndSaySo();
-}
+    theOldestCountsGoAtTheBudgetAndSaySo();
+  }
 
-private <T> void compare(Read<T> read) {
+  private <T> void compare(Read<T> read) {
     Result<T> found = rig.history().read(read);
     Result<T> expected = reference.read(read);
     assertThat(found.items()).as("%s", read).isEqualTo(expected.items());

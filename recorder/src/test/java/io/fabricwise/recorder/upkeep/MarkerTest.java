@@ -1,89 +1,118 @@
 package io.fabricwise.recorder.upkeep;
 
-import org.junit.jupiter.api.BeforeEach;
-import io.fabricwise.recorder.store.StreamLog;
-import java.util.Set;
-import io.fabricwise.recorder.store.StoreOptions;
-import java.util.Map;
-import io.fabricwise.model.RecordId;
-import java.nio.file.Path;
-import java.util.EnumSet;
-import org.junit.jupiter.api.AfterEach;
-import io.fabricwise.recorder.streams.Streams;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import io.fabricwise.model.Tuple;
-import io.fabricwise.recorder.store.Mark;
-import io.fabricwise.recorder.query.FakeStreams;
-import io.fabricwise.model.StateRecord;
-import io.fabricwise.model.Op;
-import java.util.List;
-import java.io.IOException;
-import io.fabricwise.model.codec.RecordCodec;
-import org.roaringbitmap.longlong.Roaring64NavigableMap;
-import io.fabricwise.model.StreamId;
-import com.google.protobuf.ByteString;
-import io.fabricwise.model.Cause;
-import io.fabricwise.model.StreamKind;
-import io.fabricwise.model.history.Forgotten;
-import io.fabricwise.recorder.store.Store;
+import static io.fabricwise.model.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static io.fabricwise.model.Times.SECOND;
+
+import com.google.protobuf.ByteString;
+import io.fabricwise.model.Cause;
+import io.fabricwise.model.Op;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.StreamId;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.codec.RecordCodec;
+import io.fabricwise.model.history.Forgotten;
+import io.fabricwise.recorder.query.FakeStreams;
+import io.fabricwise.recorder.store.Mark;
+import io.fabricwise.recorder.store.Store;
+import io.fabricwise.recorder.store.StoreOptions;
+import io.fabricwise.recorder.store.StreamLog;
+import io.fabricwise.recorder.streams.Streams;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** A mark removes nothing on a guess. */
 class MarkerTest {
-private static final long NOW = 1_000 * SECOND;
-private static final long CUTOFF = 900 * SECOND;
-private static final Tuple POLICY = Tuple.of("policy", Map.of("name", "p"), Map.of());
+  private static final long NOW = 1_000 * SECOND;
+  private static final long CUTOFF = 900 * SECOND;
+  private static final Tuple POLICY = Tuple.of("policy", Map.of("name", "p"), Map.of());
 
-@TempDir Path folder;
-private Store store;
+  @TempDir Path folder;
+  private Store store;
 
-@BeforeEach void open() throws IOException { store = Store.open(folder, StoreOptions.DEFAULTS, _ -> {}); }
+  @BeforeEach
+  void open() throws IOException {
+    store = Store.open(folder, StoreOptions.DEFAULTS, _ -> {});
+  }
 
-@AfterEach void close() throws IOException { store.close(); }
+  @AfterEach
+  void close() throws IOException {
+    store.close();
+  }
 
-@Test void historyThatIsLoadedAfterTheCutoffWasFixedStays() throws IOException {
-write("tor", 2, 500 * SECOND, NOW, 5);
-RecordSet stayed = new RecordSet();
-store.expiry().stayedThrough(0).forEach((stream, seq) -> stayed.addRange(stream, 1, seq + 1));
-Call.Roots call = new Call.Roots(Map.of("tor", CUTOFF), stayed, Destinations.ANY);
-Marker marker = marker(EnumSet.allOf(StreamKind.class));
-assertThat(marker.roots(call).rest().size()).isPositive();
+  @Test
+  void historyThatIsLoadedAfterTheCutoffWasFixedStays() throws IOException {
+    write("tor", 2, 500 * SECOND, NOW, 5);
+    RecordSet stayed = new RecordSet();
+    store.expiry().stayedThrough(0).forEach((stream, seq) -> stayed.addRange(stream, 1, seq + 1));
+    Call.Roots call = new Call.Roots(Map.of("tor", CUTOFF), stayed, Destinations.ANY);
+    Marker marker = marker(EnumSet.allOf(StreamKind.class));
+    assertThat(marker.roots(call).rest().size()).isPositive();
 
-write("tor", 1, 100 * SECOND, 200 * SECOND, 5);
+    write("tor", 1, 100 * SECOND, 200 * SECOND, 5);
 
-assertThat(marker.roots(call).rest().streams()).doesNotContainKey(new StreamId("tor", 1, StreamKind.STATE));
-}
+    assertThat(marker.roots(call).rest().streams())
+        .doesNotContainKey(new StreamId("tor", 1, StreamKind.STATE));
+  }
 
-@Test void aReplicaThatIsBeingRefilledCannotSayWhatWasCited() throws IOException {
-// The cited version is in incarnation 2, which it has yet to copy.
-write("app", 1, 100 * SECOND, 200 * SECOND, 1);
-write("app", 3, 500 * SECOND, NOW, 5);
-store.expiry().sweep(new StreamId("app", 3, StreamKind.STATE), Roaring64NavigableMap.bitmapOf(1), CUTOFF, Forgotten.NOTHING);
-write("tor", 1, 300 * SECOND, NOW, 1, new Cause.ByKey("app", POLICY.key()));
-RecordSet citing = new RecordSet();
-citing.add(new RecordId("tor", 1, 1));
-Call.Causes call = new Call.Causes(citing, Map.of("app", new Call.Causes.Risk(CUTOFF, Map.of(2L, 9L))), Destinations.ANY);
+  @Test
+  void aReplicaThatIsBeingRefilledCannotSayWhatWasCited() throws IOException {
+    // The cited version is in incarnation 2, which it has yet to copy.
+    write("app", 1, 100 * SECOND, 200 * SECOND, 1);
+    write("app", 3, 500 * SECOND, NOW, 5);
+    store
+        .expiry()
+        .sweep(
+            new StreamId("app", 3, StreamKind.STATE),
+            Roaring64NavigableMap.bitmapOf(1),
+            CUTOFF,
+            Forgotten.NOTHING);
+    write("tor", 1, 300 * SECOND, NOW, 1, new Cause.ByKey("app", POLICY.key()));
+    RecordSet citing = new RecordSet();
+    citing.add(new RecordId("tor", 1, 1));
+    Call.Causes call =
+        new Call.Causes(
+            citing, Map.of("app", new Call.Causes.Risk(CUTOFF, Map.of(2L, 9L))), Destinations.ANY);
 
-assertThatThrownBy(() -> marker(Set.of()).causes(call)).hasMessageContaining("cannot read what was cited of app");
-}
+    assertThatThrownBy(() -> marker(Set.of()).causes(call))
+        .hasMessageContaining("cannot read what was cited of app");
+  }
 
-private Marker marker(Set<StreamKind> refreshable) {
-Streams streams = new FakeStreams(List.of("a"), () -> NOW, refreshable);
-return new Marker(store, streams, FakeStreams.historyOf(store, streams));
-}
+  private Marker marker(Set<StreamKind> refreshable) {
+    Streams streams = new FakeStreams(List.of("a"), () -> NOW, refreshable);
+    return new Marker(store, streams, FakeStreams.historyOf(store, streams));
+  }
 
-private void write(String device, long incarnation, long began, long through, int versions, Cause... causes) throws IOException {
-StreamLog log = store.create(new StreamId(device, incarnation, StreamKind.STATE), began);
-for (int seq = 1; seq <= versions; seq++) {
-  Tuple version = Tuple.of("policy", Map.of("name", "p"), Map.of("version", seq));
-  StateRecord record = new StateRecord(new RecordId(device, incarnation, seq), began + seq, Op.DERIVE, version, "rule", List.of(causes), null);
-  log.append(List.of(ByteString.copyFrom(RecordCodec.encode(record))));
-}
-log.mark(new Mark(versions, through));
-log.confirm(new StreamLog.Confirmed(versions, log.mark()));
-store.flush();
-}
+  private void write(
+      String device, long incarnation, long began, long through, int versions, Cause... causes)
+      throws IOException {
+    StreamLog log = store.create(new StreamId(device, incarnation, StreamKind.STATE), began);
+    for (int seq = 1; seq <= versions; seq++) {
+      Tuple version = Tuple.of("policy", Map.of("name", "p"), Map.of("version", seq));
+      StateRecord record =
+          new StateRecord(
+              new RecordId(device, incarnation, seq),
+              began + seq,
+              Op.DERIVE,
+              version,
+              "rule",
+              List.of(causes),
+              null);
+      log.append(List.of(ByteString.copyFrom(RecordCodec.encode(record))));
+    }
+    log.mark(new Mark(versions, through));
+    log.confirm(new StreamLog.Confirmed(versions, log.mark()));
+    store.flush();
+  }
 }

@@ -30,10 +30,10 @@ public final class Compression {
   }
 
   public static byte[] expand(byte[] compressed) {
-return expand(compressed, MAX_EXPANDED_BYTES);
-}
+    return expand(compressed, MAX_EXPANDED_BYTES);
+  }
 
-public static byte[] expand(byte[] compressed, int mostBytes) {
+  public static byte[] expand(byte[] compressed, int mostBytes) {
     long size = Zstd.getFrameContentSize(compressed);
     if (size < 0 || size > mostBytes) {
       throw new BadInputException("it claims to expand to " + size + " bytes");

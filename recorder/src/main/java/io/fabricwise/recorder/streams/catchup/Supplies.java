@@ -152,7 +152,9 @@ public final class Supplies {
     try {
       Suffix suffix = log.read(copy.getFirstSeq(), last, room);
       if (suffix.firstSeq() > copy.getFirstSeq()) {
-        copy.setFirstSeq(suffix.firstSeq()).setHashAfterExpired(suffix.hashBefore()).setExpiredBefore(suffix.expiredBefore());
+        copy.setFirstSeq(suffix.firstSeq())
+            .setHashAfterExpired(suffix.hashBefore())
+            .setExpiredBefore(suffix.expiredBefore());
       }
       copy.addAllEntries(suffix.entries());
     } catch (ShelfException e) {

@@ -122,6 +122,10 @@ class TrafficHistoryTest {
 
   @Test
   void theOldestCountsGoAtTheBudgetAndSaySo() throws IOException {
+overfillAndExpectOnlyTheOldestToGo();
+}
+
+private void overfillAndExpectOnlyTheOldestToGo() throws IOException {
     for (int second = 1; second <= 1000; second++) {
       addCounts(second * SECOND, 6);
     }
@@ -210,8 +214,7 @@ class TrafficHistoryTest {
         List.of(ByteString.copyFrom(new CountsBlock(List.of(mistaken), List.of()).encode())));
     StoreRig.markAndConfirm(other, 1002 * SECOND);
 
-    theOldestCountsGoAtTheBudgetAndSaySo();
-  }
+    overfillAndExpectOnlyTheOldestToGo(); }
 
   private <T> void compare(Read<T> read) {
     Result<T> found = rig.history().read(read);

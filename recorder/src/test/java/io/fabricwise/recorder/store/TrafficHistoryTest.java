@@ -122,10 +122,10 @@ class TrafficHistoryTest {
 
   @Test
   void theOldestCountsGoAtTheBudgetAndSaySo() throws IOException {
-overfillAndExpectOnlyTheOldestToGo();
-}
+    overfillAndExpectOnlyTheOldestToGo();
+  }
 
-private void overfillAndExpectOnlyTheOldestToGo() throws IOException {
+  private void overfillAndExpectOnlyTheOldestToGo() throws IOException {
     for (int second = 1; second <= 1000; second++) {
       addCounts(second * SECOND, 6);
     }
@@ -214,7 +214,8 @@ private void overfillAndExpectOnlyTheOldestToGo() throws IOException {
         List.of(ByteString.copyFrom(new CountsBlock(List.of(mistaken), List.of()).encode())));
     StoreRig.markAndConfirm(other, 1002 * SECOND);
 
-    overfillAndExpectOnlyTheOldestToGo(); }
+    overfillAndExpectOnlyTheOldestToGo();
+  }
 
   private <T> void compare(Read<T> read) {
     Result<T> found = rig.history().read(read);

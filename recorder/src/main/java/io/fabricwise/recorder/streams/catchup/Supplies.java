@@ -156,7 +156,9 @@ public final class Supplies {
         suffix = log.read(first, last, room);
       }
       if (suffix.firstSeq() > first) {
-        copy.setFirstSeq(suffix.firstSeq()).setHashAfterExpired(suffix.hashBefore());
+        copy.setFirstSeq(suffix.firstSeq())
+            .setHashAfterExpired(suffix.hashBefore())
+            .setExpiredBefore(suffix.expiredBefore());
       }
       copy.addAllEntries(suffix.entries());
     } catch (ShelfException e) {

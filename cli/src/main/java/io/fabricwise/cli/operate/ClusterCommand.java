@@ -74,7 +74,15 @@ public final class ClusterCommand {
   int down(@Mixin FolderOption folder, @Mixin Output output)
       throws IOException, InterruptedException {
     ClusterFolder cluster = ClusterFolder.read(folder.path());
-    new LocalCluster(cluster, List.of()).down();
+    LocalCluster here = new LocalCluster(cluster, List.of());
+    here.down();
+    List<String> left = here.answering();
+    if (!left.isEmpty()) {
+      throw new IOException(
+          "still running: "
+              + String.join(", ", left)
+              + ". `cluster down` stops only what `cluster up` started; use their service manager");
+    }
     output.print(
         Map.of("stopped", cluster.names()),
         () -> List.of("Stopped. The data stays in " + cluster.path()));

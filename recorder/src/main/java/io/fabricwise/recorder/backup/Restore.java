@@ -169,6 +169,9 @@ public final class Restore {
           });
       // The store lets them go in its own time, perhaps only once the node has started.
       Store.Usage usage = store.usage();
+      if (usage.stateBlocks() + usage.stateIndex() > options.changesBudgetBytes()) {
+        throw doesNotFit();
+      }
       if (usage.packets() > options.packetBudgetBytes()) {
         cut.add(StreamKind.PACKETS);
       }
@@ -238,15 +241,19 @@ public final class Restore {
     if (!store.hasRoom(lane)) {
       flush(store);
       if (!store.hasRoom(lane)) {
-        throw new IOException(
-            "the backup does not fit: free some disk, raise changes.budget in "
-                + Config.FILE
-                + ", or restore into more nodes");
+        throw doesNotFit();
       }
     }
     log.append(entries);
     log.confirm(new StreamLog.Confirmed(log.length(), log.confirmed().mark()));
     return true;
+  }
+
+  private static IOException doesNotFit() {
+    return new IOException(
+        "the backup does not fit: free some disk, raise changes.budget in "
+            + Config.FILE
+            + ", or restore into more nodes");
   }
 
   private void flush(Store store) throws IOException {

@@ -74,7 +74,7 @@ final class Group implements AutoCloseable {
             .setStateMachine(machine)
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setProperties(properties(folder))
-            .setParameters(RaftOverHttp.through(post))
+            .setParameters(RaftOverHttp.through(syncingOwnVote(post)))
             .build();
     try {
       server.start();
@@ -117,7 +117,22 @@ final class Group implements AutoCloseable {
   }
 
   byte[] answer(RaftOverHttp.Call call, byte[] request, Runnable onWrite) throws IOException {
-    return RaftOverHttp.answer(server, call, request, onWrite);
+    RaftOverHttp.Answer answer = RaftOverHttp.answer(server, call, request);
+    if (answer.wrote()) {
+      machine.syncLogFolder();
+      onWrite.run();
+    }
+    return answer.reply();
+  }
+
+  /** A candidate counts its own vote. */
+  private RaftOverHttp.Post syncingOwnVote(RaftOverHttp.Post post) {
+    return (keeper, call, body) -> {
+      if (call == RaftOverHttp.Call.VOTE) {
+        machine.syncLogFolder();
+      }
+      return post.send(keeper, call, body);
+    };
   }
 
   boolean leads() {

@@ -1,5 +1,8 @@
 package io.fabricwise.recorder.keepers;
 
+import static java.util.Objects.requireNonNull;
+import io.fabricwise.recorder.store.journal.Disk;
+import java.nio.file.Path;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -40,6 +43,7 @@ final class MapMachine extends BaseStateMachine {
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final Consumer<ClusterMap> onAgreed;
   private volatile @Nullable ClusterMap map;
+  private volatile @Nullable Path logFolder;
   private volatile boolean dismissed;
   private volatile boolean logFailed;
 
@@ -62,12 +66,22 @@ final class MapMachine extends BaseStateMachine {
       throws IOException {
     super.initialize(server, group, disk);
     storage.init(disk);
+    logFolder = disk.getStorageDir().getCurrentDir().toPath();
+    // The group's folder, the keeper's, that of all keepers, and the data folder.
+    for (String above : List.of("..", "../..", "../../..", "../../../..")) {
+      Disk.LOCAL.syncDirectory(logFolder.resolve(above));
+    }
     reinitialize();
     // Ratis takes a snapshot that it cannot read for none. It would be elected, and never lead.
     List<LogSegmentPath> log = LogSegmentPath.getLogSegmentPaths(disk);
     if (!log.isEmpty() && firstIndexOf(log.getFirst()) > getLastAppliedTermIndex().getIndex() + 1) {
       throw new IOException("the snapshot that the log follows is missing or damaged");
     }
+  }
+
+  /** Ratis syncs the files of its log and its vote, but not their names. */
+  void syncLogFolder() throws IOException {
+    Disk.LOCAL.syncDirectory(requireNonNull(logFolder));
   }
 
   /** Its name is log_FIRST-LAST, or log_inprogress_FIRST. */
@@ -105,6 +119,12 @@ final class MapMachine extends BaseStateMachine {
 
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    try {
+      // A leader counts its own log.
+      syncLogFolder();
+    } catch (IOException e) {
+      logFailed = true;
+    }
     LogEntryProto entry = transaction.getLogEntry();
     boolean kept = keep(entry.getStateMachineLogEntry().getLogData().toByteArray());
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
@@ -128,6 +148,7 @@ final class MapMachine extends BaseStateMachine {
     if (held == null) {
       return RaftLog.INVALID_LOG_INDEX;
     }
+    syncLogFolder();
     TermIndex last = getLastAppliedTermIndex();
     var file = storage.getSnapshotFile(last.getTerm(), last.getIndex()).toPath();
     // The digest comes first, since a snapshot without one counts as damaged.

@@ -47,8 +47,8 @@ final class RaftOverHttp implements RpcType {
     return parameters;
   }
 
-  /** The receiving end. {@code onWrite} hears of what may have changed the server's disk. */
-  static byte[] answer(RaftServer server, Call call, byte[] request, Runnable onWrite)
+  /** The receiving end. */
+  static Answer answer(RaftServer server, Call call, byte[] request)
       throws IOException {
     boolean writes = true;
     MessageLite reply =
@@ -63,11 +63,12 @@ final class RaftOverHttp implements RpcType {
           case ELECT ->
               server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(request));
         };
-    if (writes) {
-      onWrite.run();
-    }
-    return reply.toByteArray();
+    return new Answer(reply.toByteArray(), writes);
   }
+
+  /** {@code wrote} says whether the call may have changed the disk. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Answer(byte[] reply, boolean wrote) {}
 
   @Override
   public String name() {

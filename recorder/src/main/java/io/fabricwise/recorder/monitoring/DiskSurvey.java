@@ -13,19 +13,18 @@ import java.util.Map;
 public final class DiskSurvey implements Runnable {
   private final Gauges gauges;
   private final Store store;
-  private final StoreOptions options;
   private final Path data;
 
-  public DiskSurvey(Metrics metrics, Store store, StoreOptions options, Path data) {
+  public DiskSurvey(Metrics metrics, Store store, Path data) {
     this.gauges = new Gauges(metrics);
     this.store = store;
-    this.options = options;
     this.data = data;
   }
 
   @Override
   public void run() {
     Store.Usage usage = store.usage();
+    StoreOptions options = store.options();
     gauges.set(
         "store.bytes",
         "Disk that the store takes",

@@ -1,5 +1,9 @@
 package io.fabricwise.recorder.streams.catchup;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.TreeSet;
+import static java.util.Objects.requireNonNull;
 import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 
@@ -29,7 +33,8 @@ import java.util.function.Predicate;
 
 /**
  * Compares this replica's streams with each peer's, a few shards at a time and for ever. The first
- * pass runs at full speed and finds what the node owes; later ones find what it has missed.
+ * pass runs at full speed and finds what the node owes; later ones find what it has missed. The one
+ * after a peer has been out of reach runs at full speed too.
  */
 public final class Surveyor {
   private static final int PAGES_PER_PASS = 16;
@@ -50,6 +55,11 @@ public final class Surveyor {
   private static final class Pass {
     final Patience patience = new Patience(TIMEOUT);
     int nextShard;
+    boolean away;
+
+    /** The shards that have not been compared since the peer was away. */
+    final Set<Integer> unchecked = new TreeSet<>();
+
     long askedAt;
     long surveyId;
     long notBefore = Long.MIN_VALUE;
@@ -69,6 +79,11 @@ public final class Surveyor {
   private final Map<String, Pass> passes = new LinkedHashMap<>();
   private final ArrayDeque<Lag> lags = new ArrayDeque<>();
 
+  private Set<String> neighbours = Set.of();
+  private long uncheckedAt;
+  private boolean checking = true;
+  private boolean cutOff;
+
   public Surveyor(
       Host host,
       Replica replica,
@@ -84,11 +99,14 @@ public final class Surveyor {
     this.standing = standing;
     this.adopter = adopter;
     this.fetcher = fetcher;
+    uncheckedAt = host.now() - SECOND;
     followMap();
   }
 
   public void followMap() {
+    neighbours = host.map().neighboursOf(host.name());
     passes.keySet().retainAll(host.peers());
+    passes.forEach((peer, pass) -> pass.unchecked.retainAll(sharedWith(peer)));
     host.peers()
         .forEach(peer -> passes.computeIfAbsent(peer, _ -> new Pass()).notBefore = host.now());
   }
@@ -101,6 +119,32 @@ public final class Surveyor {
         fetcher.want(lag.peer(), lag.id(), lag.goal());
       }
     }
+    watchForMissedWrites();
+  }
+
+  private void watchForMissedWrites() {
+    boolean anyAway = false;
+    boolean allAway = !neighbours.isEmpty();
+    for (String peer : neighbours) {
+      Pass pass = requireNonNull(passes.get(peer));
+      anyAway |= pass.away;
+      allAway &= pass.away;
+      uncheckedAt = pass.away || pass.unchecked.isEmpty() ? uncheckedAt : host.now();
+    }
+    // What the last page found joins the backlog only after its grace.
+    boolean open = host.now() - uncheckedAt <= GRACE || (checking && fetcher.backlog() > 0);
+    checking = anyAway || open;
+    cutOff = allAway || (cutOff && open);
+  }
+
+  /** Whether a neighbour is out of reach, or was, and what it holds has yet to be made up for. */
+  public boolean mayHaveMissedWrites() {
+    return checking;
+  }
+
+  /** The same, after all its neighbours were. */
+  public boolean isBackFromACut() {
+    return cutOff && neighbours.stream().anyMatch(peers::isUp);
   }
 
   public void onHeads(String from, Heads heads) {
@@ -121,6 +165,7 @@ public final class Surveyor {
       return;
     }
     standing.heardFrom(from, heads.getRun());
+    pass.shards.forEach(pass.unchecked::remove);
     Set<Integer> counted = new HashSet<>();
     for (int i = 0; i < pass.shards.size(); i++) {
       if (standing.surveyed(from, pass.shards.get(i), heads.getTrust(i))) {
@@ -147,11 +192,22 @@ public final class Surveyor {
       }
     }
     long rest = Math.clamp(heads.getHeadsCount() * INTERVAL_FOR_A_HEAD, PAGE_INTERVAL, SECOND);
-    pass.notBefore = host.now() + (standing.unsurveyed(from, 1).isEmpty() ? rest : 0);
+    pass.notBefore = host.now() + (owed(from, pass).isEmpty() ? rest : 0);
     ask(from, pass);
   }
 
+  private List<Integer> owed(String peer, Pass pass) {
+    List<Integer> first = standing.unsurveyed(peer, SHARDS_PER_FIRST_PAGE);
+    return first.isEmpty() ? pass.unchecked.stream().limit(SHARDS_PER_FIRST_PAGE).toList() : first;
+  }
+
   private void ask(String peer, Pass pass) {
+    if (pass.away && peers.isUp(peer)) {
+      pass.unchecked.addAll(sharedWith(peer));
+      pass.surveyId = 0;
+      pass.notBefore = host.now();
+    }
+    pass.away = !peers.isUp(peer);
     if (!peers.isUp(peer) || pass.epoch != standing.epoch()) {
       pass.patience.reset();
       pass.notBefore = Math.min(pass.notBefore, host.now() + SECOND);
@@ -162,7 +218,7 @@ public final class Surveyor {
       pass.patience.giveUp(pass.surveyId);
     }
     pass.notBefore = host.now() + pass.patience.timeout();
-    List<Integer> owed = standing.unsurveyed(peer, SHARDS_PER_FIRST_PAGE);
+    List<Integer> owed = owed(peer, pass);
     // A repeat keeps its id, or a peer that always took longer than the timeout would never count.
     if (pass.surveyId == 0
         || pass.epoch != standing.epoch()
@@ -180,18 +236,23 @@ public final class Surveyor {
     }
   }
 
-  /** The next of the shards that this node keeps and the peer holds. */
-  private List<Integer> nextPage(String peer, Pass pass) {
+  /** The shards that this node keeps and the peer holds. */
+  private Set<Integer> sharedWith(String peer) {
     List<ClusterMap.Shard> shards = host.map().shards();
-    Predicate<ClusterMap.Shard> shared =
-        shard -> shard.involves(host.name()) && shard.holders().contains(peer);
-    long size = Math.ceilDiv(shards.stream().filter(shared).count(), PAGES_PER_PASS);
+    return IntStream.range(0, shards.size())
+        .filter(n -> shards.get(n).involves(host.name()) && shards.get(n).holders().contains(peer))
+        .boxed()
+        .collect(Collectors.toSet());
+  }
+
+  private List<Integer> nextPage(String peer, Pass pass) {
+    Set<Integer> shared = sharedWith(peer);
     List<Integer> page = new ArrayList<>();
-    while (page.size() < size) {
-      if (shared.test(shards.get(pass.nextShard))) {
+    while (page.size() < Math.ceilDiv(shared.size(), PAGES_PER_PASS)) {
+      if (shared.contains(pass.nextShard)) {
         page.add(pass.nextShard);
       }
-      pass.nextShard = (pass.nextShard + 1) % shards.size();
+      pass.nextShard = (pass.nextShard + 1) % host.map().shards().size();
     }
     return page;
   }

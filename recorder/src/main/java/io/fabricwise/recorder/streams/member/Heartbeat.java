@@ -51,6 +51,7 @@ final class Heartbeat {
   private boolean syncing;
   private volatile Report.Keeper keeper = Report.Keeper.NONE;
   private boolean warmingUp;
+  private boolean needsNeighbours;
 
   Heartbeat(
       Host host,
@@ -89,7 +90,8 @@ final class Heartbeat {
     stopClaim.start(Sets.filter(host.map().neighboursOf(host.name()), peers::isUp), done);
   }
 
-  void tick(boolean caughtUp, boolean lacksOnlyRoom) {
+  void tick(boolean caughtUp, boolean lacksOnlyRoom, boolean mayHaveMissedWrites) {
+    needsNeighbours = mayHaveMissedWrites;
     rota.followMap();
     clockCheck.tick();
     stopClaim.tick();
@@ -193,7 +195,7 @@ final class Heartbeat {
             .setYourGeneration(witness.remember(from, ping.getGeneration()))
             .setMyGeneration(witness.generation())
             .setCaughtUp(told.getCaughtUp())
-            .setStopping(stopClaim.isStopping())
+            .setObjectsToStop(stopClaim.isStopping() || needsNeighbours)
             .setMapVersion(host.map().version());
     host.network().send(from, Link.STATE, PeerMessage.newBuilder().setPong(pong).build());
   }

@@ -49,8 +49,8 @@ public final class StopClaim {
   public void onPong(String peer, Pong pong) {
     if (waiter == null || !pong.getPing().getStopping() || pong.getPing().getSentAt() < since) {
       return;
-    } else if (unheard.remove(peer) && pong.getStopping()) {
-      end(Optional.of(peer + " is stopping"));
+    } else if (unheard.remove(peer) && pong.getObjectsToStop()) {
+      end(Optional.of(peer + " is stopping or catching up"));
     }
     tick();
   }

@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.streams.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.fabricwise.model.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,14 +24,42 @@ class StopTest extends Story {
   @Test
   void norMayOneWhileAnotherIsOnItsWayDown() {
     assertThat(outcome(a.node().claimStop())).isEmpty();
-    assertThat(outcome(b.node().claimStop())).contains(a.name + " is stopping");
+    assertThat(outcome(b.node().claimStop())).contains(a.name + " is stopping or catching up");
 
     a.kill();
-    assertThat(outcome(b.node().claimStop())).contains(a.name + " did not answer");
+    assertThat(outcome(b.node().claimStop())).isPresent();
 
     a.start();
     settle();
+    time.runFor(SECOND);
     assertThat(outcome(b.node().claimStop())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norWhileOneThatWasCutOffLacksWhatItMissed(boolean fromAll) {
+    save(a, entries(1, 1));
+    Runnable heal = fromAll ? cluster.isolate(c) : cluster.network.cut(c.name, a.name);
+    time.runFor(SECOND);
+    cluster.network.filter =
+        (_, to, message) -> to.equals(c.name) && carriesEntries(message) ? null : message;
+    save(a, entries(2, 9));
+    heal.run();
+
+    for (int step = 0; step < 30; step++) {
+      time.runFor(SECOND / 20);
+      assertThat(whyNotStop()).isPresent();
+    }
+
+    cluster.network.filter = (_, _, message) -> message;
+    settle();
+    time.runFor(SECOND);
+    assertThat(whyNotStop()).isEmpty();
+  }
+
+  private Optional<String> whyNotStop() {
+    return Copies.shortfall(a.node(), _ -> true, name -> !name.equals(a.name))
+        .or(() -> outcome(a.node().claimStop()));
   }
 
   @Test

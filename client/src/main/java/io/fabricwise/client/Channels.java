@@ -1,6 +1,5 @@
 package io.fabricwise.client;
 
-import java.util.concurrent.TimeUnit;
 import io.fabricwise.client.access.Tls;
 import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
@@ -8,6 +7,7 @@ import io.grpc.ManagedChannelBuilder;
 import io.grpc.TlsChannelCredentials;
 import java.net.http.HttpClient;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /** Opens connections to a cluster's nodes. */
 public final class Channels {

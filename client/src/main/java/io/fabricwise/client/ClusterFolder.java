@@ -1,6 +1,5 @@
 package io.fabricwise.client;
 
-import java.util.function.Predicate;
 import static io.fabricwise.model.Checks.require;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -24,6 +23,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,8 +149,7 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
                   .toList(),
               Objects.requireNonNullElse(
                   contents.replaceAfterSeconds(), ClusterMap.DEFAULT_REPLACE_AFTER_SECONDS));
-      return new ClusterFolder(
-          path, contents.id(), first, path.resolve(CREDENTIAL_FILE));
+      return new ClusterFolder(path, contents.id(), first, path.resolve(CREDENTIAL_FILE));
     } catch (BadInputException e) {
       throw new BadInputException(file + ": " + e.getMessage(), e);
     } catch (IOException e) {
@@ -191,8 +190,8 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
   }
 
   /**
-   * Keeps the map that the keepers' leader has just given, whatever its version: the folder's may be
-   * from a past that the cluster has been put back from.
+   * Keeps the map that the keepers' leader has just given, whatever its version: the folder's may
+   * be from a past that the cluster has been put back from.
    */
   public ClusterFolder adopt(ClusterMap agreed) {
     saveUnless(agreed, agreed::equals);
@@ -294,9 +293,7 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
   }
 
   public List<Node> nodes() {
-    return map.members().stream()
-        .map(Node::of)
-        .toList();
+    return map.members().stream().map(Node::of).toList();
   }
 
   public List<String> names() {

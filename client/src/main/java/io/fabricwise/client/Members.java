@@ -1,6 +1,5 @@
 package io.fabricwise.client;
 
-import java.util.concurrent.ThreadLocalRandom;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fabricwise.client.access.Credential;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 
 /**
@@ -213,7 +213,6 @@ public final class Members {
       }
     }
   }
-
 
   private void pause(String note) throws InterruptedException {
     if (!note.equals(lastNote)) {

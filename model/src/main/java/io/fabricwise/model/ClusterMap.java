@@ -1,10 +1,10 @@
 package io.fabricwise.model;
 
-import java.net.URISyntaxException;
-import java.net.URI;
 import static io.fabricwise.model.Checks.require;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -97,6 +97,7 @@ public final class InitCommand implements Callable<Integer> {
         "give an address that others can reach, not %s; `serve --listen` takes that",
         host);
     return new ClusterMap.Member(
-        text.substring(0, equals), host, Integer.parseInt(text.substring(colon + 1))).checked();
+            text.substring(0, equals), host, Integer.parseInt(text.substring(colon + 1)))
+        .checked();
   }
 }

@@ -1,6 +1,5 @@
 package io.fabricwise.cli.operate;
 
-import java.nio.file.Files;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.cli.common.FolderOption;
@@ -13,6 +12,7 @@ import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.api.NodeList;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +49,8 @@ public final class NodeCommand {
     Members members = members(folder);
     ClusterFolder cluster = members.refresh();
     boolean nameAlone = !node.contains("=");
-    ClusterMap.Member member = nameAlone ? localMember(cluster.map(), node) : InitCommand.member(node);
+    ClusterMap.Member member =
+        nameAlone ? localMember(cluster.map(), node) : InitCommand.member(node);
     String name = member.name();
     if (nameAlone && cluster.names().contains(name) && !isHalfAdded(cluster, name)) {
       members.add(member);
@@ -110,9 +111,10 @@ public final class NodeCommand {
     Authority authority = members.folder().authority();
     boolean member = members.refresh().names().contains(name);
     require(
-        member || authority.issued().stream()
-            .map(Authority.Issued::grant)
-            .anyMatch(grant -> grant.name().equals(name) && grant.role() == Role.NODE),
+        member
+            || authority.issued().stream()
+                .map(Authority.Issued::grant)
+                .anyMatch(grant -> grant.name().equals(name) && grant.role() == Role.NODE),
         "no node is named '%s'",
         name);
     if (member) {
@@ -167,7 +169,9 @@ public final class NodeCommand {
     return Output.DONE;
   }
 
-  /** Whether an interrupted `node add` has left the member without a credential, or never started. */
+  /**
+   * Whether an interrupted `node add` has left the member without a credential, or never started.
+   */
   private static boolean isHalfAdded(ClusterFolder cluster, String name) {
     return cluster.hasAuthority()
         && (!cluster.nodesHere().contains(name)

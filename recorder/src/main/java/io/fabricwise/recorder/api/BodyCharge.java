@@ -23,7 +23,9 @@ final class BodyCharge {
     this.budget = budget;
   }
 
-  /** A body that does not fit is read to its end: a client that is cut off never reads the reason. */
+  /**
+   * A body that does not fit is read to its end: a client that is cut off never reads the reason.
+   */
   CompletableFuture<AggregatedHttpRequest> aggregate(HttpRequest request) {
     return request
         .peekData(this::take)

@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.api;
 
-import java.util.function.Supplier;
 import static io.fabricwise.model.Checks.require;
 import static io.fabricwise.recorder.access.Replies.json;
 import static io.fabricwise.recorder.access.Replies.problem;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
+import java.util.function.Supplier;
 
 /** The routes that show and change the cluster's members. */
 public final class NodesApi implements AutoCloseable {

@@ -1,7 +1,8 @@
 package io.fabricwise.recorder.cluster;
 
-import com.google.common.hash.Hashing;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.Placement;

@@ -24,7 +24,8 @@ public final class Membership {
     Member known = map.member(added.name()).orElse(null);
     if (known == null) {
       return map.next(
-          Stream.concat(map.members().stream(), Stream.of(added.checked().draining(false).lost(false)))
+          Stream.concat(
+                  map.members().stream(), Stream.of(added.checked().draining(false).lost(false)))
               .toList(),
           map.shards());
     }

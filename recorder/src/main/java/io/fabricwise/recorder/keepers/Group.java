@@ -148,7 +148,9 @@ final class Group implements AutoCloseable {
 
   boolean hasStopped() {
     LifeCycle.State state = division.getInfo().getLifeCycleState();
-    return state.isClosingOrClosed() || state == LifeCycle.State.EXCEPTION || machine.hasLogFailed();
+    return state.isClosingOrClosed()
+        || state == LifeCycle.State.EXCEPTION
+        || machine.hasLogFailed();
   }
 
   boolean isDismissed() {
@@ -192,7 +194,9 @@ final class Group implements AutoCloseable {
                 client, server.getId(), ID, CallId.getAndIncrement(), peers(ids)));
   }
 
-  /** Does not wait. The heir is named, because a leader that steps down tends to be elected again. */
+  /**
+   * Does not wait. The heir is named, because a leader that steps down tends to be elected again.
+   */
   void handOver(List<String> candidates) throws IOException {
     List<String> heirs =
         keepers().stream()

@@ -137,7 +137,9 @@ public final class MapKeeper implements Closeable {
     }
   }
 
-  /** Two maps share a version only if most keepers were put back to old disks. A later ends that. */
+  /**
+   * Two maps share a version only if most keepers were put back to old disks. A later ends that.
+   */
   private ClusterMap plan(ClusterMap map) {
     return node.isContested(map)
         ? map.next(map.members(), map.shards())

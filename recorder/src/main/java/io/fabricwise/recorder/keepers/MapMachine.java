@@ -1,20 +1,20 @@
 package io.fabricwise.recorder.keepers;
 
-import static java.util.Objects.requireNonNull;
-import io.fabricwise.recorder.store.journal.Disk;
-import java.nio.file.Path;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.apache.ratis.io.MD5Hash;
-import java.io.File;
+import static java.util.Objects.requireNonNull;
+
 import io.fabricwise.client.access.PrivateFiles;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.codec.Json;
+import io.fabricwise.recorder.store.journal.Disk;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.protocol.Message;
@@ -22,6 +22,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.StateMachineStorage;

@@ -48,8 +48,7 @@ final class RaftOverHttp implements RpcType {
   }
 
   /** The receiving end. */
-  static Answer answer(RaftServer server, Call call, byte[] request)
-      throws IOException {
+  static Answer answer(RaftServer server, Call call, byte[] request) throws IOException {
     boolean writes = true;
     MessageLite reply =
         switch (call) {

@@ -1,15 +1,15 @@
 package io.fabricwise.recorder.keepers;
 
-import java.util.function.Predicate;
-import java.util.Collections;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.recorder.cluster.Report;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Predicate;
 
 /** Who should keep the map. A founder's id is its name; any later id has a random part too. */
 final class Roster {

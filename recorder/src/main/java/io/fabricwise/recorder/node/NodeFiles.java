@@ -108,7 +108,8 @@ final class NodeFiles implements KnownMap.Disk {
 
   /** Differs in a copy of the folder, unless that was made beneath the file system. Never 0. */
   long stamp() throws IOException {
-    long born = Files.readAttributes(ownerFile, BasicFileAttributes.class).creationTime().toMillis();
+    long born =
+        Files.readAttributes(ownerFile, BasicFileAttributes.class).creationTime().toMillis();
     long inode = (Long) Files.getAttribute(ownerFile, "unix:ino");
     return Hashing.murmur3_128().newHasher().putLong(born).putLong(inode).hash().asLong() | 1;
   }

@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.node;
 
-import java.net.BindException;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.client.ClusterFolder;
@@ -10,6 +9,7 @@ import io.fabricwise.recorder.rehearsal.RehearsalClocks;
 import io.fabricwise.recorder.store.EnvironmentException;
 import io.fabricwise.recorder.store.StoreOptions;
 import java.io.IOException;
+import java.net.BindException;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -76,12 +76,13 @@ public final class NodeMain {
    * Without the clean stop: after a failed sync or a broken invariant, memory is not to be saved.
    */
   private static void crash(Throwable failure) {
-    if (failure instanceof BadInputException || failure instanceof EnvironmentException || failure instanceof BindException) {
+    if (failure instanceof BadInputException
+        || failure instanceof EnvironmentException
+        || failure instanceof BindException) {
       LOG.error("{}", failure.getMessage());
     } else {
       LOG.error(
-          "Stopping at once. Start this node again, and keep its data folder as it is",
-          failure);
+          "Stopping at once. Start this node again, and keep its data folder as it is", failure);
     }
     Runtime.getRuntime().halt(failure instanceof BadInputException ? 2 : 1);
   }

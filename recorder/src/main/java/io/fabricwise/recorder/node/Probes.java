@@ -1,18 +1,18 @@
 package io.fabricwise.recorder.node;
 
 import com.google.common.collect.Maps;
-import java.util.HashSet;
-import java.util.Set;
-import io.fabricwise.model.Times;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.server.ServerBuilder;
+import io.fabricwise.model.Times;
 import io.fabricwise.recorder.access.Gate;
 import io.fabricwise.recorder.api.Copies;
 import io.fabricwise.recorder.api.Majority;
 import io.fabricwise.recorder.streams.member.StreamNode;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 
 /** The routes by which a service manager or a load balancer judges a node. */
 final class Probes {
@@ -68,7 +68,9 @@ final class Probes {
     dead.forEach(name -> excused.addAll(node.map().neighboursOf(name)));
     Optional<String> shortfall =
         Copies.shortfall(
-            node, shard -> dead.stream().noneMatch(shard::involves), name -> !excused.contains(name));
+            node,
+            shard -> dead.stream().noneMatch(shard::involves),
+            name -> !excused.contains(name));
     if (shortfall.isEmpty() && excused.size() == dead.size()) {
       sawEveryCopy = true;
     }

@@ -181,7 +181,8 @@ class KeepersTest {
 
     stop(A);
     for (Path snapshot : keeperFiles(A, "snapshot[.\\d_]+")) {
-      Files.writeString(snapshot, Files.readString(snapshot).replace("\"version\":", "\"version\":9"));
+      Files.writeString(
+          snapshot, Files.readString(snapshot).replace("\"version\":", "\"version\":9"));
     }
     start(A);
     awaitFollowing(A);
@@ -212,7 +213,9 @@ class KeepersTest {
 
     await()
         .atMost(LIMIT)
-        .until(() -> Stream.of(A, B, C).anyMatch(name -> !name.equals(leader) && keeper(name).leads()));
+        .until(
+            () ->
+                Stream.of(A, B, C).anyMatch(name -> !name.equals(leader) && keeper(name).leads()));
   }
 
   @Test
@@ -238,7 +241,8 @@ class KeepersTest {
 
   private List<Path> keeperFiles(String name, String pattern) throws IOException {
     try (Stream<Path> files = Files.walk(folder.dataDir(name).resolve("keeper"))) {
-      List<Path> found = files.filter(file -> file.getFileName().toString().matches(pattern)).toList();
+      List<Path> found =
+          files.filter(file -> file.getFileName().toString().matches(pattern)).toList();
       assertThat(found).isNotEmpty();
       return found;
     }

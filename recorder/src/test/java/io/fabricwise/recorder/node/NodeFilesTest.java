@@ -102,7 +102,9 @@ class NodeFilesTest {
   @Test
   void aMapWithoutAChecksumGetsOneUnlessItNamesANodeTwice() throws IOException {
     String old = Json.write(Map.of("format", 1, "map", zoned("east")));
-    Files.writeString(data.resolve("map.json"), old.replace("\"" + B + "\",\"recorder-2", "\"" + B + "\",\"" + B));
+    Files.writeString(
+        data.resolve("map.json"),
+        old.replace("\"" + B + "\",\"recorder-2", "\"" + B + "\",\"" + B));
     assertThatThrownBy(this::open).hasMessageContaining("a shard needs different nodes");
 
     Files.writeString(data.resolve("map.json"), old);

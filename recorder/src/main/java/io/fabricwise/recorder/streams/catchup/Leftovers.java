@@ -88,7 +88,10 @@ public final class Leftovers {
         shard.askAt =
             host.now() + Math.clamp((host.now() - shard.since) / 4, FIRST_WAIT, LONGEST_WAIT);
         Survey.Builder survey =
-            Survey.newBuilder().setId(shard.surveyId).setRun(standing.run()).addShards(entry.getKey());
+            Survey.newBuilder()
+                .setId(shard.surveyId)
+                .setRun(standing.run())
+                .addShards(entry.getKey());
         PeerMessage message = PeerMessage.newBuilder().setSurvey(survey).build();
         nodes.forEach(node -> host.network().send(node, Link.STATE, message));
         return;
@@ -130,7 +133,8 @@ public final class Leftovers {
     return theirs != null
         && theirs.getBegan() == own.began()
         && StreamEnd.confirmed(theirs).covers(StreamEnd.confirmed(own))
-        && (theirs.getConfirmedLength() > length || theirs.getConfirmedHash() == own.hashAt(length));
+        && (theirs.getConfirmedLength() > length
+            || theirs.getConfirmedHash() == own.hashAt(length));
   }
 
   private void complain(Leftover shard, String peer, String device) {

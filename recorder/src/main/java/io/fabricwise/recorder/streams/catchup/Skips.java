@@ -44,7 +44,8 @@ final class Skips {
     long floor = copy.hasHashAfterExpired() ? copy.getFirstSeq() - 1 : 0;
     boolean hole = floor > end(id);
     if (hole || spans.containsKey(id)) {
-      // Floors rise all the time. Each peer's first stands, or the last one asked would always lose.
+      // Floors rise all the time. Each peer's first stands, or the last one asked would always
+      // lose.
       spans
           .computeIfAbsent(id, _ -> new HashMap<>())
           .merge(

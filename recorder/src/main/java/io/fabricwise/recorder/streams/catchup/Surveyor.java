@@ -1,11 +1,8 @@
 package io.fabricwise.recorder.streams.catchup;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.TreeSet;
-import static java.util.Objects.requireNonNull;
 import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import io.fabricwise.model.ClusterMap;
@@ -29,7 +26,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Compares this replica's streams with each peer's, a few shards at a time and for ever. The first

@@ -1,11 +1,8 @@
 package io.fabricwise.recorder.streams.member;
 
-import io.fabricwise.recorder.streams.peers.StopClaim;
-import java.util.function.Consumer;
-import java.util.Optional;
-import com.google.common.collect.Sets;
 import static io.fabricwise.model.Times.MILLISECOND;
 
+import com.google.common.collect.Sets;
 import io.fabricwise.recorder.cluster.Report;
 import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.Network.Link;
@@ -16,6 +13,7 @@ import io.fabricwise.recorder.streams.peers.DiskWitness;
 import io.fabricwise.recorder.streams.peers.Peers;
 import io.fabricwise.recorder.streams.peers.Readiness;
 import io.fabricwise.recorder.streams.peers.Rota;
+import io.fabricwise.recorder.streams.peers.StopClaim;
 import io.fabricwise.recorder.streams.peers.Term;
 import io.fabricwise.recorder.streams.replica.ShardLoads;
 import io.fabricwise.wire.peer.PeerMessage;
@@ -23,7 +21,9 @@ import io.fabricwise.wire.peer.Ping;
 import io.fabricwise.wire.peer.Pong;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Pings the peers, and passes what comes back to the liveness, the clock and the disk's witness.

@@ -1,7 +1,5 @@
 package io.fabricwise.recorder.streams.peers;
 
-import java.util.stream.Stream;
-import java.util.Set;
 import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 
@@ -10,8 +8,10 @@ import io.fabricwise.wire.peer.Pong;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -155,7 +155,8 @@ public final class ClusterClock {
     if (faster - slower <= AGREEMENT) {
       return slower;
     }
-    long furthest = ofHolders(readings).mapToLong(Reading::clusterOffset).reduce(current, Math::max);
+    long furthest =
+        ofHolders(readings).mapToLong(Reading::clusterOffset).reduce(current, Math::max);
     // Nothing but a clock that is nearly there may take the time forwards.
     return faster - furthest <= AGREEMENT ? faster : slower;
   }
@@ -167,8 +168,7 @@ public final class ClusterClock {
   private void compareWithMajority(long now, int majority) {
     readings.put(host.name(), new Reading(offset, host.clocks().wall() - now, now));
     readings.values().removeIf(reading -> now - reading.askedAt() > READING_LIFE);
-    long reached =
-        highestOf(majority, ofHolders(readings).mapToLong(Reading::clusterOffset));
+    long reached = highestOf(majority, ofHolders(readings).mapToLong(Reading::clusterOffset));
     if (reached > offset + MOST_BEHIND) {
       LOG.warn("This node's time is {} ms behind; stepping it", (reached - offset) / MILLISECOND);
       offset = reached;

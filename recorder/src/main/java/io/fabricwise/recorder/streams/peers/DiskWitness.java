@@ -1,9 +1,5 @@
 package io.fabricwise.recorder.streams.peers;
 
-import java.util.function.Predicate;
-import java.util.TreeSet;
-import static io.fabricwise.model.Checks.require;
-
 import io.fabricwise.recorder.store.StreamStore.Lane;
 import io.fabricwise.recorder.store.StreamStore.Room;
 import io.fabricwise.recorder.streams.Host;
@@ -16,7 +12,9 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -189,7 +187,8 @@ public final class DiskWitness {
     // Under an old map, a node may not know of all the shards that it has to catch up on.
     boolean whole = caughtUp && host.map().version() >= newestMap;
     boolean wrote = replica.writes() != writesNoted || wroteElsewhere;
-    boolean rises = (whole || isVouchedFor()) && (wrote || isRolledBack() || (suspect && newestMap > 0));
+    boolean rises =
+        (whole || isVouchedFor()) && (wrote || isRolledBack() || (suspect && newestMap > 0));
     boolean concernsAll = rises && (wroteElsewhere || generation == 0 || isRolledBack());
     if (rises) {
       wroteElsewhere = false;

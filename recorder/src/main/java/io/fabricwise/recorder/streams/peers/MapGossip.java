@@ -1,10 +1,7 @@
 package io.fabricwise.recorder.streams.peers;
 
-import io.fabricwise.wire.peer.Ping;
-import java.util.HashSet;
-import java.util.Set;
-import static io.fabricwise.model.Times.MINUTE;
 import static io.fabricwise.model.Times.MILLISECOND;
+import static io.fabricwise.model.Times.MINUTE;
 import static io.fabricwise.model.Times.SECOND;
 
 import com.google.protobuf.ByteString;
@@ -13,9 +10,12 @@ import io.fabricwise.model.codec.Json;
 import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.Network.Link;
 import io.fabricwise.wire.peer.PeerMessage;
+import io.fabricwise.wire.peer.Ping;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 
 /** A check of every device, as `status` makes it, runs on the thread that recording waits for. */
 class BulkCheckTest extends Story {
-  private final List<String> devices = IntStream.range(0, 20_000).mapToObj(i -> "tor-" + i).toList();
+  private final List<String> devices =
+      IntStream.range(0, 20_000).mapToObj(i -> "tor-" + i).toList();
 
   @Test
   void itGoesInSmallPiecesAndFindsWhatIsMissing() {

@@ -79,7 +79,8 @@ class EarlyExpiryTest extends Story {
     c.kill();
     b.start();
 
-    assertThat(time.runUntil(() -> b.log(PACKETS).confirmed.length() == 3, 200 * SECOND, SECOND)).isTrue();
+    assertThat(time.runUntil(() -> b.log(PACKETS).confirmed.length() == 3, 200 * SECOND, SECOND))
+        .isTrue();
 
     assertThat(cluster.map.member(c.name).orElseThrow().lost()).isTrue();
     saveBlocks(4, 4);

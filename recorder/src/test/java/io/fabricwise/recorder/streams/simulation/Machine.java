@@ -141,7 +141,10 @@ final class Machine {
           disk.map = map;
           folderMap = map;
         };
-    if (disk.map == null && folderMap.version() > 1 && disk.generation() == 0 && disk.logs.isEmpty()) {
+    if (disk.map == null
+        && folderMap.version() > 1
+        && disk.generation() == 0
+        && disk.logs.isEmpty()) {
       return KnownMap.awaited(folderMap, files);
     }
     return new KnownMap(disk.map == null ? cluster.firstMap : disk.map, files);
@@ -168,7 +171,10 @@ final class Machine {
     Run() {
       Network network = (peer, link, message) -> cluster.network.send(name, peer, link, message);
       Executor reader = task -> time.after(time.between(10, 2_000), () -> execute(task));
-      node = new StreamNode(new Host(name, knownMap(), store, diskStamp, network, this, time.random, this, reader));
+      node =
+          new StreamNode(
+              new Host(
+                  name, knownMap(), store, diskStamp, network, this, time.random, this, reader));
     }
 
     @Override

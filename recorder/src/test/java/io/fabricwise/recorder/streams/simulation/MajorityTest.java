@@ -40,10 +40,13 @@ class MajorityTest extends Story {
 
     two.machines.getLast().wallError = error;
     List<Runnable> events =
-        List.of(() -> {}, () -> two.machines.forEach(Machine::kill), () -> {
-          two.machines.forEach(Machine::kill);
-          first.wipe();
-        });
+        List.of(
+            () -> {},
+            () -> two.machines.forEach(Machine::kill),
+            () -> {
+              two.machines.forEach(Machine::kill);
+              first.wipe();
+            });
     for (Runnable event : events) {
       event.run();
       two.machines.forEach(Machine::start);

@@ -3,85 +3,77 @@ package io.fabricwise.agent;
 import io.fabricwise.model.Placement;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
-import io.fabricwise.model.Times;
-import io.fabricwise.wire.Refusal;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.random.RandomGenerator;
 
 /** Asks the cluster for incarnations, and sets up their streams. */
 final class Claims {
-  private static final int MOST_CLAIMS = 20;
-  private static final long PAUSE = 500 * Times.MILLISECOND;
-
   private final Placement placement;
   private final List<Lane> lanes;
   private final Shared shared;
   private final Budget remembering;
-  private final Queue<Pause> pauses = new ConcurrentLinkedQueue<>();
+  private final RandomGenerator random;
+  private final Queue<Pause> pauses =
+      new PriorityBlockingQueue<>(1, Comparator.comparingLong(Pause::endsAt));
 
   private record Pause(long endsAt, CompletableFuture<Void> ended) {}
 
   /** The lanes are in the order of {@link StreamKind}. */
-  Claims(Placement placement, List<Lane> lanes, Shared shared, Budget remembering) {
+  Claims(
+      Placement placement,
+      List<Lane> lanes,
+      Shared shared,
+      Budget remembering,
+      RandomGenerator random) {
+    this.random = random;
     this.placement = placement;
     this.lanes = lanes;
     this.shared = shared;
     this.remembering = remembering;
   }
 
-  /** Yields the state stream of the first incarnation from this one on that no writer has used. */
-  CompletableFuture<Outbox> claimFrom(String name, long incarnation) {
-    return claimFrom(name, incarnation, MOST_CLAIMS, true);
+  /** For the first incarnation from this one on that no writer has used, once time is known. */
+  Claim claimFrom(String name, long incarnation) {
+    ClusterClock clock = shared.clock();
+    Claim claim = new Claim(this, clock, name, true);
+    claim.askAfter(clock.isKnown() ? pause(0) : clock.measured(), incarnation);
+    return claim;
   }
 
   /**
-   * Yields the state stream of the incarnation that follows a lost one. If that number is taken,
-   * the name has another writer by now, and is left to it.
+   * For the incarnation that follows a lost one. If that number is taken, the name has another
+   * writer by now, and is left to it.
    */
-  CompletableFuture<Outbox> claimAfter(Incarnation lost) {
+  Claim claimAfter(Incarnation lost) {
     // A stream that is gone altogether would read as a time in which the device held nothing.
     CompletableFuture<?>[] beginnings =
         lost.outboxes.stream()
             .map(gone -> outbox(gone.id, gone.began).recordBeginning())
             .toArray(CompletableFuture[]::new);
-    String name = lost.outboxes.get(0).id.device();
-    return CompletableFuture.allOf(beginnings)
-        .thenCompose(unused -> claimFrom(name, lost.number() + 1, 0, false));
+    Claim claim = new Claim(this, shared.clock(), lost.outboxes.get(0).id.device(), false);
+    claim.askAfter(CompletableFuture.allOf(beginnings), lost.number() + 1);
+    return claim;
   }
 
-  private CompletableFuture<Outbox> claimFrom(
-      String name, long incarnation, int retries, boolean insisting) {
-    Outbox state = outbox(new StreamId(name, incarnation, StreamKind.STATE), shared.clock().now());
-    return state.claim().thenCompose(refused -> afterClaim(state, refused, retries, insisting));
+  /** What tells a claim from another writer's with the same beginning. Never 0. */
+  long token() {
+    synchronized (random) {
+      return random.nextLong() | 1;
+    }
   }
 
-  private CompletableFuture<Outbox> afterClaim(
-      Outbox state, Optional<Refusal> refused, int retries, boolean insisting) {
-    if (refused.isEmpty()) {
-      return CompletableFuture.completedFuture(state);
+  CompletableFuture<Void> pause(long micros) {
+    if (micros <= 0) {
+      return CompletableFuture.completedFuture(null);
     }
-    Refusal refusal = refused.get();
-    String name = state.id.device();
-    boolean superseded = refusal.getWhy() == Refusal.Why.WHY_SUPERSEDED;
-    // One replica may have taken the claim, so its number is never tried again.
-    long next = Math.max(state.id.incarnation(), superseded ? refusal.getNextSeq() : 0) + 1;
-    if (retries > 0) {
-      return claimFrom(name, next, retries - 1, insisting);
-    } else if (insisting && superseded && shared.clock().isLive()) {
-      // The name's marks are ahead of this clock, as after the recorders' were set back. That
-      // passes.
-      if (retries == 0) {
-        Log.warn(name + " waits to begin recording: " + refusal.getMessage());
-      }
-      Pause pause = new Pause(shared.clock().ticks() + PAUSE, new CompletableFuture<>());
-      pauses.add(pause);
-      return pause.ended().thenCompose(unused -> claimFrom(name, next, -1, true));
-    }
-    throw new RefusedException(name + " cannot begin recording: " + refusal.getMessage());
+    Pause pause = new Pause(shared.clock().ticks() + micros, new CompletableFuture<>());
+    pauses.add(pause);
+    return pause.ended();
   }
 
   /** Goes on with the claims that have waited long enough. */
@@ -105,7 +97,6 @@ final class Claims {
 
   Outbox outbox(StreamId stream, long began) {
     Lane lane = lanes.get(stream.kind().ordinal());
-    return new Outbox(
-        stream, began, placement.shardOf(stream.device()), lane, shared.memory(), shared.tally());
+    return new Outbox(stream, began, placement.shardOf(stream.device()), lane, shared);
   }
 }

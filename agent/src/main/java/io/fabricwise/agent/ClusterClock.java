@@ -2,6 +2,7 @@ package io.fabricwise.agent;
 
 import static io.fabricwise.model.Checks.check;
 
+import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Times;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,6 +17,7 @@ import java.util.function.LongSupplier;
  */
 final class ClusterClock {
   private static final long MOST_AHEAD = Times.SECOND;
+  private static final long MOST_CALLERS_LEAD = Times.MINUTE;
   private static final long WINDOW = Times.SECOND;
 
   /** More than the recorders slew in a window. */
@@ -92,7 +94,7 @@ final class ClusterClock {
     return set != 0 ? set : ticks + offset;
   }
 
-  private long raiseTo(long time) {
+  long raiseTo(long time) {
     long seen = latest.get();
     while (time > seen && !latest.compareAndSet(seen, time)) {
       seen = latest.get();
@@ -114,6 +116,23 @@ final class ClusterClock {
 
   long latest() {
     return latest.get();
+  }
+
+  /**
+   * Refuses a caller's time that the recorders would put off for long, with all that follows it. A
+   * clock that is set may be behind the times of its history, but the present is not.
+   */
+  void checkPlausible(long time) {
+    if (time <= 0) {
+      throw new BadInputException("a time must be after 1970");
+    } else if (time - MOST_CALLERS_LEAD > latest.get() && measured.isDone()) {
+      long present = Math.max(now(), ticks() + offset);
+      if (time - MOST_CALLERS_LEAD > present) {
+        throw new BadInputException(
+            "%s is over a minute ahead of the cluster's time, %s. Times are in microseconds"
+                .formatted(Times.format(time), Times.format(present)));
+      }
+    }
   }
 
   boolean observe(long time) {

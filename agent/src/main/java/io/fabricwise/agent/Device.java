@@ -11,7 +11,6 @@ import io.fabricwise.model.packet.FlowView;
 import io.fabricwise.model.packet.RackPair;
 import io.fabricwise.model.packet.Train;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
@@ -30,6 +29,7 @@ public final class Device {
   private final Claims claims;
   private final ClusterClock clock;
   private final CallMeter calls;
+  private final Losses losses;
   private final long opened;
   private volatile Incarnation current;
   private volatile LongConsumer onRestart = incarnation -> {};
@@ -37,9 +37,12 @@ public final class Device {
   /** Earlier incarnations whose sound entries are still being sent. */
   private final List<Incarnation> draining = new CopyOnWriteArrayList<>();
 
+  private volatile boolean abandoned;
+
   // Guarded by this.
-  private @Nullable CompletableFuture<Outbox> next;
+  private @Nullable Claim next;
   private boolean held;
+  private boolean abandonedRecords;
 
   Device(Incarnation first, Claims claims, Shared shared) {
     this.opened = first.number();
@@ -47,6 +50,7 @@ public final class Device {
     this.claims = claims;
     this.clock = shared.clock();
     this.calls = shared.tally().calls;
+    this.losses = shared.losses();
   }
 
   public String name() {
@@ -79,10 +83,41 @@ public final class Device {
     return change(Op.UNDERIVE, tuple, rule, causes, null);
   }
 
+  /**
+   * For a watcher that learns of a change late, and holds its marks back with {@link
+   * #vouchThrough}. The record is dated as near to {@code time} as those before it, the marks and
+   * the clock allow.
+   *
+   * @hidden
+   */
+  public RecordId insertAt(long time, Tuple tuple, @Nullable Source source) {
+    return change(time, Op.INSERT, tuple, "", List.of(), source);
+  }
+
+  /**
+   * See {@link #insertAt}.
+   *
+   * @hidden
+   */
+  public RecordId deleteAt(long time, Tuple tuple, @Nullable Source source) {
+    return change(time, Op.DELETE, tuple, "", List.of(), source);
+  }
+
   private RecordId change(
       Op op, Tuple tuple, String rule, List<? extends Cause> causes, @Nullable Source source) {
+    return change(StateWriter.NOW, op, tuple, rule, causes, source);
+  }
+
+  private RecordId change(
+      long time,
+      Op op,
+      Tuple tuple,
+      String rule,
+      List<? extends Cause> causes,
+      @Nullable Source source) {
     long begun = calls.begin();
-    RecordId id = current.state.change(op, tuple, rule, causes, source);
+    losses.subscribe();
+    RecordId id = current.state.change(time, op, tuple, rule, causes, source);
     calls.end(begun);
     return id;
   }
@@ -158,7 +193,7 @@ public final class Device {
   public void sent(long sentAt, RackPair pair, long count) {
     if (Readout.isPositive(count)) {
       long begun = calls.begin();
-      current.counts.sent(sentAt, pair, count);
+      admitted().counts.sent(sentAt, pair, count);
       calls.end(begun);
     }
   }
@@ -167,7 +202,7 @@ public final class Device {
   public void count(long sentAt, Readout counters) {
     if (!counters.isEmpty()) {
       long begun = calls.begin();
-      current.counts.add(sentAt, counters);
+      admitted().counts.add(sentAt, counters);
       calls.end(begun);
     }
   }
@@ -179,7 +214,7 @@ public final class Device {
     Readout.checkBucket(bucket);
     if (Readout.isPositive(received | handled)) {
       long begun = calls.begin();
-      current.counts.transit(sentAt, bucket, received, handled);
+      admitted().counts.transit(sentAt, bucket, received, handled);
       calls.end(begun);
     }
   }
@@ -192,8 +227,10 @@ public final class Device {
   public void ended(long sentAt, FlowView flow, Train train) {
     if (train.size() > 0) {
       long begun = calls.begin();
-      CountsBlock.checkWitness(flow);
-      current.packets.add(sentAt, flow, train);
+      clock.checkPlausible(sentAt);
+      clock.checkPlausible(train.time(0));
+      clock.checkPlausible(train.time(train.size() - 1));
+      admitted().packets.add(sentAt, flow, train);
       current.counts.ended(sentAt, flow, train.time(0), train.size());
       calls.end(begun);
     }
@@ -202,8 +239,14 @@ public final class Device {
   /** Records rows that are already added up, as history is. The clock must not have passed them. */
   public void addCounts(List<Counts.PairRow> pairs, List<Counts.TransitRow> transit) {
     long begun = calls.begin();
-    current.counts.add(new CountsBlock(pairs, transit));
+    admitted().counts.add(new CountsBlock(pairs, transit));
     calls.end(begun);
+  }
+
+  /** The incarnation that takes counts and packets, once there is room for them. */
+  private Incarnation admitted() {
+    current.counts.admit();
+    return current;
   }
 
   /** The last state record of this incarnation that is synced on two recorders. */
@@ -235,11 +278,40 @@ public final class Device {
 
   /**
    * Ends this incarnation as a crash would, losing whatever is unacknowledged. Opening the name
-   * again begins the next.
+   * again begins the next, and supersedes any other writer.
    */
   public synchronized void abandon() {
-    current.stop("it was abandoned");
-    draining.forEach(earlier -> earlier.stop("it was abandoned"));
+    String why = "it was abandoned";
+    abandonedRecords |= current.stop(why);
+    for (Incarnation earlier : draining) {
+      abandonedRecords |= earlier.stop(why);
+    }
+    if (next != null) {
+      next.withdraw(why);
+    }
+    abandoned = true;
+  }
+
+  boolean isAbandoned() {
+    return abandoned;
+  }
+
+  /** Whether no flush may succeed, until it has a new incarnation or is abandoned. */
+  boolean hasFailed() {
+    return !abandoned && current.hasFailed();
+  }
+
+  /** Not at once, since a caller that opens the name again knows what it has thrown away. */
+  synchronized void noteAbandonedRecords() {
+    if (abandonedRecords) {
+      abandonedRecords = false;
+      losses.note();
+    }
+  }
+
+  /** For an agent that has stopped. */
+  void forgetUnwritten() {
+    current.forgetUnwritten();
   }
 
   /** Whether it was abandoned, superseded or refused for good, or its agent has closed. */
@@ -280,13 +352,19 @@ public final class Device {
 
   /** Writes the blocks that are due, restates, and moves the marks. False once it has stopped. */
   boolean tend(long now, long watermark, Seal seal) {
-    if (!draining.isEmpty()) {
-      draining.removeIf(Incarnation::retireIfFinished);
+    try {
+      if (!draining.isEmpty()) {
+        draining.removeIf(Incarnation::retireIfFinished);
+      }
+      if ((current.isLost() || current.isDamaged()) && restart(now, watermark)) {
+        Log.guard("The onRestart listener of " + name(), () -> onRestart.accept(incarnation()));
+      }
+      current.tend(now, watermark, seal);
+    } catch (RuntimeException | Error failure) {
+      // The thread is shared with the other devices, which have done no wrong.
+      Log.error(this + " stops recording", failure);
+      current.fail("it has failed: " + failure);
     }
-    if ((current.isLost() || current.isDamaged()) && restart(now, watermark)) {
-      Log.guard("The onRestart listener of " + name(), () -> onRestart.accept(incarnation()));
-    }
-    current.tend(now, watermark, seal);
     return !isStopped();
   }
 
@@ -300,13 +378,13 @@ public final class Device {
       lost.outboxes.forEach(lost.isLost() ? Outbox::giveUp : outbox -> outbox.limitMarks(now - 1));
       next = claims.claimAfter(lost);
     }
-    if (next.isCompletedExceptionally()) {
-      lost.stop("another writer has taken over its name");
+    if (next.won.isCompletedExceptionally()) {
+      lost.fail("another writer has taken over its name");
       return false;
-    } else if (!next.isDone()) {
+    } else if (!next.won.isDone()) {
       return false;
     }
-    Incarnation fresh = claims.begin(next.join());
+    Incarnation fresh = claims.begin(next.won.join());
     next = null;
     fresh.state.succeed(lost.state);
     if (!lost.isLost()) {
@@ -327,9 +405,9 @@ public final class Device {
     return true;
   }
 
-  /** Whether a gap has left work for a later {@link #tend}. */
-  boolean isMakingGood() {
-    return current.isMakingGood();
+  /** What a gap has left for a later {@link #tend}, unless it is held back. */
+  synchronized Flush.Left left() {
+    return held ? Flush.Left.NOTHING : current.left();
   }
 
   @Override

@@ -30,6 +30,11 @@ public final class GrpcTransport implements Transport {
   }
 
   @Override
+  public synchronized String clusterId() {
+    return cluster.id();
+  }
+
+  @Override
   public synchronized void follow(ClusterMap map) {
     ClusterFolder before = cluster;
     cluster = before.with(map);
@@ -43,7 +48,13 @@ public final class GrpcTransport implements Transport {
   @Override
   public Connection connect(String node, StreamKind kind, Listener listener) {
     ManagedChannel channel = Channels.open(requireNonNull(folders.get(node)), node);
-    StreamObserver<Frame> frames = IngestGrpc.newStub(channel).append(new Replies(listener));
+    StreamObserver<Frame> frames;
+    try {
+      frames = IngestGrpc.newStub(channel).append(new Replies(listener));
+    } catch (RuntimeException | Error e) {
+      channel.shutdownNow();
+      throw e;
+    }
     return new Connection() {
       @Override
       public void send(Frame frame) {
@@ -65,7 +76,7 @@ public final class GrpcTransport implements Transport {
 
     @Override
     public void onError(Throwable cause) {
-      Log.LOG.log(System.Logger.Level.DEBUG, "A connection to a recorder ended", cause);
+      Log.debug("A connection to a recorder ended", cause);
       listener.onClosed();
     }
 

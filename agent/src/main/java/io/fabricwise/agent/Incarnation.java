@@ -13,6 +13,7 @@ final class Incarnation {
   final StateWriter state;
   final CountsWriter counts;
   final PacketWriter packets;
+  private volatile boolean broken;
 
   Incarnation(List<Outbox> outboxes, Shared shared, Budget remembering) {
     this.outboxes = outboxes;
@@ -54,30 +55,61 @@ final class Incarnation {
     return finished;
   }
 
-  void stop(String why) {
-    outboxes.forEach(outbox -> outbox.stop(why));
-    state.forgetMissed();
+  /** Drops whatever is unsaved, and says whether there was any. */
+  boolean stop(String why) {
+    boolean dropped = false;
+    for (Outbox outbox : outboxes) {
+      dropped |= outbox.stop(why);
+    }
+    return forgetUnwritten() || dropped;
+  }
+
+  /** Lets go of what has not reached an outbox, and says whether there was any. */
+  boolean forgetUnwritten() {
+    boolean changes = state.forgetMissed();
+    boolean intervals = counts.discard();
+    return packets.discard() || intervals || changes;
+  }
+
+  /** Takes nothing more, for a reason that is not the caller's. What it has is still sent. */
+  void fail(String why) {
+    broken = true;
+    outboxes.forEach(outbox -> outbox.refuseMore(why));
+    forgetUnwritten();
+  }
+
+  /** Whether it lacks records, and will until its device has a new incarnation. */
+  boolean hasFailed() {
+    return broken || state.hasLostTrack() || outboxes.stream().anyMatch(Outbox::hasFailed);
   }
 
   /** Writes the blocks that are due, restates, and moves the marks. */
   void tend(long now, long watermark, Device.Seal seal) {
     try {
-      state.tend(now);
+      state.tend(now, seal == Device.Seal.EVERYTHING);
       counts.tend(now, watermark, seal == Device.Seal.EVERYTHING);
       packets.tend(now, watermark, seal != Device.Seal.WHAT_IS_DUE);
     } catch (RefusedException e) {
       check(isStopped(), "a running device refused its own record: %s", e);
     }
-    if (isStopped()) {
-      // One stream that stops takes the others with it, so that the device is seen to be lagging.
-      stop("one of its streams has stopped");
+    // One stream that fails takes the others with it, so that the device is seen to be lagging.
+    for (Outbox outbox : outboxes) {
+      String why = outbox.whyStopped();
+      if (why != null && outbox.hasFailed()) {
+        fail(why);
+      }
     }
   }
 
-  /** Whether a gap has left work for a later {@link #tend}. */
-  boolean isMakingGood() {
-    return !isStopped()
-        && !isLost()
-        && (state.isRestating() || counts.isMarkWaiting() || packets.isMarkWaiting());
+  /** What a gap has left for a later {@link #tend}. */
+  Flush.Left left() {
+    if (isStopped() || isLost()) {
+      return Flush.Left.NOTHING;
+    } else if (state.isRestating()) {
+      return Flush.Left.CHANGES;
+    }
+    return counts.isMarkWaiting() || packets.isMarkWaiting()
+        ? Flush.Left.MARKS
+        : Flush.Left.NOTHING;
   }
 }

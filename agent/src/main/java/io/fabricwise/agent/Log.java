@@ -1,8 +1,11 @@
 package io.fabricwise.agent;
 
+import java.lang.System.Logger.Level;
+import org.jspecify.annotations.Nullable;
+
 /** The platform's logger, so that the library brings no logging framework to a device. */
 final class Log {
-  static final System.Logger LOG = System.getLogger("io.fabricwise.agent");
+  private static final System.Logger LOG = System.getLogger("io.fabricwise.agent");
 
   private Log() {}
 
@@ -13,11 +16,27 @@ final class Log {
     try {
       callback.run();
     } catch (Throwable failure) {
-      LOG.log(System.Logger.Level.ERROR, what + " threw. Recording goes on", failure);
+      error(what + " threw. Recording goes on", failure);
     }
   }
 
+  static void error(String message, Throwable cause) {
+    log(Level.ERROR, message, cause);
+  }
+
   static void warn(String message) {
-    LOG.log(System.Logger.Level.WARNING, message);
+    log(Level.WARNING, message, null);
+  }
+
+  static void debug(String message, Throwable cause) {
+    log(Level.DEBUG, message, cause);
+  }
+
+  private static void log(Level level, String message, @Nullable Throwable cause) {
+    try {
+      LOG.log(level, message, cause);
+    } catch (RuntimeException | Error unlogged) {
+      // A logger opens files on first use, so it fails just when there is something to report.
+    }
   }
 }

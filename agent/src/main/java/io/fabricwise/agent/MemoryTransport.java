@@ -11,6 +11,7 @@ import io.fabricwise.model.history.MemoryHistory;
 import io.fabricwise.wire.Batch;
 import io.fabricwise.wire.Frame;
 import io.fabricwise.wire.FrameReply;
+import io.fabricwise.wire.Kind;
 import io.fabricwise.wire.Refusal;
 import java.util.HashMap;
 import java.util.List;
@@ -56,10 +57,12 @@ public final class MemoryTransport implements Transport {
 
   private Refusal.@Nullable Builder append(Batch batch) {
     StreamId stream = Batches.stream(batch);
-    if (isSuperseded(batch)) {
+    long tooLate = firstTooLate(batch);
+    if (isSuperseded(batch) || tooLate <= Batches.lastSeq(batch)) {
+      boolean claim = Batches.lastSeq(batch) == 0 && batch.getCompleteThrough() == 0;
       return Refusal.newBuilder()
           .setWhy(Refusal.Why.WHY_SUPERSEDED)
-          .setNextSeq(newest(batch.getDevice()).incarnation())
+          .setNextSeq(claim ? newest(batch.getDevice()).incarnation() : tooLate)
           .setMessage("another incarnation covers this time");
     }
     long next = lastSeqs.getOrDefault(stream, 0L) + 1;
@@ -87,6 +90,19 @@ public final class MemoryTransport implements Transport {
               lives.isEmpty() ? new Coverage.Life(0, 0, 0, 0) : lives.get(lives.size() - 1);
           return new Life(last.incarnation(), last.began());
         });
+  }
+
+  /** The first record that is dated after a later incarnation began, or the one after the last. */
+  private long firstTooLate(Batch batch) {
+    Life life = newest(batch.getDevice());
+    if (batch.getIncarnation() < life.incarnation() && batch.getKind() == Kind.KIND_STATE) {
+      for (int i = 0; i < batch.getEntriesCount(); i++) {
+        if (RecordCodec.time(batch.getEntries(i).toByteArray()) > life.began()) {
+          return batch.getFirstSeq() + i;
+        }
+      }
+    }
+    return Batches.lastSeq(batch) + 1;
   }
 
   private boolean isSuperseded(Batch batch) {

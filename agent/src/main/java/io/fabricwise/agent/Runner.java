@@ -61,6 +61,25 @@ final class Runner {
     return true;
   }
 
+  /** Likewise, but an interrupt is kept for later. */
+  boolean awaitUninterruptibly(BooleanSupplier condition, Duration timeout) {
+    long started = System.nanoTime();
+    boolean interrupted = false;
+    try {
+      while (!await(condition, timeout.minusNanos(System.nanoTime() - started))) {
+        if (!Thread.interrupted()) {
+          return false;
+        }
+        interrupted = true;
+      }
+      return true;
+    } finally {
+      if (interrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
   long cpuNanos() {
     long total = 0;
     for (Thread thread : threads) {

@@ -4,17 +4,13 @@ import static io.fabricwise.model.Checks.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fabricwise.client.access.PrivateFiles;
-import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.wire.Batch;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -48,7 +44,7 @@ final class Spool implements AutoCloseable {
   private static final int LEAST_RUN_BYTES = 512;
 
   private final Path folder;
-  private final FileChannel lock;
+  private final SpoolLock lock;
   private final Budget budget;
   private final long segmentBytes;
   private final Set<Segment> segments = new LinkedHashSet<>();
@@ -119,13 +115,7 @@ final class Spool implements AutoCloseable {
     }
     this.budget = new Budget(limitBytes);
     this.segmentBytes = limitBytes / 32;
-    this.lock =
-        FileChannel.open(
-            folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    if (!tryLock()) {
-      lock.close();
-      throw new BadInputException(folder + " is another agent's spool. Give each its own folder");
-    }
+    this.lock = SpoolLock.take(folder);
   }
 
   private List<Path> list() throws IOException {
@@ -134,11 +124,21 @@ final class Spool implements AutoCloseable {
     }
   }
 
-  private boolean tryLock() throws IOException {
-    try {
-      return lock.tryLock() != null;
-    } catch (OverlappingFileLockException e) {
-      return false;
+  /** Refuses leftovers that were meant for another cluster. Call it before {@link #recover}. */
+  synchronized void dedicateTo(String cluster) throws IOException {
+    String named = lock.cluster();
+    if (!cluster.isEmpty() && !cluster.equals(named)) {
+      require(
+          named.isEmpty()
+              || list().stream()
+                  .noneMatch(path -> FILE_NAME.matcher(path.getFileName().toString()).matches()),
+          "%s holds records for the cluster %s, and this is %s. Give this agent another folder,"
+              + " or delete %s to send them here",
+          folder,
+          named,
+          cluster,
+          lock.path);
+      lock.nameCluster(cluster);
     }
   }
 

@@ -10,6 +10,11 @@ public interface Transport {
   /** Opens a connection for one kind of stream. A failure is reported to the listener. */
   Connection connect(String node, StreamKind kind, Listener listener);
 
+  /** What tells this cluster from others, so that a spool is not sent to one of them. */
+  default String clusterId() {
+    return "";
+  }
+
   /** The cluster has a newer map, whose nodes are about to be connected to. */
   default void follow(ClusterMap map) {}
 

@@ -14,12 +14,11 @@ final class Watermark {
 
   long read() {
     try {
-      last = source.getAsLong();
+      last = Math.max(0, source.getAsLong());
       failing = false;
     } catch (Throwable failure) {
       if (!failing) {
-        Log.LOG.log(
-            System.Logger.Level.ERROR,
+        Log.error(
             "The countsWatermark threw. The marks of counts and packets wait until it answers",
             failure);
       }

@@ -196,7 +196,7 @@ class SpoolDamageTest {
   }
 
   @Test
-  void aSuccessorWhoseClockIsBehindCostsASpoolNoRecord() {
+  void aSuccessorWhoseClockIsBehindCostsASpoolNoRecordFromBeforeItBegan() {
     spoolChanges();
     agent.abort();
     FakeCluster.NODES.forEach(node -> cluster.clockErrors.put(node, -5 * Times.SECOND));
@@ -205,7 +205,11 @@ class SpoolDamageTest {
     start();
     cluster.runUntil(() -> agent.stats().spoolBytes() == 0);
 
-    assertThat(firstIncarnation()).hasSize(CHANGES);
+    long began = coverage(StreamKind.STATE).lives().get(1).began();
+    assertThat(firstIncarnation())
+        .map(StateRecord::time)
+        .hasSizeGreaterThan(CHANGES / 10)
+        .isEqualTo(times.stream().filter(time -> time <= began).toList());
   }
 
   private void start() {

@@ -1,5 +1,9 @@
 package io.fabricwise.cli;
 
+import io.fabricwise.client.local.RehearsedFault;
+import static org.awaitility.Awaitility.await;
+import java.time.Duration;
+import java.util.concurrent.Callable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -64,7 +68,8 @@ class LimitsTest {
     LocalCluster started =
         new LocalCluster(
             LocalCluster.create(path, 1),
-            List.of("-Xmx" + HEAP_MIB + "m", "-XX:+UseG1GC", "-Djava.io.tmpdir=" + temporary));
+            List.of("-Xmx" + HEAP_MIB + "m", "-XX:+UseG1GC", "-Djava.io.tmpdir=" + temporary,
+  "-D" + RehearsedFault.PROPERTY + "=" + Files.createDirectories(faults())));
     started.up();
     return started;
   }
@@ -155,23 +160,43 @@ class LimitsTest {
   }
 
   @Test
-  void bodiesAtOnce() {
+  void bodiesAtOnce() throws IOException {
     int half = (HEAP_MIB << 20) / 8 / 2;
 
-    assertThat(turnedAway(2, lingering(half))).isZero();
-    assertThat(turnedAway(2, lingering(half + 1))).isOne();
-    assertThat(turnedAway(24, lingering(16 << 20))).as("twice the heap").isPositive();
+    whileLoadsLinger(
+        () -> {
+          assertThat(turnedAway(2, lingering(half))).isZero();
+          assertThat(turnedAway(2, lingering(half + 1))).isOne();
+          assertThat(turnedAway(24, lingering(16 << 20))).as("twice the heap").isPositive();
+        });
   }
 
   @Test
-  void loadsAtOnce() {
-    assertThat(turnedAway(4 + 8 + 1, lingering(200_000))).isOne();
+  void loadsAtOnce() throws IOException {
+    whileLoadsLinger(() -> assertThat(turnedAway(4 + 8 + 1, lingering(200_000))).isOne());
   }
 
-  /** A load that keeps its place, since a node tries a busy one for five seconds. */
+  /** With its disk full, a node tries each load for five seconds. */
+  private static void whileLoadsLinger(Runnable checks) throws IOException {
+    var full = new RehearsedFault(1, "recorder-0", RehearsedFault.Kind.FULL_DISK, 0, false);
+    Callable<Boolean> saves =
+        () -> record(line("probe-" + System.nanoTime(), 1, "")).refusal() == null;
+    full.begin(faults());
+    try {
+      await().atMost(Duration.ofMinutes(1)).until(() -> !saves.call());
+      checks.run();
+    } finally {
+      full.end(faults());
+      await().atMost(Duration.ofMinutes(1)).until(saves);
+    }
+  }
+
+  private static Path faults() {
+    return folder.resolve("faults");
+  }
+
   private static byte[] lingering(int bytes) {
-    String busy = lines(RelationSet.LIMIT + 1, seq -> novel("lingering", seq));
-    return Strings.padEnd(busy, bytes, ' ').getBytes(UTF_8);
+    return Strings.padEnd(line("lingering", 1, ""), bytes, ' ').getBytes(UTF_8);
   }
 
   /** Sends a body many times at once, and counts how often the node had no room for it. */
@@ -194,15 +219,15 @@ class LimitsTest {
           .allSatisfy(
               reply ->
                   assertThat(reply.body())
-                      .contains(reply.statusCode() == 503 ? "too many requests" : "relations"));
+                      .contains(reply.statusCode() == 503 ? "too many requests" : "\"bad\":false"));
       return replies.stream().filter(reply -> reply.statusCode() == 503).count();
     }
   }
 
   @Test
   void frame() throws Exception {
-    assertThat(send(frameOf((16 << 20) + 1)).getRefusals(0).getMessage()).contains("16 MiB");
-    assertThat(send(frameOf(16 << 20)).getRefusalsList()).isEmpty();
+    assertThat(send(frameOf((18 << 20) + 1)).getRefusals(0).getMessage()).contains("18 MiB");
+    assertThat(send(frameOf(18 << 20)).getRefusalsList()).isEmpty();
   }
 
   private static Frame frameOf(int bytes) {
@@ -217,12 +242,12 @@ class LimitsTest {
             .setDevice("framed")
             .setIncarnation(1)
             .setFirstSeq(1)
-            .addAllEntries(Collections.nCopies(84, entry.apply(199_000)));
+            .addAllEntries(Collections.nCopies(94, entry.apply(200_500)));
     Frame.Builder frame = Frame.newBuilder().setVersion(RecordCodec.VERSION).addBatches(batch);
     int lacking = bytes - frame.build().getSerializedSize();
     assertThat(
             frame
-                .setBatches(0, batch.setEntries(0, entry.apply(199_000 + lacking)))
+                .setBatches(0, batch.setEntries(0, entry.apply(200_500 + lacking)))
                 .build()
                 .getSerializedSize())
         .isEqualTo(bytes);

@@ -23,4 +23,20 @@ public final class Checks {
       throw new IllegalStateException(String.format(Locale.ROOT, format, arguments));
     }
   }
+
+  /** Refuses half of a surrogate pair, which has no UTF-8 form and would be stored as "?". */
+  public static String wellFormed(String text) {
+    require(isWellFormed(text), "text has half of a Unicode surrogate pair");
+    return text;
+  }
+
+  static boolean isWellFormed(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isSurrogate(text.charAt(i))
+          && !Character.isSupplementaryCodePoint(text.codePointAt(i++))) {
+        return false;
+      }
+    }
+    return true;
+  }
 }

@@ -1,9 +1,8 @@
 package io.fabricwise.model;
 
-import static io.fabricwise.model.Checks.require;
-
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.google.common.primitives.Longs;
 import java.util.Comparator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -11,7 +10,7 @@ import java.util.regex.Pattern;
 /** A state record's id. The device assigns it; both numbers start at 1. */
 public record RecordId(String device, long incarnation, long seq)
     implements Cause, Comparable<RecordId> {
-  private static final Pattern FORM = Pattern.compile("([^/]+)/(\\d{1,18})/(\\d{1,18})");
+  private static final Pattern FORM = Pattern.compile("([^/]+)/(\\d{1,19})/(\\d{1,19})");
   private static final Comparator<RecordId> ORDER =
       Comparator.comparing(RecordId::device)
           .thenComparingLong(RecordId::incarnation)
@@ -27,9 +26,12 @@ public record RecordId(String device, long incarnation, long seq)
   @JsonCreator
   public static RecordId parse(String text) {
     Matcher parts = FORM.matcher(text);
-    require(parts.matches(), "'%s' is not a record id, such as config/1/12", text);
-    return new RecordId(
-        parts.group(1), Long.parseLong(parts.group(2)), Long.parseLong(parts.group(3)));
+    Long incarnation = parts.matches() ? Longs.tryParse(parts.group(2)) : null;
+    Long seq = incarnation == null ? null : Longs.tryParse(parts.group(3));
+    if (incarnation == null || seq == null) {
+      throw new BadInputException("'" + text + "' is not a record id, such as config/1/12");
+    }
+    return new RecordId(parts.group(1), incarnation, seq);
   }
 
   public RecordId withSeq(long otherSeq) {

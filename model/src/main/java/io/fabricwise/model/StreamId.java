@@ -25,7 +25,7 @@ public record StreamId(String device, long incarnation, StreamKind kind)
     for (int i = 0; plain && i < name.length(); i++) {
       plain = name.charAt(i) != '/' && !Character.isISOControl(name.charAt(i));
     }
-    return plain;
+    return plain && Checks.isWellFormed(name);
   }
 
   @Override

@@ -3,9 +3,11 @@ package io.fabricwise.model.codec;
 import static io.fabricwise.model.Checks.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -39,7 +41,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Json {
   public static final ObjectMapper MAPPER =
-      JsonMapper.builder()
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder()
+                          // Whatever a record can hold must be readable.
+                          .maxNameLength(RecordCodec.MAX_RECORD_BYTES)
+                          .build())
+                  .build())
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(
@@ -62,6 +71,21 @@ public final class Json {
   /** A missing node if there is only white space. */
   public static JsonNode tree(byte[] json) {
     return refusingBadInput(() -> MAPPER.readTree(json));
+  }
+
+  /** Counts without building anything. */
+  public static boolean hasMoreTokensThan(byte[] json, int most) {
+    return json.length > most
+        && refusingBadInput(
+            () -> {
+              try (JsonParser parser = MAPPER.createParser(json)) {
+                int tokens = 0;
+                while (tokens <= most && parser.nextToken() != null) {
+                  tokens++;
+                }
+                return tokens > most;
+              }
+            });
   }
 
   public static <T> T read(byte[] json, Class<T> type) {

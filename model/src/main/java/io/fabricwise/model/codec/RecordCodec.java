@@ -25,6 +25,12 @@ public final class RecordCodec {
   public static final int MAX_RECORD_BYTES = 256 * 1024;
   public static final int MAX_CAUSES = 4096;
 
+  /** In the changes of one incarnation. Each takes a recorder's heap while the stream is kept. */
+  public static final int MAX_RELATIONS = 1024;
+
+  /** Each is indexed, and the index of a stream's newest records is on the heap. */
+  public static final int MAX_KEY_FIELDS = 64;
+
   private static final Op[] OPS = Op.values();
   private static final RecordId ANY_ID = new RecordId("any", 1, 1);
 
@@ -96,6 +102,17 @@ public final class RecordCodec {
   public static Shape check(byte[] entry) {
     Shape plain = PlainRecord.shapeOf(entry);
     return plain != null ? plain : decode(ANY_ID, entry).tuple().shape();
+  }
+
+  /** All that is asked of a record on its way in, by the agent and by the recorders alike. */
+  public static void checkNew(byte[] entry) {
+    Shape shape = check(entry);
+    TableKeys.check(shape);
+    if (shape.keySize() > MAX_KEY_FIELDS) {
+      throw new BadInputException(
+          "a key may have " + MAX_KEY_FIELDS + " fields, and this one has " + shape.keySize());
+    }
+    require(op(entry) != Op.EXPIRED, "malformed entry: unknown op");
   }
 
   public static Op op(byte[] entry) {

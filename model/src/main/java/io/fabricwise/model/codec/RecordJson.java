@@ -1,6 +1,7 @@
 package io.fabricwise.model.codec;
 
 import static io.fabricwise.model.Checks.require;
+import static io.fabricwise.model.Checks.wellFormed;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -141,9 +142,7 @@ public final class RecordJson {
   static Source source(JsonNode node) {
     if (node.has("file")) {
       only(node, Set.of("file", "line", "revision", "author", "text"));
-      require(
-          node.path("line").isInt() && node.path("line").intValue() >= 0,
-          "a source with a file needs a 'line' number");
+      require(node.path("line").isInt(), "a source with a file needs a 'line' number");
       return new Source.Line(
           text(node, "file"),
           node.path("line").intValue(),
@@ -198,13 +197,16 @@ public final class RecordJson {
       return Value.of(wellFormed(node.asText()));
     } else if (node.isIntegralNumber() && node.canConvertToLong()) {
       return Value.of(node.longValue());
+    } else if (node.isBigDecimal() && node.decimalValue().scale() == 0) {
+      // Such as 1.25e2, which is written as a whole number and would be read back as one.
+      return value(NODES.numberNode(node.bigIntegerValue()), depth);
     } else if (node.isBoolean()) {
       return Value.of(node.booleanValue());
     } else if (node.isArray()) {
       require(depth < Wire.MAX_NESTING, "a value nests more than %s deep", Wire.MAX_NESTING);
       return Value.of(node.valueStream().map(item -> value(item, depth + 1)).toList());
     }
-    return new Value.Json(wellFormed(Json.write(inOrder(node, depth))));
+    return new Value.Json(wellFormed(Json.write(inOrder(node, 0))));
   }
 
   /** Sorts objects' fields, so that equal objects have equal text. */
@@ -278,16 +280,6 @@ public final class RecordJson {
         "'%s' must be a whole number, 1 or more",
         name);
     return number.longValue();
-  }
-
-  // Half a surrogate pair has no UTF-8 form, and would be stored as a question mark.
-  private static String wellFormed(String text) {
-    for (int i = 0; i < text.length(); i = text.offsetByCodePoints(i, 1)) {
-      require(
-          Character.getType(text.codePointAt(i)) != Character.SURROGATE,
-          "text has half of a Unicode surrogate pair");
-    }
-    return text;
   }
 
   private static void putText(ObjectNode node, String name, String text) {

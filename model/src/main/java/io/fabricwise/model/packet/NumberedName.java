@@ -1,5 +1,7 @@
 package io.fabricwise.model.packet;
 
+import static io.fabricwise.model.Checks.require;
+
 import io.fabricwise.model.StreamId;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -18,6 +20,13 @@ public record NumberedName(String name, String stem, long major, long minor) {
 
   // Shared without a lock: entries are immutable, and a lost one is only parsed again.
   private static final NumberedName[] PARSED = new NumberedName[SLOTS];
+
+  public NumberedName {
+    require(
+        (major | minor) >= 0 && join(stem, major, minor).equals(name),
+        "those are not the parts of '%s'",
+        name);
+  }
 
   public static NumberedName of(String name) {
     int slot = (name.hashCode() * 0x9E3779B9) >>> 16;

@@ -211,7 +211,7 @@ class BlockCodecTest {
       path.add(
           new Hop(
               new RecordId(device, 1 + number(random, 2), 1 + number(random, 62)),
-              Stream.generate(() -> number(random, 27)).limit(random.nextInt(4)).toList()));
+              Stream.generate(() -> 1 + number(random, 27)).limit(random.nextInt(4)).toList()));
     }
     return new Flow(
         new RackPair((int) number(random, 27), (int) number(random, 6)),

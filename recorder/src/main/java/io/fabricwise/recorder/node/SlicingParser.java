@@ -7,6 +7,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
+import io.fabricwise.wire.Frame;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerServiceDefinition;
@@ -34,7 +35,12 @@ record SlicingParser<T extends MessageLite>(Parser<T> parser)
       byte[] bytes = new byte[stream.available()];
       ByteString front =
           UnsafeByteOperations.unsafeWrap(bytes, 0, stream.readNBytes(bytes, 0, bytes.length));
-      CodedInputStream in = front.concat(ByteString.readFrom(stream)).newCodedInput();
+      ByteString message = front.concat(ByteString.readFrom(stream));
+      // Only frames come from outside the cluster.
+      if (parser.equals(Frame.parser())) {
+        FrameLimits.check(message);
+      }
+      CodedInputStream in = message.newCodedInput();
       in.enableAliasing(true);
       return parser.parseFrom(in);
     } catch (IOException malformed) {

@@ -26,6 +26,7 @@ import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.Value;
 import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.api.Recorded;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.recorder.api.bulk.RecordLoader;
 import io.fabricwise.recorder.store.StoreOptions;
@@ -117,6 +118,26 @@ class NodeTest {
                   .join())
           .isEmpty();
     }
+  }
+
+  @Test
+  void aLineThatIsRefusedIsNamedAndCostsNoneBeforeIt() throws Exception {
+    String lines =
+        """
+        {"device":"app","incarnation":2,"seq":1,"time":"2020-01-01T10:00:00Z","op":"restated"}
+        {"device":"app","incarnation":1,"seq":1,"time":"2020-01-01T09:00:00Z","op":"insert","relation":"r"}
+        {"device":"app","incarnation":1,"seq":2,"time":"2020-01-01T09:30:00Z","op":"insert","relation":"r"}
+        {"device":"app","incarnation":1,"time":"2020-01-01T11:00:00Z","op":"progress"}
+        """;
+    ClusterApi api = ClusterApi.to(folder);
+
+    Recorded late = ClusterApi.await(api.record(lines.getBytes(UTF_8)));
+    // It is not even JSON, which only a parser that went to its end would find.
+    Recorded huge = ClusterApi.await(api.record(("[" + "{},".repeat(200_000)).getBytes(UTF_8)));
+
+    assertThat(late.acknowledged()).isEqualTo(3);
+    assertThat(late.refusal().line()).isEqualTo(4);
+    assertThat(huge.refusal().reason()).contains("this line holds more");
   }
 
   @Test

@@ -19,6 +19,15 @@ final class BodyLines {
   private static final int SLICE_BYTES = 128 << 10;
   private static final int SLICES_AT_ONCE = 4;
 
+  // No record takes more, however it is spelt. A tree takes tens of bytes for each token.
+  private static final int MOST_LINE_BYTES = 8 * RecordCodec.MAX_RECORD_BYTES;
+  private static final int MOST_TOKENS = RecordCodec.MAX_RECORD_BYTES;
+
+  private static final Line TOO_LONG =
+      new Line.Bad(
+          "a record may take %d bytes, and this line holds more"
+              .formatted(RecordCodec.MAX_RECORD_BYTES));
+
   sealed interface Line {
     record Blank() implements Line {}
 
@@ -55,7 +64,10 @@ final class BodyLines {
     List<Line> lines = new ArrayList<>();
     for (int start = from, last = sliceEnd(body, from), end; start <= last; start = end + 1) {
       end = lineEnd(body, start);
-      lines.add(parse(Arrays.copyOfRange(body, start, end), grant));
+      lines.add(
+          end - start > MOST_LINE_BYTES
+              ? TOO_LONG
+              : parse(Arrays.copyOfRange(body, start, end), grant));
       if (lines.getLast() instanceof Line.Bad) {
         break;
       }
@@ -65,6 +77,9 @@ final class BodyLines {
 
   private static Line parse(byte[] line, Grant grant) {
     try {
+      if (Json.hasMoreTokensThan(line, MOST_TOKENS)) {
+        return TOO_LONG;
+      }
       JsonNode json = Json.tree(line);
       if (json.isMissingNode()) {
         return new Line.Blank();

@@ -157,7 +157,7 @@ public final class RecordLoader {
                 true);
         case WHY_SUPERSEDED ->
             refuse(
-                batch.firstLine(),
+                batch.lineOf(why.getNextSeq()),
                 "a later incarnation of " + batch.stream().device() + " has begun",
                 true);
         case WHY_BUSY, UNRECOGNIZED -> refuse(batch.firstLine(), why.getMessage(), false);

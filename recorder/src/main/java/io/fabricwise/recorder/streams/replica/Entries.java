@@ -10,7 +10,6 @@ import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.model.packet.Counts;
 import io.fabricwise.recorder.store.Mark;
 import io.fabricwise.recorder.store.Stub;
-import io.fabricwise.rules.forwarding.Pipeline;
 import io.fabricwise.wire.Batch;
 import java.util.List;
 
@@ -22,21 +21,30 @@ public final class Entries {
   /**
    * Checks all that can be checked of one entry.
    *
-   * @return a record's time; 0 for a block, whose span may reach past the present
+   * @return its {@link #time}
    * @throws BadInputException if it is malformed
    */
   static long check(Batch batch, int index) {
+    StreamKind kind = WireForms.kind(batch.getKind());
     byte[] entry = batch.getEntries(index).toByteArray();
-    return switch (WireForms.kind(batch.getKind())) {
-      case STATE -> {
-        Pipeline.standard().checkKey(RecordCodec.check(entry));
-        require(RecordCodec.op(entry) != Op.EXPIRED, "malformed entry: unknown op");
-        yield RecordCodec.time(entry);
-      }
-      case COUNTS, PACKETS -> {
-        checkBlock(WireForms.kind(batch.getKind()), entry);
-        yield 0;
-      }
+    if (kind == StreamKind.STATE) {
+      RecordCodec.checkNew(entry);
+    } else {
+      checkBlock(kind, entry);
+    }
+    return time(kind, entry);
+  }
+
+  /** The latest time that an entry's writer must have reached. An interval may be written early. */
+  static long time(StreamKind kind, ByteString entry) {
+    return time(kind, front(entry));
+  }
+
+  private static long time(StreamKind kind, byte[] entry) {
+    return switch (kind) {
+      case STATE -> RecordCodec.time(entry);
+      case COUNTS -> BlockHeader.Summary.at(entry, 0).to() - Counts.INTERVAL_MICROS;
+      case PACKETS -> BlockHeader.Summary.at(entry, 0).to() - 1;
     };
   }
 

@@ -63,6 +63,48 @@ final class Faults {
     time.every(12 * SECOND, this::destroy);
   }
 
+  /** From now on any number of machines freeze together, or have their wall clocks stepped. */
+  void upsetClocks() {
+    time.every(
+        2 * SECOND,
+        () -> {
+          boolean freezing = time.chance(0.5);
+          long common = time.between(-8 * SECOND, 8 * SECOND);
+          boolean alike = time.chance(0.5);
+          double share = time.anyOf(List.of(0.3, 0.6, 1.0));
+          for (Machine machine : cluster.machines) {
+            if (stopped || !time.chance(share)) {
+              continue;
+            }
+            if (freezing) {
+              hold("freeze", machine, machine::freeze, machine::resume);
+            } else {
+              stepFor(machine, alike ? common : time.between(-8 * SECOND, 8 * SECOND));
+            }
+          }
+        });
+  }
+
+  /** Often for long enough that cluster time follows. */
+  private void stepFor(Machine machine, long step) {
+    long lasts = time.between(0, 10 * SECOND);
+    tell(
+        String.format(
+            Locale.ROOT,
+            "step of %s by %.3f s, for %.3f s",
+            machine.name,
+            step / 1e6,
+            lasts / 1e6));
+    machine.wallError += step;
+    active++;
+    time.after(
+        lasts,
+        () -> {
+          machine.wallError -= step;
+          active--;
+        });
+  }
+
   void stop() {
     stopped = true;
   }

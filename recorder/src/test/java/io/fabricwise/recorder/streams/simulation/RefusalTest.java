@@ -8,12 +8,22 @@ import static io.fabricwise.recorder.streams.simulation.Batches.record;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.fabricwise.model.Op;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.codec.CountsBlock;
+import io.fabricwise.model.codec.RecordCodec;
+import io.fabricwise.model.codec.TableKeys;
+import io.fabricwise.model.codec.Wire;
+import io.fabricwise.model.packet.Counts;
+import io.fabricwise.rules.forwarding.Pipeline;
 import io.fabricwise.wire.Batch;
 import io.fabricwise.wire.Frame;
 import io.fabricwise.wire.FrameReply;
 import io.fabricwise.wire.Kind;
 import io.fabricwise.wire.Refusal;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +45,22 @@ class RefusalTest extends Story {
     assertInvalid(
         batch(DEVICE, 1, entry(1), record(T + 2 * SECOND, "other"), entry(3)), 2, "other content");
     assertThat(a.log(STREAM).entries).hasSize(2);
+  }
+
+  @Test
+  void aSweptIdTakesNoRecordThatIsLaterThanWhatWasSwept() {
+    save(a, entries(1, 3));
+    settle();
+    Wire.Out stub = new Wire.Out();
+    Tuple expired = Tuple.of("expired", Map.of(), Map.of());
+    RecordCodec.encode(stub, T + 2 * SECOND, Op.EXPIRED, expired, "", List.of(), null);
+    for (Machine machine : cluster.machines) {
+      Collections.fill(
+          machine.log(STREAM).entries.subList(0, 2), ByteString.copyFrom(stub.toBytes()));
+    }
+
+    assertInvalid(batch(DEVICE, 1, entry(1), entry(100)), 2, "other content");
+    save(a, entries(1, 3));
   }
 
   @Test
@@ -65,12 +91,45 @@ class RefusalTest extends Story {
   }
 
   @Test
-  void aBlockBehindItsMarkIsRefusedAndOneThatRunsAheadOfTheClockIsNot() {
+  void aBlockBehindItsMarkIsRefusedAndOneThatRunsAheadOfTheClockWaits() {
     var packets = batch(DEVICE, 1).setKind(Kind.KIND_PACKETS).setBegan(T);
     save(a, packets.clone().setCompleteThrough(T + SECOND));
 
     assertInvalid(packets.clone().addEntries(Batches.packetBlock(T, 10)), 1, "already complete");
-    save(a, packets.clone().addEntries(Batches.packetBlock(time.now() + 2 * SECOND, 10)));
+    var ahead = packets.clone().addEntries(Batches.packetBlock(time.now() + 2 * SECOND, 10));
+    assertThat(isBusy(attempt(a, ahead))).isTrue();
+    save(a, ahead);
+  }
+
+  @Test
+  void countsThatEndFarAheadAreNotSaved() {
+    var row = new Counts.TransitRow(T, 1000 * T, 0, 1, 1);
+    var counts = batch(DEVICE, 1).setKind(Kind.KIND_COUNTS).setBegan(T);
+    counts.addEntries(ByteString.copyFrom(new CountsBlock(List.of(), List.of(row)).encode()));
+
+    assertThat(attempt(a, counts).orElseThrow().getMessage()).contains("ahead");
+  }
+
+  @Test
+  void aRelationTooManyIsRefusedForGoodAndNamed() {
+    Batch.Builder batch = batch(DEVICE, 1);
+    for (int i = 0; i < RecordCodec.MAX_RELATIONS + 5; i++) {
+      Wire.Out out = new Wire.Out();
+      Tuple tuple = Tuple.of("vrf_" + i, Map.of(), Map.of());
+      RecordCodec.encode(out, T, Op.INSERT, tuple, "", List.of(), null);
+      batch.addEntries(ByteString.copyFrom(out.toBytes()));
+    }
+
+    assertInvalid(batch, RecordCodec.MAX_RELATIONS + 1, "1024 relations");
+  }
+
+  @Test
+  void theKeysThatAreCheckedAreThoseOfTheStandardPipeline() {
+    assertThat(TableKeys.TABLES)
+        .allSatisfy(
+            (name, shape) ->
+                assertThat(Pipeline.standard().program().declarations().get(name).shape())
+                    .isEqualTo(shape));
   }
 
   @Test

@@ -35,6 +35,7 @@ final class Simulation {
   private Workload workload;
   private boolean clones;
   private boolean lasting;
+  private boolean wildClocks;
 
   Simulation(long seed) {
     this(seed, UnaryOperator.identity());
@@ -77,6 +78,12 @@ final class Simulation {
     return this;
   }
 
+  /** With most clocks wrong no time is the right one, so only the records are checked meanwhile. */
+  Simulation withWildClocks() {
+    wildClocks = true;
+    return this;
+  }
+
   /** Throws an error that says how to replay the run, with any {@link Violation} as its cause. */
   Outcome run() {
     try {
@@ -108,7 +115,11 @@ final class Simulation {
     }
     workload = new Workload(cluster, rivalry, clones);
     faults = new Faults(cluster, agent, overlapping, losingDisks);
-    time.every(200 * MILLISECOND, faults.clocks::check);
+    if (wildClocks) {
+      faults.upsetClocks();
+    } else {
+      time.every(200 * MILLISECOND, faults.clocks::check);
+    }
   }
 
   private Outcome playWithALastingFault() {
@@ -205,6 +216,8 @@ final class Simulation {
   private String testName() {
     if (isLarge()) {
       return "promisesHoldInLargeClusters";
+    } else if (wildClocks) {
+      return "anyNumberOfClocksMayFreezeOrStep";
     } else if (lasting) {
       return "rivalWritersGoOnWithoutOneNode";
     }

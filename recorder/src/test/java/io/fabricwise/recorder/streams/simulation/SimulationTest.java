@@ -29,6 +29,11 @@ class SimulationTest {
   }
 
   @Test
+  void anyNumberOfClocksMayFreezeOrStep() {
+    run(Long.getLong("simulation.seeds", 25), seed -> new Simulation(seed).withWildClocks());
+  }
+
+  @Test
   void promisesHoldInLargeClusters() {
     run(Long.getLong("simulation.seeds", 15), Simulation::large);
   }

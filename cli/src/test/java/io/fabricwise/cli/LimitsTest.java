@@ -1,18 +1,16 @@
 package io.fabricwise.cli;
 
-import io.fabricwise.client.local.RehearsedFault;
-import static org.awaitility.Awaitility.await;
-import java.time.Duration;
-import java.util.concurrent.Callable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
 import io.fabricwise.client.Channels;
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.local.LocalCluster;
+import io.fabricwise.client.local.RehearsedFault;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.api.Recorded;
@@ -33,8 +31,10 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -68,8 +68,11 @@ class LimitsTest {
     LocalCluster started =
         new LocalCluster(
             LocalCluster.create(path, 1),
-            List.of("-Xmx" + HEAP_MIB + "m", "-XX:+UseG1GC", "-Djava.io.tmpdir=" + temporary,
-  "-D" + RehearsedFault.PROPERTY + "=" + Files.createDirectories(faults())));
+            List.of(
+                "-Xmx" + HEAP_MIB + "m",
+                "-XX:+UseG1GC",
+                "-Djava.io.tmpdir=" + temporary,
+                "-D" + RehearsedFault.PROPERTY + "=" + Files.createDirectories(faults())));
     started.up();
     return started;
   }

@@ -8,6 +8,6 @@
 
 **Fix.** Sweeps ask whether a node lacks nothing. Pings say apart that a node lacks only room, which is enough for a planned stop and for `/ready`. `restore` compares what it has written with the budget.
 
-**Tests.** `BudgetTest`, `StopTest.aNodeWithoutRoomCountsOnlyWhileItLacksNothing`, `BackupTest`.
+**Tests.** `BudgetTest`, `StopTest.aNodeWithoutRoomCountsOnlyWhileItLacksNothing`.
 
 **Cost.** Restarting a node beside one that is over its budget holds records back until it returns. Refusing that would make the advice to shorten the ages impossible to follow.

@@ -1,5 +1,11 @@
 package io.fabricwise.recorder.node;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.fabricwise.model.StreamKind;
+import java.util.EnumSet;
+import io.fabricwise.recorder.backup.Restore;
+import io.fabricwise.recorder.backup.Backup;
+import io.fabricwise.recorder.store.StoreOptions;
 import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
 
 import io.fabricwise.client.ClusterFolder;
@@ -48,8 +54,8 @@ class BudgetTest {
   @Test
   void soDoesAnotherNode() throws Exception {
     ClusterFolder folder = LocalCluster.create(directory, 4);
-    // The notes take 2.0 MB. A short stay only makes the nodes look for space to give back often.
-    Config.DEFAULTS.overlaid("changes.budget = 1850KiB\nmin_stay = 1s").write(directory);
+    // The notes take 2.0 MB.
+    Config.DEFAULTS.overlaid("changes.budget = 1850KiB").write(directory);
     try (SupervisedCluster cluster = new SupervisedCluster(folder)) {
       Members members = new Members(folder, _ -> {});
       members.drain(D);
@@ -61,6 +67,37 @@ class BudgetTest {
 
       assertRecordsAgain(cluster);
     }
+  }
+
+  @Test
+  void aShareOfTheDiskIsWorkedOutAgainWhileTheNodeRuns() throws Exception {
+    try (SupervisedCluster cluster = new SupervisedCluster(LocalCluster.create(directory, 1))) {
+      StoreOptions ofThisDisk = cluster.store(A).options();
+
+      // As if the disk had been far smaller at the start.
+      cluster.store(A).setBudgets(ofThisDisk.withBudgets(1, 1, 1));
+
+      eventually().until(() -> cluster.store(A).options().equals(ofThisDisk));
+    }
+  }
+
+  @Test
+  void aRestoreThatIsOverTheBudgetFails() throws Exception {
+    Path backup = directory.resolve("backup");
+    try (SupervisedCluster cluster =
+        new SupervisedCluster(LocalCluster.create(directory.resolve("source"), 1))) {
+      fill(cluster, 1);
+      new Backup(cluster.folder, backup, EnumSet.allOf(StreamKind.class), (_, _) -> {}).take();
+    }
+    ClusterFolder target = LocalCluster.create(directory.resolve("target"), 1);
+    Config.DEFAULTS.overlaid("changes.budget = 1MiB").write(target.path());
+    Restore restore = new Restore(backup, (_, _) -> {});
+
+    assertThatThrownBy(() -> restore.into(target, target.names()))
+        .hasMessageContaining("does not fit");
+    assertThatThrownBy(() -> restore.into(target.with(target.map().numbered(4)), target.names()))
+        .as("nor does one go by the map of another cluster")
+        .hasMessageContaining("map.json is from a cluster that has run");
   }
 
   private void fill(SupervisedCluster cluster, int devices) {

@@ -36,6 +36,8 @@ final class Simulation {
   private boolean clones;
   private boolean lasting;
   private boolean wildClocks;
+  private Machine shortOfDisk;
+  private boolean anyWasLost;
 
   Simulation(long seed) {
     this(seed, UnaryOperator.identity());
@@ -81,6 +83,16 @@ final class Simulation {
   /** With most clocks wrong no time is the right one, so only the records are checked meanwhile. */
   Simulation withWildClocks() {
     wildClocks = true;
+    return this;
+  }
+
+  /** One machine drops its counts and packets as soon as they are confirmed. */
+  Simulation withEarlyExpiry() {
+    shortOfDisk = time.anyOf(cluster.machines);
+    time.every(300 * MILLISECOND, shortOfDisk::expireEarly);
+    time.every(
+        10 * MILLISECOND,
+        () -> anyWasLost |= cluster.map.members().stream().anyMatch(ClusterMap.Member::lost));
     return this;
   }
 
@@ -175,6 +187,10 @@ final class Simulation {
       throw new Violation(Promise.RIGHT_ANSWERS, "the cluster does not recover: " + stuck());
     }
     cluster.checkers.checkNothingIsLost();
+    // The only other copy may have been on a node or a disk that was given up.
+    if (shortOfDisk != null && !anyWasLost && !cluster.lostADisk) {
+      cluster.checkers.checkNothingHasExpiredExceptOn(shortOfDisk);
+    }
     agent.checkEveryChangeIsRecordedOrInAGap();
     faults.clocks.checkRecovery(RECOVERY);
     return outcome(false);
@@ -216,6 +232,8 @@ final class Simulation {
   private String testName() {
     if (isLarge()) {
       return "promisesHoldInLargeClusters";
+    } else if (shortOfDisk != null) {
+      return "aNodeThatExpiresEarlyTakesNothingFromTheOthers";
     } else if (wildClocks) {
       return "anyNumberOfClocksMayFreezeOrStep";
     } else if (lasting) {

@@ -29,6 +29,11 @@ class SimulationTest {
   }
 
   @Test
+  void aNodeThatExpiresEarlyTakesNothingFromTheOthers() {
+    run(Long.getLong("simulation.seeds", 30), seed -> new Simulation(seed).withEarlyExpiry());
+  }
+
+  @Test
   void anyNumberOfClocksMayFreezeOrStep() {
     run(Long.getLong("simulation.seeds", 25), seed -> new Simulation(seed).withWildClocks());
   }

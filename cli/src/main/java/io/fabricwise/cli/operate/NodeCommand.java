@@ -142,18 +142,11 @@ public final class NodeCommand {
       @Mixin Output output)
       throws IOException, InterruptedException {
     Members members = members(folder);
+    List<String> started = startStopped(members, names);
     ClusterFolder cluster = members.refresh();
     LocalCluster here = LocalCluster.withUsersOptions(cluster);
-    List<ClusterFolder.Node> nodes = new ArrayList<>(names.stream().map(cluster::node).toList());
-    // An interrupted restart may have left one stopped, and the others would wait for it.
-    for (ClusterFolder.Node node : List.copyOf(nodes)) {
-      if (Files.exists(cluster.logFile(node.name())) && !members.answers(node.name())) {
-        here.start(node.name());
-        here.awaitServing(node.name());
-        nodes.remove(node);
-      }
-    }
-    for (ClusterFolder.Node node : nodes) {
+    for (ClusterFolder.Node node :
+        names.stream().filter(name -> !started.contains(name)).map(cluster::node).toList()) {
       boolean local = here.process(node.name()).isPresent();
       long run = members.runOf(node.name());
       members.stopWhenSafe(node.name());
@@ -176,6 +169,27 @@ public final class NodeCommand {
     return cluster.hasAuthority()
         && (!cluster.nodesHere().contains(name)
             || (!cluster.hasHostFolders() && !Files.exists(cluster.logFile(name))));
+  }
+
+  /** An interrupted restart may have left a local node stopped, and the others would wait for it. */
+  private static List<String> startStopped(Members members, List<String> names)
+      throws IOException, InterruptedException {
+    ClusterFolder cluster = members.folder();
+    LocalCluster here = LocalCluster.withUsersOptions(cluster);
+    List<String> started = new ArrayList<>();
+    for (String name : cluster.names()) {
+      if (names.contains(name)
+          && Files.exists(cluster.logFile(name))
+          && here.process(name).isEmpty()
+          && !members.answers(name)) {
+        here.start(name);
+        started.add(name);
+      }
+    }
+    for (String name : started) {
+      here.awaitServing(name);
+    }
+    return started;
   }
 
   private static Members members(FolderOption folder) {

@@ -6,7 +6,7 @@
 
 **Cause.** A node knew that it was behind only once a survey or a hole showed it.
 
-**Fix.** After a neighbour has been out of reach, `Surveyor` compares all shared shards at full speed. Until it has copied what that finds, the node objects to any stop. If it had lost all its neighbours it is also `catching_up`.
+**Fix.** After a neighbour has been out of reach, `Surveyor` compares all shared shards, at up to 5,000 streams a second. At full speed, which was tried first, that fed on itself with 60,000 streams: each pass stalled the node until a peer dropped out again. Until it has copied what that finds, the node objects to any stop. If it had lost all its neighbours it is also `catching_up`.
 
 **Tests.** `StopTest.norWhileOneThatWasCutOffLacksWhatItMissed`.
 

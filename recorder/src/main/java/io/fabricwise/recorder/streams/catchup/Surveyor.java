@@ -33,7 +33,7 @@ import java.util.stream.IntStream;
 /**
  * Compares this replica's streams with each peer's, a few shards at a time and for ever. The first
  * pass runs at full speed and finds what the node owes; later ones find what it has missed. The one
- * after a peer has been out of reach runs at full speed too.
+ * after a peer has been out of reach is hurried.
  */
 public final class Surveyor {
   private static final int PAGES_PER_PASS = 16;
@@ -43,6 +43,10 @@ public final class Surveyor {
 
   private static final long PAGE_INTERVAL = 150 * MILLISECOND;
   private static final long INTERVAL_FOR_A_HEAD = MILLISECOND;
+
+  /** Overload makes peers drop out, so the pass that follows must not add much to it. */
+  private static final long HURRIED_INTERVAL_FOR_A_HEAD = MILLISECOND / 5;
+
   private static final long TIMEOUT = 500 * MILLISECOND;
 
   /** A new map reaches every node within about this time. */
@@ -191,13 +195,19 @@ public final class Surveyor {
       }
     }
     long rest = Math.clamp(heads.getHeadsCount() * INTERVAL_FOR_A_HEAD, PAGE_INTERVAL, SECOND);
-    pass.notBefore = host.now() + (owed(from, pass).isEmpty() ? rest : 0);
+    if (!standing.unsurveyed(from, 1).isEmpty()) {
+      rest = 0;
+    } else if (!pass.unchecked.isEmpty()) {
+      rest = Math.min(rest, heads.getHeadsCount() * HURRIED_INTERVAL_FOR_A_HEAD);
+    }
+    pass.notBefore = host.now() + rest;
     ask(from, pass);
   }
 
   private List<Integer> owed(String peer, Pass pass) {
     List<Integer> first = standing.unsurveyed(peer, SHARDS_PER_FIRST_PAGE);
-    return first.isEmpty() ? pass.unchecked.stream().limit(SHARDS_PER_FIRST_PAGE).toList() : first;
+    int page = Math.ceilDiv(host.map().shards().size(), PAGES_PER_PASS);
+    return first.isEmpty() ? pass.unchecked.stream().limit(page).toList() : first;
   }
 
   private void ask(String peer, Pass pass) {

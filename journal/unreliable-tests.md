@@ -40,5 +40,5 @@ move away from a frozen node, so the client instead tries that node again, after
 
 ## The length of CI
 
-Maven tests a module only after those that it uses, so 668 s went mostly to waiting for one slow test after another. There are now three
-builds. They cannot share folders, since one that finds a dependency changed compiles again under the others' running tests.
+Maven tests a module only after those that it uses, so 668 s went mostly to waiting for one slow test after another. Three builds were tried, and [given up](one-test-command.md).
+They cannot share folders, since one that finds a dependency changed compiles again under the others' running tests.

@@ -9,12 +9,14 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.fabricwise.diagnosis.causes.ReplayCauseFinder;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Differential;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.answer.Vertex;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class DifferentialTest {
@@ -70,5 +72,31 @@ class DifferentialTest {
 
     assertThat(answer.differential()).isEqualTo(new Differential(null, null, List.of()));
     assertThat(answer.causes()).extracting(RootCause::vertex).containsExactly(line);
+  }
+
+  /** Rack 2 is shut to all but a permit that covers rack 1, and was meant for rack 0 too. */
+  private List<RecordId> causesBesideRackOne(Diagnoser diagnoser) {
+    Question question = Question.of("0", "2").comparedWith(new Question.Reference("1", "2", null));
+    return diagnoser.why(fabric.through(30), question).causes().stream()
+        .map(RootCause::vertex)
+        .toList();
+  }
+
+  @Test
+  void onlyTheComparisonFindsAPermitThatSavesTheNamedFlowAndIsTooNarrow() {
+    RecordId shut = fabric.at(-9).addLine(40);
+    RecordId narrow = fabric.addLine(41);
+    fabric.at(-8).derive("tor-2", deny(rack(2), 0), shut);
+    fabric.derive(
+        "tor-2",
+        Tuple.of(
+            "acl",
+            Map.of("name", "clients", "priority", 600, "src", rack(1), "dst", rack(2), "port", 0),
+            Map.of("action", "permit")),
+        narrow);
+
+    assertThat(causesBesideRackOne(new Diagnoser())).containsExactly(shut, narrow);
+    assertThat(causesBesideRackOne(new Diagnoser(new ReplayCauseFinder((_, _) -> List.of()))))
+        .containsExactly(shut);
   }
 }

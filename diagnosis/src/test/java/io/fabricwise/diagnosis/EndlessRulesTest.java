@@ -58,11 +58,14 @@ class EndlessRulesTest {
   }
 
   @ParameterizedTest
-  @Timeout(120)
+  @Timeout(50)
   @ValueSource(
       strings = {
         "count(@\"app\", N), M = N + 1",
-        "count(@\"app\", N), A in range(0, 60000), B in range(0, 60000), C in range(0, 60000), M = N + A + B + C, M < 0"
+        "count(@\"app\", N), A in range(0, 60000), B in range(0, 60000), C in range(0, 60000), M = N + A + B + C, M < 0",
+        "count(@\"app\", N), A in range(0, 60000), B in range(0, 60000), size(range(A, B + 5000)) < 0, M = N + A + B",
+        "count(@\"app\", N), L = range(0, 60000), A in L, B in L, size(append(L, A + B)) < 0, M = N",
+        "count(@\"app\", N), N == 99, A in range(0, 4000), B in range(0, 4000), M = 100 + A * 4000 + B"
       })
   void oneThatDoesNotIsTooLarge(String counting) {
     assertThat(whyDenied(counting).missing())

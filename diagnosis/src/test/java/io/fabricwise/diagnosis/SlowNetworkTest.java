@@ -149,4 +149,18 @@ class SlowNetworkTest {
 
     assertBlames(why(20, 50), first);
   }
+
+  @Test
+  void anOutputThatOnlyCameAfterARestartDoesNotClearTheVersion() {
+    deploy(1, "1.1");
+    RecordId line = block(2, 1);
+    RecordId unblocked = appLetsGo(11, fabric.at(10).removeLine(99));
+    fabric.through(399);
+    fabric.at(400).restart("app", 399.5);
+    switchLetsGo(401, unblocked);
+
+    Answer answer = why(300, 500);
+    assertThat(answer.causes()).extracting(RootCause::vertex).containsExactly(line);
+    assertThat(answer.context().untried()).singleElement().extracting("version").isEqualTo("1.1");
+  }
 }

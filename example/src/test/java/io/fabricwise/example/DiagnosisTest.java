@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.CauseRelation;
+import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Verdict;
+import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.packet.Outcome;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,12 +121,12 @@ class DiagnosisTest {
     assertLikely(trial, Outcome.ACL_DENY, JOINT, "line 6 added", "line 5 removed");
   }
 
-  /** A known miss. Replay can only put the allow back as 1.0 wrote it, below 1.1's blocks. */
+  /** No record says which priority 1.1 would have given the allow. */
   @Test
-  void aRemovedAllowIsOverlookedOnceADeployHasRenumberedTheFilters() {
-    Trial trial = new Trial().add(ALLOW).add(BLOCK).remove(5).deploy(Release.V1_1);
-
-    assertLikely(trial, Outcome.ACL_DENY, SINGLE, "line 6 added");
+  void aRemovedAllowIsInDoubtOnceADeployHasRenumberedTheFilters() {
+    Answer answer = new Trial().add(ALLOW).add(BLOCK).remove(5).deploy(Release.V1_1).why(0, 3);
+    assertThat(Trial.causes(answer)).containsExactly("line 6 added");
+    assertThat(answer.missing()).containsExactly(new Missing("trellis", Reason.UNRECORDED));
   }
 
   @Test
@@ -220,12 +222,10 @@ class DiagnosisTest {
     assertLikely(trial, Outcome.LOOP, SINGLE, "trellis 1.2 spine_route");
   }
 
-  /** A known miss. The switch began again too, so no record says that its route went. */
+  /** The switch began again too, so no record says that its route went. */
   @Test
-  void anOmissionThatCameWithARestartIsUnexplained() {
-    Answer answer = new Trial().add(DECOYS).restart(Release.V1_3).why(0, 3);
-
-    assertThat(answer.verdict()).isEqualTo(Verdict.UNEXPLAINED);
-    assertThat(answer.loss().at()).containsExactly("leaf-0");
+  void anOmissionThatCameWithARestart() {
+    Trial trial = new Trial().add(DECOYS).restart(Release.V1_3);
+    assertLikely(trial, Outcome.NO_ROUTE, SINGLE, "trellis 1.3 leaf_route");
   }
 }

@@ -47,7 +47,7 @@ import java.util.stream.Stream;
  * proved itself, and costs no reads.
  */
 final class DeployAudit {
-  private static final int MAX_DEPLOYS = 3;
+
   private static final int MAX_SAMPLES = 12;
 
   /** Listing a rule's outputs stops at this cost, in rows. */
@@ -146,7 +146,6 @@ final class DeployAudit {
     return rule.app().deploys().reversed().stream()
         .filter(deploy -> deploy.time() >= since && !rule.app().isFirst(deploy))
         .filter(deploy -> !rule.deploys().contains(deploy) && !world.undone().contains(deploy))
-        .limit(MAX_DEPLOYS)
         .toList();
   }
 

@@ -81,11 +81,20 @@ final class InFlight {
         late -> {
           StateRecord next = past.nextVersion(late.place());
           StateRecord trigger = next == null ? null : past.trigger(next);
-          if (trigger == null || trigger.time() > past.time()) {
+          if (trigger == null
+              || trigger.time() > past.time()
+              || hasRestarted(late, requireNonNull(next))) {
             open.add(late);
           }
         });
     return open;
+  }
+
+  /** A new process may have sent what the old one never would have. */
+  private boolean hasRestarted(Conformance.Late late, StateRecord next) {
+    String app = late.rule().app().device();
+    return past.state().incarnationAt(app, past.time())
+        != past.state().incarnationAt(app, next.time());
   }
 
   /** Whether a missing output is the app's reaction to one of the causes. */

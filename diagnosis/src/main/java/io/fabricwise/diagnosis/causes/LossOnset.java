@@ -28,6 +28,11 @@ final class LossOnset {
     first = incident.trace().failing().getFirst();
   }
 
+  /** False if the loss is as old as the first state. */
+  boolean mayHaveWorked() {
+    return began == null || began > past.firstState();
+  }
+
   boolean includes(Change change, Branch branch) {
     return began != null && (change.time() >= began || origins(branch).contains(change.record()));
   }

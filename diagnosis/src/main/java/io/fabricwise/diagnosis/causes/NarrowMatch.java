@@ -1,6 +1,7 @@
 package io.fabricwise.diagnosis.causes;
 
 import io.fabricwise.diagnosis.compare.Candidates;
+import io.fabricwise.diagnosis.compare.TreeComparison.Divergence;
 import io.fabricwise.diagnosis.control.Change;
 import io.fabricwise.diagnosis.control.ControlHistory;
 import io.fabricwise.diagnosis.control.DeviceKey;
@@ -14,6 +15,7 @@ import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.Value;
+import io.fabricwise.model.answer.Paths;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.Decision;
 import io.fabricwise.rules.forwarding.Entry;
@@ -24,10 +26,13 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +43,10 @@ final class NarrowMatch {
   private NarrowMatch() {}
 
   /** For each such line, an undo that widens its entries to the failing headers. */
-  static List<Trial.Undo> find(ControlHistory past, Incident incident) {
+  static List<Trial.Undo> find(
+      ControlHistory past,
+      Incident incident,
+      BiFunction<Branch, Branch, List<Divergence>> comparison) {
     Trace trace = incident.trace();
     SortedMap<StateRecord, Map<DeviceKey, Optional<Fact>>> lines = new TreeMap<>(StateRecord.ORDER);
     for (Branch branch : trace.failing()) {
@@ -47,7 +55,15 @@ final class NarrowMatch {
         continue;
       }
       String relation = drop.matched().getLast().tuple().relation();
-      for (Entry saviour : saviours(incident, drop, relation)) {
+      List<Entry> saviours =
+          saved(incident, drop)
+              .flatMap(working -> comparison.apply(branch, working).stream())
+              .filter(each -> each.hop().equals(drop) && each.relation().equals(relation))
+              .map(Divergence::working)
+              .filter(Objects::nonNull)
+              .distinct()
+              .toList();
+      for (Entry saviour : saviours) {
         Tuple widened = widened(saviour.tuple(), drop.part());
         StateRecord line = past.reads().complete(() -> nearestLine(past, saviour.id()));
         if (line != null && !widened.equals(saviour.tuple())) {
@@ -70,20 +86,26 @@ final class NarrowMatch {
     return undos;
   }
 
-  /** The entries that outrank the dropping one for other packets of the pair. */
-  private static List<Entry> saviours(Incident incident, Decision drop, String relation) {
+  /**
+   * The packets that the dropping entry covers and does not get: others of the pair, and those of a
+   * flow that was named, which says that the failing one should fare alike.
+   */
+  private static Stream<Branch> saved(Incident incident, Decision drop) {
     Tuple dropping = drop.matched().getLast().tuple();
     // Packets that were rewritten to another destination are no neighbours of the dropped ones.
     Prefix asked = incident.headers().dst();
-    return incident.trace().ways().values().stream()
-        .flatMap(List::stream)
+    Stream<Decision> siblings =
+        incident.trace().ways().values().stream()
+            .flatMap(List::stream)
+            .filter(
+                other -> asked.contains(other.part().dst()) == asked.contains(drop.part().dst()));
+    Stream<Decision> named =
+        incident.working().filter(flow -> flow.basis() == Paths.Basis.NAMED).stream()
+            .flatMap(flow -> flow.branch().hops().stream());
+    return Stream.concat(siblings, named)
         .filter(other -> other.device().equals(drop.device()) && other.outcome() != drop.outcome())
         .filter(other -> covers(dropping, other.part()))
-        .filter(other -> asked.contains(other.part().dst()) == asked.contains(drop.part().dst()))
-        .flatMap(other -> other.matched().stream())
-        .filter(entry -> entry.tuple().relation().equals(relation))
-        .distinct()
-        .toList();
+        .map(other -> new Branch(other.part(), List.of(other), Outcome.DELIVERED, 0));
   }
 
   private static boolean covers(Tuple entry, HeaderSpace part) {

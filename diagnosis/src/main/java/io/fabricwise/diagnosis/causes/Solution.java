@@ -13,19 +13,25 @@ import java.util.stream.Collectors;
  * @param proofs the trials that end the loss; none if the causes only lessen it
  * @param steps the trials whose candidates led there
  * @param unsettled switches at which a change that may still have been on its way would alter it
+ * @param tooLarge whether the search stopped at a limit, with sets still untried
  */
 record Solution(
     List<Trial.Undo> causes,
     CauseRelation relation,
     List<Trial> proofs,
     List<Trial> steps,
-    Set<String> unsettled) {
+    Set<String> unsettled,
+    boolean tooLarge) {
   Solution(List<Trial.Undo> causes, CauseRelation relation, List<Trial> proofs, List<Trial> steps) {
-    this(causes, relation, proofs, steps, Set.of());
+    this(causes, relation, proofs, steps, Set.of(), false);
   }
 
   Solution unsettledAt(Set<String> switches) {
-    return new Solution(causes, relation, proofs, steps, switches);
+    return new Solution(causes, relation, proofs, steps, switches, tooLarge);
+  }
+
+  Solution stoppedAtALimit() {
+    return new Solution(causes, relation, proofs, steps, unsettled, true);
   }
 
   Set<Change> changes() {

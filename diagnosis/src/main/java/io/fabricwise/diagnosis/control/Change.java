@@ -53,8 +53,10 @@ public sealed interface Change {
    * A version of an app. It is one change, however many processes the app runs as.
    *
    * @param earlier how often this version had been deployed before
+   * @param rollback whether it goes back to that from another version
    */
-  record Deploy(String app, String version, int earlier, StateRecord record) implements Change {
+  record Deploy(String app, String version, int earlier, boolean rollback, StateRecord record)
+      implements Change {
     @Override
     public boolean equals(@Nullable Object other) {
       return other instanceof Deploy deploy

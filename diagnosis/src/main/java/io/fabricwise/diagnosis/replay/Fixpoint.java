@@ -2,6 +2,7 @@ package io.fabricwise.diagnosis.replay;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fabricwise.diagnosis.control.BatchedReads;
 import io.fabricwise.diagnosis.control.ControlHistory;
 import io.fabricwise.diagnosis.control.DeclaredRule;
 import io.fabricwise.diagnosis.control.Derivation;
@@ -34,6 +35,7 @@ final class Fixpoint {
             above.contains(lookup.relation())
                 ? List.copyOf(tables.computeIfAbsent(lookup, _ -> new LinkedHashSet<>()))
                 : below.select(lookup);
+    long[] held = {0};
     for (int size = 0; size != size(tables); ) {
       size = size(tables);
       past.reads()
@@ -47,7 +49,14 @@ final class Fixpoint {
                           state,
                           Join.Observer.NONE)
                       .values()
-                      .forEach(derived -> requireNonNull(tables.get(each)).add(derived.fact())));
+                      .forEach(
+                          derived -> {
+                            if (requireNonNull(tables.get(each)).add(derived.fact())) {
+                              BatchedReads.hold(
+                                  held[0] +=
+                                      BatchedReads.size(derived.witnesses().getFirst().row()));
+                            }
+                          }));
     }
     return requireNonNull(tables.get(query));
   }

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +27,18 @@ final class RulelessReplay {
 
   private final ControlHistory past;
   private final BiPredicate<List<StateRecord>, Integer> givesWay;
+  private final Consumer<StateRecord> goesBackPast;
   private final Map<DeviceKey, Optional<Fact>> held = new HashMap<>();
 
   /**
    * @param givesWay whether the version at an index comes from an undone change
+   * @param goesBackPast told of each version that the one before it has to stand in for
    */
-  RulelessReplay(ControlHistory past, BiPredicate<List<StateRecord>, Integer> givesWay) {
+  RulelessReplay(
+      ControlHistory past,
+      BiPredicate<List<StateRecord>, Integer> givesWay,
+      Consumer<StateRecord> goesBackPast) {
+    this.goesBackPast = goesBackPast;
     this.past = past;
     this.givesWay = givesWay;
   }
@@ -72,6 +79,7 @@ final class RulelessReplay {
             ? null
             : Fact.of(version);
       }
+      goesBackPast.accept(version);
     }
     return null;
   }

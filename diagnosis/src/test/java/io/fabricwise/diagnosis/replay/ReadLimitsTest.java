@@ -3,11 +3,15 @@ package io.fabricwise.diagnosis.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Ticker;
 import io.fabricwise.diagnosis.control.BatchedReads;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.history.Lookup;
 import io.fabricwise.model.history.MemoryHistory;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -31,5 +35,34 @@ class ReadLimitsTest {
     reads.spend(20_000_000);
 
     assertThatThrownBy(() -> reads.spend(1)).isInstanceOf(BatchedReads.TooLarge.class);
+  }
+
+  @Test
+  void oneMinute() {
+    AtomicLong nanos = new AtomicLong();
+    BatchedReads timed =
+        new BatchedReads(
+            new MemoryHistory(),
+            new Ticker() {
+              @Override
+              public long read() {
+                return nanos.get();
+              }
+            });
+    nanos.set(Duration.ofSeconds(60).toNanos());
+    timed.spend(1_000);
+
+    nanos.incrementAndGet();
+    assertThatThrownBy(() -> timed.spend(1_000)).isInstanceOf(BatchedReads.TooLarge.class);
+  }
+
+  @Test
+  void aSearchEndsWhenItsThreadIsInterrupted() {
+    Thread.currentThread().interrupt();
+    try {
+      assertThatThrownBy(() -> reads.spend(1)).isInstanceOf(CancellationException.class);
+    } finally {
+      Thread.interrupted();
+    }
   }
 }

@@ -1,0 +1,156 @@
+package io.fabricwise.diagnosis;
+
+import static io.fabricwise.diagnosis.TinyFabric.deny;
+import static io.fabricwise.diagnosis.TinyFabric.rack;
+import static io.fabricwise.diagnosis.TinyFabric.route;
+import static io.fabricwise.model.answer.CauseRelation.EACH_SUFFICIENT;
+import static io.fabricwise.model.answer.CauseRelation.JOINT;
+import static io.fabricwise.model.answer.CauseRelation.SINGLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.model.Cause;
+import io.fabricwise.model.Op;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Source;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.answer.RootCause;
+import io.fabricwise.model.answer.Verdict;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class CauseSearchTest extends CauseCase {
+  private static final Tuple PIN = route("pinned", rack(2), "next", "agg-0-0");
+
+  @Test
+  void aSecondFaultDoesNotMakeAnOutageOneThatNeverWorked() {
+    RecordId pin = fabric.at(-9).addLine(40);
+    fabric.at(-8).derive("tor-0", PIN, pin);
+    fabric.derive("agg-0-0", deny(rack(2), 0), fabric.at(10).addLine(41));
+    RecordId failure = fabric.at(20).link(Op.INSERT, "tor-0", "agg-0-0");
+    fabric.at(20.2).underive("tor-0", TinyFabric.member(2, "agg-0-0"), failure);
+
+    assertComplete(why(), SINGLE, pin);
+    assertThat(why().verdict()).isEqualTo(Verdict.CAUSE);
+  }
+
+  @Test
+  void anyNumberOfLinesMayBlockOnePath() {
+    RuleApp app = new RuleApp(fabric, BLOCKING);
+    RecordId[] lines =
+        IntStream.range(1, 13)
+            .mapToObj(i -> app.put(i, line("block", "b" + i)))
+            .toArray(RecordId[]::new);
+
+    assertConfirmed(why(), EACH_SUFFICIENT, lines);
+  }
+
+  @Test
+  void anUndoThatLeadsToASwitchWithNoRecordsDoesNotEndTheSearch() {
+    fabric
+        .at(-8)
+        .insert("tor-0", Tuple.of("link", Map.of("peer", "dark"), Map.of()), Source.INVENTORY);
+    fabric.at(-8).silence("tor-3");
+    fabric.insert("dark", Tuple.of("link", Map.of("peer", "tor-2"), Map.of()), Source.INVENTORY);
+    fabric.restart("dark", -8);
+    Tuple detour = route("pinned", rack(2), "next", "dark");
+    RecordId first = fabric.at(10).addLine(41);
+    fabric.derive("agg-0-0", deny(rack(2), 0), first);
+    fabric.derive("agg-0-1", deny(rack(2), 0), first);
+    RecordId second = fabric.at(20).addLine(42);
+    fabric.derive("tor-2", deny(rack(2), 0), second);
+    fabric.derive("tor-0", detour, fabric.at(30).addLine(40));
+    fabric.derive("tor-0", route("pinned", rack(2), "next", "agg-0-0"), fabric.at(31).addLine(43));
+
+    assertThat(whySince(40).causes()).extracting(RootCause::vertex).contains(first, second);
+  }
+
+  @Test
+  void firstTablesThatTakeLongAreNoCompleteFault() {
+    fabric
+        .at(0)
+        .insert(
+            "inventory",
+            Tuple.of("rack", Map.of("rack", 4, "prefix", rack(4)), Map.of("switch", "tor-3")),
+            Source.INVENTORY);
+    fabric.insert(
+        "tor-3", Tuple.of("attached", Map.of("prefix", rack(4)), Map.of()), Source.INVENTORY);
+    fabric.addLine(5);
+
+    Answer answer = new Diagnoser().why(fabric.through(20), Question.of("0", "4"));
+    assertThat(answer.causes()).isEmpty();
+    assertThat(answer.missing()).extracting(Missing::device).contains("app");
+  }
+
+  @Test
+  void anOldLineThatOutranksAPermitIsACause() {
+    RuleApp app =
+        new RuleApp(
+            fabric,
+            BLOCKING
+                + """
+                relation entry(name: text | seq: int, action: text).
+                relation verdict(list: text | seq: int, action: text).
+                first: verdict(@"app", "l", Seq, Action) :- entry(@"config", _, Seq, Action).
+                permit: acl(@"tor-2", "allow", 600, 0.0.0.0/0, 10.0.2.0/24, 0, "permit") :- verdict(@"app", "l", _, "permit").
+                """);
+    RecordId old =
+        app.put(1, Tuple.of("entry", Map.of("name", "old"), Map.of("seq", 5, "action", "deny")));
+    app.put(2, Tuple.of("entry", Map.of("name", "all"), Map.of("seq", 90, "action", "permit")));
+    RecordId block = app.put(30, line("block", "b"));
+
+    assertConfirmed(why(), JOINT, old, block);
+  }
+
+  @Test
+  void aCitationByKeyIsNotOfALongerKey() {
+    RecordId guilty = fabric.at(10).addLine(40);
+    fabric.insert(
+        "config",
+        Tuple.of("line", Map.of("line", 40, "vrf", "lab"), Map.of()),
+        new Source.Line("net.conf", 99, "r1", "ops", "lab"));
+    fabric.derive(
+        "tor-2",
+        deny(rack(2), 0),
+        new Cause.ByKey("config", Tuple.Key.of("line", Map.of("line", 40))));
+
+    assertComplete(why(), SINGLE, guilty);
+  }
+
+  @Test
+  void aRemovalIsNotPartOfTheInsertionWhoseRevisionItBears() {
+    Source source = new Source.Line("net.conf", 7, "r1", "ops", "route");
+    Tuple line = Tuple.of("static", Map.of("name", "s"), Map.of("via", "up"));
+    Tuple route = route("main", rack(2), "group", "to-2");
+    fabric.derive("tor-0", route, fabric.at(1).insert("config", line, source));
+    RecordId removal =
+        fabric
+            .at(50)
+            .add("config", Op.DELETE, Tuple.of("static", Map.of("name", "s"), Map.of()), source);
+    fabric.underive("tor-0", route, removal);
+
+    assertComplete(why(), SINGLE, removal);
+  }
+
+  @Test
+  void norIsAnEdit() {
+    Source source = new Source.Line("net.conf", 7, "r1", "ops", "route");
+    fabric.derive(
+        "tor-0",
+        PIN,
+        fabric
+            .at(1)
+            .insert(
+                "config", Tuple.of("static", Map.of("name", "s"), Map.of("via", "up")), source));
+    RecordId edit =
+        fabric
+            .at(50)
+            .insert("config", Tuple.of("static", Map.of("name", "s"), Map.of("via", "")), source);
+    fabric.derive("tor-0", route("pinned", rack(2), "discard", ""), edit);
+
+    assertComplete(why(), SINGLE, edit);
+  }
+}

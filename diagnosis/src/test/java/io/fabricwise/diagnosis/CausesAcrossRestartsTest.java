@@ -1,0 +1,145 @@
+package io.fabricwise.diagnosis;
+
+import static io.fabricwise.diagnosis.TinyFabric.instant;
+import static io.fabricwise.diagnosis.TinyFabric.rack;
+import static io.fabricwise.diagnosis.TinyFabric.route;
+import static io.fabricwise.model.answer.CauseRelation.JOINT;
+import static io.fabricwise.model.answer.CauseRelation.SINGLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.model.Cause;
+import io.fabricwise.model.Gaps;
+import io.fabricwise.model.Op;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.answer.RootCause;
+import io.fabricwise.model.answer.Vertex;
+import io.fabricwise.model.history.Reason;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A restart changes nothing that is known. */
+class CausesAcrossRestartsTest extends CauseCase {
+  private static final Tuple ROUTE = route("main", rack(2), "group", "to-2");
+  private static final RecordId ANNOUNCEMENT = new RecordId("config", 1, 3);
+
+  private static final String PERMITS =
+      BLOCKING
+          + """
+          relation allow(name: text).
+          permit: acl(@"tor-2", "allow", 600, 0.0.0.0/0, 10.0.2.0/24, 0, "permit") :- allow(@"config", _).
+          """;
+
+  /** The device is unheard for ten seconds, and then restates all that it held but this. */
+  private void restartWithout(double at, String device, Tuple... gone) {
+    Map<Tuple.Key, StateRecord> held = new LinkedHashMap<>();
+    for (StateRecord record : fabric.through(at - 10).export(device)) {
+      if (record.op().adds()) {
+        held.put(record.tuple().key(), record);
+      } else if (record.op().removes()) {
+        held.remove(record.tuple().key());
+      }
+    }
+    Stream.of(gone).map(Tuple::key).forEach(held::remove);
+    fabric.at(at).restart(device, at - 10);
+    held.values()
+        .forEach(
+            each ->
+                fabric
+                    .by(each.rule())
+                    .add(
+                        device,
+                        each.op(),
+                        each.tuple(),
+                        each.source(),
+                        each.causes().toArray(Cause[]::new)));
+    fabric.add(device, Op.RESTATED, Gaps.RESTATED, null);
+  }
+
+  @Test
+  void aRemovedLineIsStillNamedAfterItsSwitchHasRestartedTwice() {
+    RecordId removal = fabric.at(5).removeLine(3);
+    fabric.underive("tor-0", ROUTE, removal);
+    restartWithout(30, "tor-0");
+    restartWithout(50, "tor-0");
+
+    assertComplete(whySince(60), SINGLE, removal);
+  }
+
+  @Test
+  void soIsARemovedPermitAfterTheRepositoryAndTheSwitchHave() {
+    RuleApp app = new RuleApp(fabric, PERMITS);
+    app.put(1, line("allow", "a"));
+    RecordId block = app.put(2, line("block", "b"));
+    RecordId removal = app.remove(5, line("allow", "a"));
+    restartWithout(30, "config");
+    restartWithout(50, "tor-2");
+
+    assertThat(whySince(60).causes()).extracting(RootCause::vertex).containsExactly(block, removal);
+  }
+
+  @Test
+  void aLineThatWasRemovedWhileItsSwitchWasUnheardIsNamed() {
+    fabric.through(20);
+    restartWithout(30, "tor-0", ROUTE);
+    RecordId removal = fabric.at(25).removeLine(3);
+
+    assertComplete(whySince(60), SINGLE, removal);
+  }
+
+  @Test
+  void aLineThatNobodySawGoIsNamedWithItsGapAndNoAuthor() {
+    restartWithout(30, "config", Tuple.of("line", Map.of("line", 3), Map.of()));
+    restartWithout(30, "tor-0", ROUTE);
+
+    Answer answer = whySince(60);
+    assertThat(answer.causes())
+        .containsExactly(
+            new RootCause.Config(
+                "net.conf",
+                3,
+                RootCause.Change.REMOVED,
+                "",
+                "",
+                "line 3",
+                instant(30),
+                ANNOUNCEMENT));
+    assertThat(answer.missing()).containsExactly(new Missing("config", Reason.GAP));
+    assertThat(answer.vertices()).extracting(Vertex::id).contains(ANNOUNCEMENT);
+  }
+
+  @Test
+  void anEntryThatWentWithARestartForNoRecordedReasonIsNamedItself() {
+    restartWithout(30, "tor-0", ROUTE);
+
+    Answer answer = whySince(60);
+    assertThat(answer.causes()).singleElement().isInstanceOf(RootCause.Entry.class);
+    assertThat(answer.missing()).contains(new Missing("tor-0", Reason.GAP));
+  }
+
+  @Test
+  void aRuleThatWentWithARestartIsNotReplayed() {
+    RuleApp app = new RuleApp(fabric, PERMITS);
+    app.put(1, line("allow", "a"));
+    app.remove(2, line("allow", "a"));
+    app.restart(10, "1.1", BLOCKING);
+    RecordId block = app.put(30, line("block", "b"));
+
+    assertConfirmed(whySince(20), SINGLE, block);
+  }
+
+  @Test
+  void theVersionThatLeftItOutIsACause() {
+    RuleApp app = new RuleApp(fabric, PERMITS);
+    app.put(1, line("allow", "a"));
+    RecordId block = app.put(2, line("block", "b"));
+    RecordId deploy = app.restart(10, "1.1", BLOCKING);
+
+    assertConfirmed(why(), JOINT, block, deploy);
+  }
+}

@@ -1,0 +1,119 @@
+package io.fabricwise.diagnosis;
+
+import static io.fabricwise.diagnosis.TinyFabric.deny;
+import static io.fabricwise.diagnosis.TinyFabric.instant;
+import static io.fabricwise.diagnosis.TinyFabric.rack;
+import static io.fabricwise.diagnosis.TinyFabric.route;
+import static io.fabricwise.model.answer.CauseRelation.EACH_SUFFICIENT;
+import static io.fabricwise.model.answer.CauseRelation.SINGLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.model.Op;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Source;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.answer.RootCause;
+import io.fabricwise.model.history.History;
+import io.fabricwise.model.history.Reason;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** An app without rules cites what it read, and not what had to be absent or was outranked. */
+class HiddenReasonsTest extends CauseCase {
+  private static final Tuple ROUTE = route("main", rack(2), "group", "to-2");
+  private static final Tuple SITE =
+      Tuple.of("site", Map.of("prefix", rack(2)), Map.of("leaf", "tor-2"));
+  private static final Missing APP = new Missing("app", Reason.UNRECORDED);
+
+  private int lines = 40;
+
+  HiddenReasonsTest() {
+    fabric.insert(
+        "inventory",
+        Tuple.of("repository", Map.of("device", "config"), Map.of()),
+        Source.INVENTORY);
+  }
+
+  private RecordId write(double at, Op op, Tuple line) {
+    return fabric
+        .at(at)
+        .add("config", op, line, new Source.Line("net.conf", lines++, "r" + at, "ops", ""));
+  }
+
+  private static Tuple announce(String name, String leaf) {
+    return Tuple.of("announce", Map.of("name", name), Map.of("prefix", rack(2), "leaf", leaf));
+  }
+
+  private RecordId withdrawTheRack() {
+    fabric.derive(
+        "tor-0", ROUTE, fabric.derive("app", SITE, write(1, Op.INSERT, announce("own", "tor-2"))));
+    RecordId removal = write(10, Op.DELETE, announce("own", "tor-2"));
+    fabric.underive("tor-0", ROUTE, fabric.underive("app", SITE, removal));
+    return removal;
+  }
+
+  @Test
+  void aLaterLineAboutSomethingElseLeavesTheAnswerComplete() {
+    RecordId removal = withdrawTheRack();
+    write(20, Op.INSERT, Tuple.of("drain", Map.of("switch", "tor-3"), Map.of()));
+
+    assertComplete(why(), SINGLE, removal);
+  }
+
+  @Test
+  void oneAboutWhatTheUndoPutsBackMayKeepItAway() {
+    RecordId removal = withdrawTheRack();
+    write(20, Op.INSERT, Tuple.of("drain", Map.of("switch", "tor-2"), Map.of()));
+
+    assertThat(why().causes()).extracting(RootCause::vertex).containsExactly(removal);
+    assertThat(why().missing()).containsExactly(APP);
+  }
+
+  @Test
+  void orGiveItAnotherValue() {
+    withdrawTheRack();
+    write(20, Op.INSERT, announce("other", "tor-3"));
+
+    assertThat(why().missing()).containsExactly(APP);
+  }
+
+  @Test
+  void aListDoesNotGoWithAnOlderMember() {
+    RecordId old = write(1, Op.INSERT, line("member", "harmless"));
+    RecordId guilty = write(10, Op.INSERT, line("member", "guilty"));
+    Tuple set =
+        Tuple.of("set", Map.of("name", "bad"), Map.of("all", List.of("harmless", "guilty")));
+    fabric.derive("tor-2", deny(rack(2), 0), fabric.derive("app", set, guilty, old));
+
+    assertThat(why().causes()).extracting(RootCause::vertex).contains(guilty);
+    assertThat(why().missing()).containsExactly(APP);
+  }
+
+  @Test
+  void aLineThatWasRemovedAndPutBackWronglyIsNamedTwice() {
+    RecordId removal = withdrawTheRack();
+    RecordId wrong = write(20, Op.INSERT, announce("own", "tor-0"));
+    Tuple site = Tuple.of("site", Map.of("prefix", rack(2)), Map.of("leaf", "tor-0"));
+    fabric.derive("tor-0", route("main", rack(2), "local", ""), fabric.derive("app", site, wrong));
+
+    assertComplete(why(), EACH_SUFFICIENT, removal, wrong);
+  }
+
+  @Test
+  void aReplayThatNeedsAVersionWhichASweepMayHaveTakenSaysSo() {
+    fabric.derive(
+        "tor-0",
+        route("main", rack(2), "local", ""),
+        write(10, Op.INSERT, announce("own", "tor-0")));
+    fabric.underive("tor-0", ROUTE, write(20, Op.DELETE, announce("own", "tor-0")));
+    History swept = new SweptHistory(fabric.through(110), _ -> true, TinyFabric.micros(50));
+
+    Answer answer =
+        new Diagnoser().why(swept, Question.of("0", "2").during(instant(60), instant(100)));
+    assertThat(answer.missing()).contains(new Missing("tor-0", Reason.EXPIRED));
+  }
+}

@@ -1,0 +1,169 @@
+package io.fabricwise.diagnosis;
+
+import io.fabricwise.diagnosis.control.DeviceKey;
+import io.fabricwise.diagnosis.control.SwitchRelations;
+import io.fabricwise.model.Cause;
+import io.fabricwise.model.Gaps;
+import io.fabricwise.model.Op;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Source;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.rules.engine.Engine;
+import io.fabricwise.rules.engine.Listener;
+import io.fabricwise.rules.lang.Program;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Runs the controller of a {@link TinyFabric} on the engine, beside the routes that it has. */
+final class RuleApp implements Listener<RecordId> {
+  static final String OUTPUTS =
+      """
+      output acl(name: text, priority: int, src: prefix, dst: prefix, port: int | action: text).
+      output route(table: text, dst: prefix, name: text | action: text, via: text).
+      """;
+
+  private record Held(Tuple tuple, String rule, RecordId id) {}
+
+  private final TinyFabric fabric;
+  private final Map<Tuple.Key, Held> lines = new LinkedHashMap<>();
+  private final Map<Tuple.Key, Integer> numbers = new HashMap<>();
+  private final Map<DeviceKey, Held> held = new TreeMap<>();
+  private final Set<DeviceKey> outdated = new TreeSet<>();
+  private Engine<RecordId> engine = new Engine<>(this);
+
+  /** The program is that of version 1.0. */
+  RuleApp(TinyFabric fabric, String program) {
+    this.fabric = fabric.at(0);
+    // The routes that no rule accounts for become part of the fabric.
+    for (String device : List.copyOf(fabric.history.devices())) {
+      List.copyOf(fabric.history.export(device)).stream()
+          .filter(
+              record ->
+                  record.op() == Op.DERIVE && SwitchRelations.isWritten(record.tuple().relation()))
+          .forEach(record -> fabric.insert(device, record.tuple(), Source.INVENTORY));
+    }
+    run(new RecordId("app", 1, 1), program);
+  }
+
+  RecordId deploy(double at, String version, String program) {
+    RecordId deploy =
+        fabric
+            .at(at)
+            .insert(
+                "app",
+                Tuple.of("deploy", Map.of("app", "routing"), Map.of("version", version)),
+                new Source.Deploy("routing", version));
+    run(deploy, program);
+    return deploy;
+  }
+
+  /** The new process records what it has, and knows nothing of what the old one had. */
+  RecordId restart(double at, String version, String program) {
+    fabric.at(at).restart("app", at);
+    held.keySet().removeIf(place -> place.device().equals("app"));
+    RecordId deploy = deploy(at, version, program);
+    fabric.add("app", Op.RESTATED, Gaps.RESTATED, null);
+    return deploy;
+  }
+
+  /** Changes the rules, and records no deploy. */
+  void reload(double at, String program) {
+    fabric.at(at);
+    run(new RecordId("app", 1, 1), program);
+  }
+
+  private void run(RecordId deploy, String text) {
+    Program program = Program.parse("app.rules", OUTPUTS + text);
+    outdated.addAll(held.keySet());
+    engine = new Engine<>(this);
+    program
+        .declarations()
+        .forEach((name, it) -> say(deploy, "declaration", "relation", name, it.text()));
+    engine.deploy(
+        "app", program, deploy, rule -> say(deploy, "rule", "name", rule.name(), rule.text()));
+    lines.values().stream()
+        .filter(line -> program.declarations().containsKey(line.tuple().relation()))
+        .forEach(line -> engine.insert("config", line.tuple(), line.id()));
+    engine.commit();
+    for (DeviceKey place : List.copyOf(outdated)) {
+      Held gone = held.get(place);
+      Held rule = held.get(new DeviceKey("app", Tuple.Key.of("rule", Map.of("name", gone.rule()))));
+      underived(
+          "app",
+          gone.rule(),
+          place.device(),
+          gone.tuple(),
+          rule == null ? List.of(deploy) : List.of(deploy, rule.id()));
+    }
+    outdated.clear();
+    settle();
+  }
+
+  private RecordId say(RecordId deploy, String relation, String key, String name, String text) {
+    return derived(
+        "app",
+        "declare",
+        "app",
+        Tuple.of(relation, Map.of(key, name), Map.of("text", text)),
+        List.of(deploy));
+  }
+
+  /** Adds a line, or edits the one with that key. */
+  RecordId put(double at, Tuple line) {
+    RecordId id = write(at, Op.INSERT, line);
+    lines.put(line.key(), new Held(line, "", id));
+    engine.insert("config", line, id);
+    engine.commit();
+    settle();
+    return id;
+  }
+
+  RecordId remove(double at, Tuple line) {
+    RecordId id = write(at, Op.DELETE, line);
+    lines.remove(line.key());
+    engine.delete("config", line, id);
+    engine.commit();
+    settle();
+    return id;
+  }
+
+  private RecordId write(double at, Op op, Tuple line) {
+    int number = numbers.computeIfAbsent(line.key(), _ -> 100 + numbers.size());
+    return fabric
+        .at(at)
+        .add(
+            "config",
+            op,
+            line,
+            new Source.Line("net.conf", number, "r" + at, "ops", line.toString()));
+  }
+
+  private void settle() {
+    fabric.settle("tor-0", "tor-2", "agg-0-0", "agg-0-1");
+  }
+
+  @Override
+  public RecordId derived(
+      String owner, String rule, String device, Tuple tuple, List<RecordId> causes) {
+    DeviceKey place = new DeviceKey(device, tuple.key());
+    if (!outdated.remove(place) || !held.get(place).tuple().equals(tuple)) {
+      held.put(
+          place,
+          new Held(
+              tuple, rule, fabric.by(rule).derive(device, tuple, causes.toArray(Cause[]::new))));
+    }
+    return held.get(place).id();
+  }
+
+  @Override
+  public RecordId underived(
+      String owner, String rule, String device, Tuple tuple, List<RecordId> causes) {
+    held.remove(new DeviceKey(device, tuple.key()));
+    return fabric.by(rule).add(device, Op.UNDERIVE, tuple, null, causes.toArray(Cause[]::new));
+  }
+}

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis;
 
+import io.fabricwise.model.Source;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
 import static io.fabricwise.diagnosis.TinyFabric.route;
@@ -141,5 +142,18 @@ class CausesAcrossRestartsTest extends CauseCase {
     RecordId deploy = app.restart(10, "1.1", BLOCKING);
 
     assertConfirmed(why(), JOINT, block, deploy);
+  }
+
+
+  @Test
+  void aLineThatWasRespelledIsOneCauseAlsoWhenItsEntryIsRestated() {
+    Tuple deny = TinyFabric.deny(rack(2), 0);
+    RecordId added = fabric.at(5).insert("config", Tuple.of("flow", Map.of("id", 1), Map.of("text", "ip,drop")), new Source.Line("net.conf", 9, "r2", "ops", "ip,drop"));
+    fabric.derive("tor-2", deny, added);
+    restartWithout(30, "tor-2", deny);
+    RecordId respelled = fabric.at(15).insert("config", Tuple.of("flow", Map.of("id", 1), Map.of("text", "drop,ip")), new Source.Line("net.conf", 9, "r3", "ops", "drop,ip"));
+    fabric.at(30).derive("tor-2", deny, respelled);
+
+    assertComplete(whySince(60), SINGLE, added);
   }
 }

@@ -67,7 +67,7 @@ final class RulelessDoubts {
     if (ruleless.isEmpty()) {
       return apps;
     }
-    Map<Trial, List<Moved>> moved = new IdentityHashMap<>();
+    IdentityHashMap<Trial, List<Moved>> moved = new IdentityHashMap<>();
     proofs.forEach(proof -> moved.put(proof, reads.complete(() -> moved(proof))));
     long since =
         moved.values().stream()
@@ -220,7 +220,7 @@ final class RulelessDoubts {
     return hasTerms
         && (trigger == null
             || !proof.world().descends(trigger)
-            || !versions.isEmpty() && !proof.world().descends(versions.getLast()));
+            || (!versions.isEmpty() && !proof.world().descends(versions.getLast())));
   }
 
   /**
@@ -319,6 +319,6 @@ final class RulelessDoubts {
   }
 
   private static boolean mayBeTheSame(Value one, Value other) {
-    return one instanceof Prefix a && other instanceof Prefix b ? a.overlaps(b) : one.equals(other);
+    return (one instanceof Prefix a && other instanceof Prefix b) ? a.overlaps(b) : one.equals(other);
   }
 }

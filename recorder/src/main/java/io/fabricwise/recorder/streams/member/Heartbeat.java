@@ -2,6 +2,7 @@ package io.fabricwise.recorder.streams.member;
 
 import static io.fabricwise.model.Times.MILLISECOND;
 
+import com.google.common.collect.Sets;
 import io.fabricwise.recorder.cluster.Report;
 import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.Network.Link;
@@ -12,6 +13,7 @@ import io.fabricwise.recorder.streams.peers.DiskWitness;
 import io.fabricwise.recorder.streams.peers.Peers;
 import io.fabricwise.recorder.streams.peers.Readiness;
 import io.fabricwise.recorder.streams.peers.Rota;
+import io.fabricwise.recorder.streams.peers.StopClaim;
 import io.fabricwise.recorder.streams.peers.Term;
 import io.fabricwise.recorder.streams.replica.ShardLoads;
 import io.fabricwise.wire.peer.PeerMessage;
@@ -19,7 +21,9 @@ import io.fabricwise.wire.peer.Ping;
 import io.fabricwise.wire.peer.Pong;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Pings the peers, and passes what comes back to the liveness, the clock and the disk's witness.
@@ -39,6 +43,7 @@ final class Heartbeat {
   private final Term term;
   private final Rota rota;
   private final ClockCheck clockCheck;
+  private final StopClaim stopClaim;
   private final long run;
   private Ping told = Ping.getDefaultInstance();
   private long nextAt = Long.MIN_VALUE;
@@ -46,6 +51,7 @@ final class Heartbeat {
   private boolean syncing;
   private volatile Report.Keeper keeper = Report.Keeper.NONE;
   private boolean warmingUp;
+  private boolean needsNeighbours;
 
   Heartbeat(
       Host host,
@@ -67,6 +73,7 @@ final class Heartbeat {
     rota = new Rota(host, peers);
     run = standing.run();
     clockCheck = new ClockCheck(host, peers, this::pingNow);
+    stopClaim = new StopClaim(host);
   }
 
   /** Safe on any thread. */
@@ -78,13 +85,21 @@ final class Heartbeat {
     warmingUp = still;
   }
 
-  void tick(boolean caughtUp) {
+  /** A neighbour that is down is the caller's to judge. */
+  void claimStop(Consumer<Optional<String>> done) {
+    stopClaim.start(Sets.filter(host.map().neighboursOf(host.name()), peers::isUp), done);
+  }
+
+  void tick(boolean caughtUp, boolean lacksOnlyRoom, boolean mayHaveMissedWrites) {
+    needsNeighbours = mayHaveMissedWrites;
     rota.followMap();
     clockCheck.tick();
+    stopClaim.tick();
     if (host.now() < nextAt) {
       return;
     }
     nextAt = host.now() + INTERVAL;
+    witness.watch(peers::isUp, rota::isClosest, clock.now());
     witness.save(standing.isWhole());
     term.tick();
     syncArrivals();
@@ -95,7 +110,10 @@ final class Heartbeat {
             .setCaughtUp(caughtUp)
             .setDiskInDoubt(!witness.isVouchedFor())
             .setWarmingUp(warmingUp)
+            .setLacksOnlyRoom(lacksOnlyRoom)
+            .setStopping(stopClaim.isStopping())
             .setMapVersion(host.map().version())
+            .setMapDigest(host.known().digest())
             .addAllArrived(synced.epoch() == standing.epoch() ? synced.shards() : List.of())
             .setKeeperId(part.id())
             .setKeeperBlank(part.blank())
@@ -177,13 +195,15 @@ final class Heartbeat {
             .setYourGeneration(witness.remember(from, ping.getGeneration()))
             .setMyGeneration(witness.generation())
             .setCaughtUp(told.getCaughtUp())
+            .setObjectsToStop(stopClaim.isStopping() || needsNeighbours)
             .setMapVersion(host.map().version());
     host.network().send(from, Link.STATE, PeerMessage.newBuilder().setPong(pong).build());
   }
 
   void onPong(String from, Pong pong) {
     rota.followMap();
-    if (pong.getPing().getRun() == run) {
+    // Without a map the node knows nobody, and so neither catches up, learns the time nor serves.
+    if (pong.getPing().getRun() == run && !host.known().isAwaited()) {
       if (witness.onPong(from, pong, rota.isClosest(from))) {
         standing.startOver();
       }
@@ -193,6 +213,7 @@ final class Heartbeat {
       }
       clock.onPong(from, pong);
       peers.answered(from);
+      stopClaim.onPong(from, pong);
       clockCheck.onPong(pong.getPing().getSentAt(), pong.getClusterTime());
       rota.answered(from, pong.getPing().getSentAt());
       readiness.onRoundTrip(host.now() - pong.getPing().getSentAt());

@@ -319,6 +319,8 @@ final class RulelessDoubts {
   }
 
   private static boolean mayBeTheSame(Value one, Value other) {
-    return (one instanceof Prefix a && other instanceof Prefix b) ? a.overlaps(b) : one.equals(other);
+    return (one instanceof Prefix a && other instanceof Prefix b)
+        ? a.overlaps(b)
+        : one.equals(other);
   }
 }

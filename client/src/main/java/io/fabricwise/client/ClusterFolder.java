@@ -23,6 +23,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,17 +35,24 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterFolder(Path path, String id, ClusterMap map, Path credential) {
   public static final String FIRST_ADMIN = "admin";
+  public static final String MAP_FILE = "map.json";
 
   private static final int VERSION = 1;
   private static final int MAP_FORMAT = 1;
   private static final String FILE = "cluster.json";
-  private static final String MAP_FILE = "map.json";
   private static final String HOSTS_FOLDER = "hosts";
   private static final String TRUST_FILE = "ca.pem";
   private static final String CREDENTIAL_FILE = "credential.pem";
   private static final String AUTHORITY_FOLDER = "authority";
 
   public record Node(String name, String host, int port) {
+    /** Nothing listens on port 0, so a member whose address cannot be used is simply down. */
+    static Node of(ClusterMap.Member member) {
+      return member.hasUsableAddress()
+          ? new Node(member.name(), member.host(), member.port())
+          : new Node(member.name(), "127.0.0.1", 0);
+    }
+
     public URI url() {
       return URI.create("https://" + (host.contains(":") ? "[" + host + "]" : host) + ":" + port);
     }
@@ -91,6 +99,7 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
       folder.issueTo(member);
     }
     Config.DEFAULTS.write(path);
+    save(map, path);
     folder.write();
     return folder;
   }
@@ -110,6 +119,16 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
   }
 
   public static ClusterFolder read(Path path) {
+    ClusterFolder founded = readFounded(path);
+    try {
+      return founded.with(newerOf(founded.map(), path));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** With the cluster's first map, whatever the folder has learned since. */
+  public static ClusterFolder readFounded(Path path) {
     Path file = path.resolve(FILE);
     require(
         existsAt(path),
@@ -130,8 +149,7 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
                   .toList(),
               Objects.requireNonNullElse(
                   contents.replaceAfterSeconds(), ClusterMap.DEFAULT_REPLACE_AFTER_SECONDS));
-      return new ClusterFolder(
-          path, contents.id(), newerOf(first, path), path.resolve(CREDENTIAL_FILE));
+      return new ClusterFolder(path, contents.id(), first, path.resolve(CREDENTIAL_FILE));
     } catch (BadInputException e) {
       throw new BadInputException(file + ": " + e.getMessage(), e);
     } catch (IOException e) {
@@ -140,7 +158,7 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
   }
 
   /** The map that was saved in a folder, unless there is none or the given one is as new. */
-  public static ClusterMap newerOf(ClusterMap map, Path folder) throws IOException {
+  private static ClusterMap newerOf(ClusterMap map, Path folder) throws IOException {
     Path file = folder.resolve(MAP_FILE);
     if (!Files.exists(file)) {
       return map;
@@ -156,7 +174,7 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
   }
 
   /** Returns once the map is synced. */
-  public static void save(ClusterMap map, Path folder) throws IOException {
+  private static void save(ClusterMap map, Path folder) throws IOException {
     PrivateFiles.replace(
         folder.resolve(MAP_FILE), Json.write(new SavedMap(MAP_FORMAT, map)) + "\n");
   }
@@ -167,15 +185,28 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
 
   /** Keeps a newer map for the next user of the folder, unless the folder cannot be written. */
   public ClusterFolder remember(ClusterMap learned) {
+    saveUnless(learned, saved -> saved.version() >= learned.version());
+    return learned.version() > map.version() ? with(learned) : this;
+  }
+
+  /**
+   * Keeps the map that the keepers' leader has just given, whatever its version: the folder's may
+   * be from a past that the cluster has been put back from.
+   */
+  public ClusterFolder adopt(ClusterMap agreed) {
+    saveUnless(agreed, agreed::equals);
+    return with(agreed);
+  }
+
+  private void saveUnless(ClusterMap learned, Predicate<ClusterMap> isAsGood) {
     try {
-      if (newerOf(map, path).version() < learned.version()) {
+      if (!isAsGood.test(newerOf(map, path))) {
         save(learned, path);
       }
-    } catch (IOException e) {
+    } catch (IOException | BadInputException e) {
       System.getLogger(ClusterFolder.class.getName())
           .log(System.Logger.Level.DEBUG, "The next user will learn the map again", e);
     }
-    return learned.version() > map.version() ? with(learned) : this;
   }
 
   /** Writes the folder to copy to a node's host. It has that node's credential and no other key. */
@@ -185,6 +216,12 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
     Credential.read(asNode(name).credential()).write(copy.asNode(name).credential());
     copy.describe(this);
     config().write(other);
+    // A host that is set up again from its folder must know that the cluster has grown.
+    for (String node : names()) {
+      if (existsAt(other.resolveSibling(node))) {
+        save(map, other.resolveSibling(node));
+      }
+    }
     return other;
   }
 
@@ -211,9 +248,8 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
 
   private void describe(ClusterFolder original) throws IOException {
     PrivateFiles.replace(trustFile(), Files.readString(original.trustFile()));
-    if (map.version() > 1) {
-      save(map, path);
-    }
+    // Even the first, so that copying this folder over another cluster's replaces its map too.
+    save(map, path);
     PrivateFiles.replace(file(), Files.readString(original.file()));
   }
 
@@ -244,6 +280,10 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
     return Authority.open(path.resolve(AUTHORITY_FOLDER), id);
   }
 
+  public boolean hasAuthority() {
+    return Files.exists(path.resolve(AUTHORITY_FOLDER));
+  }
+
   public Path trustFile() {
     return path.resolve(TRUST_FILE);
   }
@@ -253,9 +293,7 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
   }
 
   public List<Node> nodes() {
-    return map.members().stream()
-        .map(member -> new Node(member.name(), member.host(), member.port()))
-        .toList();
+    return map.members().stream().map(Node::of).toList();
   }
 
   public List<String> names() {

@@ -114,6 +114,10 @@ public final class Restore {
         "%s is the cluster that the backup came from. Restore into a new one; a node that has"
             + " lost its disk needs no backup, since the others refill it",
         cluster.path());
+    require(
+        cluster.map().version() == 1,
+        "%s is from a cluster that has run. Restore into a new one, and delete that file if it is left from another",
+        cluster.path().resolve(ClusterFolder.MAP_FILE));
     for (ClusterFolder.Node node : cluster.nodes()) {
       require(
           !isListening(node),
@@ -153,6 +157,8 @@ public final class Restore {
       Map<StreamLog, Long> firstSeqs = new HashMap<>();
       for (Manifest.Device device : devices) {
         load(store, device, firstSeqs);
+        // Every replica gets these same stubs, so there is nothing to compare.
+        store.sweptCopies().beginComparing(device.name()).run();
       }
       flush(store);
       firstSeqs.forEach(
@@ -163,6 +169,9 @@ public final class Restore {
           });
       // The store lets them go in its own time, perhaps only once the node has started.
       Store.Usage usage = store.usage();
+      if (usage.stateBlocks() + usage.stateIndex() > options.changesBudgetBytes()) {
+        throw doesNotFit();
+      }
       if (usage.packets() > options.packetBudgetBytes()) {
         cut.add(StreamKind.PACKETS);
       }
@@ -191,7 +200,7 @@ public final class Restore {
         StreamLog log =
             Objects.requireNonNull(
                 logs.get(new StreamId(device.name(), page.incarnation(), page.kind())));
-        if (skipExpired(log, page.firstSeq() - 1)) {
+        if (skipExpired(log, page.firstSeq() - 1, page.expiredBefore())) {
           firstSeqs.remove(log);
         }
         if (append(store, log, page)) {
@@ -206,18 +215,18 @@ public final class Restore {
       StreamLog log =
           Objects.requireNonNull(
               logs.get(new StreamId(device.name(), head.incarnation(), head.kind())));
-      skipExpired(log, head.length());
+      skipExpired(log, head.length(), 0);
       log.mark(head.mark());
       log.confirm(new StreamLog.Confirmed(log.length(), head.mark()));
     }
   }
 
   /** The hash there may be anything, as long as it is the same on every node. */
-  private static boolean skipExpired(StreamLog log, long through) {
+  private static boolean skipExpired(StreamLog log, long through, long expiredBefore) {
     if (through <= log.length()) {
       return false;
     }
-    log.skipTo(through, 0);
+    log.skipTo(through, 0, expiredBefore);
     return true;
   }
 
@@ -232,15 +241,19 @@ public final class Restore {
     if (!store.hasRoom(lane)) {
       flush(store);
       if (!store.hasRoom(lane)) {
-        throw new IOException(
-            "the backup does not fit: free some disk, raise changes.budget in "
-                + Config.FILE
-                + ", or restore into more nodes");
+        throw doesNotFit();
       }
     }
     log.append(entries);
     log.confirm(new StreamLog.Confirmed(log.length(), log.confirmed().mark()));
     return true;
+  }
+
+  private static IOException doesNotFit() {
+    return new IOException(
+        "the backup does not fit: free some disk, raise changes.budget in "
+            + Config.FILE
+            + ", or restore into more nodes");
   }
 
   private void flush(Store store) throws IOException {

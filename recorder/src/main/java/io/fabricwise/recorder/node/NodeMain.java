@@ -9,6 +9,7 @@ import io.fabricwise.recorder.rehearsal.RehearsalClocks;
 import io.fabricwise.recorder.store.EnvironmentException;
 import io.fabricwise.recorder.store.StoreOptions;
 import java.io.IOException;
+import java.net.BindException;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -75,13 +76,13 @@ public final class NodeMain {
    * Without the clean stop: after a failed sync or a broken invariant, memory is not to be saved.
    */
   private static void crash(Throwable failure) {
-    if (failure instanceof BadInputException || failure instanceof EnvironmentException) {
+    if (failure instanceof BadInputException
+        || failure instanceof EnvironmentException
+        || failure instanceof BindException) {
       LOG.error("{}", failure.getMessage());
     } else {
       LOG.error(
-          "Stopping at once; the other recorders carry on. Start this node again, and if it repeats,"
-              + " check its disk or empty its data folder",
-          failure);
+          "Stopping at once. Start this node again, and keep its data folder as it is", failure);
     }
     Runtime.getRuntime().halt(failure instanceof BadInputException ? 2 : 1);
   }

@@ -8,6 +8,7 @@ import io.fabricwise.model.history.Result;
 import io.fabricwise.model.packet.Packet;
 import io.fabricwise.model.packet.PacketId;
 import io.fabricwise.recorder.store.index.LastChanges;
+import io.fabricwise.wire.DeviceNames;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -27,14 +28,14 @@ interface Replica {
         }
 
         @Override
-        public CompletableFuture<List<String>> devices() {
-          return CompletableFuture.completedFuture(List.of());
+        public CompletableFuture<DeviceNames> devices() {
+          return CompletableFuture.failedFuture(new IOException("the node has been removed"));
         }
       };
 
   CompletableFuture<Reply> fetch(Request request);
 
-  CompletableFuture<List<String>> devices();
+  CompletableFuture<DeviceNames> devices();
 
   /**
    * Whether a replica first catches up from its peers, and how long it waits for those that are up.

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import org.roaringbitmap.longlong.LongIterator;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
@@ -44,6 +45,23 @@ public final class StateScan {
     return seq;
   }
 
+  static Roaring64NavigableMap stubs(StreamView view) throws IOException {
+    Roaring64NavigableMap stubs = new Roaring64NavigableMap();
+    Catalog catalog = view.catalog();
+    for (long ordinal = 0; ordinal < catalog.end(); ordinal++) {
+      checkNotStopping();
+      Extent extent = catalog.get(ordinal);
+      LongStream.rangeClosed(extent.firstSeq(), extent.lastSeq())
+          .filter(view.stateBlock(extent)::isStub)
+          .forEach(stubs::addLong);
+    }
+    Tail tail = view.tail();
+    LongStream.rangeClosed(catalog.length() + 1, view.confirmed().length())
+        .filter(seq -> Stub.isAt(tail.bytes(), tail.start(seq)))
+        .forEach(stubs::addLong);
+    return stubs;
+  }
+
   static void forEachRow(StreamView view, Roaring64NavigableMap seqs, Visitor visitor)
       throws IOException {
     LongIterator each = seqs.getLongIterator();
@@ -78,9 +96,7 @@ public final class StateScan {
     Catalog catalog = view.catalog();
     long seq = next(seqs);
     for (long ordinal = 0; seq <= catalog.length(); ordinal++) {
-      if (Thread.currentThread().isInterrupted()) {
-        throw new InterruptedIOException("the node is stopping");
-      }
+      checkNotStopping();
       ordinal = catalog.get(ordinal).lastSeq() >= seq ? ordinal : catalog.ordinalOf(seq);
       Extent extent = catalog.get(ordinal);
       StateBlock block = view.stateBlock(extent);
@@ -101,5 +117,11 @@ public final class StateScan {
 
   private static long next(LongIterator seqs) {
     return seqs.hasNext() ? seqs.next() : Long.MAX_VALUE;
+  }
+
+  private static void checkNotStopping() throws InterruptedIOException {
+    if (Thread.currentThread().isInterrupted()) {
+      throw new InterruptedIOException("the node is stopping");
+    }
   }
 }

@@ -6,8 +6,8 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.fabricwise.model.Placement;
-import io.fabricwise.model.history.Forgotten;
-import io.fabricwise.model.history.History;
+import io.fabricwise.recorder.query.ClusterHistory;
+import io.fabricwise.recorder.store.SweptCopies.Taken;
 import io.fabricwise.recorder.upkeep.Call.Causes.Risk;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -47,11 +47,12 @@ final class ChangeSweep {
   private static final int CALLS_AT_ONCE_ON_A_NODE = 2;
 
   private final Nodes nodes;
-  private final History cluster;
+  private final ClusterHistory cluster;
   private final Placement placement;
   private final List<String> sound;
   private final Map<String, Long> cutoffs = new TreeMap<>();
-  private final Map<String, Forgotten> forgotten = new TreeMap<>();
+  private final Map<String, Taken> taken = new TreeMap<>();
+  private final RecordSet stayed = new RecordSet();
   private final RecordSet doomed = new RecordSet();
   private Destinations destinations = Destinations.ANY;
   private long markNanos;
@@ -60,7 +61,7 @@ final class ChangeSweep {
   private record Share(String node, List<String> devices) {}
 
   /** {@code sound} are the nodes that lack nothing, the best first. */
-  ChangeSweep(Nodes nodes, List<String> sound, History cluster, Placement placement) {
+  ChangeSweep(Nodes nodes, List<String> sound, ClusterHistory cluster, Placement placement) {
     this.nodes = nodes;
     this.cluster = cluster;
     this.placement = placement;
@@ -79,20 +80,24 @@ final class ChangeSweep {
       destinations = Destinations.read(cluster, List.copyOf(cutoffs.keySet()));
     }
     RecordSet roots = new RecordSet();
+    RecordSet stubs = new RecordSet();
     askAll(
         shares(cutoffs.keySet(), this::oneReplica),
-        share -> new Call.Roots(partOf(cutoffs, share), destinations),
+        share -> new Call.Roots(partOf(cutoffs, share), stayed.of(share.devices()), destinations),
         reply -> {
           roots.addAll(reply.roots());
           doomed.addAll(reply.rest());
-          require(reply.forgotten() != null, "a node runs an older release");
-          forgotten.putAll(reply.forgotten());
+          stubs.addAll(reply.stubs());
+          taken.putAll(reply.taken());
         });
-    long thisTime = 31 * doomed.size() + sound.hashCode();
-    boolean isNew = doomed.size() > 0 && thisTime != lastTime;
+    long old = doomed.size() + stubs.size();
+    long thisTime = 31 * old + sound.hashCode();
+    boolean isNew = old > 0 && thisTime != lastTime;
     for (RecordSet spared = roots; isNew && spared.size() > 0; ) {
       spared = doomed.take(causesOf(spared));
     }
+    // Nothing spares these on a replica that still has them: the mark has not seen what they say.
+    doomed.addAll(stubs);
     markNanos = System.nanoTime() - began;
     if (isNew) {
       sweep();
@@ -146,6 +151,8 @@ final class ChangeSweep {
     long latest = Long.MAX_VALUE;
     for (String node : sound) {
       Call.Cutoffs.Reply reply = nodes.ask(node, new Call.Cutoffs());
+      require(reply.stayed() != null, "%s runs an older release", node);
+      stayed.addAll(reply.stayed());
       reply.byDevice().forEach((device, cutoff) -> cutoffs.merge(device, cutoff, Math::max));
       latest = Math.min(latest, reply.latest());
     }
@@ -183,9 +190,7 @@ final class ChangeSweep {
     LongAdder removed = new LongAdder();
     askAll(
         shares(doomed.devices(), this::soundReplicas),
-        share ->
-            new Call.Sweep(
-                doomed.of(share.devices()), partOf(cutoffs, share), partOf(forgotten, share)),
+        share -> new Call.Sweep(doomed.of(share.devices()), partOf(taken, share)),
         removed::add);
     if (removed.sum() > 0) {
       for (String node : sound) {

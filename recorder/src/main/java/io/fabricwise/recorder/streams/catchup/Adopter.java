@@ -51,6 +51,23 @@ public final class Adopter {
     }
   }
 
+  /** What a peer has expired was confirmed, so its hash settles the same entries here. */
+  void adoptExpired(Copy copy) {
+    StreamLog log = replica.find(WireForms.id(copy.getHead()));
+    long floor = copy.getFirstSeq() - 1;
+    if (!copy.hasHashAfterExpired()
+        || log == null
+        || floor <= log.confirmed().length()
+        || floor > log.length()) {
+      return;
+    }
+    if (log.hashAt(floor) == copy.getHashAfterExpired()) {
+      replica.confirm(log, floor, Mark.NONE);
+    } else {
+      replica.truncate(log, new Mark(log.confirmed().length(), 0));
+    }
+  }
+
   /** What the peer still holds beyond this replica. */
   enum Rest {
     NOTHING,
@@ -100,7 +117,7 @@ public final class Adopter {
         && log.canExpire()
         && log.confirmed().length() < copy.getFirstSeq() - 1) {
       replica.truncate(log, new Mark(log.confirmed().length(), 0));
-      log.skipTo(copy.getFirstSeq() - 1, copy.getHashAfterExpired());
+      log.skipTo(copy.getFirstSeq() - 1, copy.getHashAfterExpired(), copy.getExpiredBefore());
     }
     adoptEntries(log, copy.getFirstSeq(), copy.getEntriesList());
     long length = head.getConfirmedLength();

@@ -190,10 +190,12 @@ class RunbookTest {
         .contains("nothing was revoked");
     eventually().until(() -> probe("b", "/ready") == 200);
 
-    hosts.kill("a");
-    hosts.start("a");
+    try (var _ = load.askingLater()) {
+      hosts.kill("a");
+      hosts.start("a");
+      eventually().until(() -> probe("a", "/serving") == 200);
+    }
     load.awaitProgress();
-    eventually().until(() -> probe("a", "/serving") == 200);
     assertThat(probe("a", "/ready")).isEqualTo(503);
 
     hosts.start("c");

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 
 /** An agent that records without pause, and a reader that must find each acknowledged record. */
@@ -29,6 +31,7 @@ final class SteadyLoad implements AutoCloseable {
   private final List<Device> devices;
   private final ClusterApi api;
   private final AtomicInteger rounds = new AtomicInteger();
+  private final Lock asking = new ReentrantLock(true);
   private final CompletableFuture<Void> work;
   private volatile boolean running = true;
 
@@ -52,8 +55,22 @@ final class SteadyLoad implements AutoCloseable {
           .pollInterval(Duration.ofMillis(20))
           .until(() -> device.acknowledgedSeq() == device.lastSeq());
       RecordId id = new RecordId(device.name(), device.incarnation(), device.acknowledgedSeq());
-      assertThat(api.explain(id.toString()).join().missing()).as("%s", id).isEmpty();
+      asking.lock();
+      try {
+        assertThat(api.explain(id.toString()).join().missing()).as("%s", id).isEmpty();
+      } finally {
+        asking.unlock();
+      }
     }
+  }
+
+  /**
+   * Puts off the next question until this is closed, for a time in which only one node runs. One
+   * node alone may hold a record without knowing that it was acknowledged.
+   */
+  AutoCloseable askingLater() {
+    asking.lock();
+    return asking::unlock;
   }
 
   /** Returns once every device has recorded something more, and nothing has failed so far. */

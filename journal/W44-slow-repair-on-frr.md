@@ -10,7 +10,10 @@ A spell's causes are those of its last moment, and by then only that entry stood
 **Fix.** Where a spell was ended by a repair, and its causes include an entry of unrecorded origin that came after that repair, `Why` explains the moment before the repair.
 No duration is involved.
 
-**Test.** `FabricTest.aRepairThatIsSlowToBringARouteBackLeavesTheLineAsTheCause`, with a delay of 10 s.
+Three of five runs under load then showed a second form. A hijack's withdrawal reaches the spines before the leaves, so its last 40 ms are a loop, and the
+answer stayed `in_flight`. There too the moment before the repair now decides, if it names the same causes and leaves nothing in flight.
+
+**Tests.** `FabricTest.aRepairThatIsSlowToBringARouteBackLeavesTheLineAsTheCause`, with a delay of 10 s, and `twoLinesAMomentApartThatHijackHalfARackAreBothNamed`.
 
 **Cost.** One more search, for such answers only.
 

@@ -1,5 +1,6 @@
 package io.fabricwise.agent;
 
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.client.Channels;
@@ -32,6 +33,11 @@ public final class GrpcTransport implements Transport {
   @Override
   public synchronized String clusterId() {
     return cluster.id();
+  }
+
+  @Override
+  public synchronized List<String> members() {
+    return cluster.names();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.fabricwise.agent;
 
+import java.util.List;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.wire.Frame;
@@ -11,6 +12,11 @@ import org.jspecify.annotations.Nullable;
  * process may be out of file descriptors for a moment, or its credential may be being replaced.
  */
 record GuardedTransport(Transport inner, Consumer<String> report) implements Transport {
+  @Override
+  public List<String> members() {
+    return inner.members();
+  }
+
   @Override
   public void follow(ClusterMap map) {
     inner.follow(map);

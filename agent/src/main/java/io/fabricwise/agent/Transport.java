@@ -1,5 +1,6 @@
 package io.fabricwise.agent;
 
+import java.util.List;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.wire.Frame;
@@ -13,6 +14,11 @@ public interface Transport {
   /** What tells this cluster from others, so that a spool is not sent to one of them. */
   default String clusterId() {
     return "";
+  }
+
+  /** Every node of the newest map, also those that hold no shard in it. */
+  default List<String> members() {
+    return List.of();
   }
 
   /** The cluster has a newer map, whose nodes are about to be connected to. */

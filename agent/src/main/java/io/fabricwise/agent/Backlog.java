@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * memory. Damage to the spool leaves stretches that are {@link Missing}. Guarded by its outbox.
  */
 final class Backlog {
-  static final int BATCH_BYTES = 512 << 10;
-
   /** One checksum covers a run, so this is about what a flipped bit costs. */
   private static final int RUN_BYTES = 4 << 10;
 
@@ -93,13 +91,13 @@ final class Backlog {
   }
 
   /**
-   * Adds about a batch of entries, from the first unacknowledged one to at most {@code lastSeq},
+   * Adds about {@code mostBytes} of entries, from the first unacknowledged one to at most {@code lastSeq},
    * and returns their size. It stops short of what is {@link #missing}.
    */
-  int read(Batch.Builder batch, long lastSeq) throws IOException {
+  int read(Batch.Builder batch, long lastSeq, int mostBytes) throws IOException {
     return older.isEmpty()
-        ? readMemory(batch, lastSeq - acknowledged, BATCH_BYTES)
-        : readSpool(batch, lastSeq - acknowledged);
+        ? readMemory(batch, lastSeq - acknowledged, mostBytes)
+        : readSpool(batch, lastSeq - acknowledged, mostBytes);
   }
 
   private int readMemory(Batch.Builder batch, long mostEntries, int mostBytes) {
@@ -113,11 +111,11 @@ final class Backlog {
     return bytes;
   }
 
-  private int readSpool(Batch.Builder batch, long mostEntries) throws IOException {
+  private int readSpool(Batch.Builder batch, long mostEntries, int mostBytes) throws IOException {
     List<ByteString> entries = new ArrayList<>();
     int bytes = 0;
     for (Stretch next : older) {
-      if (!(next instanceof Spooled spooled) || bytes >= BATCH_BYTES) {
+      if (!(next instanceof Spooled spooled) || bytes >= mostBytes) {
         break;
       }
       Spool.Run run = spooled.run();

@@ -128,7 +128,10 @@ class RecordingTest {
         .filteredOn(device -> device.get("device").asText().equals("scrapped"))
         .singleElement()
         .matches(device -> device.get("retired").asBoolean() && !device.get("lagging").asBoolean());
-    assertThat(export("scrapped")).startsWith(line("scrapped", 1, "a"));
+    assertThat(export("scrapped"))
+        .startsWith(line("scrapped", 1, "a"))
+        .as("no stream of counts, which nobody would mark once the device is back")
+        .doesNotContain("counts");
   }
 
   @Test

@@ -1,5 +1,17 @@
 package io.fabricwise.cli.records;
 
+import io.fabricwise.model.api.Recorded;
+import io.fabricwise.model.codec.Json;
+import io.fabricwise.model.codec.RecordJson;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.Op;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.Gaps;
+import io.fabricwise.model.RecordId;
+import java.util.stream.Stream;
+import static java.util.stream.Collectors.joining;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.agent.Agent;
@@ -22,28 +34,40 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "device", description = "Manages the devices that write.")
 public final class DeviceCommand {
-  private static final Duration LIMIT = Duration.ofSeconds(30);
-
   /** The new incarnation never restates, so the device's state stays unknown and not empty. */
   @Command(description = "Records that a silent device is gone, so that it no longer lags.")
   int retire(@Mixin FolderOption folder, @Parameters(paramLabel = "NAME") String name)
       throws IOException, InterruptedException {
-    ClusterFolder cluster = ClusterFolder.read(folder.path());
+    ClusterApi api = ClusterApi.to(ClusterFolder.read(folder.path()));
+    Status status = ClusterApi.await(api.status());
     Status.Device device =
-        ClusterApi.await(ClusterApi.to(cluster).status()).devices().stream()
+        status.devices().stream()
             .filter(each -> each.device().equals(name))
             .findFirst()
             .orElseThrow(() -> new BadInputException("no device is called '" + name + "'"));
     if (!device.retired()) {
       require(device.lagging(), "%s is still writing: stop it first", name);
-      try (Agent agent = Agent.connect(cluster, new AgentOptions().openTimeout(LIMIT))) {
-        agent.device(name).insert(Tuple.of(Relations.RETIRED, Map.of(), Map.of()), null);
-        if (!agent.flush(LIMIT)) {
-          throw new IOException("the recorders did not acknowledge it: try again");
-        }
+      byte[] lines = retirement(name, device.incarnation() + 1, Times.of(status.time()));
+      Recorded.Refusal refusal = ClusterApi.await(api.record(lines)).refusal();
+      if (refusal != null) {
+        throw new IOException("the recorders did not take it (" + refusal.reason() + "): try again");
       }
     }
     Output.lines(List.of(name + " is retired. Its history is kept."));
     return Output.DONE;
+  }
+
+  /** Not through an agent, which would give the device streams of counts and packets. */
+  private static byte[] retirement(String name, long incarnation, long time) {
+    RecordId first = new RecordId(name, incarnation, 1);
+    Tuple gap = Gaps.gap(StreamKind.STATE, time, time, "retired");
+    Tuple retired = Tuple.of(Relations.RETIRED, Map.of(), Map.of());
+    return Stream.of(
+            new StateRecord(first, time, Op.GAP, gap, "", List.of(), null),
+            new StateRecord(first.withSeq(2), time, Op.INSERT, retired, "", List.of(), null),
+            RecordJson.toJson(new RecordJson.Progress(name, incarnation, time)))
+        .map(Json::write)
+        .collect(joining("\n"))
+        .getBytes(UTF_8);
   }
 }

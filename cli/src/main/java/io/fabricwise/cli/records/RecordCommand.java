@@ -1,5 +1,6 @@
 package io.fabricwise.cli.records;
 
+import java.time.Duration;
 import com.google.common.primitives.Bytes;
 import io.fabricwise.cli.common.Output;
 import io.fabricwise.cli.common.ProgressNotes;
@@ -24,6 +25,10 @@ import picocli.CommandLine.Parameters;
     footer = "%nExample: fabricwise record history.jsonl")
 public final class RecordCommand implements Callable<Integer> {
   private static final int CHUNK_BYTES = 4 << 20;
+  private static final int LEAST_PART_BYTES = 32 << 10;
+
+  /** Parts grow and shrink to take about this long, so that none outlasts a time limit. */
+  private static final Duration PART_TIME = Duration.ofSeconds(3);
 
   @Parameters(paramLabel = "FILE", description = "The file, or - for standard input.")
   String file = "";
@@ -32,6 +37,7 @@ public final class RecordCommand implements Callable<Integer> {
   @Mixin Output output = new Output();
 
   private final ProgressNotes progress = new ProgressNotes();
+  private int partBytes = 256 << 10;
   private long linesSent;
   private long acknowledged;
 
@@ -89,14 +95,29 @@ public final class RecordCommand implements Callable<Integer> {
         return new Recorded.Refusal(
             linesSent + 1, "a line may take " + CHUNK_BYTES + " bytes", true);
       }
-      Recorded.Refusal refusal = whole == 0 ? null : send(Arrays.copyOf(buffer, whole), api);
-      if (refusal != null) {
-        return refusal;
+      for (int from = 0, to; from < whole; from = to) {
+        to = Math.min(from + partBytes, whole);
+        while (to < whole && buffer[to - 1] != '\n') {
+          to++;
+        }
+        long began = System.nanoTime();
+        Recorded.Refusal refusal = send(Arrays.copyOfRange(buffer, from, to), api);
+        if (refusal != null) {
+          return refusal;
+        }
+        resizeParts(to - from, Duration.ofNanos(System.nanoTime() - began));
       }
       held -= whole;
       System.arraycopy(buffer, whole, buffer, 0, held);
     }
     return null;
+  }
+
+  private void resizeParts(int sentBytes, Duration took) {
+    if (sentBytes >= partBytes || took.compareTo(PART_TIME) > 0) {
+      long fitting = sentBytes * PART_TIME.toMillis() / Math.max(1, took.toMillis());
+      partBytes = Math.clamp(Math.min(fitting, 4L * partBytes), LEAST_PART_BYTES, CHUNK_BYTES);
+    }
   }
 
   private Recorded.@Nullable Refusal send(byte[] lines, ClusterApi api)

@@ -51,6 +51,7 @@ public final class NodesApi implements AutoCloseable {
   }
 
   public void addTo(ServerBuilder server) {
+    server.decoratorUnder("/v1/", new CutOffMark(node));
     server.decorator(
         (next, context, request) -> {
           context.setAdditionalResponseHeader(ClusterApi.MAP_HEADER, node.map().version());

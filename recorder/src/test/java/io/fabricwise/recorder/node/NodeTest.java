@@ -1,5 +1,11 @@
 package io.fabricwise.recorder.node;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.nio.file.Files;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.fabricwise.model.codec.RecordJson;
+import io.fabricwise.model.codec.Json;
+import io.fabricwise.model.api.NodeList;
 import static io.fabricwise.model.Times.SECOND;
 import static io.fabricwise.recorder.streams.simulation.Batches.batch;
 import static io.fabricwise.recorder.streams.simulation.Batches.frame;
@@ -141,6 +147,58 @@ class NodeTest {
   }
 
   @Test
+  void aProgressLineIsTakenWithOneNodeDownAndAnotherRestarted() throws Exception {
+    assertThat(append(batch("quiet", 1, record(T, "first"))).getRefusalsList()).isEmpty();
+    assertThat(append(batch("quiet", 2, record(T, "second"))).getRefusalsList()).isEmpty();
+    stopOneAndRestartAnother();
+    ClusterApi api = ClusterApi.to(folder);
+
+    assertThat(load(api, progress("quiet", 5) + progress("new", 5)))
+        .isEqualTo(new Recorded(2, null));
+    assertThat(append(batch("quiet", 3, record(T + SECOND, "late"))).getRefusals(0).getMessage())
+        .contains("already complete");
+    String acknowledged = Times.format(T + SECOND);
+    for (String name : running.keySet()) {
+      Map<String, String> asked =
+          Map.of("device", "quiet", "relation", "note", "since", acknowledged, "until", acknowledged);
+      JsonNode listing = Json.tree(ClusterApi.await(api.only(folder.node(name)).get("tuples", asked)));
+      assertThat(listing.get("records")).hasSize(2);
+      assertThat(listing.get("complete").asBoolean()).as(listing.toString()).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "C11", withExceptions = AssertionError.class)
+  void aFabricWithoutCountsIsDiagnosedWithOneNodeDownAndAnotherRestarted() throws Exception {
+    ClusterApi api = ClusterApi.to(folder);
+    load(api, Files.readString(Path.of("../example/records.jsonl")));
+    stopOneAndRestartAnother();
+
+    Map<String, String> asked = Map.of("src", "1", "dst", "2", "until", "2026-12-30T10:04:00Z");
+    JsonNode answer = Json.tree(ClusterApi.await(api.get("why", asked)));
+
+    assertThat(answer.get("missing")).isEmpty();
+  }
+
+  private void stopOneAndRestartAnother() throws IOException {
+    running.remove("recorder-1").close();
+    running.remove("recorder-0").close();
+    start("recorder-0");
+    await()
+        .atMost(LIMIT)
+        .until(() -> append(batch("busy", 1, record(T, "first"))).getRefusalsList().isEmpty());
+  }
+
+  private static String progress(String device, int seconds) {
+    var line = new RecordJson.Progress(device, 1, T + seconds * SECOND);
+    return Json.write(RecordJson.toJson(line)) + "\n";
+  }
+
+  private static Recorded load(ClusterApi api, String lines) throws Exception {
+    return ClusterApi.await(api.record(lines.getBytes(UTF_8)));
+  }
+
+  @Test
   void aRestartOfEveryNodeKeepsWhatWasAcknowledged() throws IOException {
     assertThat(append(batch("config", 1, record(T, "first"))).getRefusalsList()).isEmpty();
     for (String name : folder.names()) {
@@ -194,6 +252,9 @@ class NodeTest {
         .containsExactly(new Missing("config", Reason.UNREACHABLE));
     for (int turn = 0; turn < 3; turn++) {
       assertThat(ClusterApi.await(anyNode.explain("config/1/1")).missing()).isEmpty();
+      NodeList list = Json.readReply(ClusterApi.await(anyNode.get("nodes", Map.of())), NodeList.class);
+      assertThat(list.nodes()).filteredOn(node -> node.name().equals("recorder-1")).noneMatch(node -> node.state().equals("down"));
+      assertThat(load(anyNode, progress("config", turn + 1)).refusal()).isNull();
     }
 
     cut.end(faults);

@@ -41,11 +41,10 @@ final class BodyLines {
   private BodyLines() {}
 
   /** In order, and only a few slices ahead of the reader, who must stop at the first bad line. */
-  static Stream<Line> of(byte[] body, Grant grant) {
+  static Stream<List<Line>> slicesOf(byte[] body, Grant grant) {
     return IntStream.iterate(0, start -> start < body.length, start -> sliceEnd(body, start) + 1)
         .boxed()
-        .gather(Gatherers.mapConcurrent(SLICES_AT_ONCE, start -> slice(body, start, grant)))
-        .flatMap(List::stream);
+        .gather(Gatherers.mapConcurrent(SLICES_AT_ONCE, start -> slice(body, start, grant)));
   }
 
   private static int sliceEnd(byte[] body, int start) {

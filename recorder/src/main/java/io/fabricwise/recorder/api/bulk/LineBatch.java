@@ -11,7 +11,7 @@ import java.util.List;
 /** Consecutive JSON lines of one stream, on their way to becoming a batch. */
 final class LineBatch {
   private final StreamId stream;
-  private final long firstSeq;
+  private long firstSeq;
   private final List<ByteString> entries = new ArrayList<>();
   private final List<Long> entryLines = new ArrayList<>();
   private final List<Mark> marks = new ArrayList<>();
@@ -30,6 +30,11 @@ final class LineBatch {
 
   long nextSeq() {
     return firstSeq + entries.size();
+  }
+
+  /** A batch of progress lines alone follows whatever is recorded, wherever that turns out to end. */
+  void followOn(long nextSeq) {
+    firstSeq = entries.isEmpty() ? nextSeq : firstSeq;
   }
 
   int lines() {

@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.api.bulk;
 
+import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Result;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.client.access.Grant;
@@ -41,6 +43,10 @@ public final class RecordLoader {
   private final Map<String, LineBatch> byDevice = new LinkedHashMap<>();
   private final Map<StreamId, Long> nextSeqs = new HashMap<>();
   private final Set<StreamId> openedByProgress = new HashSet<>();
+
+  /** The streams whose end was read from replicas that may be behind. */
+  private final Set<StreamId> guessed = new HashSet<>();
+
   private long lines;
   private int bytes;
   private long acknowledged;
@@ -53,9 +59,14 @@ public final class RecordLoader {
 
   public static Recorded load(Streams streams, ClusterHistory history, Grant grant, byte[] body) {
     RecordLoader loader = new RecordLoader(streams, history);
-    var _ = BodyLines.of(body, grant).allMatch(loader::add);
+    var _ = BodyLines.slicesOf(body, grant).allMatch(loader::addAll);
     loader.flush();
     return new Recorded(loader.acknowledged, loader.refusal);
+  }
+
+  private boolean addAll(List<Line> slice) {
+    guessEnds(slice);
+    return slice.stream().allMatch(this::add);
   }
 
   /** Says whether to go on. */
@@ -72,33 +83,53 @@ public final class RecordLoader {
         bytes += entry.length + record.device().length();
       }
       case Line.Mark(RecordJson.Progress progress) -> {
-        StreamId stream = new StreamId(progress.device(), progress.incarnation(), StreamKind.STATE);
-        if (nextSeqs.containsKey(stream) || findEnd(stream)) {
-          batch(stream, requireNonNull(nextSeqs.get(stream)), _ -> true)
-              .mark(number, progress.time());
-        } else {
-          refuse(
-              number,
-              "too few replicas answer to tell which records this progress line follows",
-              false);
-        }
+        StreamId stream = streamOf(progress);
+        batch(stream, requireNonNull(nextSeqs.get(stream)), _ -> true)
+            .mark(number, progress.time());
       }
     }
     return refusal == null;
   }
 
-  /** A progress line with no record before it in this request follows whatever is recorded. */
-  private boolean findEnd(StreamId stream) {
-    ClusterHistory.Extent extent = history.extent(stream.device());
+  private static StreamId streamOf(RecordJson.Progress progress) {
+    return new StreamId(progress.device(), progress.incarnation(), StreamKind.STATE);
+  }
+
+  /**
+   * A progress line with no record before it in this request follows whatever is recorded. A guess
+   * at that is safe: one of any two voters has each acknowledged record, and objects to a mark that
+   * passes it.
+   */
+  private void guessEnds(List<Line> slice) {
+    Set<StreamId> seen = new HashSet<>();
+    List<StreamId> unknown = new ArrayList<>();
+    for (Line line : slice) {
+      if (line instanceof Line.Entry(StateRecord record, byte[] _)) {
+        seen.add(record.id().stream());
+      } else if (line instanceof Line.Mark(RecordJson.Progress progress)
+          && !nextSeqs.containsKey(streamOf(progress))
+          && seen.add(streamOf(progress))) {
+        unknown.add(streamOf(progress));
+      }
+    }
+    guessed.addAll(unknown);
+    List<Result<StateRecord>> ends = history.read(unknown.stream().map(this::toTheEnd).toList());
+    for (int i = 0; i < unknown.size(); i++) {
+      noteEnd(unknown.get(i), ends.get(i).coverage());
+    }
+  }
+
+  private Read.Select toTheEnd(StreamId stream) {
+    return ClusterHistory.coverageOf(stream.device(), 0).during(history.now(), Long.MAX_VALUE);
+  }
+
+  private void noteEnd(StreamId stream, Coverage coverage) {
     Optional<Coverage.Life> life =
-        extent.coverage().lives().stream()
+        coverage.lives().stream()
             .filter(each -> each.incarnation() == stream.incarnation())
             .findFirst();
-    if (life.isEmpty()) {
-      openedByProgress.add(stream);
-    }
-    nextSeqs.put(stream, life.map(Coverage.Life::lastSeq).orElse(0L) + 1);
-    return extent.certain();
+    var _ = life.isEmpty() ? openedByProgress.add(stream) : openedByProgress.remove(stream);
+    nextSeqs.merge(stream, life.map(Coverage.Life::lastSeq).orElse(0L) + 1, Math::max);
   }
 
   private LineBatch batch(StreamId stream, long firstSeq, Predicate<LineBatch> fits) {
@@ -143,6 +174,11 @@ public final class RecordLoader {
       LineBatch batch = batches.get(why.getBatch());
       acknowledged -= batch.lines();
       refused.add(batch);
+      if (why.getWhy() == Refusal.Why.WHY_INVALID && guessed.remove(batch.stream())) {
+        noteEnd(batch.stream(), history.extent(batch.stream().device()).coverage());
+        batch.followOn(requireNonNull(nextSeqs.get(batch.stream())));
+        continue;
+      }
       switch (why.getWhy()) {
         case WHY_INVALID -> refuse(batch.lineOf(why.getNextSeq()), why.getMessage(), true);
         case WHY_HOLE ->

@@ -64,6 +64,21 @@ class RefusalTest extends Story {
   }
 
   @Test
+  void aResendIsAcknowledgedByReplicasThatAreAllFarFromItsCoordinator() {
+    save(a, entries(1, 5));
+    settle();
+    cluster.network.filter =
+        (_, _, message) ->
+            message.hasPropose()
+                ? message.toBuilder()
+                    .setPropose(message.getPropose().toBuilder().setSentAt(time.now() - SECOND / 10))
+                    .build()
+                : message;
+
+    save(a, entries(1, 2));
+  }
+
+  @Test
   void timesNeverGoBack() {
     save(a, entries(1, 2));
 

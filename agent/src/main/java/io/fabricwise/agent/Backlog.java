@@ -91,8 +91,8 @@ final class Backlog {
   }
 
   /**
-   * Adds about {@code mostBytes} of entries, from the first unacknowledged one to at most {@code lastSeq},
-   * and returns their size. It stops short of what is {@link #missing}.
+   * Adds about {@code mostBytes} of entries, from the first unacknowledged one to at most {@code
+   * lastSeq}, and returns their size. It stops short of what is {@link #missing}.
    */
   int read(Batch.Builder batch, long lastSeq, int mostBytes) throws IOException {
     return older.isEmpty()

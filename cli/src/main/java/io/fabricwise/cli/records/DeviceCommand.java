@@ -1,33 +1,30 @@
 package io.fabricwise.cli.records;
 
-import io.fabricwise.model.api.Recorded;
-import io.fabricwise.model.codec.Json;
-import io.fabricwise.model.codec.RecordJson;
-import io.fabricwise.model.Times;
-import io.fabricwise.model.Op;
-import io.fabricwise.model.StateRecord;
-import io.fabricwise.model.StreamKind;
-import io.fabricwise.model.Gaps;
-import io.fabricwise.model.RecordId;
-import java.util.stream.Stream;
-import static java.util.stream.Collectors.joining;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static io.fabricwise.model.Checks.require;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
-import io.fabricwise.agent.Agent;
-import io.fabricwise.agent.AgentOptions;
 import io.fabricwise.cli.common.FolderOption;
 import io.fabricwise.cli.common.Output;
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.Gaps;
+import io.fabricwise.model.Op;
+import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.model.api.Recorded;
 import io.fabricwise.model.api.Status;
+import io.fabricwise.model.codec.Json;
+import io.fabricwise.model.codec.RecordJson;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -50,7 +47,8 @@ public final class DeviceCommand {
       byte[] lines = retirement(name, device.incarnation() + 1, Times.of(status.time()));
       Recorded.Refusal refusal = ClusterApi.await(api.record(lines)).refusal();
       if (refusal != null) {
-        throw new IOException("the recorders did not take it (" + refusal.reason() + "): try again");
+        throw new IOException(
+            "the recorders did not take it (" + refusal.reason() + "): try again");
       }
     }
     Output.lines(List.of(name + " is retired. Its history is kept."));

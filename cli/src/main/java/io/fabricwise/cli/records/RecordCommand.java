@@ -1,6 +1,5 @@
 package io.fabricwise.cli.records;
 
-import java.time.Duration;
 import com.google.common.primitives.Bytes;
 import io.fabricwise.cli.common.Output;
 import io.fabricwise.cli.common.ProgressNotes;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;

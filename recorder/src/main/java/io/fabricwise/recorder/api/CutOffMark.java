@@ -8,7 +8,9 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.recorder.streams.Streams;
 
-/** Marks each reply of a node that did not hear most of its cluster, whatever its route or status. */
+/**
+ * Marks each reply of a node that did not hear most of its cluster, whatever its route or status.
+ */
 record CutOffMark(Streams node) implements DecoratingHttpServiceFunction {
   @Override
   public HttpResponse serve(HttpService next, ServiceRequestContext context, HttpRequest request)

@@ -1,11 +1,5 @@
 package io.fabricwise.recorder.node;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.nio.file.Files;
-import com.fasterxml.jackson.databind.JsonNode;
-import io.fabricwise.model.codec.RecordJson;
-import io.fabricwise.model.codec.Json;
-import io.fabricwise.model.api.NodeList;
 import static io.fabricwise.model.Times.SECOND;
 import static io.fabricwise.recorder.streams.simulation.Batches.batch;
 import static io.fabricwise.recorder.streams.simulation.Batches.frame;
@@ -15,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -32,7 +27,10 @@ import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.Value;
 import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.api.NodeList;
 import io.fabricwise.model.api.Recorded;
+import io.fabricwise.model.codec.Json;
+import io.fabricwise.model.codec.RecordJson;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.recorder.api.bulk.RecordLoader;
 import io.fabricwise.recorder.store.StoreOptions;
@@ -49,6 +47,7 @@ import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,6 +65,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three recorders in this process, with real sockets and real stores. */
 class NodeTest {
@@ -160,8 +160,10 @@ class NodeTest {
     String acknowledged = Times.format(T + SECOND);
     for (String name : running.keySet()) {
       Map<String, String> asked =
-          Map.of("device", "quiet", "relation", "note", "since", acknowledged, "until", acknowledged);
-      JsonNode listing = Json.tree(ClusterApi.await(api.only(folder.node(name)).get("tuples", asked)));
+          Map.of(
+              "device", "quiet", "relation", "note", "since", acknowledged, "until", acknowledged);
+      JsonNode listing =
+          Json.tree(ClusterApi.await(api.only(folder.node(name)).get("tuples", asked)));
       assertThat(listing.get("records")).hasSize(2);
       assertThat(listing.get("complete").asBoolean()).as(listing.toString()).isTrue();
     }
@@ -252,8 +254,11 @@ class NodeTest {
         .containsExactly(new Missing("config", Reason.UNREACHABLE));
     for (int turn = 0; turn < 3; turn++) {
       assertThat(ClusterApi.await(anyNode.explain("config/1/1")).missing()).isEmpty();
-      NodeList list = Json.readReply(ClusterApi.await(anyNode.get("nodes", Map.of())), NodeList.class);
-      assertThat(list.nodes()).filteredOn(node -> node.name().equals("recorder-1")).noneMatch(node -> node.state().equals("down"));
+      NodeList list =
+          Json.readReply(ClusterApi.await(anyNode.get("nodes", Map.of())), NodeList.class);
+      assertThat(list.nodes())
+          .filteredOn(node -> node.name().equals("recorder-1"))
+          .noneMatch(node -> node.state().equals("down"));
       assertThat(load(anyNode, progress("config", turn + 1)).refusal()).isNull();
     }
 

@@ -32,7 +32,9 @@ final class LineBatch {
     return firstSeq + entries.size();
   }
 
-  /** A batch of progress lines alone follows whatever is recorded, wherever that turns out to end. */
+  /**
+   * A batch of progress lines alone follows whatever is recorded, wherever that turns out to end.
+   */
   void followOn(long nextSeq) {
     firstSeq = entries.isEmpty() ? nextSeq : firstSeq;
   }

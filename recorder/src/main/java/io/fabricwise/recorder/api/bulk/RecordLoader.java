@@ -1,7 +1,5 @@
 package io.fabricwise.recorder.api.bulk;
 
-import io.fabricwise.model.history.Read;
-import io.fabricwise.model.history.Result;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.client.access.Grant;
@@ -12,6 +10,8 @@ import io.fabricwise.model.api.Recorded;
 import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.model.codec.RecordJson;
 import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Result;
 import io.fabricwise.recorder.api.bulk.BodyLines.Line;
 import io.fabricwise.recorder.query.ClusterHistory;
 import io.fabricwise.recorder.streams.Streams;

@@ -71,7 +71,8 @@ class RefusalTest extends Story {
         (_, _, message) ->
             message.hasPropose()
                 ? message.toBuilder()
-                    .setPropose(message.getPropose().toBuilder().setSentAt(time.now() - SECOND / 10))
+                    .setPropose(
+                        message.getPropose().toBuilder().setSentAt(time.now() - SECOND / 10))
                     .build()
                 : message;
 

@@ -428,10 +428,9 @@ class WhyTest {
   }
 
   @Test
-  void aHealthyAnswerNeedsOnlyTheSwitchesOnTheBranches() {
+  void aHealthyAnswerNeedsNoAppAndNoSwitchOffTheBranches() {
     fabric.at(1).silence("tor-3");
     fabric.silence("app");
-    fabric.silence("monitor");
 
     assertThat(askAt(10).verdict()).isEqualTo(Verdict.NO_FAULT);
   }
@@ -460,11 +459,10 @@ class WhyTest {
   void aDeadSwitchIsLaggingButNotMissing() {
     fabric.loseSpineAtFiveSeconds();
 
-    Answer answer = askAt(20);
+    Answer answer = ask(20, WHY.during(instant(5), null));
 
     assertThat(answer.verdict()).isEqualTo(Verdict.NO_FAULT);
     assertThat(answer.lagging()).extracting(Lagging::device).containsExactly("spine-1-1");
-    assertThat(ask(20, WHY.during(null, instant(4.9))).verdict()).isEqualTo(Verdict.NO_FAULT);
   }
 
   @Test

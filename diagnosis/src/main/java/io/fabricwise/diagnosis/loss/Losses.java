@@ -1,5 +1,10 @@
 package io.fabricwise.diagnosis.loss;
 
+import java.util.function.Predicate;
+import java.util.function.Function;
+import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.Relations;
+import io.fabricwise.diagnosis.loss.tables.StandingLoss;
 import com.google.common.collect.Range;
 import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.counts.Run;
@@ -63,6 +68,7 @@ public final class Losses {
   private final long countedUntil;
   private final UnexplainedLoss unexplained;
   private final List<Run> runs;
+  private final long recordedFrom;
   private final long since;
 
   public Losses(Scope scope, Ancestry ancestry, Incidents incidents, Scope.Span span) {
@@ -70,7 +76,7 @@ public final class Losses {
     counts = scope.counts();
     until = span.until();
     sort(ancestry, incidents, span);
-    faults = Spell.of(lasting);
+    faults = spells(ancestry, span);
 
     // A fault that is open is the answer whatever the counts say, so it waits for none of them.
     countedUntil =
@@ -89,7 +95,46 @@ public final class Losses {
         cut
             ? Lack.expired(scope.paths().lacks(runs.getFirst().lastBegan(), span.since()))
             : List.of();
-    since = cut ? runs.removeFirst().lastSeen() : span.since();
+    recordedFrom = recordedFrom(span);
+    since = Math.max(recordedFrom, cut ? runs.removeFirst().lastSeen() : span.since());
+  }
+
+  /**
+   * Switches never begin to record all at once. So a window that reaches back to the source's first
+   * record begins with that of the last switch on the way, unless that would leave out a loss.
+   */
+  private long recordedFrom(Scope.Span span) {
+    if (span.since() > scope.recordingBegan()) {
+      return span.since();
+    }
+    long lit = span.since();
+    for (PathHistory path : scope.paths().paths()) {
+      lit = Math.max(lit, path.allRecordingFrom(span.since(), until));
+    }
+    long start = lit;
+    boolean leavesOut =
+        faults.stream().anyMatch(fault -> fault.ended() <= start)
+            || runs.stream().anyMatch(run -> run.lastSeen() <= start);
+    return leavesOut ? span.since() : start;
+  }
+
+  /** In order, so that the answer is about the last. */
+  private List<Spell> spells(Ancestry ancestry, Scope.Span span) {
+    Set<Site> idle = unused.stream().map(Leak::site).collect(Collectors.toSet());
+    StandingLoss standing =
+        StandingLoss.find(scope.paths(), ancestry, lasting, idle, span.since(), until).orElse(null);
+    if (standing == null) {
+      return Spell.of(lasting);
+    }
+    // What broke and is still broken matters more than an outage that is over. What never worked
+    // does not.
+    List<Spell> spells = new ArrayList<>(standing.others());
+    boolean background =
+        spells.getLast().isOpen()
+            || (onset(standing.spell(), _ -> idle).fromTheStart()
+                && onset(spells.getLast(), _ -> idle).followsDelivery());
+    spells.add(background ? 0 : spells.size(), standing.spell());
+    return spells;
   }
 
   private void sort(Ancestry ancestry, Incidents incidents, Scope.Span span) {
@@ -113,6 +158,10 @@ public final class Losses {
         doubts.add(new Doubt(leak, passing.lacks()));
       }
     }
+    List<Leak> repeated = Transients.addingUp(transients, until);
+    transients.removeAll(new HashSet<>(repeated));
+    lasting.addAll(repeated);
+    lasting.sort(Comparator.comparingLong(Leak::from));
     for (Spell spell : Spell.of(lasting)) {
       if (HeardOrder.mayExplain(scope.history(), ancestry, spell)
           && counts.lostTo(spell.leaks(), until) == 0) {
@@ -122,9 +171,9 @@ public final class Losses {
     }
     transients.sort(Comparator.comparingLong(Leak::from));
     Set<Site> idle =
-        scope.isWholePair()
-            ? UnusedPorts.among(lasting, counts, PairCounts.closedBy(until))
-            : Set.of();
+        scope.namesPort()
+            ? Set.of()
+            : UnusedPorts.among(lasting, counts, span.since(), PairCounts.closedBy(until));
     lasting.stream().filter(leak -> idle.contains(leak.site())).forEach(unused::add);
     lasting.removeIf(leak -> idle.contains(leak.site()));
   }
@@ -177,13 +226,18 @@ public final class Losses {
   }
 
   /** What is lacking to know all the loss from a moment on. */
-  public List<Lack> lacksFrom(long from) {
+  public List<Lack> lacksFrom(long time) {
+    long from = Math.max(time, recordedFrom);
     List<Lack> lacks = new ArrayList<>(scope.paths().lacks(from, until));
-    if (lacks.stream().anyMatch(lack -> lack.missing().reason() == Reason.LAGGING)) {
-      // A silent switch may be dead, which only a monitor can say.
-      for (Lagging monitor : scope.history().behind(scope.latest().monitors(), until)) {
-        lacks.add(Lack.of(monitor.device(), Reason.LAGGING));
-      }
+    Coverage listed = scope.inventory().coverage();
+    listed
+        .unknownDuring(from, until)
+        .map(reason -> Lack.of(Relations.INVENTORY_DEVICE, reason, listed.completeThrough()))
+        .ifPresent(lacks::add);
+    for (PathHistory path : scope.paths().paths()) {
+      path.margins(from, until).stream()
+          .filter(margin -> !isPartOfASpell(margin) && !unexplained.showsNone(margin.time()))
+          .forEach(margin -> lacks.add(margin.lack()));
     }
     lacks.addAll(doubtsOfStart);
     doubts.stream()
@@ -196,7 +250,7 @@ public final class Losses {
     }
     for (Leak leak : lasting) {
       if (leak.covers(from)
-          && scope.isWholePair()
+          && !scope.namesPort()
           && UnusedPorts.mayBeUnused(leak, counts, PairCounts.closedBy(until))) {
         lacks.addAll(counts.lacks(leak.from(), PairCounts.closedBy(until)));
       }
@@ -209,6 +263,14 @@ public final class Losses {
       lacks.add(new Lack(when, run.lastBegan(), true));
     }
     return lacks;
+  }
+
+  /** Where a switch's death loses the packets anyway, its margins only blur the spell's edges. */
+  private boolean isPartOfASpell(PathHistory.Margin margin) {
+    return lasting.stream()
+        .filter(leak -> Leak.mayBeRerouting(leak.site().outcome()))
+        .anyMatch(
+            leak -> leak.overlaps(margin.span().lowerEndpoint(), margin.span().upperEndpoint()));
   }
 
   /** Where the tables cannot say what became of packets from a moment on, and traffic does not. */
@@ -249,20 +311,19 @@ public final class Losses {
 
   /**
    * @param time when a fault began, also if that was before the window; null if it is not known
+   * @param followsDelivery whether its packets are known to have been delivered before
    * @param unused the shut ports that nobody used, then or since
    */
-  public record Beginning(@Nullable Long time, Set<Site> unused) {}
+  public record Beginning(@Nullable Long time, boolean followsDelivery, Set<Site> unused) {}
 
   public Known<Beginning> beginning(Spell spell) {
     Set<Site> idle = unused.stream().map(Leak::site).collect(Collectors.toCollection(HashSet::new));
     Leak first = spell.leaks().getFirst();
     List<Lack> lacks = new ArrayList<>();
     Set<Site> own = spell.sitesAt(spell.moment(until));
-    Long began =
-        Onset.of(
-            scope.history(),
-            first.path(),
-            first.from(),
+    Onset onset =
+        onset(
+            spell,
             earlier -> {
               Known<Set<Site>> found =
                   first.from() > since ? Known.fully(Set.of()) : unusedBefore(earlier, own);
@@ -273,7 +334,29 @@ public final class Losses {
     boolean again =
         first.path().during(first.from(), spell.moment(until)).stream()
             .anyMatch(phase -> Onset.mayHaveBegunAgain(scope.history(), first.path(), phase));
-    return new Known<>(new Beginning(again ? null : began, idle), lacks);
+    return new Known<>(
+        new Beginning(again ? null : onset.time(), onset.followsDelivery(), idle), lacks);
+  }
+
+  /**
+   * The earliest onset among the flow classes that lose packets as the spell begins.
+   *
+   * @param harmless for each stretch that is looked at, the sites that lose no packets
+   */
+  private Onset onset(Spell spell, Function<PathHistory, Set<Site>> harmless) {
+    Function<PathHistory, Predicate<PathHistory.Phase>> losing =
+        stretch -> {
+          Set<Site> ignored = harmless.apply(stretch);
+          return phase ->
+              spell.part().of(phase.failing()).stream()
+                  .anyMatch(branch -> !ignored.contains(branch.site()));
+        };
+    return spell.at(spell.began()).stream()
+        .map(Leak::path)
+        .distinct()
+        .map(path -> Onset.of(scope.history(), path, spell.began(), losing))
+        .min(Comparator.comparing(Onset::time, Comparator.nullsFirst(Comparator.naturalOrder())))
+        .orElseThrow();
   }
 
   /**
@@ -288,7 +371,7 @@ public final class Losses {
                         && leak.site().outcome() == Outcome.ACL_DENY
                         && !own.contains(leak.site()))
             .toList();
-    if (shut.isEmpty() || !scope.isWholePair()) {
+    if (shut.isEmpty() || scope.namesPort()) {
       return Known.fully(Set.of());
     }
     PairCounts then =
@@ -296,10 +379,10 @@ public final class Losses {
             scope.history(),
             scope.inventory(),
             scope.pair(),
-            new PairPaths(List.of(earlier)),
+            scope.allPaths(earlier),
             earlier.since(),
             since);
-    Set<Site> idle = UnusedPorts.among(shut, then, since);
+    Set<Site> idle = UnusedPorts.among(shut, then, earlier.since(), since);
     boolean undecided =
         shut.stream()
             .anyMatch(

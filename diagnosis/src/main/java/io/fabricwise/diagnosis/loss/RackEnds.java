@@ -25,10 +25,9 @@ final class RackEnds {
   private final Question question;
   private final List<List<Rack>> pairs;
 
-  /** IPv4 is preferred where there is a choice. */
   RackEnds(Question question, List<Rack> sources, List<Rack> destinations) {
     this.question = question;
-    List<List<Rack>> all =
+    pairs =
         Lists.cartesianProduct(
                 one(question.src(), sources, question.srcHost()),
                 one(question.dst(), destinations, question.dstHost()))
@@ -36,12 +35,10 @@ final class RackEnds {
             .filter(both -> both.getFirst().prefix().v6() == both.getLast().prefix().v6())
             .toList();
     require(
-        !all.isEmpty(),
+        !pairs.isEmpty(),
         "%s and %s have no address family in common",
         question.src(),
         question.dst());
-    boolean v6 = all.stream().allMatch(both -> both.getFirst().prefix().v6());
-    pairs = all.stream().filter(both -> both.getFirst().prefix().v6() == v6).toList();
   }
 
   /** An address that moved belongs to the rack that had it last. */
@@ -67,6 +64,14 @@ final class RackEnds {
   /** Each is a source and a destination. */
   List<List<Rack>> pairs() {
     return pairs;
+  }
+
+  /** Whether the question may leave out some of the racks' addresses. */
+  boolean namesAddress() {
+    return question.srcHost() != null
+        || question.dstHost() != null
+        || Inventory.number(question.src()) < 0
+        || Inventory.number(question.dst()) < 0;
   }
 
   RackPair pair() {
@@ -98,7 +103,7 @@ final class RackEnds {
               dst,
               headers,
               older ? recording : Math.max(recording, listed(both)),
-              inventory.monitors());
+              inventory.watchers());
       if (flow.from() < flow.to()) {
         flows.add(flow);
       }

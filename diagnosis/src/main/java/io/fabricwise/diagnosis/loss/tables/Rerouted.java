@@ -19,7 +19,7 @@ import java.util.Optional;
 public record Rerouted(long moment, List<Leak> leaks, boolean moved) {
 
   /** Empty if none of the leaks is at a next hop that has only just died. */
-  public static Optional<Rerouted> after(Ancestry ancestry, List<Leak> leaks, long moment) {
+  public static Optional<Rerouted> after(Ancestry ancestry, List<Leak> leaks, Part part, long moment) {
     PathHistory path = leaks.getFirst().path();
     List<Leak> whole =
         path.leaks().stream()
@@ -69,6 +69,8 @@ public record Rerouted(long moment, List<Leak> leaks, boolean moved) {
             .filter(
                 leak ->
                     leak.covers(at)
+                        && part.of(path.at(at).failing()).stream()
+                            .anyMatch(branch -> branch.site().equals(leak.site()))
                         && (whole.contains(leak)
                             || whole.stream()
                                 .anyMatch(first -> first.to() <= at && first.to() <= leak.from())))

@@ -49,13 +49,8 @@ public final class StartUp {
     String device = leak.site().device();
     if (!isForWantOfAnEntry(leak.branch())) {
       return Known.fully(false);
-    } else if (leak.to() <= until
-        && path.coverage(device).lives().stream()
-            .skip(1)
-            .anyMatch(life -> life.began() == leak.from())) {
-      // It restarted, and did not say when it had recorded all of its tables again.
-      return new Known<>(true, List.of(Lack.of(device, Reason.GAP)));
-    } else if (path.during(path.since(), leak.from()).stream().anyMatch(StartUp::delivers)) {
+    } else if (path.during(path.since(), leak.from()).stream()
+        .anyMatch(phase -> !phase.dark() && !loses(phase, leak))) {
       return Known.fully(false);
     }
     long inService = inService(leak);
@@ -74,8 +69,7 @@ public final class StartUp {
                         : origin.time() > settled && wasObserved.test(leak));
     if (repaired || (leak.to() > settled && !origins.lacks().isEmpty())) {
       return new Known<>(false, origins.lacks());
-    } else if (!Objects.equals(
-        Onset.of(history, path, leak.from(), _ -> Set.of()), path.flow().from())) {
+    } else if (!Onset.of(history, path, leak.from(), _ -> phase -> phase.lostShare(_ -> true) > 0 && loses(phase, leak)).fromTheStart()) {
       return Known.fully(false);
     } else if (origins.value().stream()
         .noneMatch(origin -> Origins.isChange(origin) && origin.time() > inService)) {
@@ -86,8 +80,9 @@ public final class StartUp {
     return new Known<>(!fault.value(), fault.lacks());
   }
 
-  private static boolean delivers(PathHistory.Phase phase) {
-    return phase.failing().isEmpty() && phase.unmodelled().isEmpty();
+  /** Whether none of a leak's headers is known to be delivered on every path. */
+  private static boolean loses(PathHistory.Phase phase, Leak leak) {
+    return !phase.unmodelled().isEmpty() || Branch.sent(phase.failing()).contains(leak.branch().sent());
   }
 
   private static boolean isForWantOfAnEntry(Branch branch) {

@@ -1,0 +1,159 @@
+package io.fabricwise.diagnosis.loss.tables;
+
+import org.jspecify.annotations.Nullable;
+import io.fabricwise.rules.forwarding.HeaderSpace;
+import io.fabricwise.diagnosis.read.Ancestry;
+import io.fabricwise.diagnosis.trace.Branch;
+import io.fabricwise.diagnosis.trace.Site;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.rules.forwarding.HeaderSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Headers that are lost on every path all through a window, and already were before some other loss
+ * in it was set off: a quarantined host, or all that a default deny takes. They are a spell of
+ * their own, since that spell has no end and would swallow every later one.
+ *
+ * @param others the spells of the other headers, in order
+ */
+public record StandingLoss(Spell spell, List<Spell> others) {
+  /** What all the pair's flow classes did over {@code [from, ...]}. */
+  private record Moment(long from, List<PathHistory.Phase> phases, HeaderSet listed) {
+    List<Branch> failing(Set<Site> harmless) {
+      return phases.stream()
+          .flatMap(phase -> phase.failing().stream())
+          .filter(branch -> !harmless.contains(branch.site()))
+          .toList();
+    }
+
+    /** Those of some headers that are not known to have got anywhere. */
+    HeaderSet stillLost(HeaderSet headers) {
+      HeaderSet lost = headers.intersection(listed);
+      for (PathHistory.Phase phase : phases) {
+        lost = phase.dark() ? lost : lost.minus(phase.passing());
+      }
+      return lost;
+    }
+
+    List<StateRecord> changes() {
+      return phases.stream()
+          .filter(phase -> phase.from() == from)
+          .flatMap(phase -> phase.changes().stream())
+          .toList();
+    }
+  }
+
+  /**
+   * Walks back from the window's end, to a time when nothing else was lost.
+   *
+   * @param lasting the window's leaks that are faults
+   * @param unused sites that lose no packets
+   */
+  public static Optional<StandingLoss> find(
+      PairPaths paths,
+      Ancestry ancestry,
+      List<Leak> lasting,
+      Set<Site> unused,
+      long since,
+      long until) {
+    Moment now = lasting.stream().anyMatch(Leak::isOpen) ? at(paths, until) : null;
+    if (now == null) {
+      return Optional.empty();
+    }
+    HeaderSet standing = Branch.sent(now.failing(unused));
+    // The latest time when only those were lost, and the change that then lost more.
+    Moment alone = null;
+    long setOff = since + 1;
+    Moment later = null;
+    HeaderSet tried = HeaderSet.NONE;
+    for (; now != null; later = now, now = at(paths, now.from() - 1)) {
+      HeaderSet lost = now.stillLost(standing);
+      if (lost.isEmpty()) {
+        return Optional.empty();
+      }
+      alone = lost.contains(standing) ? alone : null;
+      standing = lost;
+      if (now.phases().stream().noneMatch(PathHistory.Phase::dark)
+          && standing.contains(Branch.sent(now.failing(unused)))) {
+        alone = now;
+        if (later != null && !standing.contains(Branch.sent(later.failing(unused)))) {
+          setOff = Math.min(setOff, madeAt(ancestry, later));
+        }
+      }
+      if (alone != null && now.from() < setOff && !standing.equals(tried)) {
+        tried = standing;
+        Optional<StandingLoss> found = split(paths, lasting, standing, alone.failing(unused), until);
+        if (found.isPresent()) {
+          return found;
+        }
+      }
+    }
+    // They have never been delivered, so no change came before their loss.
+    boolean fromTheStart =
+        paths.paths().stream().allMatch(path -> path.backAt(path.flow().from()).isPresent());
+    return alone != null && fromTheStart
+        ? split(paths, lasting, standing, alone.failing(unused), until)
+        : Optional.empty();
+  }
+
+  /** Null if no flow class existed then, or one cannot be traced that far back. */
+  private static @Nullable Moment at(PairPaths paths, long time) {
+    List<PathHistory.Phase> phases = new ArrayList<>();
+    List<HeaderSpace> listed = new ArrayList<>();
+    long from = Long.MIN_VALUE;
+    for (PathHistory path : paths.paths()) {
+      if (time >= path.flow().to()) {
+        from = Math.max(from, path.flow().to());
+      } else if (time >= path.flow().from()) {
+        PathHistory.Phase phase = path.backAt(time).orElse(null);
+        if (phase == null) {
+          return null;
+        }
+        phases.add(phase);
+        listed.add(path.flow().headers());
+        from = Math.max(from, phase.from());
+      }
+    }
+    return phases.isEmpty() ? null : new Moment(from, phases, new HeaderSet(listed));
+  }
+
+  /** One change reaches its entries one by one, and all that it loses is one spell. */
+  private static long madeAt(Ancestry ancestry, Moment moment) {
+    return Origins.of(ancestry, moment.changes()).value().stream()
+        .filter(Origins::isChange)
+        .mapToLong(StateRecord::time)
+        .reduce(moment.from(), Math::min);
+  }
+
+  private static Optional<StandingLoss> split(
+      PairPaths paths, List<Leak> lasting, HeaderSet standing, List<Branch> alone, long until) {
+    Part old = new Part.Only(standing);
+    Part rest =
+        new Part.AllBut(standing, alone.stream().map(Branch::site).collect(Collectors.toSet()));
+    List<Leak> own = leaks(paths, lasting, old, until);
+    List<Spell> others = Spell.of(leaks(paths, lasting, rest, until), rest);
+    return others.isEmpty() || own.stream().noneMatch(Leak::isOpen)
+        ? Optional.empty()
+        : Optional.of(new StandingLoss(Spell.of(own, old).getLast(), others));
+  }
+
+  /** The stretches of the lasting leaks in which they lose some of a part. */
+  private static List<Leak> leaks(PairPaths paths, List<Leak> lasting, Part part, long until) {
+    List<Leak> found = new ArrayList<>();
+    for (PathHistory path : paths.paths()) {
+      for (Leak leak : Leak.of(path, phase -> part.of(phase.failing()))) {
+        lasting.stream()
+            .filter(whole -> whole.path().equals(path) && whole.site().equals(leak.site()))
+            .filter(whole -> leak.overlaps(whole.from(), Math.min(whole.to() - 1, until)))
+            .forEach(whole -> found.add(leak.within(whole.from(), until)));
+      }
+    }
+    found.sort(Comparator.comparingLong(Leak::from));
+    return found;
+  }
+}

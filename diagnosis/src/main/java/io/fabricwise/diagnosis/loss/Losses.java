@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.loss;
 
+import io.fabricwise.diagnosis.loss.counts.SomeHeaders;
 import java.util.function.Predicate;
 import java.util.function.Function;
 import io.fabricwise.model.history.Coverage;
@@ -200,12 +201,22 @@ public final class Losses {
   /** What could hide a later loss, or change the latest. What came before it cannot. */
   public List<Lack> lacks() {
     return switch (latest()) {
-      case Latest.None() -> lacksFrom(since);
+      case Latest.None() -> {
+        List<Lack> lacks = lacksFrom(since);
+        if (!scope.isWholePair()
+            && !counts.areProbes()
+            && SomeHeaders.mayBeLost(
+                scope.history(), scope.pair(), scope.paths(), unexplained.stray(), until)) {
+          lacks.add(Lack.of(scope.latest().src().tor(), Reason.UNRECORDED));
+        }
+        yield lacks;
+      }
       case Latest.Unexplained(Run run) -> {
         List<Lack> lacks = lacksFrom(unexplained.shownSince(run));
         Lack untold = Lack.of(scope.latest().src().tor(), Reason.UNRECORDED);
         unexplained.returned(run).ifPresent(time -> lacks.add(untold.avoidedBy(time - 1)));
-        if (unexplained.mayBeOver(run)) {
+        // Counts do not say which of the pair's packets were lost.
+        if (unexplained.mayBeOver(run) || !scope.isWholePair()) {
           lacks.add(untold);
         }
         yield lacks;

@@ -115,6 +115,7 @@ public record Answer(
    * @param untried versions of apps that the causes take on trust
    * @param unseen set where only the tables say that packets arrive, and they are not all there is
    * @param unmodelled lines and entries on the path whose effect is not known
+   * @param rewritten the entries that send some of the packets out of the rack that was asked about
    * @param only the headers that were asked about, if not all of the pair's
    */
   public record Context(
@@ -129,11 +130,12 @@ public record Answer(
       List<Untried> untried,
       List<Unseen> unseen,
       List<Unmodelled> unmodelled,
+      List<Rewritten> rewritten,
       @Nullable String only) {
     public static final Context NONE =
         new Context(
             null, List.of(), List.of(), List.of(), null, null, null, List.of(), List.of(),
-            List.of(), List.of(), null);
+            List.of(), List.of(), List.of(), null);
 
     public Context {
       earlier = List.copyOf(earlier);
@@ -141,9 +143,10 @@ public record Answer(
       unused = List.copyOf(unused);
       sampled = List.copyOf(sampled);
       untried = List.copyOf(untried);
-      // Answers that 0.1.0 saved have neither.
+      // Answers that 0.1.0 saved have none of these.
       unseen = List.copyOf(requireNonNullElse(unseen, List.of()));
       unmodelled = List.copyOf(requireNonNullElse(unmodelled, List.of()));
+      rewritten = List.copyOf(requireNonNullElse(rewritten, List.of()));
     }
   }
 
@@ -160,6 +163,23 @@ public record Answer(
    */
   public record Unmodelled(
       String device, String text, RootCause.Change change, Instant time, @Nullable String line) {}
+
+  /**
+   * An entry that gives packets an address outside the rack that they were sent to. They count as
+   * delivered wherever that address is.
+   *
+   * @param all whether none of the packets that were asked about is left for the rack
+   * @param line where it was written, as FILE:LINE, if that is known
+   * @param ended null if it still did so at the end of the window
+   */
+  public record Rewritten(
+      String device,
+      String dst,
+      String to,
+      boolean all,
+      Instant time,
+      @Nullable Instant ended,
+      @Nullable String line) {}
 
   /**
    * A version that declared no change of rule, and has never had to do what undoing the causes asks

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.loss.counts;
 
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.read.Durations;
@@ -108,6 +109,25 @@ final class SilentPlaces {
     return run.stream()
         .mapToLong(each -> Math.abs(transit.vanishedIn(each) - lostIn.applyAsLong(each)))
         .sum();
+  }
+
+  /** A run's intervals from the first to the last in which one switch lost packets. */
+  List<Interval> lossyAt(String place, List<Interval> run) {
+    Transit transit = sum(List.of(place), run).getFirst();
+    int[] lossy =
+        IntStream.range(0, run.size())
+            .filter(i -> LossRuns.isSuspect(transit.vanishedIn(run.get(i)), run.get(i).sent))
+            .toArray();
+    return lossy.length == 0 || !transit.whole
+        ? List.of()
+        : run.subList(lossy[0], lossy[lossy.length - 1] + 1);
+  }
+
+  /** Whether enough went through a switch in some intervals for its loss in others to show. */
+  boolean wasTested(String place, List<Interval> lossy, List<Interval> quiet) {
+    Transit then = sum(List.of(place), lossy).getFirst();
+    return (double) received(List.of(place), quiet).orElse(0) * then.vanished
+        >= LossRuns.BREAK_PACKETS * Math.max(1, then.received);
   }
 
   /** The packets that went into switches and not out, where that passes the floor. */

@@ -1,0 +1,303 @@
+package io.fabricwise.diagnosis;
+
+import static io.fabricwise.diagnosis.TinyFabric.PAIR;
+import static io.fabricwise.diagnosis.TinyFabric.deny;
+import static io.fabricwise.diagnosis.TinyFabric.instant;
+import static io.fabricwise.diagnosis.TinyFabric.member;
+import static io.fabricwise.diagnosis.TinyFabric.portDown;
+import static io.fabricwise.diagnosis.TinyFabric.rack;
+import static io.fabricwise.diagnosis.TinyFabric.route;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.fabricwise.model.Op;
+import io.fabricwise.model.Prefix;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Source;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.CauseRelation;
+import io.fabricwise.model.answer.Loss;
+import io.fabricwise.model.answer.LossList;
+import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.answer.RootCause;
+import io.fabricwise.model.answer.Verdict;
+import io.fabricwise.model.packet.Outcome;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which loss is one spell, when it began, and which headers it takes. */
+class SpellsTest {
+  private static final Question WHY = Question.of("0", "2");
+  private static final RecordId ANNOUNCED = new RecordId("config", 1, 3);
+  private static final Prefix HOST = Prefix.parse("10.0.2.77/32");
+  private static final Tuple DISCARD = route("pinned", rack(2), "discard", "");
+
+  private final TinyFabric fabric = new TinyFabric();
+
+  private Answer ask(double since, double until) {
+    return ask(WHY, since, until);
+  }
+
+  private Answer ask(Question question, double since, double until) {
+    return new Diagnoser().why(fabric.through(600), question.during(instant(since), instant(until)));
+  }
+
+  private RecordId place(double seconds, int line, String device, Tuple entry) {
+    RecordId id = fabric.at(seconds).addLine(line);
+    fabric.derive(device, entry, id);
+    return id;
+  }
+
+  private RecordId lift(double seconds, int line, String device, Tuple entry) {
+    RecordId id = fabric.at(seconds).removeLine(line);
+    fabric.underive(device, entry, id);
+    return id;
+  }
+
+  private static Tuple permit(int port) {
+    return Tuple.of(
+        "acl",
+        Map.of("name", "ok", "priority", 900, "src", Prefix.ANY_V4, "dst", rack(2), "port", port),
+        Map.of("action", "permit"));
+  }
+
+  private LossList impact(String change, double since, double until) {
+    return new Diagnoser()
+        .lossSearch(fabric.history, fabric.history.devices())
+        .impact(change, instant(since), instant(until), 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {200, 350})
+  void aQuarantinedHostIsASpellOfItsOwnWhereverTheWindowBegins(double since) {
+    place(10, 11, "tor-2", deny(HOST, 0));
+    RecordId line = place(300, 12, "tor-0", DISCARD);
+
+    Answer answer = ask(since, 400);
+
+    assertThat(answer.causes()).extracting(RootCause::vertex).containsExactly(line);
+    assertThat(answer.complete()).isTrue();
+    assertThat(answer.loss().began()).isEqualTo(instant(300));
+    assertThat(answer.loss().share()).isEqualTo(1);
+    assertThat(answer.context().earlier())
+        .extracting(Loss::began, Loss::ended, Loss::headers)
+        .containsExactly(tuple(instant(10), null, List.of("10.0.0.0/24 to 10.0.2.77/32")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {1, 200})
+  void aRepairedOutageIsListedBesideALossThatGoesOn(double since) {
+    RecordId quarantine = place(10, 11, "tor-2", deny(HOST, 0));
+    place(300, 12, "tor-0", DISCARD);
+    lift(420, 12, "tor-0", DISCARD);
+
+    Answer answer = ask(since, 500);
+
+    assertThat(answer.causes()).extracting(RootCause::vertex).containsExactly(quarantine);
+    assertThat(answer.context().earlier())
+        .extracting(Loss::began, Loss::ended, Loss::share)
+        .containsExactly(tuple(instant(300), instant(420), 1.0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {-20, 200})
+  void andIsTheAnswerIfThatLossIsAsOldAsTheRecords(double since) {
+    fabric.derive("tor-2", deny(HOST, 0), fabric.at(-7).addLine(11));
+    RecordId line = place(300, 12, "tor-0", DISCARD);
+    lift(420, 12, "tor-0", DISCARD);
+
+    Answer answer = ask(since, 500);
+
+    assertThat(answer.verdict()).isEqualTo(Verdict.CAUSE);
+    assertThat(answer.causes()).extracting(RootCause::vertex).containsExactly(line);
+    assertThat(answer.loss().ended()).isEqualTo(instant(420));
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {30, 100})
+  void aPermitThatIsRemovedAboveADefaultDenyIsACause(double since) {
+    place(1, 21, "tor-2", permit(22));
+    place(1, 22, "tor-2", permit(443));
+    place(1, 11, "tor-2", deny(rack(2), 0));
+    RecordId removal = lift(60, 22, "tor-2", permit(443));
+
+    Answer answer = ask(since, 150);
+
+    assertThat(answer.causes()).extracting(RootCause::vertex).contains(removal);
+    assertThat(answer.loss().began()).isEqualTo(instant(60));
+    assertThat(answer.loss().headers()).containsExactly("10.0.0.0/24 to 10.0.2.0/24, port 443");
+    assertThat(impact("net.conf:22", since, 150).pairs())
+        .extracting(LossList.Pair::racks)
+        .contains(PAIR);
+  }
+
+  @Test
+  void theEntriesOfOneLineAreOneSpellHoweverTheWindowCutsTheirArrival() {
+    RecordId line = place(10, 11, "tor-2", deny(HOST, 0));
+    fabric.at(30).derive("tor-2", deny(Prefix.parse("10.0.2.78/32"), 0), line);
+
+    assertThat(ask(20, 50).loss().began()).isEqualTo(instant(10));
+    assertThat(ask(20, 50).loss().headers()).hasSize(2);
+  }
+
+  /** A thousand packets a second pass a deny of telnet, and one of port 443 drops some for 20 s. */
+  private RecordId shutTelnetAndThenHttps() {
+    fabric.derive("tor-2", deny(rack(2), 23), fabric.at(-7).addLine(11));
+    for (int second = 0; second < 120; second++) {
+      boolean shut = second >= 60 && second < 80;
+      fabric.traffic(second, 1_000, shut ? 700 : 1_000);
+      if (shut) {
+        fabric.count("tor-2", second, Outcome.ACL_DENY, 300);
+      }
+    }
+    RecordId line = place(60, 12, "tor-2", deny(rack(2), 443));
+    lift(80, 12, "tor-2", deny(rack(2), 443));
+    return line;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 2, 10, 110", "0, 2, 65, 75", "0, 10.0.2.7, 10, 110"})
+  void anUnusedPortIsNotBlamedForAnotherLinesDrops(String src, String dst, int since, int until) {
+    RecordId line = shutTelnetAndThenHttps();
+
+    Answer answer = ask(Question.of(src, dst), since, until);
+
+    assertThat(answer.causes()).extracting(RootCause::vertex).containsExactly(line);
+    assertThat(answer.context().unused()).hasSize(1);
+    assertThat(impact("net.conf:11", since, until).pairs())
+        .extracting(LossList.Pair::racks)
+        .doesNotContain(PAIR);
+  }
+
+  @Test
+  void trafficBeforeAShortWindowShowsThatAPortIsUnused() {
+    shutTelnetAndThenHttps();
+
+    assertThat(ask(110, 111).verdict()).isEqualTo(Verdict.NO_FAULT);
+  }
+
+  private void addPrefixes(Prefix src, Prefix dst) {
+    for (int rack : List.of(0, 2)) {
+      fabric.insert(
+          "inventory",
+          Tuple.of(
+              "rack",
+              Map.of("rack", rack, "prefix", rack == 0 ? src : dst),
+              Map.of("switch", "tor-" + rack)),
+          Source.INVENTORY);
+    }
+    fabric.insert("tor-2", Tuple.of("attached", Map.of("prefix", dst), Map.of()), Source.INVENTORY);
+    for (String device : fabric.history.devices()) {
+      if (device.matches("(tor|agg|spine).*")) {
+        String action = device.equals("tor-2") ? "local" : "group";
+        fabric.derive(device, route("main", dst, action, "to-2"), ANNOUNCED);
+      }
+    }
+  }
+
+  @Test
+  void bothAddressFamiliesAreTracedAndEachKeepsItsCause() {
+    Prefix v6 = Prefix.parse("2001:db8:0:2::/64");
+    addPrefixes(Prefix.parse("2001:db8::/64"), v6);
+    RecordId first = place(10, 11, "tor-0", route("pinned", v6, "discard", ""));
+    RecordId second = place(30, 12, "tor-0", DISCARD);
+
+    assertThat(ask(1, 20).causes()).extracting(RootCause::vertex).containsExactly(first);
+    assertThat(ask(1, 20).loss().headers()).containsExactly("2001:db8::/64 to 2001:db8:0:2::/64");
+    assertThat(ask(1, 40).causes()).extracting(RootCause::vertex).containsExactly(first, second);
+    assertThat(ask(1, 40).relation()).isEqualTo(CauseRelation.EACH_SUFFICIENT);
+    assertThat(ask(20, 40).causes()).extracting(RootCause::vertex).containsExactly(second);
+  }
+
+  @Test
+  void oneIpv6HostHasAShare() {
+    addPrefixes(Prefix.parse("2001:db8::/64"), Prefix.parse("2001:db8:0:2::/64"));
+    place(10, 11, "tor-2", route("pinned", Prefix.parse("2001:db8:0:2::7"), "discard", ""));
+
+    assertThat(ask(1, 20).loss().share()).isBetween(2e-20, 3e-20);
+  }
+
+  @Test
+  void aLoopOnHalfAPrefixAndOneSpineLosesAnEighth() {
+    place(10, 11, "spine-0-0", route("pinned", rack(2).lowerHalf(), "next", "agg-0-0"));
+
+    assertThat(ask(1, 20).loss().share()).isEqualTo(0.125);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, NO_FAULT", "3, CAUSE"})
+  void transientsAtOnePlaceAddUp(int flaps, Verdict verdict) {
+    for (int second = 10; second <= 10 * flaps; second += 10) {
+      RecordId cut = fabric.at(second).link(Op.INSERT, "agg-0-0", "spine-0-1");
+      fabric.at(second + 2).underive("agg-0-0", member(2, "spine-0-1"), cut);
+      RecordId back = fabric.at(second + 3).link(Op.DELETE, "agg-0-0", "spine-0-1");
+      fabric.derive("agg-0-0", member(2, "spine-0-1"), back);
+    }
+
+    assertThat(ask(1, 100).verdict()).isEqualTo(verdict);
+  }
+
+  @Test
+  void aPortThatIsDownReceivesNothing() {
+    RecordId line = place(10, 11, "tor-2", portDown("agg-1-0"));
+    lift(50, 11, "tor-2", portDown("agg-1-0"));
+
+    Answer answer = ask(1, 100);
+
+    assertThat(answer.causes()).extracting(RootCause::vertex).containsExactly(line);
+    assertThat(answer.complete()).isTrue();
+    assertThat(answer.loss().share()).isEqualTo(0.5);
+    assertThat(answer.loss().ended()).isEqualTo(instant(50));
+  }
+
+  private static Tuple rewrite(String dst, String to) {
+    return Tuple.of("rewrite", Map.of("name", "nat", "dst", dst), Map.of("to", to));
+  }
+
+  @Test
+  void aRewriteOutOfTheRackIsNamedWithItsLine() {
+    place(10, 7, "tor-0", rewrite("10.0.2.0/24", "10.0.3.9/32"));
+
+    assertThat(ask(1, 20).context().rewritten())
+        .containsExactly(
+            new Answer.Rewritten(
+                "tor-0", "10.0.2.0/24", "10.0.3.9/32", true, instant(10), null, "net.conf:7"));
+  }
+
+  @Test
+  void everyRangeThatIsRewrittenToALostAddressIsLost() {
+    place(10, 7, "tor-0", rewrite("10.0.2.0/26", "10.0.2.200/32"));
+    place(10, 8, "tor-0", rewrite("10.0.2.64/26", "10.0.2.200/32"));
+    place(20, 9, "tor-2", deny(Prefix.parse("10.0.2.200/32"), 0));
+
+    assertThat(ask(1, 30).loss().headers())
+        .contains("10.0.0.0/24 to 10.0.2.0/26", "10.0.0.0/24 to 10.0.2.64/26");
+  }
+
+  @Test
+  void anEarlierSpellHasItsTrueBeginning() {
+    place(60, 11, "tor-2", deny(rack(2), 0));
+    lift(200, 11, "tor-2", deny(rack(2), 0));
+    place(300, 12, "tor-0", DISCARD);
+
+    assertThat(ask(100, 500).context().earlier())
+        .extracting(Loss::began)
+        .containsExactly(instant(60));
+  }
+
+  @Test
+  void aLookBackThatMeetsTooManyChangesInventsNoBeginning() {
+    for (int flap = 0; flap < 10_100; flap++) {
+      fabric.at(1 + flap * 0.01).underive("tor-0", member(2, "agg-0-1"), ANNOUNCED);
+      fabric.at(1.005 + flap * 0.01).derive("tor-0", member(2, "agg-0-1"), ANNOUNCED);
+    }
+    place(200, 11, "tor-2", deny(rack(2), 0));
+
+    assertThat(ask(500, 550).loss().began()).isEqualTo(instant(200));
+  }
+}

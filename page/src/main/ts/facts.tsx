@@ -83,6 +83,17 @@ export function Facts({ answer }: { answer: Answer }) {
           </>,
         ),
       )}
+      {context.rewritten.map((each) =>
+        fact(
+          "Rewritten",
+          <>
+            {each.device} sends packets for {each.dst} to {each.to}, outside rack {racks.dst}, from{" "}
+            {time(each.time)}
+            {each.ended && ` until ${time(each.ended)}`}
+            {each.line && ` (${each.line})`}
+          </>,
+        ),
+      )}
       {context.way_back &&
         fact(
           "Way back",

@@ -71,6 +71,16 @@ class ReroutingTest {
   }
 
   @Test
+  void lossThatALateControllerOnlyMovedIsNoTransient() {
+    fabric.at(4).silence("app");
+    fabric.at(5).link(Op.INSERT, "spine-0-0", "agg-1-0");
+    fabric.at(7).underive("spine-0-0", member(2, "agg-1-0"), new RecordId("app", 1, 2));
+
+    assertThat(askUntil(6.5).verdict()).isNotEqualTo(Verdict.NO_FAULT);
+    assertThat(askUntil(6.5).missing()).extracting(Missing::device).contains("app");
+  }
+
+  @Test
   void aRacksOwnSwitchNeedsNoWaitForRerouting() {
     fabric.at(4.9).silence("tor-2");
     RecordId death =

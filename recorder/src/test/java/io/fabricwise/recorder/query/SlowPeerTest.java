@@ -15,6 +15,7 @@ import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.store.StoreOptions;
 import io.fabricwise.recorder.store.StreamLog;
 import io.fabricwise.recorder.streams.Streams;
+import io.fabricwise.wire.DeviceNames;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -99,7 +100,7 @@ class SlowPeerTest {
       }
 
       @Override
-      public CompletableFuture<List<String>> devices() {
+      public CompletableFuture<DeviceNames> devices() {
         return replica.devices();
       }
     };

@@ -30,7 +30,8 @@ class SilentLossTurnsTest {
   }
 
   private Answer ask(Question question, double since, double until) {
-    return new Diagnoser().why(fabric.through(300), question.during(instant(since), instant(until)));
+    return new Diagnoser()
+        .why(fabric.through(300), question.during(instant(since), instant(until)));
   }
 
   @ParameterizedTest

@@ -44,7 +44,8 @@ class SpellsTest {
   }
 
   private Answer ask(Question question, double since, double until) {
-    return new Diagnoser().why(fabric.through(600), question.during(instant(since), instant(until)));
+    return new Diagnoser()
+        .why(fabric.through(600), question.during(instant(since), instant(until)));
   }
 
   private RecordId place(double seconds, int line, String device, Tuple entry) {

@@ -58,7 +58,8 @@ class UnknownTimeTest {
   @ParameterizedTest
   @ValueSource(strings = {"monitor", "inventory"})
   void soIsAGapInEither(String device) {
-    Tuple gap = Gaps.gap(StreamKind.STATE, TinyFabric.micros(20), TinyFabric.micros(30), "overload");
+    Tuple gap =
+        Gaps.gap(StreamKind.STATE, TinyFabric.micros(20), TinyFabric.micros(30), "overload");
     fabric.at(30).add(device, Op.GAP, gap, null);
     fabric.add(device, Op.RESTATED, Gaps.RESTATED, null);
 
@@ -150,7 +151,8 @@ class UnknownTimeTest {
     RecordId second = fabric.at(30).addLine(13);
     fabric.derive("tor-2", deny(rack(2), 0), second);
     fabric.at(40).restart("tor-2", 40);
-    fabric.insert("tor-2", Tuple.of("attached", Map.of("prefix", rack(2)), Map.of()), Source.INVENTORY);
+    fabric.insert(
+        "tor-2", Tuple.of("attached", Map.of("prefix", rack(2)), Map.of()), Source.INVENTORY);
     fabric.install("tor-2", 2, ANNOUNCED);
     fabric.derive("tor-2", deny(rack(2), 0), second);
     fabric.at(41).add("tor-2", Op.RESTATED, Gaps.RESTATED, null);

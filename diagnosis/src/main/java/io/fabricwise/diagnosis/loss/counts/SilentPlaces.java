@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.loss.counts;
 
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.read.Durations;
@@ -20,6 +19,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /** Places a silent loss, from what each switch received and handled of the pair's bucket. */
 final class SilentPlaces {

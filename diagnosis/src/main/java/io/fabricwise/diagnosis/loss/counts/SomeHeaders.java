@@ -24,7 +24,9 @@ public final class SomeHeaders {
     return LossRuns.isSignificant(stray, stray)
         && asked.paths().stream()
             .filter(path -> !path.during(until, until).isEmpty())
-            .noneMatch(path -> arrive(history, pair, path.flow().dst().tor(), path.flow().headers(), until));
+            .noneMatch(
+                path ->
+                    arrive(history, pair, path.flow().dst().tor(), path.flow().headers(), until));
   }
 
   private static boolean arrive(

@@ -90,7 +90,8 @@ final class Turns {
       level.accept(share(run.get(first)));
       // The interval in which it jumped is of neither level.
       List<Interval> before = run.subList(first - 1 - LEVEL_INTERVALS, first - 1);
-      DoubleSummaryStatistics earlier = before.stream().mapToDouble(this::share).summaryStatistics();
+      DoubleSummaryStatistics earlier =
+          before.stream().mapToDouble(this::share).summaryStatistics();
       double between = share(run.get(first - 1));
       boolean fell = earlier.getMin() > LEVEL_FACTOR * level.getMax() && between > level.getMax();
       boolean rose = level.getMin() > LEVEL_FACTOR * earlier.getMax() && between < level.getMin();

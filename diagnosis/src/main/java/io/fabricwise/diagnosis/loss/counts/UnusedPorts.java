@@ -1,18 +1,18 @@
 package io.fabricwise.diagnosis.loss.counts;
 
-import java.util.function.Predicate;
-import java.util.HashSet;
 import com.google.common.collect.Maps;
-import io.fabricwise.model.packet.Counts;
-import io.fabricwise.model.Times;
 import io.fabricwise.diagnosis.loss.tables.Leak;
 import io.fabricwise.diagnosis.trace.Site;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.packet.Counts;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.Ports;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -43,7 +43,8 @@ public final class UnusedPorts {
               .allMatch(
                   then ->
                       then.stream()
-                          .anyMatch(rival -> passed(all -> !all.contains(rival)) >= ENOUGH_PACKETS));
+                          .anyMatch(
+                              rival -> passed(all -> !all.contains(rival)) >= ENOUGH_PACKETS));
     }
 
     boolean isCertain() {

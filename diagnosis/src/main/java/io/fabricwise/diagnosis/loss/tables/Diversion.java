@@ -27,7 +27,8 @@ public record Diversion(RecordId entry, Prefix dst, Prefix to, boolean all) {
         !leaving.isEmpty()
             && trace.reached().endings().stream()
                 .noneMatch(
-                    end -> end.outcome() == Outcome.DELIVERED && rack.contains(end.leaving().dst()));
+                    end ->
+                        end.outcome() == Outcome.DELIVERED && rack.contains(end.leaving().dst()));
     return leaving.stream().map(way -> of(way, all)).distinct().toList();
   }
 

@@ -19,7 +19,8 @@ import java.util.Optional;
 public record Rerouted(long moment, List<Leak> leaks, boolean moved) {
 
   /** Empty if none of the leaks is at a next hop that has only just died. */
-  public static Optional<Rerouted> after(Ancestry ancestry, List<Leak> leaks, Part part, long moment) {
+  public static Optional<Rerouted> after(
+      Ancestry ancestry, List<Leak> leaks, Part part, long moment) {
     PathHistory path = leaks.getFirst().path();
     List<Leak> whole =
         path.leaks().stream()

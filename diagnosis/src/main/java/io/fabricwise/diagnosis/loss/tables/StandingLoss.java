@@ -1,18 +1,18 @@
 package io.fabricwise.diagnosis.loss.tables;
 
-import org.jspecify.annotations.Nullable;
-import io.fabricwise.rules.forwarding.HeaderSpace;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.rules.forwarding.HeaderSet;
+import io.fabricwise.rules.forwarding.HeaderSpace;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Headers that are lost on every path all through a window, and already were before some other loss
@@ -87,7 +87,8 @@ public record StandingLoss(Spell spell, List<Spell> others) {
       }
       if (alone != null && now.from() < setOff && !standing.equals(tried)) {
         tried = standing;
-        Optional<StandingLoss> found = split(paths, lasting, standing, alone.failing(unused), until);
+        Optional<StandingLoss> found =
+            split(paths, lasting, standing, alone.failing(unused), until);
         if (found.isPresent()) {
           return found;
         }

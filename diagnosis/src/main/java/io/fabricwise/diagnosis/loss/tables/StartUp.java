@@ -15,8 +15,6 @@ import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
 import io.fabricwise.model.packet.Outcome;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -69,7 +67,12 @@ public final class StartUp {
                         : origin.time() > settled && wasObserved.test(leak));
     if (repaired || (leak.to() > settled && !origins.lacks().isEmpty())) {
       return new Known<>(false, origins.lacks());
-    } else if (!Onset.of(history, path, leak.from(), _ -> phase -> phase.lostShare(_ -> true) > 0 && loses(phase, leak)).fromTheStart()) {
+    } else if (!Onset.of(
+            history,
+            path,
+            leak.from(),
+            _ -> phase -> phase.lostShare(_ -> true) > 0 && loses(phase, leak))
+        .fromTheStart()) {
       return Known.fully(false);
     } else if (origins.value().stream()
         .noneMatch(origin -> Origins.isChange(origin) && origin.time() > inService)) {
@@ -82,7 +85,8 @@ public final class StartUp {
 
   /** Whether none of a leak's headers is known to be delivered on every path. */
   private static boolean loses(PathHistory.Phase phase, Leak leak) {
-    return !phase.unmodelled().isEmpty() || Branch.sent(phase.failing()).contains(leak.branch().sent());
+    return !phase.unmodelled().isEmpty()
+        || Branch.sent(phase.failing()).contains(leak.branch().sent());
   }
 
   private static boolean isForWantOfAnEntry(Branch branch) {

@@ -1,0 +1,13 @@
+# N10: the receiving end of a link was never looked at
+
+**Found by** a model reviewing release 0.1.0.
+
+**How it showed.** A deleted port, or a shut interface, was `no_fault` while the sender kept its carrier.
+
+**Cause.** The rules see one switch's tables.
+
+**Fix.** `Tracer` ends a branch at a next hop that has a `port_down` towards the sender, as it does at a dead switch. One that is only `inferred` stops nothing.
+
+**Test.** `SpellsTest.aPortThatIsDownReceivesNothing`.
+
+**Cost.** One more select at the last switch of a path, in a batch that is read anyway.

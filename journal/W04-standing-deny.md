@@ -1,0 +1,18 @@
+# W04: a standing partial deny swallowed later outages
+
+**Found by** a model reviewing release 0.1.0.
+
+**How it showed.** A permit that was removed above a default deny was a confirmed `never_worked`. With one quarantined host, a repaired outage appeared nowhere.
+
+**Cause.** A spell was any time in which something was lost, so there was one, without end.
+
+**Fix.** `StandingLoss` walks back from the window's end, and keeps the headers that stay lost on every path (`HeaderSet`). If it comes to a time before the window when only those were lost, they are a spell of
+their own. The other loss is then described, dated and replayed without them (`Part`). The entries of one change are never split, however the window cuts their arrival.
+Where both began in the window, the answer still covers all that is lost, and an outage that came and went inside it is listed (`Spell.surges`).
+
+**Test.** The first five tests of `SpellsTest`.
+
+**Cost.** A loss that is older than the window is followed back for the lists too, which takes up to four more traces of that pair; not measured.
+
+Splitting at every growth of the lost headers was rejected. Of two faults in one window, the causes of the second alone do not bring the pair back, which is what an answer promises and what the random histories check.
+Anchoring the split at the window's start was the first design. It failed as soon as the outage itself was older than the window.

@@ -10,7 +10,8 @@
 their own. The other loss is then described, dated and replayed without them (`Part`). The entries of one change are never split, however the window cuts their arrival.
 Where both began in the window, the answer still covers all that is lost, and an outage that came and went inside it is listed (`Spell.surges`).
 
-**Test.** The first five tests of `SpellsTest`.
+**Test.** The first five tests of `SpellsTest`. Three questions in scenarios/tricky pinned the old answer: `made-worse` named the standing line too, and both
+`as-written-and-more` were `never_worked` although a deploy had widened the deny.
 
 **Cost.** A loss that is older than the window is followed back for the lists too, which takes up to four more traces of that pair; not measured.
 

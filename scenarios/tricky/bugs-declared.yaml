@@ -34,7 +34,7 @@ incidents:
   - {id: aggregator, at: 6, kind: app_deploy, app: acl, version: '1.1', bug: {type: widens_match, rule: compile, of: narrow, dst: 'pod:4'}}
   questions:
   - {id: widened, at: 11, src: 3, dst: 17, about: [0, 11], truth: {verdict: cause, symptom: acl_deny, loss: 0.25, causes: [aggregator, narrow], relation: joint}}
-  - {id: as-written-and-more, at: 11, src: 3, dst: 16, about: [0, 11], truth: {verdict: never_worked, loss: 0.25, causes: [narrow], relation: single}}
+  - {id: as-written-and-more, at: 11, src: 3, dst: 16, about: [0, 11], truth: {verdict: cause, symptom: acl_deny, loss: 0.25, began: 6, causes: [aggregator, narrow], relation: joint}}
 - id: resurrected
   changes:
   - {id: old-block, at: -6000, kind: config, file: mitigation.conf, line: 91, stmt: {type: route, devices: tor-4, dst: 'rack:21', via: discard}}

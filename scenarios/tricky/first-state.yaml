@@ -33,7 +33,7 @@ incidents:
   - {id: half, at: initial, kind: config, file: te.conf, line: 54, stmt: {type: route, devices: tor-3, dst: 'rack:17/lo', via: discard}}
   - {id: rest, at: 5, kind: config, file: te.conf, line: 55, stmt: {type: route, devices: agg-4-*, dst: 'rack:17/hi', via: discard}}
   questions:
-  - {id: made-worse, at: 10, src: 3, dst: 17, about: [0, 10], truth: {verdict: cause, loss: 1.0, causes: [half, rest], relation: each_sufficient}}
+  - {id: made-worse, at: 10, src: 3, dst: 17, about: [0, 10], truth: {verdict: cause, loss: 0.5, began: 5, causes: [rest], relation: single}}
 - id: yesterday
   changes:
   - {id: yesterday, at: -80000, kind: config, file: qos.conf, line: 56, stmt: {type: route, devices: spine-1-1, dst: 'rack:21', via: discard}}

@@ -81,6 +81,50 @@ class ReroutingTest {
   }
 
   @Test
+  void aMonitorsFastClockDoesNotSendPacketsToASwitchThatIsStillDown() {
+    Tuple down = Tuple.of("switch_down", Map.of("device", "spine-1-1"), Map.of());
+    List<String> spine = List.of("spine-1-1");
+    RecordId death = fabric.at(5).insert("monitor", down, new Source.Event("switch_down", spine, ""));
+    fabric.at(5.2).underive("agg-0-1", member(2, "spine-1-1"), death);
+    RecordId back =
+        fabric.at(20.01).add("monitor", Op.DELETE, down, new Source.Event("switch_up", spine, ""));
+    fabric.at(20.005).derive("agg-0-1", member(2, "spine-1-1"), back);
+
+    assertThat(askUntil(50).verdict()).isEqualTo(Verdict.NO_FAULT);
+  }
+
+  @Test
+  void aRepositorysFastClockChangesNoCause() {
+    Map<String, RecordId> rules =
+        fabric
+            .at(-3)
+            .declare(
+                Map.of(
+                    "line", "relation line(line: int).",
+                    "guard", "relation guard(line: int).",
+                    "acl",
+                        "output acl(name: text, priority: int, src: prefix, dst: prefix, port: int"
+                            + " | action: text)."),
+                "read: guard(@\"app\", N) :- line(@\"config\", N), N == 12.",
+                "place: acl(@\"tor-2\", \"block\", 500, 0.0.0.0/0, 10.0.2.0/24, 0, \"deny\") :-"
+                    + " guard(@\"app\", _).");
+    Tuple guard = Tuple.of("guard", Map.of("line", 12), Map.of());
+    RecordId line = fabric.at(10.01).addLine(12);
+    RecordId read = fabric.at(10.002).by("read").derive("app", guard, line, rules.get("read"));
+    fabric.at(10.007).by("place").derive("tor-2", deny(rack(2), 0), read, rules.get("place"));
+    RecordId repair = fabric.at(20.01).removeLine(12);
+    RecordId gone =
+        fabric.at(20.002).by("read").add("app", Op.UNDERIVE, guard, null, repair, rules.get("read"));
+    fabric
+        .at(20.007)
+        .by("place")
+        .add("tor-2", Op.UNDERIVE, deny(rack(2), 0), null, gone, rules.get("place"));
+
+    assertThat(askUntil(50).causes()).extracting(RootCause::vertex).containsExactly(line);
+    assertThat(askUntil(50).missing()).isEmpty();
+  }
+
+  @Test
   void aRacksOwnSwitchNeedsNoWaitForRerouting() {
     fabric.at(4.9).silence("tor-2");
     RecordId death =

@@ -245,7 +245,9 @@ public final class SeenInputs {
       if (version.causes().contains(cause.id())) {
         InputView.Channel channel =
             InputView.Channel.of(requireNonNull(maker).app().device(), cause);
-        cited.merge(channel, cause.time(), Math::max);
+        // Where clocks differ, a cause may be dated before what set it off.
+        long time = past.triggers(cause).stream().mapToLong(StateRecord::time).max().orElseThrow();
+        cited.merge(channel, Math.max(cause.time(), Math.min(time, past.time())), Math::max);
       }
     }
   }

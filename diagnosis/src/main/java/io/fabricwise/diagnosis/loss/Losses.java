@@ -145,7 +145,7 @@ public final class Losses {
             leak -> counts.lostTo(List.of(leak), until) > 0,
             incidents::hasCause);
     for (Leak whole : scope.paths().leaks()) {
-      if (whole.overlaps(span.since(), until)) {
+      if (whole.overlaps(span.since(), until) && !rerouting.isAfterRecovery(whole)) {
         Leak leak = whole.within(span.since(), until);
         Known<Boolean> starting = first.includes(whole, until);
         Known<Boolean> passing =

@@ -1,5 +1,9 @@
 package io.fabricwise.diagnosis.loss.tables;
 
+import java.util.function.BiConsumer;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.OptionalLong;
+import java.util.LongSummaryStatistics;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Ancestry.Link;
 import io.fabricwise.diagnosis.read.Known;
@@ -64,8 +68,32 @@ public final class Origins {
         Ancestry.found(links).stream().distinct().sorted(StateRecord.ORDER).toList(), lacks);
   }
 
+  /**
+   * The earliest time on these records' chains of triggers, if clocks differ so that some effect on
+   * them is dated before its cause. The change had been made by then.
+   */
+  public static OptionalLong madeDespiteClocks(Ancestry ancestry, Collection<StateRecord> records) {
+    LongSummaryStatistics times = new LongSummaryStatistics();
+    AtomicBoolean backwards = new AtomicBoolean();
+    climb(
+        ancestry,
+        records,
+        (effect, cause) -> {
+          times.accept(Math.min(effect.time(), cause.time()));
+          backwards.compareAndSet(false, effect.time() < cause.time());
+        });
+    return backwards.get() ? OptionalLong.of(times.getMin()) : OptionalLong.empty();
+  }
+
   /** For each record, the end of its chain of triggers. */
   static Map<RecordId, Link> byRecord(Ancestry ancestry, Collection<StateRecord> records) {
+    return climb(ancestry, records, (_, _) -> {});
+  }
+
+  private static Map<RecordId, Link> climb(
+      Ancestry ancestry,
+      Collection<StateRecord> records,
+      BiConsumer<StateRecord, StateRecord> eachStep) {
     Map<RecordId, Link> reached = new LinkedHashMap<>();
     records.forEach(record -> reached.put(record.id(), new Link.To(record)));
     Map<RecordId, Set<RecordId>> passed = new HashMap<>();
@@ -85,7 +113,14 @@ public final class Origins {
         return reached;
       }
       Iterator<List<Link>> causes = ancestry.causes(List.copyOf(climbing.values())).iterator();
-      climbing.keySet().forEach(start -> reached.put(start, trigger(causes.next())));
+      climbing.forEach(
+          (start, effect) -> {
+            Link trigger = trigger(causes.next());
+            reached.put(start, trigger);
+            if (trigger instanceof Link.To(StateRecord cause)) {
+              eachStep.accept(effect, cause);
+            }
+          });
     }
   }
 

@@ -48,7 +48,7 @@ public final class StartUp {
     if (!isForWantOfAnEntry(leak.branch())) {
       return Known.fully(false);
     } else if (path.during(path.since(), leak.from()).stream()
-        .anyMatch(phase -> !phase.dark() && !loses(phase, leak))) {
+        .anyMatch(phase -> !loses(phase, leak))) {
       return Known.fully(false);
     }
     long inService = inService(leak);
@@ -71,7 +71,7 @@ public final class StartUp {
             history,
             path,
             leak.from(),
-            _ -> phase -> phase.lostShare(_ -> true) > 0 && loses(phase, leak))
+            _ -> phase -> loses(phase, leak))
         .fromTheStart()) {
       return Known.fully(false);
     } else if (origins.value().stream()
@@ -85,7 +85,7 @@ public final class StartUp {
 
   /** Whether none of a leak's headers is known to be delivered on every path. */
   private static boolean loses(PathHistory.Phase phase, Leak leak) {
-    return !phase.unmodelled().isEmpty()
+    return phase.dark() || !phase.unmodelled().isEmpty()
         || Branch.sent(phase.failing()).contains(leak.branch().sent());
   }
 

@@ -129,7 +129,8 @@ class RandomCausesTest {
                   RecordedRehearsal.blamed(truth),
                   RecordedRehearsal.blamed(answer),
                   answer.missing());
-      if (answer.complete()) {
+      // With no device cut off, the moments before a switch's death may be missing too.
+      if (answer.complete() || answer.missing().equals(truth.missing())) {
         assertThat(RecordedRehearsal.blamed(answer))
             .as(story)
             .isEqualTo(RecordedRehearsal.blamed(truth));

@@ -1,5 +1,8 @@
 package io.fabricwise.diagnosis;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.fabricwise.diagnosis.TinyFabric.deny;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static io.fabricwise.diagnosis.TinyFabric.micros;
@@ -43,6 +46,25 @@ class SweepEdgeTest {
     assertThat(askWithSwept("tor-2", WHY).paths().basis()).isEqualTo(Paths.Basis.NEIGHBOUR);
     assertThat(askWithSwept("tor-2", named).missing())
         .contains(new Missing("tor-2", Reason.EXPIRED));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tor-0", "spine-0-0", "tor-2"})
+  void aRepeatThatLacksTheWorkingFlowIsIncompleteWhicheverSwitchWasSwept(String device) {
+    RecordId line = fabric.at(5).addLine(12);
+    fabric.derive("agg-1-0", deny(rack(2), 0), line);
+    fabric.derive("agg-1-1", deny(rack(2), 0), line);
+
+    assertThat(askWithSwept("tor-3", WHY).paths().basis()).isEqualTo(Paths.Basis.EARLIER);
+    assertThat(askWithSwept(device, WHY).missing()).contains(new Missing(device, Reason.EXPIRED));
+  }
+
+  @Test
+  @ExpectedToFail(value = "W48", withExceptions = AssertionError.class)
+  void aYoungWindowAboutAnOldLineIsComplete() {
+    fabric.derive("tor-2", deny(rack(2), 0), fabric.at(5).addLine(12));
+
+    assertThat(askWithSwept("tor-0", WHY).missing()).isEmpty();
   }
 
   private Answer askWithSwept(String device, Question question) {

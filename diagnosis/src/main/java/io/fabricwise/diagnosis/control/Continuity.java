@@ -159,14 +159,11 @@ public final class Continuity {
         restated = Math.max(restated, hole.to());
       }
     }
-    // A writer that does not say when it has finished may restate at any time.
-    boolean unannounced = restated == successor.began();
     boolean kept =
         next != null
             && (next.time() <= restated
                 // A sweep drops the versions that only say the same again.
-                || restated < coverage.expiredBefore()
-                || (unannounced && next.id().incarnation() == successor.incarnation()));
+                || restated < coverage.expiredBefore());
     return kept || restated > until
         ? Optional.empty()
         : Optional.of(new Restart(Math.max(lastSeen, held.time()), successor.began(), restated));

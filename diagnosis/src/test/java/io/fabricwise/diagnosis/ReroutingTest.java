@@ -84,7 +84,8 @@ class ReroutingTest {
   void aMonitorsFastClockDoesNotSendPacketsToASwitchThatIsStillDown() {
     Tuple down = Tuple.of("switch_down", Map.of("device", "spine-1-1"), Map.of());
     List<String> spine = List.of("spine-1-1");
-    RecordId death = fabric.at(5).insert("monitor", down, new Source.Event("switch_down", spine, ""));
+    RecordId death =
+        fabric.at(5).insert("monitor", down, new Source.Event("switch_down", spine, ""));
     fabric.at(5.2).underive("agg-0-1", member(2, "spine-1-1"), death);
     RecordId back =
         fabric.at(20.01).add("monitor", Op.DELETE, down, new Source.Event("switch_up", spine, ""));
@@ -114,7 +115,10 @@ class ReroutingTest {
     fabric.at(10.007).by("place").derive("tor-2", deny(rack(2), 0), read, rules.get("place"));
     RecordId repair = fabric.at(20.01).removeLine(12);
     RecordId gone =
-        fabric.at(20.002).by("read").add("app", Op.UNDERIVE, guard, null, repair, rules.get("read"));
+        fabric
+            .at(20.002)
+            .by("read")
+            .add("app", Op.UNDERIVE, guard, null, repair, rules.get("read"));
     fabric
         .at(20.007)
         .by("place")

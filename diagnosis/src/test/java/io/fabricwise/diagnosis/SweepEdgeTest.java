@@ -1,8 +1,5 @@
 package io.fabricwise.diagnosis;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.fabricwise.diagnosis.TinyFabric.deny;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static io.fabricwise.diagnosis.TinyFabric.micros;
@@ -17,6 +14,9 @@ import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.history.Reason;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sweep passes one switch after another, so just before a window some are swept and some not. */
 class SweepEdgeTest {

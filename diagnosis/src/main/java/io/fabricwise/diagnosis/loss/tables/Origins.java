@@ -1,9 +1,5 @@
 package io.fabricwise.diagnosis.loss.tables;
 
-import java.util.function.BiConsumer;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.OptionalLong;
-import java.util.LongSummaryStatistics;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Ancestry.Link;
 import io.fabricwise.diagnosis.read.Known;
@@ -22,8 +18,12 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 
 /** Follows records, trigger by trigger, to the base changes that set them off. */
 public final class Origins {

@@ -67,11 +67,7 @@ public final class StartUp {
                         : origin.time() > settled && wasObserved.test(leak));
     if (repaired || (leak.to() > settled && !origins.lacks().isEmpty())) {
       return new Known<>(false, origins.lacks());
-    } else if (!Onset.of(
-            history,
-            path,
-            leak.from(),
-            _ -> phase -> loses(phase, leak))
+    } else if (!Onset.of(history, path, leak.from(), _ -> phase -> loses(phase, leak))
         .fromTheStart()) {
       return Known.fully(false);
     } else if (origins.value().stream()
@@ -85,7 +81,8 @@ public final class StartUp {
 
   /** Whether none of a leak's headers is known to be delivered on every path. */
   private static boolean loses(PathHistory.Phase phase, Leak leak) {
-    return phase.dark() || !phase.unmodelled().isEmpty()
+    return phase.dark()
+        || !phase.unmodelled().isEmpty()
         || Branch.sent(phase.failing()).contains(leak.branch().sent());
   }
 

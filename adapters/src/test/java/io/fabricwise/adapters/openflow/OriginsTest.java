@@ -72,11 +72,16 @@ class OriginsTest {
             answer -> answer.loss() != null && answer.loss().ended() == null);
   }
 
-  /** A window that ends about now is pulled back to what is known. */
+  /** A window that ends about now is pulled back to what is known, or else names who is behind. */
   private Answer answerThrough(Question question, long time) {
     return await()
         .atMost(Duration.ofSeconds(30))
-        .until(() -> rig.live.why(question), answer -> Times.of(answer.window().until()) >= time);
+        .until(
+            () -> rig.live.why(question),
+            answer ->
+                Times.of(answer.window().until()) >= time
+                    && answer.missing().stream()
+                        .noneMatch(each -> each.reason() == Reason.LAGGING));
   }
 
   private static void assertUnrecorded(Answer answer, String device) {

@@ -1,6 +1,5 @@
 package io.fabricwise.agent;
 
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.client.Channels;
@@ -12,6 +11,7 @@ import io.fabricwise.wire.FrameReply;
 import io.fabricwise.wire.IngestGrpc;
 import io.grpc.ManagedChannel;
 import io.grpc.stub.StreamObserver;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 

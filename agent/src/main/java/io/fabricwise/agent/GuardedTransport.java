@@ -1,9 +1,9 @@
 package io.fabricwise.agent;
 
-import java.util.List;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.wire.Frame;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,10 @@
 package io.fabricwise.agent;
 
-import java.util.List;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.wire.Frame;
 import io.fabricwise.wire.FrameReply;
+import java.util.List;
 
 /** How frames reach recorders. It may lose, delay, repeat or reorder them, and must never block. */
 public interface Transport {

@@ -171,7 +171,9 @@ public final class NodeCommand {
             || (!cluster.hasHostFolders() && !Files.exists(cluster.logFile(name))));
   }
 
-  /** An interrupted restart may have left a local node stopped, and the others would wait for it. */
+  /**
+   * An interrupted restart may have left a local node stopped, and the others would wait for it.
+   */
   private static List<String> startStopped(Members members, List<String> names)
       throws IOException, InterruptedException {
     ClusterFolder cluster = members.folder();

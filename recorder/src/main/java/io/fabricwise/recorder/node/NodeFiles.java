@@ -67,7 +67,9 @@ final class NodeFiles implements KnownMap.Disk {
     ClusterMap map =
         saved
             ? withAddressesOf(folder.map(), readMap())
-            : used && folder.map().version() > 1 ? ClusterFolder.readFounded(folder.path()).map() : folder.map();
+            : used && folder.map().version() > 1
+                ? ClusterFolder.readFounded(folder.path()).map()
+                : folder.map();
     require(
         note.getMapVersion() <= map.version(),
         "%s last ran with map %s, and %s is missing or older. Put it back. Or, if all the other nodes are up, empty the data folder, and they will refill it",

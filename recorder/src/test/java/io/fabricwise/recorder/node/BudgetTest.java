@@ -1,23 +1,23 @@
 package io.fabricwise.recorder.node;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.fabricwise.model.StreamKind;
-import java.util.EnumSet;
-import io.fabricwise.recorder.backup.Restore;
-import io.fabricwise.recorder.backup.Backup;
-import io.fabricwise.recorder.store.StoreOptions;
 import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.Config;
 import io.fabricwise.client.Members;
 import io.fabricwise.client.local.LocalCluster;
+import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.recorder.backup.Backup;
+import io.fabricwise.recorder.backup.Restore;
+import io.fabricwise.recorder.store.StoreOptions;
 import io.fabricwise.recorder.store.StreamStore.Lane;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;

@@ -210,7 +210,7 @@ public final class Evidence implements History {
   private <T> Map<String, Result<T>> shelf(Read<?> read) {
     Map<String, ?> shelf =
         switch (read) {
-          case Read.Select _ -> contents.state();
+          case Read.Select _, Read.Latest _ -> contents.state();
           case Read.Traffic _ -> contents.traffic();
           case Read.Transit _ -> contents.transit();
           case Read.Packets _ ->

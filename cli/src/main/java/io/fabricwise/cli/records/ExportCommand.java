@@ -1,5 +1,8 @@
 package io.fabricwise.cli.records;
 
+import java.util.concurrent.CompletableFuture;
+import io.fabricwise.model.BadInputException;
+
 import io.fabricwise.cli.common.Output;
 import io.fabricwise.cli.common.ProgressNotes;
 import io.fabricwise.cli.common.Target;
@@ -38,16 +41,16 @@ public final class ExportCommand implements Callable<Integer> {
     ExportPages pages =
         new ExportPages(
             new RecordId(StreamId.checkDeviceName(device), 1, 1),
-            from -> api.get("export", Map.of("device", device, "from", from.toString())));
+            from -> page(api, from));
     while (pages.hasNext()) {
       ExportPages.Page page = pages.next();
       RecordId reached = page.next();
       if (reached != null) {
         progress.note(() -> "Exporting " + reached);
       }
-      incomplete = incomplete != null ? incomplete : page.incomplete();
+      if (page.incomplete() != null && (incomplete == null || incomplete == Reason.EXPIRED)) { incomplete = page.incomplete(); }
       // A progress line after a missing record would vouch for it.
-      boolean whole = incomplete == null;
+      boolean whole = incomplete == null || incomplete == Reason.EXPIRED;
       Output.lines(
           page.lines().stream()
               .filter(line -> whole || !RecordJson.isProgress(Json.parse(line)))
@@ -63,4 +66,10 @@ public final class ExportCommand implements Callable<Integer> {
     }
     return Output.exitCode(incomplete == null);
   }
+
+private CompletableFuture<byte[]> page(ClusterApi api, RecordId from) {
+return api.get("export", Map.of("device", device, "from", from.toString(), "expired", "name"))
+ // During an upgrade, a node may not know that parameter yet.
+ .exceptionallyCompose(failure -> failure instanceof BadInputException ? api.get("export", Map.of("device", device, "from", from.toString())) : CompletableFuture.failedFuture(failure));
+}
 }

@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis.lists;
 
+import io.fabricwise.model.history.Result;
+
 import static io.fabricwise.model.Checks.require;
 import static java.util.Objects.requireNonNull;
 
@@ -57,9 +59,9 @@ public final class Browser {
         Times.format(from));
     long start = Math.max(1, Math.min(from, end));
 
-    List<StateRecord> found =
-        history.read(new Read.Select(device, relation, filter, start, end)).items();
-    Coverage coverage = requireNonNull(history.including(List.of(device), end).get(device));
+    Result<StateRecord> latest = history.read(new Read.Latest(new Read.Select(device, relation, filter, start, end), limit + 1));
+List<StateRecord> found = latest.items();
+Coverage coverage = latest.coverage().lesser(requireNonNull(history.including(List.of(device), end).get(device)));
     Optional<Reason> unknown =
         coverage
             .unknownDuring(start, end)
@@ -88,6 +90,6 @@ public final class Browser {
                 Read.Select.at(device, Relations.DECLARATION, named, now),
                 Read.Select.at(device, relation, KeyFilter.ALL, now),
                 new Read.Select(device, relation, KeyFilter.ALL, 0, now))
-            .anyMatch(select -> !history.read(select).items().isEmpty());
+            .anyMatch(select -> !history.read(new Read.Latest(select, 1)).items().isEmpty());
   }
 }

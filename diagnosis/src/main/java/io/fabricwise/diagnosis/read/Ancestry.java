@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis.read;
 
+import com.google.common.collect.Lists;
+
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.model.Cause;
@@ -36,6 +38,9 @@ import java.util.stream.Stream;
 public final class Ancestry {
   /** The most vertices in a proof, and the most links in a chain of triggers. */
   public static final int MAX_VERTICES = 20_000;
+
+/** A read and its result take many times the memory of the link that they give. */
+private static final int CITATIONS_AT_ONCE = 4096;
 
   /** A record, or the device that should have it. */
   public sealed interface Link {
@@ -114,11 +119,11 @@ public final class Ancestry {
   }
 
   private void resolve(List<Citation> citations) {
-    List<Citation> unread =
-        citations.stream().filter(each -> !byKey.containsKey(each)).distinct().toList();
-    if (unread.isEmpty()) {
-      return;
-    }
+List<Citation> unread = citations.stream().filter(each -> !byKey.containsKey(each)).distinct().toList();
+Lists.partition(unread, CITATIONS_AT_ONCE).forEach(this::read);
+}
+
+private void read(List<Citation> unread) {
     List<Result<StateRecord>> results =
         history.read(unread.stream().map(each -> select(each.cause(), each.time())).toList());
     List<Doubtful> doubtful = new ArrayList<>();

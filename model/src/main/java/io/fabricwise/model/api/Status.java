@@ -17,8 +17,11 @@ public record Status(
     List<Node> nodes,
     List<Device> devices,
     Retention retention) {
-  /** The state is {@code up}, {@code catching_up} or {@code down}. */
-  public record Node(String name, String state) {}
+  /**
+ * @param state {@code up}, {@code catching_up} or {@code down}
+ * @param damagedBlocks those that it has found, and has not been able to mend yet
+ */
+public record Node(String name, String state, int damagedBlocks) {}
 
   public record Device(
       String device,

@@ -33,7 +33,7 @@ final class RecordsApi {
 
   void addTo(Routes routes) {
     routes.heavy().post("records", this::record);
-    routes.heavy().get("export", Set.of("device", "from"), this::export);
+    routes.heavy().get("export", Set.of("device", "from", "expired"), this::export);
     routes.post("seal", (_, _) -> seal());
   }
 
@@ -47,7 +47,9 @@ final class RecordsApi {
     String device = given.device();
     RecordId from = RecordId.parse(given.text("from", device + "/1/1"));
     require(from.device().equals(device), "'from' must be a record of %s", device);
-    return Exporter.page(history, from);
+    String expired = given.text("expired", "omit");
+require(Set.of("omit", "name").contains(expired), "'expired' is omit or name");
+return Exporter.page(history, from, expired.equals("name"));
   }
 
   private HttpResponse seal() {

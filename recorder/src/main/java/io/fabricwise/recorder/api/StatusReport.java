@@ -1,5 +1,8 @@
 package io.fabricwise.recorder.api;
 
+import java.util.Map;
+import java.util.HashMap;
+
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Lagging;
@@ -25,7 +28,8 @@ final class StatusReport {
   private StatusReport() {}
 
   static Status of(Streams streams, ClusterHistory history) {
-    ClusterHistory.Devices devices = history.devices();
+    Map<String, Integer> damage = new HashMap<>();
+ClusterHistory.Devices devices = history.devices(damage::put);
     List<String> names = devices.names();
     long now = history.now();
     List<Result<Object>> state =
@@ -41,7 +45,7 @@ final class StatusReport {
         devices.complete(),
         Times.instant(now),
         streams.placement().shards().getFirst().size(),
-        streams.nodes().stream().map(node -> new Status.Node(node.name(), state(node))).toList(),
+        streams.nodes().stream().map(node -> new Status.Node(node.name(), state(node), damage.getOrDefault(node.name(), 0))).toList(),
         IntStream.range(0, names.size())
             .mapToObj(i -> device(names.get(i), state.get(i), now))
             .toList(),

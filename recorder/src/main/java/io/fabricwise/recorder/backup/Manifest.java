@@ -1,5 +1,11 @@
 package io.fabricwise.recorder.backup;
 
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.Times;
+import java.util.Map;
+import java.util.TreeMap;
+import io.fabricwise.recorder.store.Origin;
+
 import static io.fabricwise.model.Checks.require;
 
 import com.google.common.hash.HashFunction;
@@ -31,7 +37,12 @@ record Manifest(String cluster, Instant takenAt, List<Device> devices) {
   /** The folder's layout, and the entries' encoding. */
   private static final String FORMAT = "1." + RecordCodec.VERSION;
 
-  /** Its file holds its pages in the order of its streams, each after four bytes of length. */
+  private static final long MOST_RESTARTS = 1 << 20;
+
+/** Higher numbers are some writer's own, and would leave agents no room. */
+private static final long HIGHEST_COUNTED = 1L << 52;
+
+/** Its file holds its pages in the order of its streams, each after four bytes of length. */
   record Device(String name, int number, long bytes, String sha256, List<Head> streams) {
     static Path file(Path folder, int number) {
       return folder.resolve(number + ".pages");
@@ -42,7 +53,7 @@ record Manifest(String cluster, Instant takenAt, List<Device> devices) {
       Path file = file(folder, number);
       require(
           MoreFiles.asByteSource(file).hash(CHECKSUM).toString().equals(sha256),
-          "%s is damaged: copy the backup again, or use another",
+          "%s is damaged: copy the backup again, or use another on every host",
           file);
       return file;
     }
@@ -76,7 +87,21 @@ record Manifest(String cluster, Instant takenAt, List<Device> devices) {
     PrivateFiles.replace(folder.resolve(FILE), text());
   }
 
-  private String checksum() {
+  /** For a cluster that is restored from it now. */
+Origin origin(long now) {
+Map<String, Map<Long, Long>> lengths = new TreeMap<>();
+// An agent counts up from the highest number that its device has had, at less than one a second.
+long leastIncarnation = now / Times.SECOND;
+for (Device device : devices) {
+  for (Head head : device.streams()) {
+    if (head.kind() == StreamKind.STATE) { lengths.computeIfAbsent(device.name(), _ -> new TreeMap<>()).put(head.incarnation(), head.length()); }
+    if (head.incarnation() < HIGHEST_COUNTED) { leastIncarnation = Math.max(leastIncarnation, head.incarnation() + MOST_RESTARTS); }
+  }
+}
+return new Origin(checksum(), Times.of(takenAt), now, leastIncarnation, lengths, false);
+}
+
+private String checksum() {
     return CHECKSUM.hashString(Json.write(this), StandardCharsets.UTF_8).toString();
   }
 

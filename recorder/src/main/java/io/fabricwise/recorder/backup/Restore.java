@@ -1,5 +1,9 @@
 package io.fabricwise.recorder.backup;
 
+import java.time.Instant;
+import io.fabricwise.model.Times;
+import io.fabricwise.recorder.store.Origin;
+
 import static io.fabricwise.model.Checks.require;
 
 import com.google.common.io.MoreFiles;
@@ -40,6 +44,7 @@ import java.util.concurrent.atomic.AtomicReference;
  */
 public final class Restore {
   private static final int CONNECT_MILLIS = 1_000;
+private static final String UNFINISHED = "restore.unfinished";
 
   private final Path backup;
   private final Manifest manifest;
@@ -62,21 +67,23 @@ public final class Restore {
   /** A node with only a part of its history would deny the rest. */
   public static void checkNotInterrupted(ClusterFolder cluster, String node) {
     require(
-        !Files.exists(unfinished(cluster, node)),
-        "a restore of %s has not finished: run `fabricwise restore` again",
+        !isUnfinished(cluster, node), "a restore of %s has not finished: run `fabricwise restore` again",
         node);
   }
 
-  private static Path unfinished(ClusterFolder cluster, String node) {
-    return cluster.path().resolve(node).resolve("restore.unfinished");
-  }
+  private static boolean isUnfinished(ClusterFolder cluster, String node) { return Files.exists(unfinished(cluster, node)) || Files.exists(markOfFirstRelease(cluster, node)); }
+
+/** Beside the data, which may be on a volume of its own and outlive the host's folder. */
+private static Path unfinished(ClusterFolder cluster, String node) { return cluster.dataDir(node).resolve(UNFINISHED); }
+
+private static Path markOfFirstRelease(ClusterFolder cluster, String node) { return cluster.path().resolve(node).resolve(UNFINISHED); }
 
   /** Returns the tiers whose oldest entries did not fit into some node's budget. */
   public Set<StreamKind> into(ClusterFolder cluster, List<String> nodes) throws IOException {
     checkNeverStarted(cluster);
     for (String node : nodes) {
       require(
-          Files.exists(unfinished(cluster, node)) || Backup.isVacant(cluster.dataDir(node)),
+          isUnfinished(cluster, node) || Backup.isVacant(cluster.dataDir(node)),
           "%s already has data, in %s. Restore into a new cluster, before its first start",
           node,
           cluster.dataDir(node));
@@ -99,10 +106,14 @@ public final class Restore {
         StoreOptions options = StoreOptions.DEFAULTS.within(cluster.config().retention(), data);
         cut.addAll(fill(data, options, share(cluster, node)));
       }
-      for (String node : nodes) {
-        Files.delete(unfinished(cluster, node));
-        Disk.LOCAL.syncDirectory(cluster.path().resolve(node));
-      }
+      Origin origin = manifest.origin(Times.of(Instant.now()));
+for (String node : nodes) {
+// Nodes that are restored together have nothing to ask each other.
+(nodes.containsAll(cluster.names()) ? origin.asAgreed() : origin).write(cluster.dataDir(node));
+Files.deleteIfExists(markOfFirstRelease(cluster, node));
+Files.delete(unfinished(cluster, node));
+Disk.LOCAL.syncDirectory(cluster.dataDir(node));
+}
     }
     return cut;
   }
@@ -134,7 +145,7 @@ public final class Restore {
 
   private static void empty(Path data) throws IOException {
     for (Path left : MoreFiles.listFiles(data)) {
-      if (!left.endsWith(Backup.LOST_AND_FOUND)) {
+      if (!left.endsWith(Backup.LOST_AND_FOUND) && !left.endsWith(UNFINISHED)) {
         MoreFiles.deleteRecursively(left, RecursiveDeleteOption.ALLOW_INSECURE);
       }
     }
@@ -151,13 +162,19 @@ public final class Restore {
     Set<StreamKind> cut = EnumSet.noneOf(StreamKind.class);
     try (Store store = Store.open(data, options, storeFailure::set)) {
       Map<StreamLog, Long> firstSeqs = new HashMap<>();
-      for (Manifest.Device device : devices) {
-        load(store, device, firstSeqs);
-        // Every replica gets these same stubs, so there is nothing to compare.
-        store.sweptCopies().beginComparing(device.name()).run();
-      }
-      flush(store);
-      firstSeqs.forEach(
+Map<StreamLog, Head> heads = new LinkedHashMap<>();
+PacketsByAge packets = new PacketsByAge();
+for (Manifest.Device device : devices) { load(store, device, heads, packets, firstSeqs); }
+packets.forEach(options.packetBudgetBytes(), (log, page) -> write(store, log, page, firstSeqs));
+heads.forEach((log, head) -> {
+skipExpired(log, head.length(), 0);
+log.mark(head.mark());
+log.confirm(new StreamLog.Confirmed(log.length(), head.mark()));
+});
+// Every replica gets these same stubs, so there is nothing to compare.
+store.sweptCopies().toCompare().forEach(device -> store.sweptCopies().beginComparing(device).run());
+flush(store);
+firstSeqs.forEach(
           (log, first) -> {
             if (log.read(first, first, 1).firstSeq() > first) {
               cut.add(log.id().kind());
@@ -176,45 +193,35 @@ public final class Restore {
     return cut;
   }
 
-  /** Notes in {@code firstSeqs} the oldest entry that each stream was given. */
-  private void load(Store store, Manifest.Device device, Map<StreamLog, Long> firstSeqs)
-      throws IOException {
-    Path file = device.intactFile(backup);
-    Map<StreamId, StreamLog> logs = new LinkedHashMap<>();
-    for (Head head : device.streams()) {
-      StreamId id = new StreamId(device.name(), head.incarnation(), head.kind());
-      logs.put(id, store.create(id, head.began()));
-    }
-    try (DataInputStream in =
-        new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
-      for (long left = device.bytes(); left > 0; ) {
-        byte[] bytes = in.readNBytes(in.readInt());
-        Page page = Page.decode(bytes);
-        StreamLog log =
-            Objects.requireNonNull(
-                logs.get(new StreamId(device.name(), page.incarnation(), page.kind())));
-        if (skipExpired(log, page.firstSeq() - 1, page.expiredBefore())) {
-          firstSeqs.remove(log);
-        }
-        if (append(store, log, page)) {
-          firstSeqs.putIfAbsent(log, page.firstSeq());
-        }
-        left -= Integer.BYTES + bytes.length;
-        bytesRead += Integer.BYTES + bytes.length;
-        progress.update(bytesRead, bytesToRead);
-      }
-    }
-    for (Head head : device.streams()) {
-      StreamLog log =
-          Objects.requireNonNull(
-              logs.get(new StreamId(device.name(), head.incarnation(), head.kind())));
-      skipExpired(log, head.length(), 0);
-      log.mark(head.mark());
-      log.confirm(new StreamLog.Confirmed(log.length(), head.mark()));
-    }
+  /** Writes the device's changes and counts, and only notes where its packets are. */
+private void load(Store store, Manifest.Device device, Map<StreamLog, Head> heads, PacketsByAge packets, Map<StreamLog, Long> firstSeqs) throws IOException {
+Path file = device.intactFile(backup);
+Map<StreamId, StreamLog> logs = new HashMap<>();
+for (Head head : device.streams()) {
+  StreamLog log = store.create(new StreamId(device.name(), head.incarnation(), head.kind()), head.began());
+  logs.put(log.id(), log);
+  heads.put(log, head);
+}
+try (DataInputStream in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+  for (long offset = 0; offset < device.bytes(); ) {
+    byte[] bytes = in.readNBytes(in.readInt());
+    Page page = Page.decode(bytes);
+    StreamLog log = Objects.requireNonNull(logs.get(new StreamId(device.name(), page.incarnation(), page.kind())));
+    if (page.kind() == StreamKind.PACKETS) { packets.note(log, page, file, offset + Integer.BYTES, bytes.length); } else { write(store, log, page, firstSeqs); }
+    offset += Integer.BYTES + bytes.length;
+    bytesRead += Integer.BYTES + bytes.length;
+    progress.update(bytesRead, bytesToRead);
   }
+}
+}
 
-  /** The hash there may be anything, as long as it is the same on every node. */
+/** Notes in {@code firstSeqs} the oldest entry that each stream was given. */
+private void write(Store store, StreamLog log, Page page, Map<StreamLog, Long> firstSeqs) throws IOException {
+if (skipExpired(log, page.firstSeq() - 1, page.expiredBefore())) { firstSeqs.remove(log); }
+if (append(store, log, page)) { firstSeqs.putIfAbsent(log, page.firstSeq()); }
+}
+
+/** The hash there may be anything, as long as it is the same on every node. */
   private static boolean skipExpired(StreamLog log, long through, long expiredBefore) {
     if (through <= log.length()) {
       return false;

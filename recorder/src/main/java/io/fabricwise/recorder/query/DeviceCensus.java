@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.query;
 
+import java.util.function.ObjIntConsumer;
+
 import com.google.common.collect.Sets;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.history.Coverage;
@@ -34,7 +36,8 @@ final class DeviceCensus {
   /** A new map reaches every node that can take it well within this time. */
   private static final Duration MAP_PATIENCE = Duration.ofSeconds(1);
 
-  private static final Duration PAUSE = Duration.ofMillis(20);
+  private static final Duration WAIT_FOR_DAMAGE = Duration.ofMillis(400);
+private static final Duration PAUSE = Duration.ofMillis(20);
 
   private record Reply(String node, @Nullable DeviceNames devices) {}
 
@@ -42,15 +45,15 @@ final class DeviceCensus {
   private final Replicas replicas;
   private final Set<String> confirmed = new TreeSet<>();
   private final Set<String> unconfirmed = new TreeSet<>();
-  private boolean mapsDiffered;
+  private final @Nullable ObjIntConsumer<String> damage;
+private boolean mapsDiffered;
 
-  private DeviceCensus(Streams streams, Replicas replicas) {
+  private DeviceCensus(Streams streams, Replicas replicas, @Nullable ObjIntConsumer<String> damage) { this.damage = damage;
     this.streams = streams;
     this.replicas = replicas;
   }
 
-  static ClusterHistory.Devices take(Streams streams, Replicas replicas, ClusterHistory history) {
-    DeviceCensus census = new DeviceCensus(streams, replicas);
+  static ClusterHistory.Devices take(Streams streams, Replicas replicas, ClusterHistory history, @Nullable ObjIntConsumer<String> damage) { DeviceCensus census = new DeviceCensus(streams, replicas, damage);
     try {
       long deadline = System.nanoTime() + MAP_PATIENCE.toNanos();
       boolean witnessed = census.askAll();
@@ -66,7 +69,7 @@ final class DeviceCensus {
     }
   }
 
-  /** Returns as soon as every shard has its witnesses, so that a paused node costs nothing. */
+  /** Returns once every shard has its witnesses, so that a paused node costs next to nothing. */
   private boolean askAll() throws InterruptedException {
     mapsDiffered = false;
     long deadline = System.nanoTime() + Gather.LIMIT.toNanos();
@@ -86,14 +89,16 @@ final class DeviceCensus {
               .whenComplete((devices, _) -> replies.add(new Reply(node, devices)));
     }
     Map<String, Set<Integer>> caughtUp = new HashMap<>();
-    for (int left = asked.size(); left > 0; left--) {
+    boolean witnessed = false;
+for (int left = asked.size(); left > 0; left--) {
       Reply reply = replies.poll(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
       if (reply == null) {
         break;
       }
       DeviceNames devices = reply.devices();
       if (devices != null) {
-        confirmed.addAll(devices.getNamesList());
+        if (damage != null) { damage.accept(reply.node(), devices.getDamagedBlocks()); }
+confirmed.addAll(devices.getNamesList());
         unconfirmed.addAll(devices.getUnconfirmedList());
         if (devices.getMapVersion() == own.placement().version()) {
           caughtUp.put(reply.node(), Set.copyOf(devices.getCaughtUpList()));
@@ -103,11 +108,10 @@ final class DeviceCensus {
           mapsDiffered = true;
         }
       }
-      if (shards(own).allMatch(shard -> isWitnessed(shard, own, caughtUp))) {
-        return true;
-      }
-    }
-    return false;
+      if (!witnessed && shards(own).allMatch(shard -> isWitnessed(shard, own, caughtUp))) {
+witnessed = true;
+deadline = System.nanoTime() + (damage == null ? 0 : WAIT_FOR_DAMAGE.toNanos());
+} } return witnessed;
   }
 
   private static IntStream shards(Streams.Witness own) {

@@ -1,5 +1,9 @@
 package io.fabricwise.recorder.query;
 
+import com.google.common.collect.Maps;
+import io.fabricwise.model.history.Reason;
+import java.util.Collections;
+
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.history.Lookup;
@@ -54,9 +58,14 @@ interface Replica {
     }
   }
 
-  /** Reads of devices that the replica holds. */
-  record Request(
-      List<Read<?>> reads, List<RecordId> records, List<PacketId> packets, Refresh refresh) {
+  /**
+ * Reads of devices that the replica holds.
+ *
+ * @param asStored what stands in the place of an expired record is given, and no ancestors
+ */
+record Request(List<Read<?>> reads, List<RecordId> records, List<PacketId> packets, Refresh refresh, boolean asStored) {
+public Request(List<Read<?>> reads, List<RecordId> records, List<PacketId> packets, Refresh refresh) { this(reads, records, packets, refresh, false); }
+
     boolean refreshes() {
       return refresh != Refresh.NONE;
     }
@@ -73,5 +82,10 @@ interface Replica {
       Map<RecordId, Lookup<StateRecord>> records,
       List<Lookup<Packet>> packets,
       Set<String> certain,
-      Map<String, LastChanges> changes) {}
+      Map<String, LastChanges> changes) {
+static Reply tooLarge(Request request) {
+return new Reply(Collections.nCopies(request.reads().size(), Result.tooLarge()), Maps.toMap(request.records(), _ -> new Lookup.Missing<>(Reason.TOO_LARGE)),
+ Collections.nCopies(request.packets().size(), new Lookup.Missing<>(Reason.TOO_LARGE)), Set.of(), Map.of());
+}
+}
 }

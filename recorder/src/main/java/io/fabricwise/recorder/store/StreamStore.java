@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.store;
 
+import java.util.Optional;
+
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import java.util.List;
@@ -59,7 +61,10 @@ public interface StreamStore {
    */
   void sync(Lane lane, Runnable synced);
 
-  /** The last note that was synced, or no bytes on a new disk. Called once, at start. */
+  /** What the cluster was restored from, if it was. From any thread. */
+default Optional<Origin> origin() { return Optional.empty(); }
+
+/** The last note that was synced, or no bytes on a new disk. Called once, at start. */
   byte[] note();
 
   /** Replaces the protocol's note about this disk, under a kilobyte: a write to the state lane. */

@@ -1,5 +1,8 @@
 package io.fabricwise.recorder.upkeep;
 
+import org.jspecify.annotations.Nullable;
+import io.fabricwise.recorder.store.Origin;
+
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.fabricwise.model.StreamId;
@@ -19,6 +22,7 @@ import java.util.Set;
   @JsonSubTypes.Type(Call.Causes.class),
   @JsonSubTypes.Type(Call.Sweep.class),
   @JsonSubTypes.Type(Call.Stubs.class),
+@JsonSubTypes.Type(Call.Restored.class),
   @JsonSubTypes.Type(Call.Swept.class)
 })
 sealed interface Call<T> {
@@ -120,4 +124,10 @@ sealed interface Call<T> {
       return Stubs.Reply.class;
     }
   }
+
+record Restored() implements Call<Restored.Reply> {
+record Reply(@Nullable Origin origin) {}
+
+@Override public Class<Restored.Reply> replyType() { return Restored.Reply.class; }
+}
 }

@@ -1,5 +1,8 @@
 package io.fabricwise.recorder.query;
 
+import java.util.Optional;
+import io.fabricwise.recorder.store.Origin;
+
 import io.fabricwise.model.Placement;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.recorder.store.Store;
@@ -46,7 +49,9 @@ public record FakeStreams(
         new Witness(placement(), List.of(names), refreshable.isEmpty() ? Set.of() : Set.of(0)));
   }
 
-  @Override
+  @Override public Optional<Origin> origin() { return Optional.empty(); }
+
+@Override
   public boolean holds(String device) {
     return true;
   }

@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.store.journal;
 
+import java.io.RandomAccessFile;
+
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -18,7 +20,12 @@ public interface Disk {
   /** Opens a file for writing, creating it if need be and keeping what it holds. */
   WritableFile open(Path file) throws IOException;
 
-  void syncDirectory(Path directory) throws IOException;
+  /** Fills the buffer from a position in a file, or throws. */
+default void read(Path file, ByteBuffer into, long offset) throws IOException {
+try (RandomAccessFile in = new RandomAccessFile(file.toFile(), "r")) { in.seek(offset); in.readFully(into.array(), into.position(), into.remaining()); }
+}
+
+void syncDirectory(Path directory) throws IOException;
 
   long freeBytes(Path directory) throws IOException;
 
@@ -77,7 +84,8 @@ public interface Disk {
 
     @Override
     public long freeBytes(Path directory) throws IOException {
-      return Files.getFileStore(directory).getUsableSpace();
+      // Unlike a FileStore, this needs no file descriptor.
+return directory.toFile().getUsableSpace();
     }
   }
 }

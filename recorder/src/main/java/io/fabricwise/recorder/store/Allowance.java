@@ -1,5 +1,8 @@
 package io.fabricwise.recorder.store;
 
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.CancellationException;
+
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
 import java.util.concurrent.atomic.AtomicLong;
@@ -37,6 +40,7 @@ private long shared;
 private boolean sharing;
 private boolean refused;
 private boolean closed;
+private BooleanSupplier abandoned = () -> false;
 
 private Allowance(@Nullable Allowance parent, long limit) { this.parent = parent; this.root = parent == null ? this : parent.root; this.limit = limit; }
 
@@ -44,8 +48,12 @@ private Allowance(@Nullable Allowance parent, long limit) { this.parent = parent
 public static Allowance open() { Allowance request = new Allowance(null, FOR_ONE_REQUEST); request.sharing = true; return request; }
 
 /** Does a whole request on this thread. */
-public static <T> T forRequest(Supplier<T> request) {
-try (Allowance allowance = open()) { T result = allowance.whileCurrent(request); allowance.checkNotRefused(); return result; }
+public static <T> T forRequest(Supplier<T> request) { return forRequest(() -> false, request); }
+
+/** The same, for a caller who may leave. */
+public static <T> T forRequest(BooleanSupplier abandoned, Supplier<T> request) {
+try (Allowance allowance = open()) {
+allowance.abandoned = abandoned; T result = allowance.whileCurrent(request); allowance.checkNotRefused(); return result; }
 }
 
 /** That of the request which this thread works for. Background work gets a new one for each batch. */
@@ -80,6 +88,9 @@ return true;
 }
 
 private void add(long bytes) { for (Allowance each = this; each != null && !each.closed; each = each.parent) { each.used += bytes; } }
+
+/** For the request's own thread. Nothing more is read for a caller who has left. */
+public void checkAwaited() { if (root.abandoned.getAsBoolean()) { throw new CancellationException("the caller has left"); } }
 
 /** What was read is not to be given out if other requests, and not its own size, cut it short. */
 public void checkNotRefused() {

@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.query;
 
+import java.util.concurrent.CancellationException;
+
 import com.google.protobuf.ByteString;
 import io.fabricwise.recorder.store.Store;
 import org.junit.jupiter.api.io.TempDir;
@@ -106,6 +108,10 @@ assertThatThrownBy(() -> Allowance.forRequest(() -> Allowance.current().tryCharg
 assertThat(Allowance.forRequest(() -> Allowance.current().tryCharge(1_000))).isTrue();
 }
 assertThat(Allowance.forRequest(() -> Allowance.current().tryCharge(large))).isTrue();
+}
+
+@Test void nothingMoreIsReadForACallerWhoHasLeft() {
+assertThatThrownBy(() -> Allowance.forRequest(() -> true, () -> history.read(TABLE))).isInstanceOf(CancellationException.class);
 }
 
 private static <T> T within(Supplier<T> request) { return Allowance.forRequest(() -> Allowance.current().part(1 << 20).whileCurrent(request)); }

@@ -49,7 +49,7 @@ class JournalFuzzTest extends FuzzSuite {
 
   private static void replay(Shelf shelf, byte[] records) {
     Registry registry = new Registry(shelf);
-    new Replay(registry).records(records, 0, records.length, 0);
+    new Replay(registry, 1 << 20).records(records, 0, records.length, 0);
     registry.all().forEach(StoredStream::settle);
     ShelfFuzzTest.readEverything(registry);
   }

@@ -46,7 +46,7 @@ public record Citation(Cause.ByKey cause, long time, boolean own) {
   public Optional<Reason> doubt(StateRecord found, Coverage coverage, Result<StateRecord> toFloor) {
     Coverage second = toFloor.coverage();
     if (!second.reachable()) {
-      return Optional.of(Reason.UNREACHABLE);
+      return Optional.of(second.whyUnread());
     }
     // The second read may come from a replica that is behind, or that has swept further.
     long floor = coverage.expiredBefore();

@@ -1,5 +1,11 @@
 package io.fabricwise.model.history;
 
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import static java.util.Objects.requireNonNull;
+
 import static io.fabricwise.model.Checks.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -26,20 +32,25 @@ import org.jspecify.annotations.Nullable;
  * @param unlisted a sweep did not say what it forgot, as release 0.1.0 did not
  * @param dated the reader was told when kept versions were replaced by swept ones, so a select that
  *     asks for removals opens with the very version that was current, or with none
+ * @param sweeps when the floor rose, oldest first
  */
-public record Forgotten(List<Range> ranges, boolean unlisted, boolean dated) {
+public record Forgotten(List<Range> ranges, boolean unlisted, boolean dated, List<Sweep> sweeps) {
   /** The key field that holds the addresses which an entry is for. */
   public static final String FIELD = "dst";
 
   public static final Forgotten NOTHING = new Forgotten(List.of(), false);
   public static final Forgotten UNLISTED = new Forgotten(List.of(), true);
 
-  public static final Forgotten DATED = new Forgotten(List.of(), false, true);
+  public static final Forgotten DATED = new Forgotten(List.of(), false, true, List.of());
 
   private static final int BLOCK_BITS_V4 = 8;
   private static final int BLOCK_BITS_V6 = 16;
   private static final String UNLISTED_WORD = "?";
   private static final String DATED_WORD = "dated";
+private static final String SWEEP_SIGN = "@";
+
+/** Twice as many as come while a record is kept. */
+private static final int MOST_SWEEPS = 16;
 
   /** A relation's entries whose addresses lie inside a prefix. */
   public record Range(String relation, Prefix dst) {
@@ -53,8 +64,14 @@ public record Forgotten(List<Range> ranges, boolean unlisted, boolean dated) {
     }
   }
 
-  public Forgotten {
-    List<Range> given = ranges;
+  /** Until this time the floor was no higher. */
+public record Sweep(long at, long floorBefore) {
+@Override public String toString() { return floorBefore + SWEEP_SIGN + at; }
+}
+
+public Forgotten {
+sweeps = latest(sweeps);
+List<Range> given = ranges;
     ranges =
         given.stream()
             .filter(
@@ -67,10 +84,24 @@ public record Forgotten(List<Range> ranges, boolean unlisted, boolean dated) {
   }
 
   public Forgotten(List<Range> ranges, boolean unlisted) {
-    this(ranges, unlisted, false);
+    this(ranges, unlisted, false, List.of());
   }
 
-  /** Whether a version that is found for a time before the floor is the one of that time. */
+  /** Earlier sweeps count as part of the oldest that is kept, which errs towards a lower floor. */
+private static List<Sweep> latest(List<Sweep> all) {
+if (all.size() < 2) { return List.copyOf(all); }
+SortedMap<Long, Long> floors = new TreeMap<>();
+all.forEach(sweep -> floors.merge(sweep.at(), sweep.floorBefore(), Math::min));
+while (floors.size() > MOST_SWEEPS) { long floor = requireNonNull(floors.remove(floors.firstKey())); floors.merge(floors.firstKey(), floor, Math::min); }
+return floors.entrySet().stream().map(each -> new Sweep(each.getKey(), each.getValue())).toList();
+}
+
+public static Forgotten sweep(long at, long floorBefore) { return new Forgotten(List.of(), false, false, List.of(new Sweep(at, floorBefore))); }
+
+/** The lowest that the floor, which is now as given, may have been at a time. */
+public long floorAt(long time, long floor) { return sweeps.stream().filter(sweep -> sweep.at() > time).mapToLong(Sweep::floorBefore).reduce(floor, Math::min); }
+
+/** Whether a version that is found for a time before the floor is the one of that time. */
   public boolean keepsVersionsExact() {
     return dated && !unlisted;
   }
@@ -99,7 +130,7 @@ public record Forgotten(List<Range> ranges, boolean unlisted, boolean dated) {
         : new Forgotten(
             Stream.concat(ranges.stream(), other.ranges.stream()).toList(),
             unlisted || other.unlisted,
-            dated || other.dated);
+            dated || other.dated, Stream.concat(sweeps.stream(), other.sweeps.stream()).toList());
   }
 
   /** Whether the select asks for removals, and one that it would have found may be in a range. */
@@ -130,7 +161,14 @@ public record Forgotten(List<Range> ranges, boolean unlisted, boolean dated) {
     List<String> words = new ArrayList<>(Splitter.on(' ').splitToList(text));
     boolean unlisted = words.remove(UNLISTED_WORD);
     boolean dated = words.remove(DATED_WORD);
-    return new Forgotten(words.stream().map(Forgotten::range).toList(), unlisted, dated);
+    Map<Boolean, List<String>> isSweep = words.stream().collect(Collectors.partitioningBy(word -> word.contains(SWEEP_SIGN)));
+return new Forgotten(requireNonNull(isSweep.get(false)).stream().map(Forgotten::range).toList(), unlisted, dated, requireNonNull(isSweep.get(true)).stream().map(Forgotten::sweep).toList());
+}
+
+private static Sweep sweep(String word) {
+require(word.matches("\\d{1,18}" + SWEEP_SIGN + "\\d{1,18}"), "'%s' is no sweep", word);
+int sign = word.indexOf(SWEEP_SIGN);
+return new Sweep(Long.parseLong(word.substring(sign + 1)), Long.parseLong(word.substring(0, sign)));
   }
 
   private static Range range(String word) {
@@ -157,6 +195,7 @@ public record Forgotten(List<Range> ranges, boolean unlisted, boolean dated) {
       words.add(DATED_WORD);
     }
     ranges.forEach(range -> words.add(range.toString()));
+sweeps.forEach(sweep -> words.add(sweep.toString()));
     return String.join(" ", words);
   }
 }

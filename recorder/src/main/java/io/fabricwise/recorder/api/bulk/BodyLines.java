@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.api.bulk;
 
+import io.fabricwise.model.Expired;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fabricwise.client.access.Grant;
 import io.fabricwise.model.BadInputException;
@@ -26,7 +28,9 @@ final class BodyLines {
 
     record Mark(RecordJson.Progress progress) implements Line {}
 
-    record Bad(String reason) implements Line {}
+    record Absent(Expired run) implements Line {}
+
+record Bad(String reason) implements Line {}
   }
 
   private BodyLines() {}
@@ -70,7 +74,8 @@ final class BodyLines {
         return new Line.Blank();
       } else if (json.hasNonNull("device") && !grant.mayWrite(json.get("device").asText())) {
         return new Line.Bad("the credential '" + grant.name() + "' may not write this device");
-      } else if (RecordJson.isProgress(json)) {
+      } else if (Expired.isLine(json)) { return new Line.Absent(Expired.fromJson(json));
+} else if (RecordJson.isProgress(json)) {
         return new Line.Mark(RecordJson.progress(json));
       }
       StateRecord record = RecordJson.record(json);

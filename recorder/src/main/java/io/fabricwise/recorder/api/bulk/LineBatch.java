@@ -16,6 +16,7 @@ final class LineBatch {
   private final List<Long> entryLines = new ArrayList<>();
   private final List<Mark> marks = new ArrayList<>();
   private long firstTime;
+private int linesWithEntries;
 
   private record Mark(long line, long time) {}
 
@@ -33,7 +34,7 @@ final class LineBatch {
   }
 
   int lines() {
-    return entries.size() + marks.size();
+    return linesWithEntries + marks.size();
   }
 
   /** Whether the record can share this batch. If not, the recorder judges it in one of its own. */
@@ -44,7 +45,9 @@ final class LineBatch {
   void add(long line, long time, byte[] entry) {
     firstTime = lines() == 0 ? time : firstTime;
     entries.add(UnsafeByteOperations.unsafeWrap(entry));
-    entryLines.add(line);
+    // One line may stand for many expired records.
+linesWithEntries += entryLines.isEmpty() || entryLines.getLast() != line ? 1 : 0;
+entryLines.add(line);
   }
 
   void mark(long line, long time) {
@@ -77,7 +80,8 @@ final class LineBatch {
       entryLines.removeLast();
       entries.removeLast();
     }
-    marks.removeIf(mark -> mark.line() >= line);
+    linesWithEntries = (int) entryLines.stream().distinct().count();
+marks.removeIf(mark -> mark.line() >= line);
   }
 
   /** Only a stream that opens with a progress line needs to be told when it began. */

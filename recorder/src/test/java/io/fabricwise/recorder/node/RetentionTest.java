@@ -54,7 +54,8 @@ class RetentionTest {
   private final long now = Times.of(Instant.now());
   private final Lines lines = new Lines(now - 400 * DAY);
 
-  private RecordId guiltyLine;
+  private long afterTheSweep;
+private RecordId guiltyLine;
   private RecordId citedByKey;
   private RecordId guiltyRoute;
   private RecordId staleTemplate;
@@ -81,7 +82,13 @@ class RetentionTest {
               () ->
                   cluster.status(A).retention().counts() != null
                       && cluster.status(A).retention().packets() != null);
-      assertSwept(cluster, A);
+for (String node : List.of(A, B)) {
+eventually().until(() -> cluster.store(node).history(() -> 0).coverage("tor-0", StreamKind.STATE).expiredBefore() > now - 31 * DAY);
+}
+afterTheSweep = Math.max(cluster.streams(A).now(), cluster.streams(B).now());
+lines.time = afterTheSweep;
+cluster.record(A, lines.take());
+assertSwept(cluster, A);
 
       // One replica was away and one is emptied; then only they are left to acknowledge.
       cluster.startAll();
@@ -402,7 +409,12 @@ class RetentionTest {
   }
 
   private void assertSwept(SupervisedCluster cluster, String node) {
-    JsonNode recent = why(cluster, node, now - 2 * HOUR, now - HOUR);
+    // Before the sweep, this window was answered with the flow as it had worked a year ago.
+JsonNode changed = why(cluster, node, now - 2 * HOUR, now - HOUR);
+assertThat(changed.path("missing").findValuesAsText("reason")).containsOnly("expired");
+assertThat(changed.path("causes").findValuesAsText("line")).containsExactly("7");
+
+JsonNode recent = why(cluster, node, afterTheSweep - HOUR, afterTheSweep);
     assertThat(recent.path("complete").asBoolean()).as("%s", recent).isTrue();
     assertThat(recent.path("verdict").asText()).isEqualTo("cause");
     assertThat(recent.path("causes").findValuesAsText("line")).containsExactly("7");

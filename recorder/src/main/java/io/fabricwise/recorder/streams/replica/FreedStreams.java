@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.streams.replica;
 
+import java.util.SequencedSet;
+
 import io.fabricwise.wire.peer.Heads;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.recorder.store.StreamLog;

@@ -7,6 +7,7 @@ import io.grpc.ManagedChannelBuilder;
 import io.grpc.TlsChannelCredentials;
 import java.net.http.HttpClient;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /** Opens connections to a cluster's nodes. */
 public final class Channels {
@@ -45,6 +46,9 @@ public final class Channels {
                 .build())
         .directExecutor()
         .disableRetry()
+        // A path through the network can fail in silence for one connection, and spare the others.
+        .keepAliveTime(10, TimeUnit.SECONDS)
+        .keepAliveTimeout(15, TimeUnit.SECONDS)
         .proxyDetector(unused -> null)
         .maxInboundMessageSize(MAX_MESSAGE_BYTES);
   }

@@ -74,13 +74,13 @@ final class Group implements AutoCloseable {
             .setStateMachine(machine)
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setProperties(properties(folder))
-            .setParameters(RaftOverHttp.through(post))
+            .setParameters(RaftOverHttp.through(syncingOwnVote(post)))
             .build();
     try {
       server.start();
       division = server.getDivision(ID);
     } catch (IOException | RuntimeException e) {
-      server.close();
+      close(server);
       throw e;
     }
   }
@@ -117,7 +117,22 @@ final class Group implements AutoCloseable {
   }
 
   byte[] answer(RaftOverHttp.Call call, byte[] request, Runnable onWrite) throws IOException {
-    return RaftOverHttp.answer(server, call, request, onWrite);
+    RaftOverHttp.Answer answer = RaftOverHttp.answer(server, call, request);
+    if (answer.wrote()) {
+      machine.syncLogFolder();
+      onWrite.run();
+    }
+    return answer.reply();
+  }
+
+  /** A candidate counts its own vote. */
+  private RaftOverHttp.Post syncingOwnVote(RaftOverHttp.Post post) {
+    return (keeper, call, body) -> {
+      if (call == RaftOverHttp.Call.VOTE) {
+        machine.syncLogFolder();
+      }
+      return post.send(keeper, call, body);
+    };
   }
 
   boolean leads() {
@@ -133,7 +148,9 @@ final class Group implements AutoCloseable {
 
   boolean hasStopped() {
     LifeCycle.State state = division.getInfo().getLifeCycleState();
-    return state.isClosingOrClosed() || state == LifeCycle.State.EXCEPTION;
+    return state.isClosingOrClosed()
+        || state == LifeCycle.State.EXCEPTION
+        || machine.hasLogFailed();
   }
 
   boolean isDismissed() {
@@ -168,19 +185,30 @@ final class Group implements AutoCloseable {
   void regroup(List<String> ids) throws IOException {
     if (!ids.contains(server.getId().toString())) {
       // A leader that removes itself can hang in closing its own server, so another does it.
-      // It is named, because a leader that merely steps down tends to be elected again.
-      List<String> staying = keepers().stream().filter(ids::contains).toList();
-      RaftPeerId heir = RaftPeerId.valueOf(staying.get(handovers++ % staying.size()));
-      regrouping =
-          server.transferLeadershipAsync(
-              new TransferLeadershipRequest(
-                  client, server.getId(), ID, CallId.getAndIncrement(), heir, 5_000));
+      handOver(ids);
       return;
     }
     regrouping =
         server.setConfigurationAsync(
             new SetConfigurationRequest(
                 client, server.getId(), ID, CallId.getAndIncrement(), peers(ids)));
+  }
+
+  /**
+   * Does not wait. The heir is named, because a leader that steps down tends to be elected again.
+   */
+  void handOver(List<String> candidates) throws IOException {
+    List<String> heirs =
+        keepers().stream()
+            .filter(id -> candidates.contains(id) && !id.equals(server.getId().toString()))
+            .toList();
+    if (!heirs.isEmpty()) {
+      RaftPeerId heir = RaftPeerId.valueOf(heirs.get(handovers++ % heirs.size()));
+      regrouping =
+          server.transferLeadershipAsync(
+              new TransferLeadershipRequest(
+                  client, server.getId(), ID, CallId.getAndIncrement(), heir, 5_000));
+    }
   }
 
   /** Throws unless the map was agreed. It may have been all the same. */
@@ -209,9 +237,13 @@ final class Group implements AutoCloseable {
     }
   }
 
-  /** Waits only so long: Ratis must not keep the node from stopping. */
   @Override
   public void close() {
+    close(server);
+  }
+
+  /** Waits only so long: Ratis must not keep the node from stopping. */
+  private static void close(RaftServer server) {
     Thread closing =
         Thread.ofPlatform().name("map-close").daemon().start(() -> IOUtils.cleanup(LOG, server));
     Uninterruptibles.joinUninterruptibly(closing, 5, TimeUnit.SECONDS);

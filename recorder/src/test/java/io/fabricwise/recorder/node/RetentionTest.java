@@ -185,6 +185,8 @@ assertSwept(cluster, A);
       recordAndAwaitForgetting(cluster, firstState);
       listRack(2, far);
       listRack(3, fresh);
+// A window that ended before the sweep may have been answered differently then.
+lines.time = Times.of(Instant.now());
       cluster.record(A, lines.take());
 
       cluster.stop(B);

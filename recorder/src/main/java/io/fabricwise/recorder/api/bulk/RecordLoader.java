@@ -180,7 +180,7 @@ return extent.certain() && origin.get().mayVouchForLost(stream, held, time);
                 true);
         case WHY_SUPERSEDED ->
             refuse(
-                batch.firstLine(),
+                batch.lineOf(why.getNextSeq()),
                 "a later incarnation of " + batch.stream().device() + " has begun",
                 true);
         case WHY_BUSY, UNRECOGNIZED -> refuse(batch.firstLine(), why.getMessage(), false);

@@ -1,0 +1,77 @@
+package io.fabricwise.recorder.streams.simulation;
+
+import static io.fabricwise.model.Times.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.recorder.api.Copies;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When a node may make a planned stop. */
+class StopTest extends Story {
+  @Test
+  void ofTwoThatAskAtOnceAtMostOneMay() {
+    CompletableFuture<Optional<String>> first = a.node().claimStop();
+    CompletableFuture<Optional<String>> second = b.node().claimStop();
+
+    assertThat(Stream.of(outcome(first), outcome(second))).anyMatch(Optional::isPresent);
+  }
+
+  @Test
+  void norMayOneWhileAnotherIsOnItsWayDown() {
+    assertThat(outcome(a.node().claimStop())).isEmpty();
+    assertThat(outcome(b.node().claimStop())).contains(a.name + " is stopping or catching up");
+
+    a.kill();
+    assertThat(outcome(b.node().claimStop())).isPresent();
+
+    a.start();
+    settle();
+    time.runFor(SECOND);
+    assertThat(outcome(b.node().claimStop())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norWhileOneThatWasCutOffLacksWhatItMissed(boolean fromAll) {
+    save(a, entries(1, 1));
+    Runnable heal = fromAll ? cluster.isolate(c) : cluster.network.cut(c.name, a.name);
+    time.runFor(SECOND);
+    cluster.network.filter =
+        (_, to, message) -> to.equals(c.name) && carriesEntries(message) ? null : message;
+    save(a, entries(2, 9));
+    heal.run();
+
+    for (int step = 0; step < 30; step++) {
+      time.runFor(SECOND / 20);
+      assertThat(whyNotStop()).isPresent();
+    }
+
+    cluster.network.filter = (_, _, message) -> message;
+    settle();
+    time.runFor(SECOND);
+    assertThat(whyNotStop()).isEmpty();
+  }
+
+  private Optional<String> whyNotStop() {
+    return Copies.shortfall(a.node(), _ -> true, name -> !name.equals(a.name))
+        .or(() -> outcome(a.node().claimStop()));
+  }
+
+  @Test
+  void aNodeWithoutRoomCountsOnlyWhileItLacksNothing() {
+    save(a, entries(1, 1));
+    time.runFor(SECOND);
+    c.diskFull = true;
+    time.runFor(2 * SECOND);
+    assertThat(Copies.shortfall(a.node(), _ -> true, _ -> true)).isEmpty();
+
+    save(a, entries(2, 2));
+    time.runFor(5 * SECOND);
+    assertThat(Copies.shortfall(a.node(), _ -> true, _ -> true)).isPresent();
+  }
+}

@@ -1,7 +1,5 @@
 package io.fabricwise.diagnosis.lists;
 
-import io.fabricwise.model.history.Result;
-
 import static io.fabricwise.model.Checks.require;
 import static java.util.Objects.requireNonNull;
 
@@ -20,6 +18,7 @@ import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.history.Result;
 import io.fabricwise.rules.forwarding.Pipeline;
 import java.time.Instant;
 import java.util.List;
@@ -59,9 +58,14 @@ public final class Browser {
         Times.format(from));
     long start = Math.max(1, Math.min(from, end));
 
-    Result<StateRecord> latest = history.read(new Read.Latest(new Read.Select(device, relation, filter, start, end), limit + 1));
-List<StateRecord> found = latest.items();
-Coverage coverage = latest.coverage().lesser(requireNonNull(history.including(List.of(device), end).get(device)));
+    Result<StateRecord> latest =
+        history.read(
+            new Read.Latest(new Read.Select(device, relation, filter, start, end), limit + 1));
+    List<StateRecord> found = latest.items();
+    Coverage coverage =
+        latest
+            .coverage()
+            .lesser(requireNonNull(history.including(List.of(device), end).get(device)));
     Optional<Reason> unknown =
         coverage
             .unknownDuring(start, end)

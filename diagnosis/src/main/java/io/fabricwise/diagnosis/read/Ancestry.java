@@ -1,9 +1,8 @@
 package io.fabricwise.diagnosis.read;
 
-import com.google.common.collect.Lists;
-
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
@@ -39,8 +38,8 @@ public final class Ancestry {
   /** The most vertices in a proof, and the most links in a chain of triggers. */
   public static final int MAX_VERTICES = 20_000;
 
-/** A read and its result take many times the memory of the link that they give. */
-private static final int CITATIONS_AT_ONCE = 4096;
+  /** A read and its result take many times the memory of the link that they give. */
+  private static final int CITATIONS_AT_ONCE = 4096;
 
   /** A record, or the device that should have it. */
   public sealed interface Link {
@@ -119,11 +118,12 @@ private static final int CITATIONS_AT_ONCE = 4096;
   }
 
   private void resolve(List<Citation> citations) {
-List<Citation> unread = citations.stream().filter(each -> !byKey.containsKey(each)).distinct().toList();
-Lists.partition(unread, CITATIONS_AT_ONCE).forEach(this::read);
-}
+    List<Citation> unread =
+        citations.stream().filter(each -> !byKey.containsKey(each)).distinct().toList();
+    Lists.partition(unread, CITATIONS_AT_ONCE).forEach(this::read);
+  }
 
-private void read(List<Citation> unread) {
+  private void read(List<Citation> unread) {
     List<Result<StateRecord>> results =
         history.read(unread.stream().map(each -> select(each.cause(), each.time())).toList());
     List<Doubtful> doubtful = new ArrayList<>();

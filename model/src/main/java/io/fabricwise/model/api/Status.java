@@ -18,10 +18,10 @@ public record Status(
     List<Device> devices,
     Retention retention) {
   /**
- * @param state {@code up}, {@code catching_up} or {@code down}
- * @param damagedBlocks those that it has found, and has not been able to mend yet
- */
-public record Node(String name, String state, int damagedBlocks) {}
+   * @param state {@code up}, {@code catching_up} or {@code down}
+   * @param damagedBlocks those that it has found, and has not been able to mend yet
+   */
+  public record Node(String name, String state, int damagedBlocks) {}
 
   public record Device(
       String device,

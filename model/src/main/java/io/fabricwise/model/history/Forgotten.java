@@ -1,13 +1,8 @@
 package io.fabricwise.model.history;
 
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
-import static java.util.Objects.requireNonNull;
-
 import static io.fabricwise.model.Checks.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -21,6 +16,10 @@ import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,10 +46,10 @@ public record Forgotten(List<Range> ranges, boolean unlisted, boolean dated, Lis
   private static final int BLOCK_BITS_V6 = 16;
   private static final String UNLISTED_WORD = "?";
   private static final String DATED_WORD = "dated";
-private static final String SWEEP_SIGN = "@";
+  private static final String SWEEP_SIGN = "@";
 
-/** Twice as many as come while a record is kept. */
-private static final int MOST_SWEEPS = 16;
+  /** Twice as many as come while a record is kept. */
+  private static final int MOST_SWEEPS = 16;
 
   /** A relation's entries whose addresses lie inside a prefix. */
   public record Range(String relation, Prefix dst) {
@@ -65,13 +64,16 @@ private static final int MOST_SWEEPS = 16;
   }
 
   /** Until this time the floor was no higher. */
-public record Sweep(long at, long floorBefore) {
-@Override public String toString() { return floorBefore + SWEEP_SIGN + at; }
-}
+  public record Sweep(long at, long floorBefore) {
+    @Override
+    public String toString() {
+      return floorBefore + SWEEP_SIGN + at;
+    }
+  }
 
-public Forgotten {
-sweeps = latest(sweeps);
-List<Range> given = ranges;
+  public Forgotten {
+    sweeps = latest(sweeps);
+    List<Range> given = ranges;
     ranges =
         given.stream()
             .filter(
@@ -88,20 +90,34 @@ List<Range> given = ranges;
   }
 
   /** Earlier sweeps count as part of the oldest that is kept, which errs towards a lower floor. */
-private static List<Sweep> latest(List<Sweep> all) {
-if (all.size() < 2) { return List.copyOf(all); }
-SortedMap<Long, Long> floors = new TreeMap<>();
-all.forEach(sweep -> floors.merge(sweep.at(), sweep.floorBefore(), Math::min));
-while (floors.size() > MOST_SWEEPS) { long floor = requireNonNull(floors.remove(floors.firstKey())); floors.merge(floors.firstKey(), floor, Math::min); }
-return floors.entrySet().stream().map(each -> new Sweep(each.getKey(), each.getValue())).toList();
-}
+  private static List<Sweep> latest(List<Sweep> all) {
+    if (all.size() < 2) {
+      return List.copyOf(all);
+    }
+    SortedMap<Long, Long> floors = new TreeMap<>();
+    all.forEach(sweep -> floors.merge(sweep.at(), sweep.floorBefore(), Math::min));
+    while (floors.size() > MOST_SWEEPS) {
+      long floor = requireNonNull(floors.remove(floors.firstKey()));
+      floors.merge(floors.firstKey(), floor, Math::min);
+    }
+    return floors.entrySet().stream()
+        .map(each -> new Sweep(each.getKey(), each.getValue()))
+        .toList();
+  }
 
-public static Forgotten sweep(long at, long floorBefore) { return new Forgotten(List.of(), false, false, List.of(new Sweep(at, floorBefore))); }
+  public static Forgotten sweep(long at, long floorBefore) {
+    return new Forgotten(List.of(), false, false, List.of(new Sweep(at, floorBefore)));
+  }
 
-/** The lowest that the floor, which is now as given, may have been at a time. */
-public long floorAt(long time, long floor) { return sweeps.stream().filter(sweep -> sweep.at() > time).mapToLong(Sweep::floorBefore).reduce(floor, Math::min); }
+  /** The lowest that the floor, which is now as given, may have been at a time. */
+  public long floorAt(long time, long floor) {
+    return sweeps.stream()
+        .filter(sweep -> sweep.at() > time)
+        .mapToLong(Sweep::floorBefore)
+        .reduce(floor, Math::min);
+  }
 
-/** Whether a version that is found for a time before the floor is the one of that time. */
+  /** Whether a version that is found for a time before the floor is the one of that time. */
   public boolean keepsVersionsExact() {
     return dated && !unlisted;
   }
@@ -130,7 +146,8 @@ public long floorAt(long time, long floor) { return sweeps.stream().filter(sweep
         : new Forgotten(
             Stream.concat(ranges.stream(), other.ranges.stream()).toList(),
             unlisted || other.unlisted,
-            dated || other.dated, Stream.concat(sweeps.stream(), other.sweeps.stream()).toList());
+            dated || other.dated,
+            Stream.concat(sweeps.stream(), other.sweeps.stream()).toList());
   }
 
   /** Whether the select asks for removals, and one that it would have found may be in a range. */
@@ -161,14 +178,20 @@ public long floorAt(long time, long floor) { return sweeps.stream().filter(sweep
     List<String> words = new ArrayList<>(Splitter.on(' ').splitToList(text));
     boolean unlisted = words.remove(UNLISTED_WORD);
     boolean dated = words.remove(DATED_WORD);
-    Map<Boolean, List<String>> isSweep = words.stream().collect(Collectors.partitioningBy(word -> word.contains(SWEEP_SIGN)));
-return new Forgotten(requireNonNull(isSweep.get(false)).stream().map(Forgotten::range).toList(), unlisted, dated, requireNonNull(isSweep.get(true)).stream().map(Forgotten::sweep).toList());
-}
+    Map<Boolean, List<String>> isSweep =
+        words.stream().collect(Collectors.partitioningBy(word -> word.contains(SWEEP_SIGN)));
+    return new Forgotten(
+        requireNonNull(isSweep.get(false)).stream().map(Forgotten::range).toList(),
+        unlisted,
+        dated,
+        requireNonNull(isSweep.get(true)).stream().map(Forgotten::sweep).toList());
+  }
 
-private static Sweep sweep(String word) {
-require(word.matches("\\d{1,18}" + SWEEP_SIGN + "\\d{1,18}"), "'%s' is no sweep", word);
-int sign = word.indexOf(SWEEP_SIGN);
-return new Sweep(Long.parseLong(word.substring(sign + 1)), Long.parseLong(word.substring(0, sign)));
+  private static Sweep sweep(String word) {
+    require(word.matches("\\d{1,18}" + SWEEP_SIGN + "\\d{1,18}"), "'%s' is no sweep", word);
+    int sign = word.indexOf(SWEEP_SIGN);
+    return new Sweep(
+        Long.parseLong(word.substring(sign + 1)), Long.parseLong(word.substring(0, sign)));
   }
 
   private static Range range(String word) {
@@ -195,7 +218,7 @@ return new Sweep(Long.parseLong(word.substring(sign + 1)), Long.parseLong(word.s
       words.add(DATED_WORD);
     }
     ranges.forEach(range -> words.add(range.toString()));
-sweeps.forEach(sweep -> words.add(sweep.toString()));
+    sweeps.forEach(sweep -> words.add(sweep.toString()));
     return String.join(" ", words);
   }
 }

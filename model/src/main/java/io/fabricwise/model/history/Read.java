@@ -87,14 +87,29 @@ public sealed interface Read<T> {
   }
 
   /** The last {@code limit} of what a select finds, at the cost of those alone. */
-record Latest(Select select, int limit) implements Read<StateRecord> {
-@Override public String device() { return select.device(); }
-@Override public long since() { return select.since(); }
-@Override public long until() { return select.until(); }
-@Override public StreamKind stream() { return StreamKind.STATE; }
-}
+  record Latest(Select select, int limit) implements Read<StateRecord> {
+    @Override
+    public String device() {
+      return select.device();
+    }
 
-/**
+    @Override
+    public long since() {
+      return select.since();
+    }
+
+    @Override
+    public long until() {
+      return select.until();
+    }
+
+    @Override
+    public StreamKind stream() {
+      return StreamKind.STATE;
+    }
+  }
+
+  /**
    * A rack pair's rows that overlap the span, in stream order. A recorder leaves out witnesses. For
    * {@link RackPair#ANY}, every pair's {@link Counts#totals}.
    */

@@ -48,8 +48,8 @@ final class RecordsApi {
     RecordId from = RecordId.parse(given.text("from", device + "/1/1"));
     require(from.device().equals(device), "'from' must be a record of %s", device);
     String expired = given.text("expired", "omit");
-require(Set.of("omit", "name").contains(expired), "'expired' is omit or name");
-return Exporter.page(history, from, expired.equals("name"));
+    require(Set.of("omit", "name").contains(expired), "'expired' is omit or name");
+    return Exporter.page(history, from, expired.equals("name"));
   }
 
   private HttpResponse seal() {

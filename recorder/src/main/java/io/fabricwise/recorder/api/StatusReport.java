@@ -1,8 +1,5 @@
 package io.fabricwise.recorder.api;
 
-import java.util.Map;
-import java.util.HashMap;
-
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Lagging;
@@ -18,7 +15,9 @@ import io.fabricwise.recorder.query.ClusterHistory;
 import io.fabricwise.recorder.streams.Streams;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +28,7 @@ final class StatusReport {
 
   static Status of(Streams streams, ClusterHistory history) {
     Map<String, Integer> damage = new HashMap<>();
-ClusterHistory.Devices devices = history.devices(damage::put);
+    ClusterHistory.Devices devices = history.devices(damage::put);
     List<String> names = devices.names();
     long now = history.now();
     List<Result<Object>> state =
@@ -45,7 +44,11 @@ ClusterHistory.Devices devices = history.devices(damage::put);
         devices.complete(),
         Times.instant(now),
         streams.placement().shards().getFirst().size(),
-        streams.nodes().stream().map(node -> new Status.Node(node.name(), state(node), damage.getOrDefault(node.name(), 0))).toList(),
+        streams.nodes().stream()
+            .map(
+                node ->
+                    new Status.Node(node.name(), state(node), damage.getOrDefault(node.name(), 0)))
+            .toList(),
         IntStream.range(0, names.size())
             .mapToObj(i -> device(names.get(i), state.get(i), now))
             .toList(),

@@ -1,11 +1,5 @@
 package io.fabricwise.recorder.backup;
 
-import io.fabricwise.model.StreamKind;
-import io.fabricwise.model.Times;
-import java.util.Map;
-import java.util.TreeMap;
-import io.fabricwise.recorder.store.Origin;
-
 import static io.fabricwise.model.Checks.require;
 
 import com.google.common.hash.HashFunction;
@@ -13,9 +7,12 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import io.fabricwise.client.access.PrivateFiles;
 import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Lagging;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.codec.RecordCodec;
+import io.fabricwise.recorder.store.Origin;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -23,6 +20,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * What a backup's folder holds. It is written last, so a folder without one is unfinished.
@@ -39,10 +38,10 @@ record Manifest(String cluster, Instant takenAt, List<Device> devices) {
 
   private static final long MOST_RESTARTS = 1 << 20;
 
-/** Higher numbers are some writer's own, and would leave agents no room. */
-private static final long HIGHEST_COUNTED = 1L << 52;
+  /** Higher numbers are some writer's own, and would leave agents no room. */
+  private static final long HIGHEST_COUNTED = 1L << 52;
 
-/** Its file holds its pages in the order of its streams, each after four bytes of length. */
+  /** Its file holds its pages in the order of its streams, each after four bytes of length. */
   record Device(String name, int number, long bytes, String sha256, List<Head> streams) {
     static Path file(Path folder, int number) {
       return folder.resolve(number + ".pages");
@@ -88,20 +87,27 @@ private static final long HIGHEST_COUNTED = 1L << 52;
   }
 
   /** For a cluster that is restored from it now. */
-Origin origin(long now) {
-Map<String, Map<Long, Long>> lengths = new TreeMap<>();
-// An agent counts up from the highest number that its device has had, at less than one a second.
-long leastIncarnation = now / Times.SECOND;
-for (Device device : devices) {
-  for (Head head : device.streams()) {
-    if (head.kind() == StreamKind.STATE) { lengths.computeIfAbsent(device.name(), _ -> new TreeMap<>()).put(head.incarnation(), head.length()); }
-    if (head.incarnation() < HIGHEST_COUNTED) { leastIncarnation = Math.max(leastIncarnation, head.incarnation() + MOST_RESTARTS); }
+  Origin origin(long now) {
+    Map<String, Map<Long, Long>> lengths = new TreeMap<>();
+    // An agent counts up from the highest number that its device has had, at less than one a
+    // second.
+    long leastIncarnation = now / Times.SECOND;
+    for (Device device : devices) {
+      for (Head head : device.streams()) {
+        if (head.kind() == StreamKind.STATE) {
+          lengths
+              .computeIfAbsent(device.name(), _ -> new TreeMap<>())
+              .put(head.incarnation(), head.length());
+        }
+        if (head.incarnation() < HIGHEST_COUNTED) {
+          leastIncarnation = Math.max(leastIncarnation, head.incarnation() + MOST_RESTARTS);
+        }
+      }
+    }
+    return new Origin(checksum(), Times.of(takenAt), now, leastIncarnation, lengths, false);
   }
-}
-return new Origin(checksum(), Times.of(takenAt), now, leastIncarnation, lengths, false);
-}
 
-private String checksum() {
+  private String checksum() {
     return CHECKSUM.hashString(Json.write(this), StandardCharsets.UTF_8).toString();
   }
 

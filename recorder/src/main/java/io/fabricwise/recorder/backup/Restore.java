@@ -1,9 +1,5 @@
 package io.fabricwise.recorder.backup;
 
-import java.time.Instant;
-import io.fabricwise.model.Times;
-import io.fabricwise.recorder.store.Origin;
-
 import static io.fabricwise.model.Checks.require;
 
 import com.google.common.io.MoreFiles;
@@ -14,6 +10,8 @@ import io.fabricwise.client.Config;
 import io.fabricwise.client.access.PrivateFiles;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.Times;
+import io.fabricwise.recorder.store.Origin;
 import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.store.StoreOptions;
 import io.fabricwise.recorder.store.StreamLog;
@@ -29,6 +27,7 @@ import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -44,7 +43,7 @@ import java.util.concurrent.atomic.AtomicReference;
  */
 public final class Restore {
   private static final int CONNECT_MILLIS = 1_000;
-private static final String UNFINISHED = "restore.unfinished";
+  private static final String UNFINISHED = "restore.unfinished";
 
   private final Path backup;
   private final Manifest manifest;
@@ -67,16 +66,24 @@ private static final String UNFINISHED = "restore.unfinished";
   /** A node with only a part of its history would deny the rest. */
   public static void checkNotInterrupted(ClusterFolder cluster, String node) {
     require(
-        !isUnfinished(cluster, node), "a restore of %s has not finished: run `fabricwise restore` again",
+        !isUnfinished(cluster, node),
+        "a restore of %s has not finished: run `fabricwise restore` again",
         node);
   }
 
-  private static boolean isUnfinished(ClusterFolder cluster, String node) { return Files.exists(unfinished(cluster, node)) || Files.exists(markOfFirstRelease(cluster, node)); }
+  private static boolean isUnfinished(ClusterFolder cluster, String node) {
+    return Files.exists(unfinished(cluster, node))
+        || Files.exists(markOfFirstRelease(cluster, node));
+  }
 
-/** Beside the data, which may be on a volume of its own and outlive the host's folder. */
-private static Path unfinished(ClusterFolder cluster, String node) { return cluster.dataDir(node).resolve(UNFINISHED); }
+  /** Beside the data, which may be on a volume of its own and outlive the host's folder. */
+  private static Path unfinished(ClusterFolder cluster, String node) {
+    return cluster.dataDir(node).resolve(UNFINISHED);
+  }
 
-private static Path markOfFirstRelease(ClusterFolder cluster, String node) { return cluster.path().resolve(node).resolve(UNFINISHED); }
+  private static Path markOfFirstRelease(ClusterFolder cluster, String node) {
+    return cluster.path().resolve(node).resolve(UNFINISHED);
+  }
 
   /** Returns the tiers whose oldest entries did not fit into some node's budget. */
   public Set<StreamKind> into(ClusterFolder cluster, List<String> nodes) throws IOException {
@@ -107,13 +114,14 @@ private static Path markOfFirstRelease(ClusterFolder cluster, String node) { ret
         cut.addAll(fill(data, options, share(cluster, node)));
       }
       Origin origin = manifest.origin(Times.of(Instant.now()));
-for (String node : nodes) {
-// Nodes that are restored together have nothing to ask each other.
-(nodes.containsAll(cluster.names()) ? origin.asAgreed() : origin).write(cluster.dataDir(node));
-Files.deleteIfExists(markOfFirstRelease(cluster, node));
-Files.delete(unfinished(cluster, node));
-Disk.LOCAL.syncDirectory(cluster.dataDir(node));
-}
+      for (String node : nodes) {
+        // Nodes that are restored together have nothing to ask each other.
+        (nodes.containsAll(cluster.names()) ? origin.asAgreed() : origin)
+            .write(cluster.dataDir(node));
+        Files.deleteIfExists(markOfFirstRelease(cluster, node));
+        Files.delete(unfinished(cluster, node));
+        Disk.LOCAL.syncDirectory(cluster.dataDir(node));
+      }
     }
     return cut;
   }
@@ -166,19 +174,26 @@ Disk.LOCAL.syncDirectory(cluster.dataDir(node));
     Set<StreamKind> cut = EnumSet.noneOf(StreamKind.class);
     try (Store store = Store.open(data, options, storeFailure::set)) {
       Map<StreamLog, Long> firstSeqs = new HashMap<>();
-Map<StreamLog, Head> heads = new LinkedHashMap<>();
-PacketsByAge packets = new PacketsByAge();
-for (Manifest.Device device : devices) { load(store, device, heads, packets, firstSeqs); }
-packets.forEach(options.packetBudgetBytes(), (log, page) -> write(store, log, page, firstSeqs));
-heads.forEach((log, head) -> {
-skipExpired(log, head.length(), 0);
-log.mark(head.mark());
-log.confirm(new StreamLog.Confirmed(log.length(), head.mark()));
-});
-// Every replica gets these same stubs, so there is nothing to compare.
-store.sweptCopies().toCompare().forEach(device -> store.sweptCopies().beginComparing(device).run());
-flush(store);
-firstSeqs.forEach(
+      Map<StreamLog, Head> heads = new LinkedHashMap<>();
+      PacketsByAge packets = new PacketsByAge();
+      for (Manifest.Device device : devices) {
+        load(store, device, heads, packets, firstSeqs);
+      }
+      packets.forEach(
+          options.packetBudgetBytes(), (log, page) -> write(store, log, page, firstSeqs));
+      heads.forEach(
+          (log, head) -> {
+            skipExpired(log, head.length(), 0);
+            log.mark(head.mark());
+            log.confirm(new StreamLog.Confirmed(log.length(), head.mark()));
+          });
+      // Every replica gets these same stubs, so there is nothing to compare.
+      store
+          .sweptCopies()
+          .toCompare()
+          .forEach(device -> store.sweptCopies().beginComparing(device).run());
+      flush(store);
+      firstSeqs.forEach(
           (log, first) -> {
             if (log.read(first, first, 1).firstSeq() > first) {
               cut.add(log.id().kind());
@@ -201,34 +216,53 @@ firstSeqs.forEach(
   }
 
   /** Writes the device's changes and counts, and only notes where its packets are. */
-private void load(Store store, Manifest.Device device, Map<StreamLog, Head> heads, PacketsByAge packets, Map<StreamLog, Long> firstSeqs) throws IOException {
-Path file = device.intactFile(backup);
-Map<StreamId, StreamLog> logs = new HashMap<>();
-for (Head head : device.streams()) {
-  StreamLog log = store.create(new StreamId(device.name(), head.incarnation(), head.kind()), head.began());
-  logs.put(log.id(), log);
-  heads.put(log, head);
-}
-try (DataInputStream in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
-  for (long offset = 0; offset < device.bytes(); ) {
-    byte[] bytes = in.readNBytes(in.readInt());
-    Page page = Page.decode(bytes);
-    StreamLog log = Objects.requireNonNull(logs.get(new StreamId(device.name(), page.incarnation(), page.kind())));
-    if (page.kind() == StreamKind.PACKETS) { packets.note(log, page, file, offset + Integer.BYTES, bytes.length); } else { write(store, log, page, firstSeqs); }
-    offset += Integer.BYTES + bytes.length;
-    bytesRead += Integer.BYTES + bytes.length;
-    progress.update(bytesRead, bytesToRead);
+  private void load(
+      Store store,
+      Manifest.Device device,
+      Map<StreamLog, Head> heads,
+      PacketsByAge packets,
+      Map<StreamLog, Long> firstSeqs)
+      throws IOException {
+    Path file = device.intactFile(backup);
+    Map<StreamId, StreamLog> logs = new HashMap<>();
+    for (Head head : device.streams()) {
+      StreamLog log =
+          store.create(new StreamId(device.name(), head.incarnation(), head.kind()), head.began());
+      logs.put(log.id(), log);
+      heads.put(log, head);
+    }
+    try (DataInputStream in =
+        new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+      for (long offset = 0; offset < device.bytes(); ) {
+        byte[] bytes = in.readNBytes(in.readInt());
+        Page page = Page.decode(bytes);
+        StreamLog log =
+            Objects.requireNonNull(
+                logs.get(new StreamId(device.name(), page.incarnation(), page.kind())));
+        if (page.kind() == StreamKind.PACKETS) {
+          packets.note(log, page, file, offset + Integer.BYTES, bytes.length);
+        } else {
+          write(store, log, page, firstSeqs);
+        }
+        offset += Integer.BYTES + bytes.length;
+        bytesRead += Integer.BYTES + bytes.length;
+        progress.update(bytesRead, bytesToRead);
+      }
+    }
   }
-}
-}
 
-/** Notes in {@code firstSeqs} the oldest entry that each stream was given. */
-private void write(Store store, StreamLog log, Page page, Map<StreamLog, Long> firstSeqs) throws IOException {
-if (skipExpired(log, page.firstSeq() - 1, page.expiredBefore())) { firstSeqs.remove(log); }
-if (append(store, log, page)) { firstSeqs.putIfAbsent(log, page.firstSeq()); }
-}
+  /** Notes in {@code firstSeqs} the oldest entry that each stream was given. */
+  private void write(Store store, StreamLog log, Page page, Map<StreamLog, Long> firstSeqs)
+      throws IOException {
+    if (skipExpired(log, page.firstSeq() - 1, page.expiredBefore())) {
+      firstSeqs.remove(log);
+    }
+    if (append(store, log, page)) {
+      firstSeqs.putIfAbsent(log, page.firstSeq());
+    }
+  }
 
-/** The hash there may be anything, as long as it is the same on every node. */
+  /** The hash there may be anything, as long as it is the same on every node. */
   private static boolean skipExpired(StreamLog log, long through, long expiredBefore) {
     if (through <= log.length()) {
       return false;

@@ -53,8 +53,11 @@ public final class DiskSurvey implements Runnable {
         Map.of(
             "changes", store.hasRoom(Lane.STATE) ? 0 : 1,
             "packets", store.hasRoom(Lane.PACKETS) ? 0 : 1));
-    gauges.set("store.damaged.blocks", "Found damaged, and not mended yet", store.history(() -> 0).damagedBlocks());
-try {
+    gauges.set(
+        "store.damaged.blocks",
+        "Found damaged, and not mended yet",
+        store.history(() -> 0).damagedBlocks());
+    try {
       gauges.set("disk.free.bytes", "Free on the data's disk", options.disk().freeBytes(data));
       gauges.set("disk.size.bytes", "The data's disk", Files.getFileStore(data).getTotalSpace());
     } catch (IOException e) {

@@ -1,10 +1,9 @@
 package io.fabricwise.recorder.node;
 
-import io.fabricwise.recorder.store.EnvironmentException;
-
 import io.fabricwise.client.access.PrivateFiles;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.recorder.store.DamagedStoreException;
+import io.fabricwise.recorder.store.EnvironmentException;
 import io.fabricwise.recorder.store.StoreFolder;
 import io.fabricwise.recorder.store.journal.Disk;
 import io.fabricwise.recorder.store.shelf.ShelfException;
@@ -25,7 +24,7 @@ import org.slf4j.LoggerFactory;
 final class Supervisor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
   private static final long ROOM_TO_START_BYTES = 16 << 20;
-private static final int SECONDS_WITHOUT_DESCRIPTORS = 30;
+  private static final int SECONDS_WITHOUT_DESCRIPTORS = 30;
 
   interface Starter {
     Recorder start(Consumer<Throwable> onFailure) throws IOException;
@@ -84,7 +83,8 @@ private static final int SECONDS_WITHOUT_DESCRIPTORS = 30;
 
   private void failed(int start, Throwable failure) {
     if (failure instanceof DamagedStoreException
-        || EnvironmentException.mayPass(failure) || (failure instanceof ShelfException shelf
+        || EnvironmentException.mayPass(failure)
+        || (failure instanceof ShelfException shelf
             && shelf.kind() == ShelfException.Kind.DISK_FULL)) {
       // The caller is one of the threads that a close waits for.
       Thread.ofPlatform().name("restart").start(() -> restart(start, failure));
@@ -106,7 +106,11 @@ private static final int SECONDS_WITHOUT_DESCRIPTORS = 30;
     }
     try {
       if (reason instanceof DamagedStoreException damage) {
-        startEmpty(damage); } else if (EnvironmentException.mayPass(reason)) { startOnceFilesOpen(reason); } else { LOG.warn("The disk has room again; opening the store anew");
+        startEmpty(damage);
+      } else if (EnvironmentException.mayPass(reason)) {
+        startOnceFilesOpen(reason);
+      } else {
+        LOG.warn("The disk has room again; opening the store anew");
         start();
       }
     } catch (IOException | InterruptedException | RuntimeException failure) {
@@ -115,17 +119,22 @@ private static final int SECONDS_WITHOUT_DESCRIPTORS = 30;
   }
 
   /** After a failed write RocksDB and the journal take no more, until they are opened again. */
-private void startOnceFilesOpen(Throwable reason) throws IOException, InterruptedException {
-LOG.warn("Opening the store anew: {}", reason.toString());
-for (int attempt = 1; ; attempt++) {
-  wait(1_000);
-  try { start(); return; } catch (IOException | RuntimeException failure) {
-    if (attempt == SECONDS_WITHOUT_DESCRIPTORS || !EnvironmentException.mayPass(failure)) { throw failure; }
+  private void startOnceFilesOpen(Throwable reason) throws IOException, InterruptedException {
+    LOG.warn("Opening the store anew: {}", reason.toString());
+    for (int attempt = 1; ; attempt++) {
+      wait(1_000);
+      try {
+        start();
+        return;
+      } catch (IOException | RuntimeException failure) {
+        if (attempt == SECONDS_WITHOUT_DESCRIPTORS || !EnvironmentException.mayPass(failure)) {
+          throw failure;
+        }
+      }
+    }
   }
-}
-}
 
-private void startEmpty(DamagedStoreException damage) throws IOException, InterruptedException {
+  private void startEmpty(DamagedStoreException damage) throws IOException, InterruptedException {
     Path aside = StoreFolder.aside(data);
     if (!hasPeers) {
       throw new BadInputException(

@@ -1,7 +1,5 @@
 package io.fabricwise.recorder.query;
 
-import java.util.function.ObjIntConsumer;
-
 import com.google.common.collect.Sets;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.history.Coverage;
@@ -23,6 +21,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +36,7 @@ final class DeviceCensus {
   private static final Duration MAP_PATIENCE = Duration.ofSeconds(1);
 
   private static final Duration WAIT_FOR_DAMAGE = Duration.ofMillis(400);
-private static final Duration PAUSE = Duration.ofMillis(20);
+  private static final Duration PAUSE = Duration.ofMillis(20);
 
   private record Reply(String node, @Nullable DeviceNames devices) {}
 
@@ -46,14 +45,21 @@ private static final Duration PAUSE = Duration.ofMillis(20);
   private final Set<String> confirmed = new TreeSet<>();
   private final Set<String> unconfirmed = new TreeSet<>();
   private final @Nullable ObjIntConsumer<String> damage;
-private boolean mapsDiffered;
+  private boolean mapsDiffered;
 
-  private DeviceCensus(Streams streams, Replicas replicas, @Nullable ObjIntConsumer<String> damage) { this.damage = damage;
+  private DeviceCensus(
+      Streams streams, Replicas replicas, @Nullable ObjIntConsumer<String> damage) {
+    this.damage = damage;
     this.streams = streams;
     this.replicas = replicas;
   }
 
-  static ClusterHistory.Devices take(Streams streams, Replicas replicas, ClusterHistory history, @Nullable ObjIntConsumer<String> damage) { DeviceCensus census = new DeviceCensus(streams, replicas, damage);
+  static ClusterHistory.Devices take(
+      Streams streams,
+      Replicas replicas,
+      ClusterHistory history,
+      @Nullable ObjIntConsumer<String> damage) {
+    DeviceCensus census = new DeviceCensus(streams, replicas, damage);
     try {
       long deadline = System.nanoTime() + MAP_PATIENCE.toNanos();
       boolean witnessed = census.askAll();
@@ -90,15 +96,17 @@ private boolean mapsDiffered;
     }
     Map<String, Set<Integer>> caughtUp = new HashMap<>();
     boolean witnessed = false;
-for (int left = asked.size(); left > 0; left--) {
+    for (int left = asked.size(); left > 0; left--) {
       Reply reply = replies.poll(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
       if (reply == null) {
         break;
       }
       DeviceNames devices = reply.devices();
       if (devices != null) {
-        if (damage != null) { damage.accept(reply.node(), devices.getDamagedBlocks()); }
-confirmed.addAll(devices.getNamesList());
+        if (damage != null) {
+          damage.accept(reply.node(), devices.getDamagedBlocks());
+        }
+        confirmed.addAll(devices.getNamesList());
         unconfirmed.addAll(devices.getUnconfirmedList());
         if (devices.getMapVersion() == own.placement().version()) {
           caughtUp.put(reply.node(), Set.copyOf(devices.getCaughtUpList()));
@@ -109,9 +117,11 @@ confirmed.addAll(devices.getNamesList());
         }
       }
       if (!witnessed && shards(own).allMatch(shard -> isWitnessed(shard, own, caughtUp))) {
-witnessed = true;
-deadline = System.nanoTime() + (damage == null ? 0 : WAIT_FOR_DAMAGE.toNanos());
-} } return witnessed;
+        witnessed = true;
+        deadline = System.nanoTime() + (damage == null ? 0 : WAIT_FOR_DAMAGE.toNanos());
+      }
+    }
+    return witnessed;
   }
 
   private static IntStream shards(Streams.Witness own) {

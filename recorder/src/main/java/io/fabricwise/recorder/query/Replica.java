@@ -1,13 +1,11 @@
 package io.fabricwise.recorder.query;
 
 import com.google.common.collect.Maps;
-import io.fabricwise.model.history.Reason;
-import java.util.Collections;
-
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.history.Lookup;
 import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
 import io.fabricwise.model.packet.Packet;
 import io.fabricwise.model.packet.PacketId;
@@ -15,6 +13,7 @@ import io.fabricwise.recorder.store.index.LastChanges;
 import io.fabricwise.wire.DeviceNames;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -59,12 +58,20 @@ interface Replica {
   }
 
   /**
- * Reads of devices that the replica holds.
- *
- * @param asStored what stands in the place of an expired record is given, and no ancestors
- */
-record Request(List<Read<?>> reads, List<RecordId> records, List<PacketId> packets, Refresh refresh, boolean asStored) {
-public Request(List<Read<?>> reads, List<RecordId> records, List<PacketId> packets, Refresh refresh) { this(reads, records, packets, refresh, false); }
+   * Reads of devices that the replica holds.
+   *
+   * @param asStored what stands in the place of an expired record is given, and no ancestors
+   */
+  record Request(
+      List<Read<?>> reads,
+      List<RecordId> records,
+      List<PacketId> packets,
+      Refresh refresh,
+      boolean asStored) {
+    public Request(
+        List<Read<?>> reads, List<RecordId> records, List<PacketId> packets, Refresh refresh) {
+      this(reads, records, packets, refresh, false);
+    }
 
     boolean refreshes() {
       return refresh != Refresh.NONE;
@@ -83,9 +90,13 @@ public Request(List<Read<?>> reads, List<RecordId> records, List<PacketId> packe
       List<Lookup<Packet>> packets,
       Set<String> certain,
       Map<String, LastChanges> changes) {
-static Reply tooLarge(Request request) {
-return new Reply(Collections.nCopies(request.reads().size(), Result.tooLarge()), Maps.toMap(request.records(), _ -> new Lookup.Missing<>(Reason.TOO_LARGE)),
- Collections.nCopies(request.packets().size(), new Lookup.Missing<>(Reason.TOO_LARGE)), Set.of(), Map.of());
-}
-}
+    static Reply tooLarge(Request request) {
+      return new Reply(
+          Collections.nCopies(request.reads().size(), Result.tooLarge()),
+          Maps.toMap(request.records(), _ -> new Lookup.Missing<>(Reason.TOO_LARGE)),
+          Collections.nCopies(request.packets().size(), new Lookup.Missing<>(Reason.TOO_LARGE)),
+          Set.of(),
+          Map.of());
+    }
+  }
 }

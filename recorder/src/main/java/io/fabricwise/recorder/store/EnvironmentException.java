@@ -55,11 +55,12 @@ public final class EnvironmentException extends IOException {
   }
 
   /** Whether it came of a lack of file descriptors, which may well be over in a moment. */
-public static boolean mayPass(Throwable failure) {
-return Throwables.getCausalChain(failure).stream().anyMatch(each -> String.valueOf(each.getMessage()).contains("Too many open files"));
-}
+  public static boolean mayPass(Throwable failure) {
+    return Throwables.getCausalChain(failure).stream()
+        .anyMatch(each -> String.valueOf(each.getMessage()).contains("Too many open files"));
+  }
 
-/** Whether the failure names one of the usual limits of a process or a disk. */
+  /** Whether the failure names one of the usual limits of a process or a disk. */
   public static boolean isBehind(Throwable failure) {
     return Throwables.getCausalChain(failure).stream()
         .anyMatch(

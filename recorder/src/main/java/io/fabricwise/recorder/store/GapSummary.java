@@ -1,128 +1,184 @@
 package io.fabricwise.recorder.store;
 
-import java.util.List;
-import java.util.Objects;
-import io.fabricwise.model.history.Coverage;
-import java.util.Comparator;
-import io.fabricwise.model.history.Reason;
-import io.fabricwise.model.StateRecord;
-import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.Arrays;
-import io.fabricwise.model.StreamKind;
-import io.fabricwise.model.RecordId;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import io.fabricwise.model.Expired;
-import java.util.EnumMap;
-import io.fabricwise.model.Op;
-import io.fabricwise.model.Gaps;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
+
+import io.fabricwise.model.Expired;
+import io.fabricwise.model.Gaps;
+import io.fabricwise.model.Op;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.Reason;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The holes that one incarnation's gap and restated records make, in bounded memory. It depends on
  * their order alone, so replicas agree. Merging only ever makes more time unknown.
  */
 final class GapSummary {
-/** Beyond this many, a hole that overlaps the last one is merged with it. */
-private static final int FEW_HOLES = 64;
-/** At this many, the half that lie closest together are merged. */
-static final int MOST_HOLES = 4096;
+  /** Beyond this many, a hole that overlaps the last one is merged with it. */
+  private static final int FEW_HOLES = 64;
 
-/** A gap in a kind of stream, or else a restated record. */
-record Event(RecordId id, long time, @Nullable StreamKind kind, long from, long to, boolean expired) {
-static Event of(StateRecord record) {
-if (record.op() != Op.GAP) { return restated(record.id(), record.time()); }
-Gaps.Gap gap = Gaps.read(record.tuple());
-return new Event(record.id(), record.time(), gap.stream(), gap.from(), gap.to(), Expired.standsIn(record));
-}
+  /** At this many, the half that lie closest together are merged. */
+  static final int MOST_HOLES = 4096;
 
-static Event restated(RecordId id, long time) { return new Event(id, time, null, 0, 0, false); }
+  /** A gap in a kind of stream, or else a restated record. */
+  record Event(
+      RecordId id, long time, @Nullable StreamKind kind, long from, long to, boolean expired) {
+    static Event of(StateRecord record) {
+      if (record.op() != Op.GAP) {
+        return restated(record.id(), record.time());
+      }
+      Gaps.Gap gap = Gaps.read(record.tuple());
+      return new Event(
+          record.id(), record.time(), gap.stream(), gap.from(), gap.to(), Expired.standsIn(record));
+    }
 
-StateRecord record() {
-if (expired) { return new Expired(id, id.seq(), time).records().getFirst(); }
-return kind == null ? new StateRecord(id, time, Op.RESTATED, Gaps.RESTATED, "", List.of(), null) : new StateRecord(id, time, Op.GAP, Gaps.gap(kind, from, to, ""), "", List.of(), null);
-}
-}
+    static Event restated(RecordId id, long time) {
+      return new Event(id, time, null, 0, 0, false);
+    }
 
-/**
- * @param edges the few records whose meaning depends on the other incarnations
- * @param holes the rest, by kind of stream
- * @param expiredBefore how far an export that was recorded here had expired, or 0
- */
-record View(List<StateRecord> edges, Map<StreamKind, List<Coverage.Hole>> holes, long expiredBefore) {
-private static final View NONE = new View(List.of(), Map.of(), 0);
-}
-
-private final Map<StreamKind, List<Coverage.Hole>> holes = new EnumMap<>(StreamKind.class);
-private @Nullable Event firstGap;
-private @Nullable Event firstRestated;
-private @Nullable Event openGap;
-private @Nullable Event lastExpired;
-private @Nullable RecordId last;
-
-void add(Event event) {
-last = event.id();
-StreamKind kind = event.kind();
-if (event.expired()) { lastExpired = event; }
-else if (kind == StreamKind.STATE) { openGap = openGap == null || event.from() < openGap.from() ? event : openGap; }
-else if (kind != null) { addHole(kind, event.from(), event.to() + 1); }
-else if (firstRestated == null) { firstRestated = event; firstGap = openGap; openGap = null; }
-else if (openGap != null) { addHole(StreamKind.STATE, openGap.from(), event.time()); openGap = null; }
-}
-
-private void addHole(StreamKind kind, long from, long to) {
-if (from >= to) { return; }
-List<Coverage.Hole> known = holes.computeIfAbsent(kind, _ -> new ArrayList<>());
-Coverage.Hole hole = new Coverage.Hole(from, to, Reason.GAP);
-if (known.size() >= FEW_HOLES && from <= known.getLast().to() && known.getLast().from() <= to) { hole = hull(known.removeLast(), hole); }
-known.add(hole);
-if (known.size() >= MOST_HOLES) { holes.put(kind, halved(known)); }
-}
-
-private static Coverage.Hole hull(Coverage.Hole one, Coverage.Hole other) {
-return new Coverage.Hole(Math.min(one.from(), other.from()), Math.max(one.to(), other.to()), Reason.GAP);
-}
-
-private static List<Coverage.Hole> halved(List<Coverage.Hole> all) {
-all.sort(Comparator.comparingLong(Coverage.Hole::from));
-long[] distances = new long[all.size()];
-long reach = all.getFirst().to();
-for (int i = 1; i < all.size(); i++) { distances[i] = all.get(i).from() - reach; reach = Math.max(reach, all.get(i).to()); }
-// Of those that are equally close, the oldest.
-Set<Integer> closest = IntStream.range(1, all.size()).boxed().sorted(Comparator.comparingLong(i -> distances[i])).limit(all.size() / 2).collect(Collectors.toSet());
-List<Coverage.Hole> merged = new ArrayList<>();
-for (int i = 0; i < all.size(); i++) { merged.add(i > 0 && (distances[i] <= 0 || closest.contains(i)) ? hull(merged.removeLast(), all.get(i)) : all.get(i)); }
-return merged;
-}
-
-GapSummary copy() {
-GapSummary copy = new GapSummary();
-holes.forEach((kind, each) -> copy.holes.put(kind, new ArrayList<>(each)));
-copy.firstGap = firstGap; copy.firstRestated = firstRestated; copy.openGap = openGap; copy.lastExpired = lastExpired; copy.last = last;
-return copy;
-}
-
-/** Nothing may be added afterwards. */
-View view() {
-return last == null ? View.NONE : new View(recordsOf(firstGap, firstRestated, openGap), holes.isEmpty() ? Map.of() : holes, lastExpired == null ? 0 : lastExpired.time() + 1);
-}
-
-private static List<StateRecord> recordsOf(@Nullable Event... events) { return Arrays.stream(events).filter(Objects::nonNull).map(Event::record).toList(); }
-
-/** Records from which {@link #add} makes this again. */
-List<StateRecord> records() {
-List<StateRecord> records = new ArrayList<>(recordsOf(firstGap, firstRestated, lastExpired));
-holes.forEach((kind, each) -> {
-  RecordId id = requireNonNull(last);
-  for (Coverage.Hole hole : each) {
-    records.add(new Event(id, hole.to(), kind, hole.from(), hole.to() - 1, false).record());
-    if (kind == StreamKind.STATE) { records.add(Event.restated(id, hole.to()).record()); }
+    StateRecord record() {
+      if (expired) {
+        return new Expired(id, id.seq(), time).records().getFirst();
+      }
+      return kind == null
+          ? new StateRecord(id, time, Op.RESTATED, Gaps.RESTATED, "", List.of(), null)
+          : new StateRecord(id, time, Op.GAP, Gaps.gap(kind, from, to, ""), "", List.of(), null);
+    }
   }
-});
-records.addAll(recordsOf(openGap));
-return records;
-}
+
+  /**
+   * @param edges the few records whose meaning depends on the other incarnations
+   * @param holes the rest, by kind of stream
+   * @param expiredBefore how far an export that was recorded here had expired, or 0
+   */
+  record View(
+      List<StateRecord> edges, Map<StreamKind, List<Coverage.Hole>> holes, long expiredBefore) {
+    private static final View NONE = new View(List.of(), Map.of(), 0);
+  }
+
+  private final Map<StreamKind, List<Coverage.Hole>> holes = new EnumMap<>(StreamKind.class);
+  private @Nullable Event firstGap;
+  private @Nullable Event firstRestated;
+  private @Nullable Event openGap;
+  private @Nullable Event lastExpired;
+  private @Nullable RecordId last;
+
+  void add(Event event) {
+    last = event.id();
+    StreamKind kind = event.kind();
+    if (event.expired()) {
+      lastExpired = event;
+    } else if (kind == StreamKind.STATE) {
+      openGap = openGap == null || event.from() < openGap.from() ? event : openGap;
+    } else if (kind != null) {
+      addHole(kind, event.from(), event.to() + 1);
+    } else if (firstRestated == null) {
+      firstRestated = event;
+      firstGap = openGap;
+      openGap = null;
+    } else if (openGap != null) {
+      addHole(StreamKind.STATE, openGap.from(), event.time());
+      openGap = null;
+    }
+  }
+
+  private void addHole(StreamKind kind, long from, long to) {
+    if (from >= to) {
+      return;
+    }
+    List<Coverage.Hole> known = holes.computeIfAbsent(kind, _ -> new ArrayList<>());
+    Coverage.Hole hole = new Coverage.Hole(from, to, Reason.GAP);
+    if (known.size() >= FEW_HOLES && from <= known.getLast().to() && known.getLast().from() <= to) {
+      hole = hull(known.removeLast(), hole);
+    }
+    known.add(hole);
+    if (known.size() >= MOST_HOLES) {
+      holes.put(kind, halved(known));
+    }
+  }
+
+  private static Coverage.Hole hull(Coverage.Hole one, Coverage.Hole other) {
+    return new Coverage.Hole(
+        Math.min(one.from(), other.from()), Math.max(one.to(), other.to()), Reason.GAP);
+  }
+
+  private static List<Coverage.Hole> halved(List<Coverage.Hole> all) {
+    all.sort(Comparator.comparingLong(Coverage.Hole::from));
+    long[] distances = new long[all.size()];
+    long reach = all.getFirst().to();
+    for (int i = 1; i < all.size(); i++) {
+      distances[i] = all.get(i).from() - reach;
+      reach = Math.max(reach, all.get(i).to());
+    }
+    // Of those that are equally close, the oldest.
+    Set<Integer> closest =
+        IntStream.range(1, all.size())
+            .boxed()
+            .sorted(Comparator.comparingLong(i -> distances[i]))
+            .limit(all.size() / 2)
+            .collect(Collectors.toSet());
+    List<Coverage.Hole> merged = new ArrayList<>();
+    for (int i = 0; i < all.size(); i++) {
+      merged.add(
+          i > 0 && (distances[i] <= 0 || closest.contains(i))
+              ? hull(merged.removeLast(), all.get(i))
+              : all.get(i));
+    }
+    return merged;
+  }
+
+  GapSummary copy() {
+    GapSummary copy = new GapSummary();
+    holes.forEach((kind, each) -> copy.holes.put(kind, new ArrayList<>(each)));
+    copy.firstGap = firstGap;
+    copy.firstRestated = firstRestated;
+    copy.openGap = openGap;
+    copy.lastExpired = lastExpired;
+    copy.last = last;
+    return copy;
+  }
+
+  /** Nothing may be added afterwards. */
+  View view() {
+    return last == null
+        ? View.NONE
+        : new View(
+            recordsOf(firstGap, firstRestated, openGap),
+            holes.isEmpty() ? Map.of() : holes,
+            lastExpired == null ? 0 : lastExpired.time() + 1);
+  }
+
+  private static List<StateRecord> recordsOf(@Nullable Event... events) {
+    return Arrays.stream(events).filter(Objects::nonNull).map(Event::record).toList();
+  }
+
+  /** Records from which {@link #add} makes this again. */
+  List<StateRecord> records() {
+    List<StateRecord> records = new ArrayList<>(recordsOf(firstGap, firstRestated, lastExpired));
+    holes.forEach(
+        (kind, each) -> {
+          RecordId id = requireNonNull(last);
+          for (Coverage.Hole hole : each) {
+            records.add(new Event(id, hole.to(), kind, hole.from(), hole.to() - 1, false).record());
+            if (kind == StreamKind.STATE) {
+              records.add(Event.restated(id, hole.to()).record());
+            }
+          }
+        });
+    records.addAll(recordsOf(openGap));
+    return records;
+  }
 }

@@ -1,13 +1,14 @@
 package io.fabricwise.recorder.store;
 
 import io.fabricwise.model.Cause;
-
 import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Value;
 import java.util.List;
 
-/** Roughly what decoded records take on the heap, to bound the caches and requests that hold them. */
+/**
+ * Roughly what decoded records take on the heap, to bound the caches and requests that hold them.
+ */
 public final class HeapBytes {
   private HeapBytes() {}
 
@@ -20,16 +21,23 @@ public final class HeapBytes {
   }
 
   public static int of(StateRecord record) {
-int bytes = 160 + record.rule().length();
-for (Cause cause : record.causes()) {
-  bytes += 48 + cause.device().length();
-  if (cause instanceof Cause.ByKey byKey) { bytes += 160; for (Value field : byKey.key().fields().values()) { bytes += 40 + of(field); } }
-}
+    int bytes = 160 + record.rule().length();
+    for (Cause cause : record.causes()) {
+      bytes += 48 + cause.device().length();
+      if (cause instanceof Cause.ByKey byKey) {
+        bytes += 160;
+        for (Value field : byKey.key().fields().values()) {
+          bytes += 40 + of(field);
+        }
+      }
+    }
     for (int i = 0; i < record.tuple().shape().size(); i++) {
       bytes += of(record.tuple().get(i));
     }
     Source source = record.source();
-    return source == null || source instanceof Source.Inventory || source instanceof Source.Clock ? bytes : bytes + 128 + source.toString().length();
+    return source == null || source instanceof Source.Inventory || source instanceof Source.Clock
+        ? bytes
+        : bytes + 128 + source.toString().length();
   }
 
   private static int of(Value value) {

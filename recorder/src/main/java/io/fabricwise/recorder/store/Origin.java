@@ -1,20 +1,20 @@
 package io.fabricwise.recorder.store;
 
-import io.fabricwise.model.codec.Json;
-import java.nio.file.Path;
-import io.fabricwise.model.BadInputException;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Files;
-import java.io.IOException;
-import io.fabricwise.model.StateRecord;
 import io.fabricwise.client.access.PrivateFiles;
+import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
-import java.util.Map;
+import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.history.Coverage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The backup that a cluster was restored from. Its source went on recording, and handed out ids that
- * are not in it. Every node keeps this in its data folder.
+ * The backup that a cluster was restored from. Its source went on recording, and handed out ids
+ * that are not in it. Every node keeps this in its data folder.
  *
  * @param backup tells one backup from another
  * @param takenAt it holds all that was acknowledged before this
@@ -23,36 +23,58 @@ import io.fabricwise.model.history.Coverage;
  * @param agreed the nodes have seen that they have one backup between them, and all of it. Until
  *     then this one takes no writes and gives no answers
  */
-public record Origin(String backup, long takenAt, long restoredAt, long leastIncarnation, Map<String, Map<Long, Long>> lengths, boolean agreed) {
-private static final String FILE = "restored.json";
+public record Origin(
+    String backup,
+    long takenAt,
+    long restoredAt,
+    long leastIncarnation,
+    Map<String, Map<Long, Long>> lengths,
+    boolean agreed) {
+  private static final String FILE = "restored.json";
 
-/** Null unless the folder is of a restored cluster. */
-static @Nullable Origin read(Path data) throws IOException {
-Path file = data.resolve(FILE);
-try { return Files.notExists(file) ? null : Json.read(Files.readAllBytes(file), Origin.class); }
-catch (BadInputException e) { throw new DamagedStoreException(file + " cannot be read: " + e.getMessage()); }
-}
+  /** Null unless the folder is of a restored cluster. */
+  static @Nullable Origin read(Path data) throws IOException {
+    Path file = data.resolve(FILE);
+    try {
+      return Files.notExists(file) ? null : Json.read(Files.readAllBytes(file), Origin.class);
+    } catch (BadInputException e) {
+      throw new DamagedStoreException(file + " cannot be read: " + e.getMessage());
+    }
+  }
 
-static Path file(Path data) { return data.resolve(FILE); }
+  static Path file(Path data) {
+    return data.resolve(FILE);
+  }
 
-public void write(Path data) throws IOException { PrivateFiles.replace(file(data), Json.write(this) + "\n"); }
+  public void write(Path data) throws IOException {
+    PrivateFiles.replace(file(data), Json.write(this) + "\n");
+  }
 
-public Origin asAgreed() { return new Origin(backup, takenAt, restoredAt, leastIncarnation, lengths, true); }
+  public Origin asAgreed() {
+    return new Origin(backup, takenAt, restoredAt, leastIncarnation, lengths, true);
+  }
 
-/** Whether the backup has this stream, and it ends at this seq. */
-private boolean endsAt(StreamId stream, long seq) { return lengths.getOrDefault(stream.device(), Map.of()).getOrDefault(stream.incarnation(), -1L) == seq; }
+  /** Whether the backup has this stream, and it ends at this seq. */
+  private boolean endsAt(StreamId stream, long seq) {
+    return lengths.getOrDefault(stream.device(), Map.of()).getOrDefault(stream.incarnation(), -1L)
+        == seq;
+  }
 
-/** The record that follows the backup's last can only be a lost one, sent again, if it is as old. */
-public boolean mayReuse(StateRecord record) {
-return record.time() >= restoredAt && endsAt(record.id().stream(), record.id().seq() - 1);
-}
+  /**
+   * The record that follows the backup's last can only be a lost one, sent again, if it is as old.
+   */
+  public boolean mayReuse(StateRecord record) {
+    return record.time() >= restoredAt && endsAt(record.id().stream(), record.id().seq() - 1);
+  }
 
-/**
- * Whether a mark that names no seq could vouch for records that were lost with the source.
- *
- * @param held what the cluster has of the stream, if anything
- */
-public boolean mayVouchForLost(StreamId stream, Coverage.@Nullable Life held, long time) {
-return held == null ? time >= takenAt : time > held.completeThrough() && endsAt(stream, held.lastSeq());
-}
+  /**
+   * Whether a mark that names no seq could vouch for records that were lost with the source.
+   *
+   * @param held what the cluster has of the stream, if anything
+   */
+  public boolean mayVouchForLost(StreamId stream, Coverage.@Nullable Life held, long time) {
+    return held == null
+        ? time >= takenAt
+        : time > held.completeThrough() && endsAt(stream, held.lastSeq());
+  }
 }

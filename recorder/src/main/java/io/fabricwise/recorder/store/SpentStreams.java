@@ -1,65 +1,97 @@
 package io.fabricwise.recorder.store;
 
-import java.io.IOException;
-import java.util.Map;
-import io.fabricwise.model.StreamId;
-import org.jspecify.annotations.Nullable;
 import io.fabricwise.model.Op;
+import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
+import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the streams of ended incarnations of which nothing is left. A device's first and last stream
- * of each kind stay, so whatever goes leaves a hole between two others, on this replica and on any
- * that is filled from it.
+ * Finds the streams of ended incarnations of which nothing is left. A device's first and last
+ * stream of each kind stay, so whatever goes leaves a hole between two others, on this replica and
+ * on any that is filled from it.
  */
 public final class SpentStreams {
-private final Registry registry;
+  private final Registry registry;
 
-SpentStreams(Registry registry) { this.registry = registry; }
-
-/** Each with its length. They ended before a time, and have been here for a while. */
-public Map<StreamId, Long> find(StreamKind kind, long endedBefore, long stayMicros) throws IOException {
-long sealedBy = registry.runningTime.heldFor(stayMicros);
-Map<StreamId, Long> spent = new TreeMap<>();
-for (String device : registry.devices()) {
-  List<StoredStream> streams = registry.of(device).stream().filter(each -> each.id().kind() == kind && !each.confirmed().isNothing()).toList();
-  // The one with the highest floor stays too, to say that the others have expired.
-  StoredStream witness = streams.stream().reduce((one, other) -> floorOf(one) > floorOf(other) ? one : other).orElse(null);
-  for (int i = 1; witness != null && i < streams.size() - 1; i++) {
-    StreamView view = streams.get(i).view();
-    long ended = streams.get(i + 1).began();
-    boolean isCovered = floorOf(view.stream()) == 0 || (!view.stream().id().equals(witness.id()) && (kind != StreamKind.STATE || ended <= floorOf(witness)));
-    if (ended < endedBefore && isCovered && hasStayed(view.stream(), sealedBy) && holdsNothing(view)) { spent.put(view.stream().id(), view.catalog().length()); }
+  SpentStreams(Registry registry) {
+    this.registry = registry;
   }
-}
-return spent;
-}
 
-private static long floorOf(StoredStream stream) {
-long expired = stream.catalog().floor().time();
-return Math.max(stream.swept().level().time(), expired == Catalog.Floor.UNKNOWN ? stream.confirmed().mark().time() : expired);
-}
+  /** Each with its length. They ended before a time, and have been here for a while. */
+  public Map<StreamId, Long> find(StreamKind kind, long endedBefore, long stayMicros)
+      throws IOException {
+    long sealedBy = registry.runningTime.heldFor(stayMicros);
+    Map<StreamId, Long> spent = new TreeMap<>();
+    for (String device : registry.devices()) {
+      List<StoredStream> streams =
+          registry.of(device).stream()
+              .filter(each -> each.id().kind() == kind && !each.confirmed().isNothing())
+              .toList();
+      // The one with the highest floor stays too, to say that the others have expired.
+      StoredStream witness =
+          streams.stream()
+              .reduce((one, other) -> floorOf(one) > floorOf(other) ? one : other)
+              .orElse(null);
+      for (int i = 1; witness != null && i < streams.size() - 1; i++) {
+        StreamView view = streams.get(i).view();
+        long ended = streams.get(i + 1).began();
+        boolean isCovered =
+            floorOf(view.stream()) == 0
+                || (!view.stream().id().equals(witness.id())
+                    && (kind != StreamKind.STATE || ended <= floorOf(witness)));
+        if (ended < endedBefore
+            && isCovered
+            && hasStayed(view.stream(), sealedBy)
+            && holdsNothing(view)) {
+          spent.put(view.stream().id(), view.catalog().length());
+        }
+      }
+    }
+    return spent;
+  }
 
-/** A stream without entries has no time of sealing, so it goes by its incarnation's state. */
-private boolean hasStayed(StoredStream stream, long sealedBy) {
-StoredStream state = sibling(stream, StreamKind.STATE);
-Catalog catalog = (state == null ? stream : state).catalog();
-return (catalog.first() < catalog.end() ? catalog.get(catalog.end() - 1).sealedAt() : stream.openedAt) <= sealedBy;
-}
+  private static long floorOf(StoredStream stream) {
+    long expired = stream.catalog().floor().time();
+    return Math.max(
+        stream.swept().level().time(),
+        expired == Catalog.Floor.UNKNOWN ? stream.confirmed().mark().time() : expired);
+  }
 
-private @Nullable StoredStream sibling(StoredStream stream, StreamKind kind) { return registry.find(new StreamId(stream.id().device(), stream.id().incarnation(), kind)); }
+  /** A stream without entries has no time of sealing, so it goes by its incarnation's state. */
+  private boolean hasStayed(StoredStream stream, long sealedBy) {
+    StoredStream state = sibling(stream, StreamKind.STATE);
+    Catalog catalog = (state == null ? stream : state).catalog();
+    return (catalog.first() < catalog.end()
+            ? catalog.get(catalog.end() - 1).sealedAt()
+            : stream.openedAt)
+        <= sealedBy;
+  }
 
-private boolean holdsNothing(StreamView view) throws IOException {
-StoredStream stream = view.stream();
-if (!view.tail().isEmpty()) { return false; }
-if (stream.id().kind() != StreamKind.STATE) { return view.catalog().first() == view.catalog().end(); }
-// The gaps in an incarnation's counts and packets are recorded here.
-return !hasGapsOfTraffic(stream) && !stream.swept().isMixed() && stream.gaps().expiredBefore() == 0 && StateScan.allRows(view, op -> op == Op.GAP || op == Op.RESTATED);
-}
+  private @Nullable StoredStream sibling(StoredStream stream, StreamKind kind) {
+    return registry.find(new StreamId(stream.id().device(), stream.id().incarnation(), kind));
+  }
 
-private boolean hasGapsOfTraffic(StoredStream state) {
-return state.gaps().holes().keySet().stream().anyMatch(kind -> kind != StreamKind.STATE && sibling(state, kind) != null);
-}
+  private boolean holdsNothing(StreamView view) throws IOException {
+    StoredStream stream = view.stream();
+    if (!view.tail().isEmpty()) {
+      return false;
+    }
+    if (stream.id().kind() != StreamKind.STATE) {
+      return view.catalog().first() == view.catalog().end();
+    }
+    // The gaps in an incarnation's counts and packets are recorded here.
+    return !hasGapsOfTraffic(stream)
+        && !stream.swept().isMixed()
+        && stream.gaps().expiredBefore() == 0
+        && StateScan.allRows(view, op -> op == Op.GAP || op == Op.RESTATED);
+  }
+
+  private boolean hasGapsOfTraffic(StoredStream state) {
+    return state.gaps().holes().keySet().stream()
+        .anyMatch(kind -> kind != StreamKind.STATE && sibling(state, kind) != null);
+  }
 }

@@ -1,10 +1,9 @@
 package io.fabricwise.recorder.store;
 
-import java.util.Optional;
-
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One node's disk, as the replication protocol sees it. The protocol validates everything before it
@@ -62,9 +61,11 @@ public interface StreamStore {
   void sync(Lane lane, Runnable synced);
 
   /** What the cluster was restored from, if it was. From any thread. */
-default Optional<Origin> origin() { return Optional.empty(); }
+  default Optional<Origin> origin() {
+    return Optional.empty();
+  }
 
-/** The last note that was synced, or no bytes on a new disk. Called once, at start. */
+  /** The last note that was synced, or no bytes on a new disk. Called once, at start. */
   byte[] note();
 
   /** Replaces the protocol's note about this disk, under a kilobyte: a write to the state lane. */

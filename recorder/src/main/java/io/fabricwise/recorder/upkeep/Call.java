@@ -1,15 +1,14 @@
 package io.fabricwise.recorder.upkeep;
 
-import org.jspecify.annotations.Nullable;
-import io.fabricwise.recorder.store.Origin;
-
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.fabricwise.model.StreamId;
+import io.fabricwise.recorder.store.Origin;
 import io.fabricwise.recorder.store.SweptCopies.Taken;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What one node's upkeep asks of another's. Each is safe to repeat. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "call")
@@ -22,7 +21,7 @@ import java.util.Set;
   @JsonSubTypes.Type(Call.Causes.class),
   @JsonSubTypes.Type(Call.Sweep.class),
   @JsonSubTypes.Type(Call.Stubs.class),
-@JsonSubTypes.Type(Call.Restored.class),
+  @JsonSubTypes.Type(Call.Restored.class),
   @JsonSubTypes.Type(Call.Swept.class)
 })
 sealed interface Call<T> {
@@ -125,9 +124,12 @@ sealed interface Call<T> {
     }
   }
 
-record Restored() implements Call<Restored.Reply> {
-record Reply(@Nullable Origin origin) {}
+  record Restored() implements Call<Restored.Reply> {
+    record Reply(@Nullable Origin origin) {}
 
-@Override public Class<Restored.Reply> replyType() { return Restored.Reply.class; }
-}
+    @Override
+    public Class<Restored.Reply> replyType() {
+      return Restored.Reply.class;
+    }
+  }
 }

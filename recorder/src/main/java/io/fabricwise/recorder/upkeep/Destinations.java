@@ -1,8 +1,5 @@
 package io.fabricwise.recorder.upkeep;
 
-import io.fabricwise.model.Times;
-import java.util.function.Consumer;
-
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
@@ -11,6 +8,7 @@ import com.google.common.collect.Lists;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Times;
 import io.fabricwise.model.Value;
 import io.fabricwise.model.history.Forgotten;
 import io.fabricwise.model.history.KeyFilter;
@@ -23,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -45,10 +44,15 @@ record Destinations(List<Prefix> bounds, Set<String> premises) {
 
   /** As of any time that is still recorded. With no racks, nothing is ruled out. */
   static Destinations read(ClusterHistory history, List<String> devices) throws IOException {
-try { return search(history, devices); } catch (TooManyEntries _) { return ANY; }
-}
+    try {
+      return search(history, devices);
+    } catch (TooManyEntries _) {
+      return ANY;
+    }
+  }
 
-private static Destinations search(ClusterHistory history, List<String> devices) throws IOException {
+  private static Destinations search(ClusterHistory history, List<String> devices)
+      throws IOException {
     Read.Select racks =
         new Read.Select(
             Relations.INVENTORY_DEVICE, Relations.RACK, KeyFilter.ALL, 0, history.now());
@@ -73,10 +77,15 @@ private static Destinations search(ClusterHistory history, List<String> devices)
             .map(device -> new Read.Select(device, Relations.RULE, KeyFilter.ALL, 0, now))
             .toList();
     Set<String> premises = new HashSet<>();
-    readAll(history, rules, rule -> {
-String text = Objects.toString(rule.tuple().find("text"), "");
-ATOM.matcher(text.substring(text.indexOf(":-") + 1)).results().forEach(atom -> premises.add(atom.group(1)));
-});
+    readAll(
+        history,
+        rules,
+        rule -> {
+          String text = Objects.toString(rule.tuple().find("text"), "");
+          ATOM.matcher(text.substring(text.indexOf(":-") + 1))
+              .results()
+              .forEach(atom -> premises.add(atom.group(1)));
+        });
     return premises;
   }
 
@@ -96,48 +105,67 @@ ATOM.matcher(text.substring(text.indexOf(":-") + 1)).results().forEach(atom -> p
   private Destinations with(ClusterHistory history, List<Read.Select> selects, String field)
       throws IOException {
     List<Prefix> wider = new ArrayList<>(bounds);
-    readAll(history, selects, record -> {
-      Prefix prefix = prefixOf(record.tuple().find(field));
-      // A flow that leaves the destination alone says so with a length of 0.
-      if (prefix != null
-          && (prefix.length() > 0 || !record.tuple().relation().equals(Relations.FLOW))) {
-        // A rack may be listed long after its routes, and is then most likely in the others' block.
-        widen(wider, Forgotten.blockOf(prefix)); } });
+    readAll(
+        history,
+        selects,
+        record -> {
+          Prefix prefix = prefixOf(record.tuple().find(field));
+          // A flow that leaves the destination alone says so with a length of 0.
+          if (prefix != null
+              && (prefix.length() > 0 || !record.tuple().relation().equals(Relations.FLOW))) {
+            // A rack may be listed long after its routes, and is then most likely in the others'
+            // block.
+            widen(wider, Forgotten.blockOf(prefix));
+          }
+        });
     return new Destinations(wider, premises);
   }
 
   /** Holds no more at a time than one request may. A record may be given twice. */
-private static void readAll(ClusterHistory history, List<Read.Select> selects, Consumer<StateRecord> take) throws IOException {
-for (List<Read.Select> some : Lists.partition(selects, SELECTS_AT_ONCE)) {
-  List<Read.Select> tooLarge = readThoseThatFit(history, some, take);
-  if (tooLarge.size() > 1) {
-    for (List<Read.Select> half : Lists.partition(tooLarge, Math.ceilDiv(tooLarge.size(), 2))) { readAll(history, half, take); }
-  } else if (some.size() > 1) {
-    readAll(history, tooLarge, take);
-  } else if (!tooLarge.isEmpty()) {
-    Read.Select whole = tooLarge.getFirst();
-    if (whole.until() - whole.since() < Times.SECOND) { throw new TooManyEntries(); }
-    long middle = (whole.since() + whole.until()) / 2;
-    readAll(history, List.of(whole.during(whole.since(), middle)), take);
-    readAll(history, List.of(whole.during(middle, whole.until())), take);
+  private static void readAll(
+      ClusterHistory history, List<Read.Select> selects, Consumer<StateRecord> take)
+      throws IOException {
+    for (List<Read.Select> some : Lists.partition(selects, SELECTS_AT_ONCE)) {
+      List<Read.Select> tooLarge = readThoseThatFit(history, some, take);
+      if (tooLarge.size() > 1) {
+        for (List<Read.Select> half : Lists.partition(tooLarge, Math.ceilDiv(tooLarge.size(), 2))) {
+          readAll(history, half, take);
+        }
+      } else if (some.size() > 1) {
+        readAll(history, tooLarge, take);
+      } else if (!tooLarge.isEmpty()) {
+        Read.Select whole = tooLarge.getFirst();
+        if (whole.until() - whole.since() < Times.SECOND) {
+          throw new TooManyEntries();
+        }
+        long middle = (whole.since() + whole.until()) / 2;
+        readAll(history, List.of(whole.during(whole.since(), middle)), take);
+        readAll(history, List.of(whole.during(middle, whole.until())), take);
+      }
+    }
   }
-}
-}
 
-/** Returns the others. */
-private static List<Read.Select> readThoseThatFit(ClusterHistory history, List<Read.Select> selects, Consumer<StateRecord> take) throws IOException {
-List<Read.Select> tooLarge = new ArrayList<>();
-List<Result<StateRecord>> results = history.readCertain(selects);
-for (int i = 0; i < selects.size(); i++) {
-  if (results.get(i).hasOverflowed()) { tooLarge.add(selects.get(i)); }
-  else if (!results.get(i).coverage().reachable()) { throw new IOException("cannot read where packets may be sent"); }
-  results.get(i).items().forEach(take);
-}
-return tooLarge;
-}
+  /** Returns the others. */
+  private static List<Read.Select> readThoseThatFit(
+      ClusterHistory history, List<Read.Select> selects, Consumer<StateRecord> take)
+      throws IOException {
+    List<Read.Select> tooLarge = new ArrayList<>();
+    List<Result<StateRecord>> results = history.readCertain(selects);
+    for (int i = 0; i < selects.size(); i++) {
+      if (results.get(i).hasOverflowed()) {
+        tooLarge.add(selects.get(i));
+      } else if (!results.get(i).coverage().reachable()) {
+        throw new IOException("cannot read where packets may be sent");
+      }
+      results.get(i).items().forEach(take);
+    }
+    return tooLarge;
+  }
 
-/** One table holds more at one moment than can be read. */
-private static final class TooManyEntries extends IOException { private static final long serialVersionUID = 1; }
+  /** One table holds more at one moment than can be read. */
+  private static final class TooManyEntries extends IOException {
+    private static final long serialVersionUID = 1;
+  }
 
   private static void widen(List<Prefix> bounds, Prefix prefix) {
     for (int i = 0; i < bounds.size(); i++) {

@@ -1,31 +1,28 @@
 package io.fabricwise.recorder.upkeep;
 
-import java.net.URI;
-
-import java.util.function.BooleanSupplier;
-import java.time.Duration;
-import java.io.ByteArrayOutputStream;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.StreamReadConstraints;
-
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.fabricwise.client.Channels;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.recorder.streams.Streams;
 import io.fabricwise.recorder.streams.Streams.NodeStatus;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** The cluster's nodes, this one included, as upkeep calls them. */
@@ -33,13 +30,20 @@ final class Nodes implements AutoCloseable {
   static final String PATH = "/v1/peer/upkeep";
 
   /** Without the limits that suit users' input: a set of records may be large. */
-  static final ObjectMapper JSON = new ObjectMapper(JsonFactory.builder().streamReadConstraints(StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build()).build());
+  static final ObjectMapper JSON =
+      new ObjectMapper(
+          JsonFactory.builder()
+              .streamReadConstraints(
+                  StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build())
+              .build());
 
-/** After the blanks that show that a node is still at work, this begins its reason for failing. */
-static final char FAILURE = '!';
+  /**
+   * After the blanks that show that a node is still at work, this begins its reason for failing.
+   */
+  static final char FAILURE = '!';
 
-private static final Duration MOST_SILENCE = Duration.ofSeconds(15);
-private static final int LEAST_BYTES_A_SECOND = 100_000;
+  private static final Duration MOST_SILENCE = Duration.ofSeconds(15);
+  private static final int LEAST_BYTES_A_SECOND = 100_000;
 
   private static final int DOWN_SECONDS_TO_GIVE_UP = 5;
 
@@ -90,37 +94,54 @@ private static final int LEAST_BYTES_A_SECOND = 100_000;
   }
 
   <T> T ask(String node, Call<T> call) throws IOException, InterruptedException {
-return ask(http, folder.get().node(node).url().resolve(PATH), call, () -> isUp(node), MOST_SILENCE);
-}
+    return ask(
+        http, folder.get().node(node).url().resolve(PATH), call, () -> isUp(node), MOST_SILENCE);
+  }
 
-/** A scan can take hours, so this waits for as long as the node is up and shows that it is at work. */
-static <T> T ask(HttpClient http, URI url, Call<T> call, BooleanSupplier isUp, Duration mostSilence) throws IOException, InterruptedException {
-byte[] body = JSON.writeValueAsBytes(call);
-HttpRequest request = HttpRequest.newBuilder(url).POST(HttpRequest.BodyPublishers.ofByteArray(body)).build();
-ByteArrayOutputStream reply = new ByteArrayOutputStream();
-Future<HttpResponse<Void>> pending = http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArrayConsumer(piece -> piece.ifPresent(reply::writeBytes)));
-String node = url.getAuthority();
-try {
-  long silent = -(body.length / LEAST_BYTES_A_SECOND);
-  for (int down = 0, heard = 0; down < DOWN_SECONDS_TO_GIVE_UP && silent < mostSilence.toSeconds(); ) {
+  /**
+   * A scan can take hours, so this waits for as long as the node is up and shows that it is at
+   * work.
+   */
+  static <T> T ask(
+      HttpClient http, URI url, Call<T> call, BooleanSupplier isUp, Duration mostSilence)
+      throws IOException, InterruptedException {
+    byte[] body = JSON.writeValueAsBytes(call);
+    HttpRequest request =
+        HttpRequest.newBuilder(url).POST(HttpRequest.BodyPublishers.ofByteArray(body)).build();
+    ByteArrayOutputStream reply = new ByteArrayOutputStream();
+    Future<HttpResponse<Void>> pending =
+        http.sendAsync(
+            request,
+            HttpResponse.BodyHandlers.ofByteArrayConsumer(
+                piece -> piece.ifPresent(reply::writeBytes)));
+    String node = url.getAuthority();
     try {
-      int status = pending.get(1, TimeUnit.SECONDS).statusCode();
-      String text = reply.toString(UTF_8).strip();
-      if (status != 200 || text.indexOf(FAILURE) == 0) { throw new IOException(node + " replies " + text.substring(status == 200 ? 1 : 0)); }
-      return JSON.readValue(text, call.replyType());
-    } catch (TimeoutException stillWorking) {
-      down = isUp.getAsBoolean() ? 0 : down + 1;
-      silent = reply.size() > heard ? 0 : silent + 1;
-      heard = reply.size();
+      long silent = -(body.length / LEAST_BYTES_A_SECOND);
+      for (int down = 0, heard = 0;
+          down < DOWN_SECONDS_TO_GIVE_UP && silent < mostSilence.toSeconds(); ) {
+        try {
+          int status = pending.get(1, TimeUnit.SECONDS).statusCode();
+          String text = reply.toString(UTF_8).strip();
+          if (status != 200 || text.indexOf(FAILURE) == 0) {
+            throw new IOException(node + " replies " + text.substring(status == 200 ? 1 : 0));
+          }
+          return JSON.readValue(text, call.replyType());
+        } catch (TimeoutException stillWorking) {
+          down = isUp.getAsBoolean() ? 0 : down + 1;
+          silent = reply.size() > heard ? 0 : silent + 1;
+          heard = reply.size();
+        }
+      }
+      throw new IOException(node + " has stopped answering");
+    } catch (ExecutionException e) {
+      throw new IOException("cannot reach " + node + ": " + e.getCause(), e);
+    } finally {
+      pending.cancel(true);
     }
   }
-  throw new IOException(node + " has stopped answering");
-} catch (ExecutionException e) {
-  throw new IOException("cannot reach " + node + ": " + e.getCause(), e);
-} finally { pending.cancel(true); }
-}
 
-@Override public void close() {
+  @Override
+  public void close() {
     http.shutdownNow();
   }
 }

@@ -73,9 +73,11 @@ final class Roots {
     Roaring64NavigableMap templatesHere = templates.seqs(stream);
     return (seq, row) -> {
       if (row.op() == Op.TEMPLATE) {
-// A bundle of causes is no way through a switch, and stays only while it is cited.
-if (!row.relation().equals("causes")) { templatesHere.addLong(seq); }
-} else if (!row.op().changesState()
+        // A bundle of causes is no way through a switch, and stays only while it is cited.
+        if (!row.relation().equals("causes")) {
+          templatesHere.addLong(seq);
+        }
+      } else if (!row.op().changesState()
           || !addVersion(firstPlace | seq, row)
           || mayBeCause(row)) {
         keptHere.addLong(seq);

@@ -1,19 +1,14 @@
 package io.fabricwise.recorder.node;
 
-import com.google.common.io.Closer;
-import io.fabricwise.client.ClusterApi;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import io.fabricwise.wire.Refusal;
-import io.fabricwise.recorder.streams.Clocks;
-import java.util.Queue;
 import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.Config;
 import io.fabricwise.client.local.LocalCluster;
@@ -28,9 +23,11 @@ import io.fabricwise.recorder.backup.Backup;
 import io.fabricwise.recorder.backup.Restore;
 import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.store.StoreOptions;
+import io.fabricwise.recorder.streams.Clocks;
 import io.fabricwise.recorder.streams.simulation.Batches;
 import io.fabricwise.wire.Batch;
 import io.fabricwise.wire.Kind;
+import io.fabricwise.wire.Refusal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,7 +35,9 @@ import java.time.Instant;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -100,7 +99,7 @@ class BackupTest {
           """
           {"device":"busy","incarnation":2,"seq":1,"time":"%s","op":"derive","relation":"note",\
           "key":{},"rule":"next","causes":["%s"]}"""
- .formatted(Instant.now(), last));
+              .formatted(Instant.now(), last));
       assertThat(cluster.explain(A, new RecordId("busy", 2, 1)).vertices()).hasSize(22);
       assertThatThrownBy(() -> restore(shared.resolve("all"), target))
           .hasMessageContaining("is running");
@@ -170,64 +169,82 @@ class BackupTest {
   }
 
   @Test
-void noIdIsUsedTwiceAndNoMarkCoversWhatWasLostEvenOnNodesThatWereEmptiedSince() throws Exception {
-ClusterFolder target = LocalCluster.create(directory, 3);
-for (String node : target.names()) { new Restore(shared.resolve("all"), (_, _) -> {}).into(target, List.of(node)); }
-try (SupervisedCluster cluster = new SupervisedCluster(target)) {
-cluster.stop(A);
-cluster.wipe(A);
-cluster.startAll();
-eventually().until(() -> cluster.streams(A).origin().isPresent());
+  void noIdIsUsedTwiceAndNoMarkCoversWhatWasLostEvenOnNodesThatWereEmptiedSince() throws Exception {
+    ClusterFolder target = LocalCluster.create(directory, 3);
+    for (String node : target.names()) {
+      new Restore(shared.resolve("all"), (_, _) -> {}).into(target, List.of(node));
+    }
+    try (SupervisedCluster cluster = new SupervisedCluster(target)) {
+      cluster.stop(A);
+      cluster.wipe(A);
+      cluster.startAll();
+      eventually().until(() -> cluster.streams(A).origin().isPresent());
 
-for (String device : List.of("app-1", "began-after-the-backup")) {
-  Batch claim = Batches.batch(device, 1).setIncarnation(2).setBegan(cluster.streams(A).now()).build();
-  Refusal taken = cluster.streams(A).append(Batches.frame(List.of(claim))).join().getRefusals(0);
-  assertThat(taken.getWhy()).isEqualTo(Refusal.Why.WHY_SUPERSEDED);
-  assertThat(taken.getNextSeq()).isGreaterThan(1_000_000_000);
-}
-String line = "{\"device\":\"app-2\",\"incarnation\":%d,\"time\":\"%s\",%s}";
-String progress = "\"op\":\"progress\"";
-String second = "\"seq\":2,\"op\":\"restated\"";
-Instant now = Instant.now();
-for (String refused : List.of(line.formatted(1, now, progress), line.formatted(2, now, progress), line.formatted(1, now, second))) {
-  assertThat(cluster.ask(A).record(refused.getBytes(UTF_8)).join().refusal().reason()).contains("restored");
-}
+      for (String device : List.of("app-1", "began-after-the-backup")) {
+        Batch claim =
+            Batches.batch(device, 1).setIncarnation(2).setBegan(cluster.streams(A).now()).build();
+        Refusal taken =
+            cluster.streams(A).append(Batches.frame(List.of(claim))).join().getRefusals(0);
+        assertThat(taken.getWhy()).isEqualTo(Refusal.Why.WHY_SUPERSEDED);
+        assertThat(taken.getNextSeq()).isGreaterThan(1_000_000_000);
+      }
+      String line = "{\"device\":\"app-2\",\"incarnation\":%d,\"time\":\"%s\",%s}";
+      String progress = "\"op\":\"progress\"";
+      String second = "\"seq\":2,\"op\":\"restated\"";
+      Instant now = Instant.now();
+      for (String refused :
+          List.of(
+              line.formatted(1, now, progress),
+              line.formatted(2, now, progress),
+              line.formatted(1, now, second))) {
+        assertThat(cluster.ask(A).record(refused.getBytes(UTF_8)).join().refusal().reason())
+            .contains("restored");
+      }
 
-// A feed that is sent again from where the backup ends makes up for the loss.
-cluster.record(A, line.formatted(1, new Restore(shared.resolve("all"), (_, _) -> {}).summary().takenAt(), second));
-cluster.record(A, line.formatted(1, now, progress));
-}
-}
+      // A feed that is sent again from where the backup ends makes up for the loss.
+      cluster.record(
+          A,
+          line.formatted(
+              1, new Restore(shared.resolve("all"), (_, _) -> {}).summary().takenAt(), second));
+      cluster.record(A, line.formatted(1, now, progress));
+    }
+  }
 
-@Test
-void hostsThatWereRestoredFromDifferentBackupsDoNotServe() throws Exception {
-ClusterFolder target = LocalCluster.create(directory, 2);
-new Restore(shared.resolve("all"), (_, _) -> {}).into(target, List.of(A));
-new Restore(shared.resolve("no-packets"), (_, _) -> {}).into(target, List.of("recorder-1"));
+  @Test
+  void hostsThatWereRestoredFromDifferentBackupsDoNotServe() throws Exception {
+    ClusterFolder target = LocalCluster.create(directory, 2);
+    new Restore(shared.resolve("all"), (_, _) -> {}).into(target, List.of(A));
+    new Restore(shared.resolve("no-packets"), (_, _) -> {}).into(target, List.of("recorder-1"));
 
-assertRefused(target, "was restored from the backup of");
-}
+    assertRefused(target, "was restored from the backup of");
+  }
 
-@Test
-void norDoThoseThatBetweenThemLackAShard() throws Exception {
-ClusterFolder target = LocalCluster.create(directory, 4);
-new Restore(shared.resolve("all"), (_, _) -> {}).into(target, List.of(A));
+  @Test
+  void norDoThoseThatBetweenThemLackAShard() throws Exception {
+    ClusterFolder target = LocalCluster.create(directory, 4);
+    new Restore(shared.resolve("all"), (_, _) -> {}).into(target, List.of(A));
 
-assertRefused(target, "have not been restored");
-}
+    assertRefused(target, "have not been restored");
+  }
 
-private static void assertRefused(ClusterFolder target, String reason) throws Exception {
-Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
-try (Closer nodes = Closer.create()) {
-for (String node : target.names()) { nodes.register(new Recorder(target, node, StoreOptions.DEFAULTS, Clocks.SYSTEM, failures::add)::close); }
-eventually().until(() -> !failures.isEmpty());
+  private static void assertRefused(ClusterFolder target, String reason) throws Exception {
+    Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
+    try (Closer nodes = Closer.create()) {
+      for (String node : target.names()) {
+        nodes.register(
+            new Recorder(target, node, StoreOptions.DEFAULTS, Clocks.SYSTEM, failures::add)::close);
+      }
+      eventually().until(() -> !failures.isEmpty());
 
-assertThat(failures.element()).isInstanceOf(BadInputException.class).hasMessageContaining(reason);
-assertThatThrownBy(() -> ClusterApi.to(target).only(target.node(A)).status().join()).hasMessageContaining("no node answered");
-}
-}
+      assertThat(failures.element())
+          .isInstanceOf(BadInputException.class)
+          .hasMessageContaining(reason);
+      assertThatThrownBy(() -> ClusterApi.to(target).only(target.node(A)).status().join())
+          .hasMessageContaining("no node answered");
+    }
+  }
 
-@Test
+  @Test
   void packetsOverTheBudgetAreReported() throws Exception {
     ClusterFolder target = LocalCluster.create(directory, 1);
     Config.DEFAULTS.overlaid("packets.budget = 1B").write(directory);
@@ -245,8 +262,8 @@ assertThatThrownBy(() -> ClusterApi.to(target).only(target.node(A)).status().joi
 
     assertThatThrownBy(() -> restore(copy, target)).hasMessageContaining("7.pages is damaged");
     // The host's folder may be deployed again, while the data is on a volume of its own.
-assertThat(target.dataDir(A).resolve("restore.unfinished")).exists();
-assertThatThrownBy(() -> Restore.checkNotInterrupted(target, A))
+    assertThat(target.dataDir(A).resolve("restore.unfinished")).exists();
+    assertThatThrownBy(() -> Restore.checkNotInterrupted(target, A))
         .isInstanceOf(BadInputException.class);
 
     restore(shared.resolve("all"), target);

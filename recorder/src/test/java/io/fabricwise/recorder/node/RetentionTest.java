@@ -55,7 +55,7 @@ class RetentionTest {
   private final Lines lines = new Lines(now - 400 * DAY);
 
   private long afterTheSweep;
-private RecordId guiltyLine;
+  private RecordId guiltyLine;
   private RecordId citedByKey;
   private RecordId guiltyRoute;
   private RecordId staleTemplate;
@@ -82,13 +82,21 @@ private RecordId guiltyLine;
               () ->
                   cluster.status(A).retention().counts() != null
                       && cluster.status(A).retention().packets() != null);
-for (String node : List.of(A, B)) {
-eventually().until(() -> cluster.store(node).history(() -> 0).coverage("tor-0", StreamKind.STATE).expiredBefore() > now - 31 * DAY);
-}
-afterTheSweep = Math.max(cluster.streams(A).now(), cluster.streams(B).now());
-lines.time = afterTheSweep;
-cluster.record(A, lines.take());
-assertSwept(cluster, A);
+      for (String node : List.of(A, B)) {
+        eventually()
+            .until(
+                () ->
+                    cluster
+                            .store(node)
+                            .history(() -> 0)
+                            .coverage("tor-0", StreamKind.STATE)
+                            .expiredBefore()
+                        > now - 31 * DAY);
+      }
+      afterTheSweep = Math.max(cluster.streams(A).now(), cluster.streams(B).now());
+      lines.time = afterTheSweep;
+      cluster.record(A, lines.take());
+      assertSwept(cluster, A);
 
       // One replica was away and one is emptied; then only they are left to acknowledge.
       cluster.startAll();
@@ -185,8 +193,8 @@ assertSwept(cluster, A);
       recordAndAwaitForgetting(cluster, firstState);
       listRack(2, far);
       listRack(3, fresh);
-// A window that ended before the sweep may have been answered differently then.
-lines.time = Times.of(Instant.now());
+      // A window that ended before the sweep may have been answered differently then.
+      lines.time = Times.of(Instant.now());
       cluster.record(A, lines.take());
 
       cluster.stop(B);
@@ -412,11 +420,11 @@ lines.time = Times.of(Instant.now());
 
   private void assertSwept(SupervisedCluster cluster, String node) {
     // Before the sweep, this window was answered with the flow as it had worked a year ago.
-JsonNode changed = why(cluster, node, now - 2 * HOUR, now - HOUR);
-assertThat(changed.path("missing").findValuesAsText("reason")).containsOnly("expired");
-assertThat(changed.path("causes").findValuesAsText("line")).containsExactly("7");
+    JsonNode changed = why(cluster, node, now - 2 * HOUR, now - HOUR);
+    assertThat(changed.path("missing").findValuesAsText("reason")).containsOnly("expired");
+    assertThat(changed.path("causes").findValuesAsText("line")).containsExactly("7");
 
-JsonNode recent = why(cluster, node, afterTheSweep - HOUR, afterTheSweep);
+    JsonNode recent = why(cluster, node, afterTheSweep - HOUR, afterTheSweep);
     assertThat(recent.path("complete").asBoolean()).as("%s", recent).isTrue();
     assertThat(recent.path("verdict").asText()).isEqualTo("cause");
     assertThat(recent.path("causes").findValuesAsText("line")).containsExactly("7");

@@ -1,17 +1,10 @@
 package io.fabricwise.recorder.node;
 
-import io.fabricwise.wire.Batch;
-import io.fabricwise.model.codec.RecordCodec;
-import com.google.protobuf.ByteString;
-import java.util.ArrayList;
-import io.fabricwise.wire.Kind;
-
-import io.fabricwise.recorder.streams.simulation.Batches;
-
 import static io.fabricwise.model.Times.DAY;
 import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Op;
@@ -25,15 +18,20 @@ import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Explanation;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Vertex;
+import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Lookup;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
 import io.fabricwise.recorder.store.LocalHistory;
+import io.fabricwise.recorder.streams.simulation.Batches;
+import io.fabricwise.wire.Batch;
+import io.fabricwise.wire.Kind;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -165,37 +163,65 @@ class SweptCopiesTest {
     }
   }
 
-  @Test void incarnationsOfWhichNothingIsLeftAreFreedAndReadAsExpired() throws Exception {
-try (SupervisedCluster cluster = new SupervisedCluster(directory, "min_stay = 1s")) {
-long start = now - 100 * DAY;
-lines.derive("app", Tuple.of("entry", Map.of(), Map.of()), new RecordId(TOR, 3, 1));
-cluster.record(A, lines.take());
-List<RecordId> versions = new ArrayList<>();
-for (int incarnation = 1; incarnation <= 8; incarnation++) {
-  long began = start + incarnation * DAY;
-  long through = incarnation == 8 ? now : began + DAY - 1;
-  versions.add(new RecordId(TOR, incarnation, 1));
-  Batch.Builder batch = Batches.batch(TOR, 1).setIncarnation(incarnation).setBegan(began).setCompleteThrough(through);
-  Batch counts = batch.clone().setKind(Kind.KIND_COUNTS).build();
-  batch.addEntries(ByteString.copyFrom(RecordCodec.encode(new StateRecord(versions.getLast(), began, Op.INSERT, policy(incarnation), "", List.of(), null))));
-  assertThat(cluster.streams(A).append(Batches.frame(List.of(batch.build(), counts))).join().getRefusalsList()).isEmpty();
-  
-}
-// The first and the last, the one that is cited, the one before the last, and one for the floor.
-for (String node : List.of(A, B, C)) { eventually().until(() -> cluster.store(node).streamsOf(TOR).size() == 5 + 2); }
-cluster.stop(C);
-cluster.wipe(C);
-cluster.startAll();
+  @Test
+  void incarnationsOfWhichNothingIsLeftAreFreedAndReadAsExpired() throws Exception {
+    try (SupervisedCluster cluster = new SupervisedCluster(directory, "min_stay = 1s")) {
+      long start = now - 100 * DAY;
+      lines.derive("app", Tuple.of("entry", Map.of(), Map.of()), new RecordId(TOR, 3, 1));
+      cluster.record(A, lines.take());
+      List<RecordId> versions = new ArrayList<>();
+      for (int incarnation = 1; incarnation <= 8; incarnation++) {
+        long began = start + incarnation * DAY;
+        long through = incarnation == 8 ? now : began + DAY - 1;
+        versions.add(new RecordId(TOR, incarnation, 1));
+        Batch.Builder batch =
+            Batches.batch(TOR, 1)
+                .setIncarnation(incarnation)
+                .setBegan(began)
+                .setCompleteThrough(through);
+        Batch counts = batch.clone().setKind(Kind.KIND_COUNTS).build();
+        batch.addEntries(
+            ByteString.copyFrom(
+                RecordCodec.encode(
+                    new StateRecord(
+                        versions.getLast(),
+                        began,
+                        Op.INSERT,
+                        policy(incarnation),
+                        "",
+                        List.of(),
+                        null))));
+        assertThat(
+                cluster
+                    .streams(A)
+                    .append(Batches.frame(List.of(batch.build(), counts)))
+                    .join()
+                    .getRefusalsList())
+            .isEmpty();
+      }
+      // The first and the last, the one that is cited, the one before the last, and one for the
+      // floor.
+      for (String node : List.of(A, B, C)) {
+        eventually().until(() -> cluster.store(node).streamsOf(TOR).size() == 5 + 2);
+      }
+      cluster.stop(C);
+      cluster.wipe(C);
+      cluster.startAll();
 
-assertThat(cluster.store(C).streamsOf(TOR)).hasSize(7);
-assertThat(cluster.explain(C, versions.get(2)).complete()).isTrue();
-assertThat(cluster.explain(C, versions.get(3)).missing()).containsExactly(new Missing(TOR, Reason.EXPIRED));
-long freed = start + 4 * DAY + 1;
-for (StreamKind kind : List.of(StreamKind.STATE, StreamKind.COUNTS)) { assertThat(cluster.store(C).history(() -> now).coverage(TOR, kind).unknownDuring(freed, freed)).isPresent(); }
-}
-}
+      assertThat(cluster.store(C).streamsOf(TOR)).hasSize(7);
+      assertThat(cluster.explain(C, versions.get(2)).complete()).isTrue();
+      assertThat(cluster.explain(C, versions.get(3)).missing())
+          .containsExactly(new Missing(TOR, Reason.EXPIRED));
+      long freed = start + 4 * DAY + 1;
+      for (StreamKind kind : List.of(StreamKind.STATE, StreamKind.COUNTS)) {
+        assertThat(
+                cluster.store(C).history(() -> now).coverage(TOR, kind).unknownDuring(freed, freed))
+            .isPresent();
+      }
+    }
+  }
 
-private static Tuple policy(int version) {
+  private static Tuple policy(int version) {
     return Tuple.of("policy", Map.of("name", "p"), Map.of("version", version));
   }
 

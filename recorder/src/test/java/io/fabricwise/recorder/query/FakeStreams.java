@@ -1,16 +1,15 @@
 package io.fabricwise.recorder.query;
 
-import java.util.Optional;
-import io.fabricwise.recorder.store.Origin;
-
 import io.fabricwise.model.Placement;
 import io.fabricwise.model.StreamKind;
+import io.fabricwise.recorder.store.Origin;
 import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.streams.Streams;
 import io.fabricwise.wire.Frame;
 import io.fabricwise.wire.FrameReply;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -49,9 +48,12 @@ public record FakeStreams(
         new Witness(placement(), List.of(names), refreshable.isEmpty() ? Set.of() : Set.of(0)));
   }
 
-  @Override public Optional<Origin> origin() { return Optional.empty(); }
+  @Override
+  public Optional<Origin> origin() {
+    return Optional.empty();
+  }
 
-@Override
+  @Override
   public boolean holds(String device) {
     return true;
   }

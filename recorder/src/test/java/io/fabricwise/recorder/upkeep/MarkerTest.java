@@ -1,20 +1,14 @@
 package io.fabricwise.recorder.upkeep;
 
-import io.fabricwise.recorder.query.ClusterHistory;
-import io.fabricwise.model.Prefix;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import io.fabricwise.recorder.store.Allowance;
-
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
-
 import static io.fabricwise.model.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.google.protobuf.ByteString;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Op;
+import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
@@ -22,7 +16,9 @@ import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.model.history.Forgotten;
+import io.fabricwise.recorder.query.ClusterHistory;
 import io.fabricwise.recorder.query.FakeStreams;
+import io.fabricwise.recorder.store.Allowance;
 import io.fabricwise.recorder.store.Mark;
 import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.store.StoreOptions;
@@ -34,6 +30,8 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -97,27 +95,61 @@ class MarkerTest {
         .hasMessageContaining("cannot read what was cited of app");
   }
 
-  @Test void rewritesAreFoundInMoreFlowsThanFitInMemory() throws IOException {
-Tuple rack = Tuple.of("rack", Map.of("rack", 1, "prefix", Prefix.parse("10.0.1.0/24")), Map.of("switch", "tor-0"));
-writeAll("inventory", Stream.of(rack));
-for (String tor : List.of("tor-0", "tor-1")) {
-  writeAll(tor, IntStream.range(0, 3_000).mapToObj(n -> Tuple.of("flow", Map.of("dst", Prefix.parse("10.0.1.0/24")), Map.of("to", Prefix.parse(n == 2_000 ? "11.0.0.1/32" : "0.0.0.0/0")))));
-}
-ClusterHistory history = FakeStreams.historyOf(store, new FakeStreams(List.of("a"), () -> NOW, EnumSet.allOf(StreamKind.class)));
+  @Test
+  void rewritesAreFoundInMoreFlowsThanFitInMemory() throws IOException {
+    Tuple rack =
+        Tuple.of(
+            "rack",
+            Map.of("rack", 1, "prefix", Prefix.parse("10.0.1.0/24")),
+            Map.of("switch", "tor-0"));
+    writeAll("inventory", Stream.of(rack));
+    for (String tor : List.of("tor-0", "tor-1")) {
+      writeAll(
+          tor,
+          IntStream.range(0, 3_000)
+              .mapToObj(
+                  n ->
+                      Tuple.of(
+                          "flow",
+                          Map.of("dst", Prefix.parse("10.0.1.0/24")),
+                          Map.of("to", Prefix.parse(n == 2_000 ? "11.0.0.1/32" : "0.0.0.0/0")))));
+    }
+    ClusterHistory history =
+        FakeStreams.historyOf(
+            store, new FakeStreams(List.of("a"), () -> NOW, EnumSet.allOf(StreamKind.class)));
 
-Destinations found = Allowance.current().part(200_000).whileCurrent(() -> assertDoesNotThrow(() -> Destinations.read(history, List.of("tor-0", "tor-1"))));
+    Destinations found =
+        Allowance.current()
+            .part(200_000)
+            .whileCurrent(
+                () ->
+                    assertDoesNotThrow(
+                        () -> Destinations.read(history, List.of("tor-0", "tor-1"))));
 
-assertThat(found.bounds()).containsExactly(Prefix.parse("10.0.0.0/7"));
-}
+    assertThat(found.bounds()).containsExactly(Prefix.parse("10.0.0.0/7"));
+  }
 
-private void writeAll(String device, Stream<Tuple> tuples) {
-StreamLog log = store.create(new StreamId(device, 1, StreamKind.STATE), 1);
-tuples.forEach(tuple -> log.append(List.of(ByteString.copyFrom(RecordCodec.encode(new StateRecord(new RecordId(device, 1, 1), (log.length() + 1) * SECOND / 4, Op.INSERT, tuple, "", List.of(), null))))));
-log.mark(new Mark(log.length(), NOW));
-log.confirm(new StreamLog.Confirmed(log.length(), log.mark()));
-}
+  private void writeAll(String device, Stream<Tuple> tuples) {
+    StreamLog log = store.create(new StreamId(device, 1, StreamKind.STATE), 1);
+    tuples.forEach(
+        tuple ->
+            log.append(
+                List.of(
+                    ByteString.copyFrom(
+                        RecordCodec.encode(
+                            new StateRecord(
+                                new RecordId(device, 1, 1),
+                                (log.length() + 1) * SECOND / 4,
+                                Op.INSERT,
+                                tuple,
+                                "",
+                                List.of(),
+                                null))))));
+    log.mark(new Mark(log.length(), NOW));
+    log.confirm(new StreamLog.Confirmed(log.length(), log.mark()));
+  }
 
-private Marker marker(Set<StreamKind> refreshable) {
+  private Marker marker(Set<StreamKind> refreshable) {
     Streams streams = new FakeStreams(List.of("a"), () -> NOW, refreshable);
     return new Marker(store, streams, FakeStreams.historyOf(store, streams));
   }

@@ -1,10 +1,9 @@
 package io.fabricwise.recorder.api.bulk;
 
-import io.fabricwise.model.Expired;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fabricwise.client.access.Grant;
 import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.Expired;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.codec.RecordCodec;
@@ -39,7 +38,7 @@ final class BodyLines {
 
     record Absent(Expired run) implements Line {}
 
-record Bad(String reason) implements Line {}
+    record Bad(String reason) implements Line {}
   }
 
   private BodyLines() {}
@@ -89,8 +88,9 @@ record Bad(String reason) implements Line {}
         return new Line.Blank();
       } else if (json.hasNonNull("device") && !grant.mayWrite(json.get("device").asText())) {
         return new Line.Bad("the credential '" + grant.name() + "' may not write this device");
-      } else if (Expired.isLine(json)) { return new Line.Absent(Expired.fromJson(json));
-} else if (RecordJson.isProgress(json)) {
+      } else if (Expired.isLine(json)) {
+        return new Line.Absent(Expired.fromJson(json));
+      } else if (RecordJson.isProgress(json)) {
         return new Line.Mark(RecordJson.progress(json));
       }
       StateRecord record = RecordJson.record(json);

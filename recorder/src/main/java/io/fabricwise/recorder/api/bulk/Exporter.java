@@ -1,9 +1,11 @@
 package io.fabricwise.recorder.api.bulk;
 
 import static io.fabricwise.model.Checks.require;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import io.fabricwise.model.Expired;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.api.ExportPage;
@@ -13,94 +15,122 @@ import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Lookup;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.recorder.query.ClusterHistory;
+import io.fabricwise.recorder.store.Allowance;
 import java.util.ArrayList;
 import java.util.List;
-
-import io.fabricwise.recorder.store.Allowance;
 import org.jspecify.annotations.Nullable;
-import io.fabricwise.model.Expired;
 
 /** A device's state records, a page at a time, each incarnation followed by its progress. */
 public final class Exporter {
-private static final int PAGE_RECORDS = Expired.MOST_RECORDS;
-private static final int READ_RECORDS = 128;
-private static final int READ_BYTES = 4 << 20;
-private static final int PAGE_BYTES = 4 << 20;
+  private static final int PAGE_RECORDS = Expired.MOST_RECORDS;
+  private static final int READ_RECORDS = 128;
+  private static final int READ_BYTES = 4 << 20;
+  private static final int PAGE_BYTES = 4 << 20;
 
-private final ClusterHistory history;
-private final boolean namesExpired;
-private final List<JsonNode> lines = new ArrayList<>();
-private int readRecords = READ_RECORDS;
-private long records;
-private long bytes;
-private @Nullable Expired run;
-private boolean expired;
-private @Nullable Reason lacking;
+  private final ClusterHistory history;
+  private final boolean namesExpired;
+  private final List<JsonNode> lines = new ArrayList<>();
+  private int readRecords = READ_RECORDS;
+  private long records;
+  private long bytes;
+  private @Nullable Expired run;
+  private boolean expired;
+  private @Nullable Reason lacking;
 
-private Exporter(ClusterHistory history, boolean namesExpired) { this.history = history; this.namesExpired = namesExpired; }
-
-/** With {@code namesExpired}, lines stand in for expired records, so that all can be recorded. */
-public static ExportPage page(ClusterHistory history, RecordId from, boolean namesExpired) {
-Exporter exporter = new Exporter(history, namesExpired);
-RecordId next = exporter.fill(from);
-exporter.endRun();
-return new ExportPage(exporter.lines, next, exporter.lacking == null && exporter.expired ? Reason.EXPIRED : exporter.lacking);
-}
-
-/** Returns where the next page begins. */
-private @Nullable RecordId fill(RecordId from) {
-ClusterHistory.Extent extent = history.extent(from.device());
-require(!extent.certain() || !extent.coverage().lives().isEmpty(), "no device named '%s' has recorded anything", from.device());
-lacking = extent.certain() ? null : Reason.UNREACHABLE;
-for (Coverage.Life life : extent.coverage().lives()) {
-  if (life.incarnation() < from.incarnation()) { continue; }
-  for (long seq = life.incarnation() == from.incarnation() ? from.seq() : 1; seq <= life.lastSeq(); ) {
-    RecordId first = new RecordId(from.device(), life.incarnation(), seq);
-    if (records >= PAGE_RECORDS || bytes >= PAGE_BYTES) { return first; }
-    List<Lookup<StateRecord>> some = read(first, life.lastSeq() - seq + 1);
-    some.forEach(this::add);
-    seq += some.size();
+  private Exporter(ClusterHistory history, boolean namesExpired) {
+    this.history = history;
+    this.namesExpired = namesExpired;
   }
-  endRun();
-  // A progress line after a missing record would vouch for it.
-  if (life.completeThrough() > 0 && lacking == null && (namesExpired || !expired)) {
-    lines.add(RecordJson.toJson(new RecordJson.Progress(from.device(), life.incarnation(), life.completeThrough())));
-  }
-}
-return null;
-}
 
-/** Reads fewer at a time if they are large. */
-private List<Lookup<StateRecord>> read(RecordId first, long left) {
-while (true) {
-  int count = (int) Math.min(Math.min(readRecords, PAGE_RECORDS - records), left);
-  List<Lookup<StateRecord>> some = Allowance.current().part(count == 1 ? Long.MAX_VALUE : READ_BYTES).whileCurrent(() -> history.rangeAsStored(first, count));
-  if (count == 1 || !some.contains(new Lookup.Missing<StateRecord>(Reason.TOO_LARGE))) { return some; }
-  readRecords = count / 2;
-}
-}
-
-private void add(Lookup<StateRecord> lookup) {
-records++;
-switch (lookup) {
-  case Lookup.Found<StateRecord>(StateRecord record) when Expired.standsIn(record) -> {
-    expired = true;
-    if (run != null && run.time() != record.time()) { endRun(); }
-    run = new Expired(run == null ? record.id() : run.first(), record.id().seq(), record.time());
+  /** With {@code namesExpired}, lines stand in for expired records, so that all can be recorded. */
+  public static ExportPage page(ClusterHistory history, RecordId from, boolean namesExpired) {
+    Exporter exporter = new Exporter(history, namesExpired);
+    RecordId next = exporter.fill(from);
+    exporter.endRun();
+    return new ExportPage(
+        exporter.lines,
+        next,
+        exporter.lacking == null && exporter.expired ? Reason.EXPIRED : exporter.lacking);
   }
-  case Lookup.Found<StateRecord>(StateRecord record) -> {
-    endRun();
-    // Written here, once, because the page's limit needs its size.
-    String line = Json.write(RecordJson.toJson(record));
-    lines.add(new POJONode(new RawValue(line)));
-    bytes += line.length();
-  }
-  case Lookup.Missing<StateRecord>(Reason reason) -> { endRun(); lacking = reason; }
-}
-}
 
-private void endRun() {
-if (run != null && namesExpired) { lines.add(run.toJson()); }
-run = null;
-}
+  /** Returns where the next page begins. */
+  private @Nullable RecordId fill(RecordId from) {
+    ClusterHistory.Extent extent = history.extent(from.device());
+    require(
+        !extent.certain() || !extent.coverage().lives().isEmpty(),
+        "no device named '%s' has recorded anything",
+        from.device());
+    lacking = extent.certain() ? null : Reason.UNREACHABLE;
+    for (Coverage.Life life : extent.coverage().lives()) {
+      if (life.incarnation() < from.incarnation()) {
+        continue;
+      }
+      for (long seq = life.incarnation() == from.incarnation() ? from.seq() : 1;
+          seq <= life.lastSeq(); ) {
+        RecordId first = new RecordId(from.device(), life.incarnation(), seq);
+        if (records >= PAGE_RECORDS || bytes >= PAGE_BYTES) {
+          return first;
+        }
+        List<Lookup<StateRecord>> some = read(first, life.lastSeq() - seq + 1);
+        some.forEach(this::add);
+        seq += some.size();
+      }
+      endRun();
+      // A progress line after a missing record would vouch for it.
+      if (life.completeThrough() > 0 && lacking == null && (namesExpired || !expired)) {
+        lines.add(
+            RecordJson.toJson(
+                new RecordJson.Progress(
+                    from.device(), life.incarnation(), life.completeThrough())));
+      }
+    }
+    return null;
+  }
+
+  /** Reads fewer at a time if they are large. */
+  private List<Lookup<StateRecord>> read(RecordId first, long left) {
+    while (true) {
+      int count = (int) Math.min(Math.min(readRecords, PAGE_RECORDS - records), left);
+      List<Lookup<StateRecord>> some =
+          Allowance.current()
+              .part(count == 1 ? Long.MAX_VALUE : READ_BYTES)
+              .whileCurrent(() -> history.rangeAsStored(first, count));
+      if (count == 1 || !some.contains(new Lookup.Missing<StateRecord>(Reason.TOO_LARGE))) {
+        return some;
+      }
+      readRecords = count / 2;
+    }
+  }
+
+  private void add(Lookup<StateRecord> lookup) {
+    records++;
+    switch (lookup) {
+      case Lookup.Found<StateRecord>(StateRecord record) when Expired.standsIn(record) -> {
+        expired = true;
+        if (run != null && run.time() != record.time()) {
+          endRun();
+        }
+        run =
+            new Expired(run == null ? record.id() : run.first(), record.id().seq(), record.time());
+      }
+      case Lookup.Found<StateRecord>(StateRecord record) -> {
+        endRun();
+        // Written here, once, because the page's limit needs its size.
+        String line = Json.write(RecordJson.toJson(record));
+        lines.add(new POJONode(new RawValue(line)));
+        bytes += line.length();
+      }
+      case Lookup.Missing<StateRecord>(Reason reason) -> {
+        endRun();
+        lacking = reason;
+      }
+    }
+  }
+
+  private void endRun() {
+    if (run != null && namesExpired) {
+      lines.add(run.toJson());
+    }
+    run = null;
+  }
 }

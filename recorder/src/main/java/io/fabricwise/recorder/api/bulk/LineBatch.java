@@ -16,7 +16,7 @@ final class LineBatch {
   private final List<Long> entryLines = new ArrayList<>();
   private final List<Mark> marks = new ArrayList<>();
   private long firstTime;
-private int linesWithEntries;
+  private int linesWithEntries;
 
   private record Mark(long line, long time) {}
 
@@ -46,8 +46,8 @@ private int linesWithEntries;
     firstTime = lines() == 0 ? time : firstTime;
     entries.add(UnsafeByteOperations.unsafeWrap(entry));
     // One line may stand for many expired records.
-linesWithEntries += entryLines.isEmpty() || entryLines.getLast() != line ? 1 : 0;
-entryLines.add(line);
+    linesWithEntries += entryLines.isEmpty() || entryLines.getLast() != line ? 1 : 0;
+    entryLines.add(line);
   }
 
   void mark(long line, long time) {
@@ -81,7 +81,7 @@ entryLines.add(line);
       entries.removeLast();
     }
     linesWithEntries = (int) entryLines.stream().distinct().count();
-marks.removeIf(mark -> mark.line() >= line);
+    marks.removeIf(mark -> mark.line() >= line);
   }
 
   /** Only a stream that opens with a progress line needs to be told when it began. */

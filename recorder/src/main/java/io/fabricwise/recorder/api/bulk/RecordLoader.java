@@ -1,11 +1,9 @@
 package io.fabricwise.recorder.api.bulk;
 
-import io.fabricwise.model.Expired;
-import io.fabricwise.recorder.store.Origin;
-
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.client.access.Grant;
+import io.fabricwise.model.Expired;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
@@ -15,6 +13,7 @@ import io.fabricwise.model.codec.RecordJson;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.recorder.api.bulk.BodyLines.Line;
 import io.fabricwise.recorder.query.ClusterHistory;
+import io.fabricwise.recorder.store.Origin;
 import io.fabricwise.recorder.streams.Streams;
 import io.fabricwise.wire.Frame;
 import io.fabricwise.wire.FrameReply;
@@ -39,9 +38,10 @@ import org.jspecify.annotations.Nullable;
 public final class RecordLoader {
   private static final int FRAME_BYTES = 2 << 20;
 
-  private static final String RESTORED = "this cluster was restored from a backup that may lack records of this incarnation: begin a new one with a record, or send the feed again from the backup's last record";
+  private static final String RESTORED =
+      "this cluster was restored from a backup that may lack records of this incarnation: begin a new one with a record, or send the feed again from the backup's last record";
 
-private final Streams streams;
+  private final Streams streams;
   private final ClusterHistory history;
   private final Map<String, LineBatch> byDevice = new LinkedHashMap<>();
   private final Map<StreamId, Long> nextSeqs = new HashMap<>();
@@ -69,17 +69,20 @@ private final Streams streams;
     switch (line) {
       case Line.Blank _ -> {}
       case Line.Bad(String reason) -> refuse(number, reason, true);
-      case Line.Entry(StateRecord record, byte[] _) when streams.origin().filter(origin -> origin.mayReuse(record)).isPresent() -> refuse(number, RESTORED, true);
-case Line.Absent(Expired run) -> {
-List<StateRecord> records = run.records();
-LineBatch batch = batch(run.first().stream(), run.first().seq(), open -> open.takes(records.getFirst()));
-// They differ only in their ids, which are not stored.
-byte[] entry = RecordCodec.encode(records.getFirst());
-records.forEach(_ -> batch.add(number, run.time(), entry));
-nextSeqs.put(batch.stream(), batch.nextSeq());
-bytes += entry.length * records.size();
-}
-case Line.Entry(StateRecord record, byte[] entry) -> {
+      case Line.Entry(StateRecord record, byte[] _)
+          when streams.origin().filter(origin -> origin.mayReuse(record)).isPresent() ->
+          refuse(number, RESTORED, true);
+      case Line.Absent(Expired run) -> {
+        List<StateRecord> records = run.records();
+        LineBatch batch =
+            batch(run.first().stream(), run.first().seq(), open -> open.takes(records.getFirst()));
+        // They differ only in their ids, which are not stored.
+        byte[] entry = RecordCodec.encode(records.getFirst());
+        records.forEach(_ -> batch.add(number, run.time(), entry));
+        nextSeqs.put(batch.stream(), batch.nextSeq());
+        bytes += entry.length * records.size();
+      }
+      case Line.Entry(StateRecord record, byte[] entry) -> {
         LineBatch batch =
             batch(record.id().stream(), record.id().seq(), open -> open.takes(record));
         batch.add(number, record.time(), entry);
@@ -88,7 +91,9 @@ case Line.Entry(StateRecord record, byte[] entry) -> {
       }
       case Line.Mark(RecordJson.Progress progress) -> {
         StreamId stream = new StreamId(progress.device(), progress.incarnation(), StreamKind.STATE);
-        if (!nextSeqs.containsKey(stream) && mayVouchForLost(stream, progress.time())) { refuse(number, RESTORED, true); } else if (nextSeqs.containsKey(stream) || findEnd(stream)) {
+        if (!nextSeqs.containsKey(stream) && mayVouchForLost(stream, progress.time())) {
+          refuse(number, RESTORED, true);
+        } else if (nextSeqs.containsKey(stream) || findEnd(stream)) {
           batch(stream, requireNonNull(nextSeqs.get(stream)), _ -> true)
               .mark(number, progress.time());
         } else {
@@ -103,14 +108,20 @@ case Line.Entry(StateRecord record, byte[] entry) -> {
   }
 
   private boolean mayVouchForLost(StreamId stream, long time) {
-Optional<Origin> origin = streams.origin();
-if (origin.isEmpty()) { return false; }
-ClusterHistory.Extent extent = history.extent(stream.device());
-Coverage.Life held = extent.coverage().lives().stream().filter(life -> life.incarnation() == stream.incarnation()).findFirst().orElse(null);
-return extent.certain() && origin.get().mayVouchForLost(stream, held, time);
-}
+    Optional<Origin> origin = streams.origin();
+    if (origin.isEmpty()) {
+      return false;
+    }
+    ClusterHistory.Extent extent = history.extent(stream.device());
+    Coverage.Life held =
+        extent.coverage().lives().stream()
+            .filter(life -> life.incarnation() == stream.incarnation())
+            .findFirst()
+            .orElse(null);
+    return extent.certain() && origin.get().mayVouchForLost(stream, held, time);
+  }
 
-/** A progress line with no record before it in this request follows whatever is recorded. */
+  /** A progress line with no record before it in this request follows whatever is recorded. */
   private boolean findEnd(StreamId stream) {
     ClusterHistory.Extent extent = history.extent(stream.device());
     Optional<Coverage.Life> life =

@@ -1,16 +1,14 @@
 package io.fabricwise.recorder.store.journal;
 
-import java.io.RandomAccessFile;
-
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** The steps on which durability rests, so that tests can fail them and cut the power. */
@@ -20,12 +18,15 @@ public interface Disk {
   /** Opens a file for writing, creating it if need be and keeping what it holds. */
   WritableFile open(Path file) throws IOException;
 
-  /** Fills the buffer from a position in a file, or throws. */
-default void read(Path file, ByteBuffer into, long offset) throws IOException {
-try (RandomAccessFile in = new RandomAccessFile(file.toFile(), "r")) { in.seek(offset); in.readFully(into.array(), into.position(), into.remaining()); }
-}
+  /** Reads the bytes {@code [from, to)} of a file into the same places of an array. */
+  default void read(Path file, byte[] into, int from, int to) throws IOException {
+    try (RandomAccessFile in = new RandomAccessFile(file.toFile(), "r")) {
+      in.seek(from);
+      in.readFully(into, from, to - from);
+    }
+  }
 
-void syncDirectory(Path directory) throws IOException;
+  void syncDirectory(Path directory) throws IOException;
 
   long freeBytes(Path directory) throws IOException;
 
@@ -85,7 +86,7 @@ void syncDirectory(Path directory) throws IOException;
     @Override
     public long freeBytes(Path directory) throws IOException {
       // Unlike a FileStore, this needs no file descriptor.
-return directory.toFile().getUsableSpace();
+      return directory.toFile().getUsableSpace();
     }
   }
 }

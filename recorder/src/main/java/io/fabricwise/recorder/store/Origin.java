@@ -54,27 +54,19 @@ public record Origin(
     return new Origin(backup, takenAt, restoredAt, leastIncarnation, lengths, true);
   }
 
-  /** Whether the backup has this stream, and it ends at this seq. */
-  private boolean endsAt(StreamId stream, long seq) {
-    return lengths.getOrDefault(stream.device(), Map.of()).getOrDefault(stream.incarnation(), -1L)
-        == seq;
-  }
+  /** -1 if the backup lacks the stream. */
+private long lengthOf(StreamId stream) { return lengths.getOrDefault(stream.device(), Map.of()).getOrDefault(stream.incarnation(), -1L); }
 
   /**
    * The record that follows the backup's last can only be a lost one, sent again, if it is as old.
    */
   public boolean mayReuse(StateRecord record) {
-    return record.time() >= restoredAt && endsAt(record.id().stream(), record.id().seq() - 1);
+    return record.time() >= restoredAt && record.id().seq() == lengthOf(record.id().stream()) + 1;
   }
 
-  /**
-   * Whether a mark that names no seq could vouch for records that were lost with the source.
-   *
-   * @param held what the cluster has of the stream, if anything
-   */
-  public boolean mayVouchForLost(StreamId stream, Coverage.@Nullable Life held, long time) {
-    return held == null
-        ? time >= takenAt
-        : time > held.completeThrough() && endsAt(stream, held.lastSeq());
-  }
+  /** Whether a mark that names no seq could vouch for records that were lost with the source. */
+public boolean mayVouchForLost(StreamId stream, Coverage held, long time) {
+return held.lives().stream().filter(life -> life.incarnation() == stream.incarnation()).findFirst()
+ .map(life -> time > life.completeThrough() && life.lastSeq() <= lengthOf(stream)).orElse(time >= takenAt);
+}
 }

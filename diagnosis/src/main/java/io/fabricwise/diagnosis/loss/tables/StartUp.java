@@ -15,8 +15,6 @@ import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
 import io.fabricwise.model.packet.Outcome;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -49,13 +47,8 @@ public final class StartUp {
     String device = leak.site().device();
     if (!isForWantOfAnEntry(leak.branch())) {
       return Known.fully(false);
-    } else if (leak.to() <= until
-        && path.coverage(device).lives().stream()
-            .skip(1)
-            .anyMatch(life -> life.began() == leak.from())) {
-      // It restarted, and did not say when it had recorded all of its tables again.
-      return new Known<>(true, List.of(Lack.of(device, Reason.GAP)));
-    } else if (path.during(path.since(), leak.from()).stream().anyMatch(StartUp::delivers)) {
+    } else if (path.during(path.since(), leak.from()).stream()
+        .anyMatch(phase -> !loses(phase, leak))) {
       return Known.fully(false);
     }
     long inService = inService(leak);
@@ -74,8 +67,8 @@ public final class StartUp {
                         : origin.time() > settled && wasObserved.test(leak));
     if (repaired || (leak.to() > settled && !origins.lacks().isEmpty())) {
       return new Known<>(false, origins.lacks());
-    } else if (!Objects.equals(
-        Onset.of(history, path, leak.from(), _ -> Set.of()), path.flow().from())) {
+    } else if (!Onset.of(history, path, leak.from(), _ -> phase -> loses(phase, leak))
+        .fromTheStart()) {
       return Known.fully(false);
     } else if (origins.value().stream()
         .noneMatch(origin -> Origins.isChange(origin) && origin.time() > inService)) {
@@ -86,8 +79,11 @@ public final class StartUp {
     return new Known<>(!fault.value(), fault.lacks());
   }
 
-  private static boolean delivers(PathHistory.Phase phase) {
-    return phase.failing().isEmpty() && phase.unmodelled().isEmpty();
+  /** Whether none of a leak's headers is known to be delivered on every path. */
+  private static boolean loses(PathHistory.Phase phase, Leak leak) {
+    return phase.dark()
+        || !phase.unmodelled().isEmpty()
+        || Branch.sent(phase.failing()).contains(leak.branch().sent());
   }
 
   private static boolean isForWantOfAnEntry(Branch branch) {

@@ -11,6 +11,8 @@ import io.fabricwise.model.api.Recorded;
 import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.model.codec.RecordJson;
 import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Result;
 import io.fabricwise.recorder.api.bulk.BodyLines.Line;
 import io.fabricwise.recorder.query.ClusterHistory;
 import io.fabricwise.recorder.store.Origin;
@@ -46,7 +48,13 @@ public final class RecordLoader {
   private final Map<String, LineBatch> byDevice = new LinkedHashMap<>();
   private final Map<StreamId, Long> nextSeqs = new HashMap<>();
   private final Set<StreamId> openedByProgress = new HashSet<>();
-  private long lines;
+
+  /** The streams whose end was read from replicas that may be behind. */
+  private final Set<StreamId> guessed = new HashSet<>();
+
+  private final Set<StreamId> withRecords = new HashSet<>();
+
+private long lines;
   private int bytes;
   private long acknowledged;
   private Recorded.@Nullable Refusal refusal;
@@ -58,9 +66,14 @@ public final class RecordLoader {
 
   public static Recorded load(Streams streams, ClusterHistory history, Grant grant, byte[] body) {
     RecordLoader loader = new RecordLoader(streams, history);
-    var _ = BodyLines.of(body, grant).allMatch(loader::add);
+    var _ = BodyLines.slicesOf(body, grant).allMatch(loader::addAll);
     loader.flush();
     return new Recorded(loader.acknowledged, loader.refusal);
+  }
+
+  private boolean addAll(List<Line> slice) {
+    guessEnds(slice);
+    return slice.stream().allMatch(this::add);
   }
 
   /** Says whether to go on. */
@@ -79,60 +92,80 @@ public final class RecordLoader {
         // They differ only in their ids, which are not stored.
         byte[] entry = RecordCodec.encode(records.getFirst());
         records.forEach(_ -> batch.add(number, run.time(), entry));
-        nextSeqs.put(batch.stream(), batch.nextSeq());
+        withRecords.add(batch.stream());
+nextSeqs.put(batch.stream(), batch.nextSeq());
         bytes += entry.length * records.size();
       }
       case Line.Entry(StateRecord record, byte[] entry) -> {
         LineBatch batch =
             batch(record.id().stream(), record.id().seq(), open -> open.takes(record));
         batch.add(number, record.time(), entry);
-        nextSeqs.put(batch.stream(), batch.nextSeq());
+        withRecords.add(batch.stream());
+nextSeqs.put(batch.stream(), batch.nextSeq());
         bytes += entry.length + record.device().length();
       }
       case Line.Mark(RecordJson.Progress progress) -> {
-        StreamId stream = new StreamId(progress.device(), progress.incarnation(), StreamKind.STATE);
-        if (!nextSeqs.containsKey(stream) && mayVouchForLost(stream, progress.time())) {
-          refuse(number, RESTORED, true);
-        } else if (nextSeqs.containsKey(stream) || findEnd(stream)) {
-          batch(stream, requireNonNull(nextSeqs.get(stream)), _ -> true)
-              .mark(number, progress.time());
-        } else {
-          refuse(
-              number,
-              "too few replicas answer to tell which records this progress line follows",
-              false);
-        }
+StreamId stream = streamOf(progress);
+if (mayFollow(stream, progress.time(), number)) {
+batch(stream, requireNonNull(nextSeqs.get(stream)), _ -> true).mark(number, progress.time());
+}
       }
     }
     return refusal == null;
   }
 
-  private boolean mayVouchForLost(StreamId stream, long time) {
-    Optional<Origin> origin = streams.origin();
-    if (origin.isEmpty()) {
-      return false;
-    }
-    ClusterHistory.Extent extent = history.extent(stream.device());
-    Coverage.Life held =
-        extent.coverage().lives().stream()
-            .filter(life -> life.incarnation() == stream.incarnation())
-            .findFirst()
-            .orElse(null);
-    return extent.certain() && origin.get().mayVouchForLost(stream, held, time);
+/** Refuses a progress line that could vouch for records which a restore has lost. */
+private boolean mayFollow(StreamId stream, long time, long line) {
+Optional<Origin> origin = streams.origin();
+if (origin.isEmpty() || withRecords.contains(stream)) { return true; }
+Coverage coverage = history.read(toTheEnd(stream)).coverage();
+if (!origin.get().mayVouchForLost(stream, coverage, time)) { return true; }
+ClusterHistory.Extent extent = history.extent(stream.device());
+if (origin.get().mayVouchForLost(stream, extent.coverage(), time)) { refuse(line, RESTORED, extent.certain()); }
+return refusal == null;
+}
+
+  private static StreamId streamOf(RecordJson.Progress progress) {
+    return new StreamId(progress.device(), progress.incarnation(), StreamKind.STATE);
   }
 
-  /** A progress line with no record before it in this request follows whatever is recorded. */
-  private boolean findEnd(StreamId stream) {
-    ClusterHistory.Extent extent = history.extent(stream.device());
+  /**
+   * A progress line with no record before it in this request follows whatever is recorded. A guess
+   * at that is safe: one of any two voters has each acknowledged record, and objects to a mark that
+   * passes it.
+   */
+  private void guessEnds(List<Line> slice) {
+    Set<StreamId> seen = new HashSet<>();
+    List<StreamId> unknown = new ArrayList<>();
+    for (Line line : slice) {
+      if (line instanceof Line.Entry(StateRecord record, byte[] _)) {
+        seen.add(record.id().stream());
+} else if (line instanceof Line.Absent(Expired run)) {
+seen.add(run.first().stream());
+      } else if (line instanceof Line.Mark(RecordJson.Progress progress)
+          && !nextSeqs.containsKey(streamOf(progress))
+          && seen.add(streamOf(progress))) {
+        unknown.add(streamOf(progress));
+      }
+    }
+    guessed.addAll(unknown);
+    List<Result<StateRecord>> ends = history.read(unknown.stream().map(this::toTheEnd).toList());
+    for (int i = 0; i < unknown.size(); i++) {
+      noteEnd(unknown.get(i), ends.get(i).coverage());
+    }
+  }
+
+  private Read.Select toTheEnd(StreamId stream) {
+    return ClusterHistory.coverageOf(stream.device(), 0).during(history.now(), Long.MAX_VALUE);
+  }
+
+  private void noteEnd(StreamId stream, Coverage coverage) {
     Optional<Coverage.Life> life =
-        extent.coverage().lives().stream()
+        coverage.lives().stream()
             .filter(each -> each.incarnation() == stream.incarnation())
             .findFirst();
-    if (life.isEmpty()) {
-      openedByProgress.add(stream);
-    }
-    nextSeqs.put(stream, life.map(Coverage.Life::lastSeq).orElse(0L) + 1);
-    return extent.certain();
+    var _ = life.isEmpty() ? openedByProgress.add(stream) : openedByProgress.remove(stream);
+    nextSeqs.merge(stream, life.map(Coverage.Life::lastSeq).orElse(0L) + 1, Math::max);
   }
 
   private LineBatch batch(StreamId stream, long firstSeq, Predicate<LineBatch> fits) {
@@ -177,6 +210,11 @@ public final class RecordLoader {
       LineBatch batch = batches.get(why.getBatch());
       acknowledged -= batch.lines();
       refused.add(batch);
+      if (why.getWhy() == Refusal.Why.WHY_INVALID && guessed.remove(batch.stream())) {
+        noteEnd(batch.stream(), history.extent(batch.stream().device()).coverage());
+        batch.followOn(requireNonNull(nextSeqs.get(batch.stream())));
+        continue;
+      }
       switch (why.getWhy()) {
         case WHY_INVALID -> refuse(batch.lineOf(why.getNextSeq()), why.getMessage(), true);
         case WHY_HOLE ->

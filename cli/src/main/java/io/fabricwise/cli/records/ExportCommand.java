@@ -1,12 +1,10 @@
 package io.fabricwise.cli.records;
 
-import java.util.concurrent.CompletableFuture;
-import io.fabricwise.model.BadInputException;
-
 import io.fabricwise.cli.common.Output;
 import io.fabricwise.cli.common.ProgressNotes;
 import io.fabricwise.cli.common.Target;
 import io.fabricwise.client.ClusterApi;
+import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.codec.Json;
@@ -16,6 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -40,15 +39,16 @@ public final class ExportCommand implements Callable<Integer> {
     Reason incomplete = null;
     ExportPages pages =
         new ExportPages(
-            new RecordId(StreamId.checkDeviceName(device), 1, 1),
-            from -> page(api, from));
+            new RecordId(StreamId.checkDeviceName(device), 1, 1), from -> page(api, from));
     while (pages.hasNext()) {
       ExportPages.Page page = pages.next();
       RecordId reached = page.next();
       if (reached != null) {
         progress.note(() -> "Exporting " + reached);
       }
-      if (page.incomplete() != null && (incomplete == null || incomplete == Reason.EXPIRED)) { incomplete = page.incomplete(); }
+      if (page.incomplete() != null && (incomplete == null || incomplete == Reason.EXPIRED)) {
+        incomplete = page.incomplete();
+      }
       // A progress line after a missing record would vouch for it.
       boolean whole = incomplete == null || incomplete == Reason.EXPIRED;
       Output.lines(
@@ -67,9 +67,13 @@ public final class ExportCommand implements Callable<Integer> {
     return Output.exitCode(incomplete == null);
   }
 
-private CompletableFuture<byte[]> page(ClusterApi api, RecordId from) {
-return api.get("export", Map.of("device", device, "from", from.toString(), "expired", "name"))
- // During an upgrade, a node may not know that parameter yet.
- .exceptionallyCompose(failure -> failure instanceof BadInputException ? api.get("export", Map.of("device", device, "from", from.toString())) : CompletableFuture.failedFuture(failure));
-}
+  private CompletableFuture<byte[]> page(ClusterApi api, RecordId from) {
+    return api.get("export", Map.of("device", device, "from", from.toString(), "expired", "name"))
+        // During an upgrade, a node may not know that parameter yet.
+        .exceptionallyCompose(
+            failure ->
+                failure instanceof BadInputException
+                    ? api.get("export", Map.of("device", device, "from", from.toString()))
+                    : CompletableFuture.failedFuture(failure));
+  }
 }

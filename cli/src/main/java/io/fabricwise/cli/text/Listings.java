@@ -104,7 +104,17 @@ public final class Listings {
     if (!status.complete()) {
       lines.add("INCOMPLETE: too few nodes answer, so some devices may not be listed.");
     }
-    status.nodes().forEach(node -> lines.add(node.name() + "  " + node.state() + (node.damagedBlocks() > 0 ? ", with " + node.damagedBlocks() + " damaged blocks: see its log" : "")));
+    status
+        .nodes()
+        .forEach(
+            node ->
+                lines.add(
+                    node.name()
+                        + "  "
+                        + node.state()
+                        + (node.damagedBlocks() > 0
+                            ? ", with " + node.damagedBlocks() + " damaged blocks: see its log"
+                            : "")));
     if (status.copies() < Placement.COPIES) {
       lines.add(
           "This cluster keeps only "

@@ -55,7 +55,9 @@ public record Origin(
   }
 
   /** -1 if the backup lacks the stream. */
-private long lengthOf(StreamId stream) { return lengths.getOrDefault(stream.device(), Map.of()).getOrDefault(stream.incarnation(), -1L); }
+  private long lengthOf(StreamId stream) {
+    return lengths.getOrDefault(stream.device(), Map.of()).getOrDefault(stream.incarnation(), -1L);
+  }
 
   /**
    * The record that follows the backup's last can only be a lost one, sent again, if it is as old.
@@ -65,8 +67,11 @@ private long lengthOf(StreamId stream) { return lengths.getOrDefault(stream.devi
   }
 
   /** Whether a mark that names no seq could vouch for records that were lost with the source. */
-public boolean mayVouchForLost(StreamId stream, Coverage held, long time) {
-return held.lives().stream().filter(life -> life.incarnation() == stream.incarnation()).findFirst()
- .map(life -> time > life.completeThrough() && life.lastSeq() <= lengthOf(stream)).orElse(time >= takenAt);
-}
+  public boolean mayVouchForLost(StreamId stream, Coverage held, long time) {
+    return held.lives().stream()
+        .filter(life -> life.incarnation() == stream.incarnation())
+        .findFirst()
+        .map(life -> time > life.completeThrough() && life.lastSeq() <= lengthOf(stream))
+        .orElse(time >= takenAt);
+  }
 }

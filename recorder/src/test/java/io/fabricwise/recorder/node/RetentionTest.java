@@ -421,7 +421,9 @@ class RetentionTest {
   private void assertSwept(SupervisedCluster cluster, String node) {
     // Before the sweep, this window was answered with the flow as it had worked a year ago.
     JsonNode changed = why(cluster, node, now - 2 * HOUR, now - HOUR);
-    assertThat(changed.path("missing").findValuesAsText("reason")).as("%s", changed).containsOnly("expired");
+    assertThat(changed.path("missing").findValuesAsText("reason"))
+        .as("%s", changed)
+        .containsOnly("expired");
     assertThat(changed.path("causes").findValuesAsText("line")).containsExactly("7");
 
     JsonNode recent = why(cluster, node, afterTheSweep - HOUR, afterTheSweep);
@@ -488,7 +490,8 @@ class RetentionTest {
     guiltyLine = line(7);
     citedByKey = lines.derive("app", note("policy", -1), guiltyLine);
     // Not the key that is decided again below: the route would then have had to follow.
-RecordId decision = lines.derive("app", note("verdict", -1), new Cause.ByKey("app", note("policy", 0).key()));
+    RecordId decision =
+        lines.derive("app", note("verdict", -1), new Cause.ByKey("app", note("policy", 0).key()));
     guiltyRoute = lines.derive("tor-0", route(1, "discard", ""), decision);
     Tuple hop = Tuple.of("hop", Map.of(), Map.of("outcome", "discard"));
     liveTemplate = lines.add("tor-0", Op.TEMPLATE, hop, null, guiltyRoute);

@@ -54,7 +54,7 @@ public final class RecordLoader {
 
   private final Set<StreamId> withRecords = new HashSet<>();
 
-private long lines;
+  private long lines;
   private int bytes;
   private long acknowledged;
   private Recorded.@Nullable Refusal refusal;
@@ -93,7 +93,7 @@ private long lines;
         byte[] entry = RecordCodec.encode(records.getFirst());
         records.forEach(_ -> batch.add(number, run.time(), entry));
         withRecords.add(batch.stream());
-nextSeqs.put(batch.stream(), batch.nextSeq());
+        nextSeqs.put(batch.stream(), batch.nextSeq());
         bytes += entry.length * records.size();
       }
       case Line.Entry(StateRecord record, byte[] entry) -> {
@@ -101,29 +101,36 @@ nextSeqs.put(batch.stream(), batch.nextSeq());
             batch(record.id().stream(), record.id().seq(), open -> open.takes(record));
         batch.add(number, record.time(), entry);
         withRecords.add(batch.stream());
-nextSeqs.put(batch.stream(), batch.nextSeq());
+        nextSeqs.put(batch.stream(), batch.nextSeq());
         bytes += entry.length + record.device().length();
       }
       case Line.Mark(RecordJson.Progress progress) -> {
-StreamId stream = streamOf(progress);
-if (mayFollow(stream, progress.time(), number)) {
-batch(stream, requireNonNull(nextSeqs.get(stream)), _ -> true).mark(number, progress.time());
-}
+        StreamId stream = streamOf(progress);
+        if (mayFollow(stream, progress.time(), number)) {
+          batch(stream, requireNonNull(nextSeqs.get(stream)), _ -> true)
+              .mark(number, progress.time());
+        }
       }
     }
     return refusal == null;
   }
 
-/** Refuses a progress line that could vouch for records which a restore has lost. */
-private boolean mayFollow(StreamId stream, long time, long line) {
-Optional<Origin> origin = streams.origin();
-if (origin.isEmpty() || withRecords.contains(stream)) { return true; }
-Coverage coverage = history.read(toTheEnd(stream)).coverage();
-if (!origin.get().mayVouchForLost(stream, coverage, time)) { return true; }
-ClusterHistory.Extent extent = history.extent(stream.device());
-if (origin.get().mayVouchForLost(stream, extent.coverage(), time)) { refuse(line, RESTORED, extent.certain()); }
-return refusal == null;
-}
+  /** Refuses a progress line that could vouch for records which a restore has lost. */
+  private boolean mayFollow(StreamId stream, long time, long line) {
+    Optional<Origin> origin = streams.origin();
+    if (origin.isEmpty() || withRecords.contains(stream)) {
+      return true;
+    }
+    Coverage coverage = history.read(toTheEnd(stream)).coverage();
+    if (!origin.get().mayVouchForLost(stream, coverage, time)) {
+      return true;
+    }
+    ClusterHistory.Extent extent = history.extent(stream.device());
+    if (origin.get().mayVouchForLost(stream, extent.coverage(), time)) {
+      refuse(line, RESTORED, extent.certain());
+    }
+    return refusal == null;
+  }
 
   private static StreamId streamOf(RecordJson.Progress progress) {
     return new StreamId(progress.device(), progress.incarnation(), StreamKind.STATE);
@@ -140,8 +147,8 @@ return refusal == null;
     for (Line line : slice) {
       if (line instanceof Line.Entry(StateRecord record, byte[] _)) {
         seen.add(record.id().stream());
-} else if (line instanceof Line.Absent(Expired run)) {
-seen.add(run.first().stream());
+      } else if (line instanceof Line.Absent(Expired run)) {
+        seen.add(run.first().stream());
       } else if (line instanceof Line.Mark(RecordJson.Progress progress)
           && !nextSeqs.containsKey(streamOf(progress))
           && seen.add(streamOf(progress))) {

@@ -6,8 +6,8 @@
 
 **Cause.** A loop was followed round again when the headers had narrowed. Shares were rounded to twelve places.
 
-**Fix.** `Shares` ends a loop when the same packets return. Shares are rounded to twelve digits.
+**Fix.** `Shares` ends a loop when the same packets return from the same sender. A first form missed every loop through flow tables, which the random flow tables found (seed 190). Shares are rounded to twelve digits.
 
-**Test.** `SpellsTest.aLoopOnHalfAPrefixAndOneSpineLosesAnEighth` and `oneIpv6HostHasAShare`; `CountsTest` for shares that depend on the port.
+**Test.** `SpellsTest.aLoopOnHalfAPrefixAndOneSpineLosesAnEighth` and `soDoesOneThroughFlowTablesLoseAllThatEnterIt`, `oneIpv6HostHasAShare`; `CountsTest` for shares that depend on the port.
 
 **Cost.** None.

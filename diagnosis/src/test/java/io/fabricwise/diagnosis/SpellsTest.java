@@ -230,6 +230,35 @@ class SpellsTest {
     assertThat(ask(1, 20).loss().share()).isEqualTo(0.125);
   }
 
+  @Test
+  void soDoesOneThroughFlowTablesLoseAllThatEnterIt() {
+    Map<String, ?> match =
+        Map.of(
+            "table", 0,
+            "priority", 1,
+            "from", "*",
+            "src", Prefix.ANY_V4,
+            "dst", rack(2),
+            "port", 0,
+            "name", "f");
+    Map<String, ?> action = Map.of("action", "group", "via", "to-2", "to", Prefix.ANY_V4);
+    place(5, 10, "tor-0", Tuple.of("flow", match, action));
+    place(5, 11, "tor-0", route("pinned", rack(2), "flows", "0"));
+    place(10, 12, "agg-0-0", route("pinned", rack(2).lowerHalf(), "next", "tor-0"));
+
+    assertThat(ask(1, 20).loss().share()).isEqualTo(0.25);
+  }
+
+  @Test
+  void everyLostPortIsListed() {
+    RecordId line = fabric.at(10).addLine(11);
+    for (int port = 1; port <= 12; port++) {
+      fabric.derive("tor-0", deny(rack(2), port), line);
+    }
+
+    assertThat(ask(1, 20).loss().headers()).hasSize(12);
+  }
+
   @ParameterizedTest
   @CsvSource({"2, NO_FAULT", "3, CAUSE"})
   void transientsAtOnePlaceAddUp(int flaps, Verdict verdict) {

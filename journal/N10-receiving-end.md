@@ -11,3 +11,5 @@
 **Test.** `SpellsTest.aPortThatIsDownReceivesNothing`.
 
 **Cost.** One more select at the last switch of a path, in a batch that is read anyway.
+
+The walk that checks random flow tables made the same mistake, and flagged 8 of 270 answers after this fix. Once it too looked at both ends, it agreed with all of 928.

@@ -234,13 +234,20 @@ class SpellsTest {
   void soDoesOneThroughFlowTablesLoseAllThatEnterIt() {
     Map<String, ?> match =
         Map.of(
-            "table", 0,
-            "priority", 1,
-            "from", "*",
-            "src", Prefix.ANY_V4,
-            "dst", rack(2),
-            "port", 0,
-            "name", "f");
+            "table",
+            0,
+            "priority",
+            1,
+            "from",
+            "*",
+            "src",
+            Prefix.ANY_V4,
+            "dst",
+            rack(2),
+            "port",
+            0,
+            "name",
+            "f");
     Map<String, ?> action = Map.of("action", "group", "via", "to-2", "to", Prefix.ANY_V4);
     place(5, 10, "tor-0", Tuple.of("flow", match, action));
     place(5, 11, "tor-0", route("pinned", rack(2), "flows", "0"));

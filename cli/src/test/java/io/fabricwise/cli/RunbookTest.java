@@ -197,7 +197,12 @@ class RunbookTest {
     }
     load.awaitProgress();
     awaitReady("a");
-    assertThat(ask("b").post("nodes/stop", new byte[0])).failsWithin(LIMIT);
+    for (String name : List.of("a", "b")) {
+      assertThat(ask(name).post("nodes/stop", new byte[0]))
+          .failsWithin(LIMIT)
+          .withThrowableThat()
+          .withMessageContaining("c is down");
+    }
 
     hosts.start("c");
     assertThat(serialOf(hosts.folder("c"), "c")).isEqualTo(serial);

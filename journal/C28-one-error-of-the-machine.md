@@ -14,3 +14,5 @@ of one is opened again, for up to 30 s. The keepers sync their folder.
 **Tests.** `RecoveryTest.anUnreadableSectorOfTheJournalIsDamage`, and `LoneNodeTest.aPassingLackOfFileDescriptorsOnlyReopensTheStore`.
 
 **Cost.** None known.
+
+No test in the project shows the sync of the keepers' folder.

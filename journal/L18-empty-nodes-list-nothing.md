@@ -17,5 +17,8 @@ incomplete for as long as a lost node was being replaced.
 
 **Tests.** `DeviceCensusTest`; `BackupTest.itTakesPacketsFromTheReplicaThatKeptTheMost`; `PageTest`.
 
-**Cost.** `DeviceNames` has three new fields. With one node down and another restarted since, the list is incomplete until the second has caught up.
+**Cost.** `DeviceNames` has three new fields. With one node down and another emptied, the list is incomplete. A plain restart did that too, at first: see
+[C36](C36-restart-beside-a-dead-node.md).
 It no longer waits for a paused node.
+
+The script that showed it waits for `/ready`, which two emptied nodes no longer give. It passes when it waits for `/serving`.

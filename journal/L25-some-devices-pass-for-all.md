@@ -14,3 +14,5 @@ until they are decided.
 
 **Cost.** A node that is stuck on an old map takes a second to say that its list is incomplete. After a crash `status` waits up to 5 s for the tails
 to be confirmed.
+
+The script with a full node timed out waiting for `/ready`, which is stricter than it was, so only the test above shows that part.

@@ -24,3 +24,6 @@ went on in the restored incarnation, and now begins a new one.
 
 **Cost.** Ids are longer after a restore. In a restored cluster a JSON Lines incarnation must begin with a record, and a progress line by itself costs
 a second check with the peers. A cluster that 0.1.0 restored has no `Origin`.
+
+The two scripts on reused ids no longer set up: one gives the new cluster an old spool, which is now refused, and the other expects `no_fault` without
+probes. So only the test above shows that part.

@@ -16,3 +16,5 @@ sweep.
 
 **Cost.** A round between the nodes for every 512 citations of a mark (not measured). Upkeep's calls have changed, so no sweep runs until all nodes
 are upgraded.
+
+The script with a refilled node timed out waiting for `/ready`, which is stricter than it was, so only the test above shows that part.

@@ -65,7 +65,8 @@ final class StreamSweep {
             return;
           }
           long before = keptOfKey.remove(row.keyFingerprint());
-          if (before != 0) {
+          // The scan passes over stubs, one of which may have ended that version already.
+if (before != 0 && row.time() < view.stream().swept().endOf(before)) {
             replaced.put(seq, before);
           }
         });

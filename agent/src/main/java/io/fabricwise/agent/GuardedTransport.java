@@ -3,6 +3,7 @@ package io.fabricwise.agent;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.wire.Frame;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,11 @@ import org.jspecify.annotations.Nullable;
  * process may be out of file descriptors for a moment, or its credential may be being replaced.
  */
 record GuardedTransport(Transport inner, Consumer<String> report) implements Transport {
+  @Override
+  public List<String> members() {
+    return inner.members();
+  }
+
   @Override
   public void follow(ClusterMap map) {
     inner.follow(map);

@@ -66,7 +66,7 @@ final class StreamSweep {
           }
           long before = keptOfKey.remove(row.keyFingerprint());
           // The scan passes over stubs, one of which may have ended that version already.
-if (before != 0 && row.time() < view.stream().swept().endOf(before)) {
+          if (before != 0 && row.time() < view.stream().swept().endOf(before)) {
             replaced.put(seq, before);
           }
         });

@@ -83,18 +83,23 @@ final class SweptFloor {
 
   /** Comes before the stub's block is written. */
   void noteReplaced(Stub stub) {
-    // A version ends once. A later stub may not have seen the earlier one that it was copied beside.
-if (stub.replaces() != 0 && stub.time() < endOf(stub.replaces())) { shelf.put(replacedKey(stub.replaces()), Longs.toByteArray(stub.time()));
+    // A version ends once. A later stub may not have seen the earlier one that it was copied
+    // beside.
+    if (stub.replaces() != 0 && stub.time() < endOf(stub.replaces())) {
+      shelf.put(replacedKey(stub.replaces()), Longs.toByteArray(stub.time()));
     }
   }
 
   /** Whether a record that has been swept had replaced this version by a time. */
   boolean wasReplacedBy(long seq, long time) {
     return time < level.time() && endOf(seq) <= time;
-}
+  }
 
-/** When a record that has been swept replaced this version, or else {@code Long.MAX_VALUE}. */
-long endOf(long seq) { byte[] at = shelf.find(replacedKey(seq)); return at == null ? Long.MAX_VALUE : Longs.fromByteArray(at); }
+  /** When a record that has been swept replaced this version, or else {@code Long.MAX_VALUE}. */
+  long endOf(long seq) {
+    byte[] at = shelf.find(replacedKey(seq));
+    return at == null ? Long.MAX_VALUE : Longs.fromByteArray(at);
+  }
 
   Key replacedKey(long seq) {
     return new Key(Key.Type.REPLACED_AT, stream, seq);

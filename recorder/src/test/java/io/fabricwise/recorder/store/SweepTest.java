@@ -141,25 +141,42 @@ class SweepTest {
   }
 
   @Test
-void aKeptVersionEndsWhereItsSuccessorBeganHoweverOftenItsKeyIsSwept() throws IOException {
-for (int seq = 1; seq <= 7; seq++) {
-  records.add(new StateRecord(id(seq), 1_000L * seq, Op.INSERT, Tuple.of("policy", Map.of("name", "p"), Map.of("version", seq)), "", List.of(), null));
-}
-try (StoreRig rig = filled("store", 7); StoreRig copy = new StoreRig(directory.resolve("copy"))) {
-rig.store.expiry().sweep(ID, Roaring64NavigableMap.bitmapOf(2, 3), 5_500, Forgotten.NOTHING);
-rig.store.expiry().sweep(ID, Roaring64NavigableMap.bitmapOf(4, 5), 7_000, Forgotten.NOTHING);
-copy.store.create(ID, 1).append(StoreRig.readAll(rig.log(ID)));
-StoreRig.markAndConfirm(copy.log(ID), 7_000);
-copy.store.sweptCopies().beginComparing("tor-1").run();
+  void aKeptVersionEndsWhereItsSuccessorBeganHoweverOftenItsKeyIsSwept() throws IOException {
+    for (int seq = 1; seq <= 7; seq++) {
+      records.add(
+          new StateRecord(
+              id(seq),
+              1_000L * seq,
+              Op.INSERT,
+              Tuple.of("policy", Map.of("name", "p"), Map.of("version", seq)),
+              "",
+              List.of(),
+              null));
+    }
+    try (StoreRig rig = filled("store", 7);
+        StoreRig copy = new StoreRig(directory.resolve("copy"))) {
+      rig.store.expiry().sweep(ID, Roaring64NavigableMap.bitmapOf(2, 3), 5_500, Forgotten.NOTHING);
+      rig.store.expiry().sweep(ID, Roaring64NavigableMap.bitmapOf(4, 5), 7_000, Forgotten.NOTHING);
+      copy.store.create(ID, 1).append(StoreRig.readAll(rig.log(ID)));
+      StoreRig.markAndConfirm(copy.log(ID), 7_000);
+      copy.store.sweptCopies().beginComparing("tor-1").run();
 
-for (StoreRig each : List.of(rig, copy)) {
-  assertThat(each.history().read(new Read.Select("tor-1", "policy", KeyFilter.ALL, 1_999, 1_999, true)).items()).containsExactly(records.getFirst());
-  assertThat(each.history().read(new Read.Select("tor-1", "policy", KeyFilter.ALL, 2_000, 2_000, true)).items()).isEmpty();
-}
-}
-}
+      for (StoreRig each : List.of(rig, copy)) {
+        assertThat(
+                each.history()
+                    .read(new Read.Select("tor-1", "policy", KeyFilter.ALL, 1_999, 1_999, true))
+                    .items())
+            .containsExactly(records.getFirst());
+        assertThat(
+                each.history()
+                    .read(new Read.Select("tor-1", "policy", KeyFilter.ALL, 2_000, 2_000, true))
+                    .items())
+            .isEmpty();
+      }
+    }
+  }
 
-private static long stateBytes(StoreRig rig) {
+  private static long stateBytes(StoreRig rig) {
     return rig.store.usage().stateBlocks() + rig.store.usage().stateIndex();
   }
 

@@ -11,6 +11,6 @@ an app's last three deploys were audited.
 **Fix.** Those four caps are gone. Past three idle undos the search goes depth first, and at its limit it says `too_large` and keeps its
 best guess. A rule that does not parse keeps an answer unconfirmed, and one with no cause incomplete.
 
-**Tests.** `CauseSearchTest.anyNumberOfLinesMayBlockOnePath`, with twelve; `DeployCausesTest.aRuleThatDoesNotParseKeepsAnAnswerUnconfirmed`.
+**Tests.** `CauseSearchTest.anyNumberOfLinesMayBlockOnePath`, with twelve; `SpellsTest`, for the headers; `DeployCausesTest.aRuleThatDoesNotParseKeepsAnAnswerUnconfirmed`.
 
 **Cost.** A search that finds nothing runs longer, up to its limit of 200 sets.

@@ -106,16 +106,30 @@ class SlowNetworkTest {
   }
 
   @Test
-  void aRepairThatHasNotComeTakesANewVersionAtItsWord() {
+  void aRepairThatIsNotYetOverdueTakesANewVersionAtItsWord() {
     deploy(1, "1.1");
     RecordId line = block(2, 1);
+    fabric.at(5).settle("tor-2");
     appLetsGo(11, fabric.at(10).removeLine(99));
 
     Answer answer = why(500, 510);
-
     assertBlames(answer, line);
     assertThat(answer.context().untried()).singleElement().extracting("version").isEqualTo("1.1");
     assertThat(answer.confirmed()).isFalse();
+  }
+
+  @Test
+  void withoutStatementsItIsInFlightAndInTimeTheVersionIsAGuess() {
+    RecordId version = deploy(1, "1.1");
+    RecordId line = block(2, 10);
+    appLetsGo(31, fabric.at(30).removeLine(99));
+
+    Answer soon = why(35, 40);
+    assertThat(soon.causes()).extracting(RootCause::vertex).containsExactly(line);
+    assertThat(soon.missing()).containsExactly(new Missing("app", Reason.IN_FLIGHT));
+    Answer later = why(35, 510);
+    assertThat(later.causes()).extracting(RootCause::vertex).containsExactly(version, line);
+    assertThat(later.missing()).containsExactly(new Missing("app", Reason.IN_FLIGHT));
   }
 
   @Test
@@ -153,14 +167,21 @@ class SlowNetworkTest {
   @Test
   void anOutputThatOnlyCameAfterARestartDoesNotClearTheVersion() {
     deploy(1, "1.1");
-    RecordId line = block(2, 1);
+    block(2, 1);
     RecordId unblocked = appLetsGo(11, fabric.at(10).removeLine(99));
     fabric.through(399);
     fabric.at(400).restart("app", 399.5);
     switchLetsGo(401, unblocked);
 
-    Answer answer = why(300, 500);
-    assertThat(answer.causes()).extracting(RootCause::vertex).containsExactly(line);
-    assertThat(answer.context().untried()).singleElement().extracting("version").isEqualTo("1.1");
+    assertThat(why(300, 500).missing()).containsExactly(new Missing("app", Reason.IN_FLIGHT));
+  }
+
+  @Test
+  void anEntryThatItsClockDatesBeforeItsLineIsNoBug() {
+    deploy(1, "1.1");
+    fabric.at(2).settle("tor-2");
+    block(10, -0.01);
+
+    assertThat(why(9.985, 20).causes()).noneMatch(RootCause.Controller.class::isInstance);
   }
 }

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.answer.Verdict;
+import io.fabricwise.model.history.Reason;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Leaf-0 imports by a route-map, whose lines would each end a loss if they were taken out. */
@@ -71,5 +74,27 @@ class FilterCausesTest {
     fabric.pass(Duration.ofSeconds(1)).announce(RACK, "leaf-1");
     fabric.drop("leaf-0", RACK);
     assertCauses(fabric.why(), DENY);
+  }
+
+  @Test
+  void aHijackThatIsWithdrawnSlowlyIsStillNamed() throws IOException {
+    PaperFabric plain = new PaperFabric(3, 2);
+    Prefix half = RACK.lowerHalf();
+    String blackhole = "ip route " + half + " blackhole";
+    plain.start().add("leaf-2", " network " + half);
+    plain.readEdits().add("leaf-2", blackhole);
+    plain.set("leaf-2", half, Frames.blackhole(half, Frames.STATIC));
+    plain.announce(half, "leaf-2");
+    plain.pass(MINUTE).remove("leaf-2", " network " + half);
+    plain.readEdits().remove("leaf-2", blackhole);
+    plain.readEdits();
+    for (String router : List.of("leaf-2", "spine-0", "spine-1", "leaf-1", "leaf-0")) {
+      plain.drop(router, half);
+      plain.pass(Duration.ZERO);
+    }
+
+    Answer answer = plain.why();
+    assertCauses(answer, "network " + half, blackhole);
+    assertThat(answer.missing()).extracting(Missing::reason).doesNotContain(Reason.TOO_LARGE);
   }
 }

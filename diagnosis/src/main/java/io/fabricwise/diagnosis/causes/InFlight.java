@@ -7,6 +7,7 @@ import io.fabricwise.diagnosis.control.BatchedReads;
 import io.fabricwise.diagnosis.control.Change;
 import io.fabricwise.diagnosis.control.Conformance;
 import io.fabricwise.diagnosis.control.ControlHistory;
+import io.fabricwise.diagnosis.control.Statements;
 import io.fabricwise.diagnosis.replay.Counterfactual;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.answer.Missing;
@@ -16,27 +17,36 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
- * Finds the outputs that were still on their way at the moment, and could change a solution.
- * Nothing here asks how long anything took.
+ * Finds the outputs that were still on their way at the moment, and could change a solution. No
+ * complete answer depends on how long anything took.
  */
 final class InFlight {
   private final ControlHistory past;
   private final BatchedReads reads;
   private final Trials trials;
+  private final LossOnset onset;
 
   /**
    * What late outputs leave open.
    *
    * @param undecided where blame would rest on an output that is missing, and may yet come
    * @param trusted the versions that are taken at their word to finish someone's repair
+   * @param suspected the best guesses at why an undecided output has not come, each with its rule
    */
-  record Outstanding(Set<Missing> undecided, Set<Change.Deploy> trusted) {}
+  record Outstanding(
+      Set<Missing> undecided, Set<Change.Deploy> trusted, Map<Change.Deploy, String> suspected) {
+    static Outstanding none() {
+      return new Outstanding(new TreeSet<>(), new HashSet<>(), new TreeMap<>(Change.ORDER));
+    }
+  }
 
-  InFlight(ControlHistory past, Trials trials) {
+  InFlight(ControlHistory past, Trials trials, LossOnset onset) {
+    this.onset = onset;
     this.past = past;
     this.reads = past.reads();
     this.trials = trials;
@@ -45,9 +55,10 @@ final class InFlight {
   /**
    * An output that is late looks just like one that a new version will never send, until it comes
    * or is stated to be overdue.
+   *
+   * @param outstanding what is known so far, to which this adds
    */
-  Outstanding outstanding(Set<Change> causes, List<Trial> steps) {
-    Outstanding outstanding = new Outstanding(new TreeSet<>(), new HashSet<>());
+  Outstanding outstanding(Set<Change> causes, List<Trial> steps, Outstanding outstanding) {
     Counterfactual blamed = new Counterfactual(past, causes);
     for (Trial step : steps) {
       Map<String, List<Conformance.Late>> byApp =
@@ -66,6 +77,15 @@ final class InFlight {
               return;
             } else if (unexplained || open.stream().anyMatch(late -> answers(late, blamed))) {
               outstanding.undecided().add(new Missing(app.device(), Reason.IN_FLIGHT));
+            } else if (open.stream().anyMatch(late -> isUnstated(late) || precedesTheLoss(late))) {
+              outstanding.undecided().add(new Missing(app.device(), Reason.IN_FLIGHT));
+              reads
+                  .filter(open, this::isSlowerThanBefore)
+                  .forEach(
+                      late ->
+                          outstanding
+                              .suspected()
+                              .putIfAbsent(suspects.getLast(), late.rule().name()));
             } else {
               outstanding.trusted().addAll(suspects);
             }
@@ -88,6 +108,25 @@ final class InFlight {
           }
         });
     return open;
+  }
+
+  /** An app that makes no statements will never show an output to be overdue. */
+  private boolean isUnstated(Conformance.Late late) {
+    return Statements.on(past, late.rule().app().device(), late.place()).through() == 0;
+  }
+
+  /** Then it is no repair. Had it come, there might have been no loss. */
+  private boolean precedesTheLoss(Conformance.Late late) {
+    return onset.cameAfter(past.triggers(requireNonNull(late.seen().unseen())).getLast());
+  }
+
+  /** Whether a key has waited longer than it did for its last version. That proves nothing. */
+  private boolean isSlowerThanBefore(Conformance.Late late) {
+    StateRecord last = past.lastVersion(late.place());
+    long waited =
+        past.state().completeThrough(late.place().device())
+            - past.triggers(requireNonNull(late.seen().unseen())).getLast().time();
+    return last != null && waited > last.time() - past.triggers(last).getLast().time();
   }
 
   /** A new process may have sent what the old one never would have. */

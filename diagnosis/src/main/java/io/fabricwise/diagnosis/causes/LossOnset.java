@@ -28,6 +28,11 @@ final class LossOnset {
     first = incident.trace().failing().getFirst();
   }
 
+  /** Whether the loss is known to have begun no sooner than a record. */
+  boolean cameAfter(StateRecord record) {
+    return began != null && record.time() <= time();
+  }
+
   /** False if the loss is as old as the first state. */
   boolean mayHaveWorked() {
     return began == null || began > past.firstState();

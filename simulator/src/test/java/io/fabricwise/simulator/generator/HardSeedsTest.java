@@ -39,6 +39,7 @@ class HardSeedsTest {
     "79000105, a new line soon leads around a fault of the first state",
     "63000175, a permit is written and removed in the first state",
     "50001017, a repair elsewhere restates what a failure had caused",
+    "88001230, a hidden bug began the loss before a second one took its route over",
     "60001393, a dead switch's full table would have refused the route"
   })
   void theAnswerIsRight(long seed, String story) {

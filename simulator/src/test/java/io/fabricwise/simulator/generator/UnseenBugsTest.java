@@ -24,6 +24,7 @@ class UnseenBugsTest {
       textBlock =
           """
           40000761 | ecmp 1.1    | `, C != "pod-0"`                | ``
+          14041461 | te 1.1      | `Via != "discard", "discard"`   | `Via == "discard", "discard"`
           9001000  | topology 1.1 | 'rack:1', via: agg-0-0, rule: rule_1 | 'set:empty', via: agg-0-0, rule: rule_1
           11026371 | ecmp 1.1    | `, T != "tor-7"`                | ``
           13040151 | routing 1.1 | `, T != "tor-4"`                | ``

@@ -11,6 +11,7 @@ import io.fabricwise.wire.FrameReply;
 import io.fabricwise.wire.IngestGrpc;
 import io.grpc.ManagedChannel;
 import io.grpc.stub.StreamObserver;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -32,6 +33,11 @@ public final class GrpcTransport implements Transport {
   @Override
   public synchronized String clusterId() {
     return cluster.id();
+  }
+
+  @Override
+  public synchronized List<String> members() {
+    return cluster.names();
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.fabricwise.cli.common.Output;
 import io.fabricwise.cli.common.ProgressNotes;
 import io.fabricwise.cli.common.Target;
 import io.fabricwise.client.ClusterApi;
+import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.codec.Json;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -37,17 +39,18 @@ public final class ExportCommand implements Callable<Integer> {
     Reason incomplete = null;
     ExportPages pages =
         new ExportPages(
-            new RecordId(StreamId.checkDeviceName(device), 1, 1),
-            from -> api.get("export", Map.of("device", device, "from", from.toString())));
+            new RecordId(StreamId.checkDeviceName(device), 1, 1), from -> page(api, from));
     while (pages.hasNext()) {
       ExportPages.Page page = pages.next();
       RecordId reached = page.next();
       if (reached != null) {
         progress.note(() -> "Exporting " + reached);
       }
-      incomplete = incomplete != null ? incomplete : page.incomplete();
+      if (page.incomplete() != null && (incomplete == null || incomplete == Reason.EXPIRED)) {
+        incomplete = page.incomplete();
+      }
       // A progress line after a missing record would vouch for it.
-      boolean whole = incomplete == null;
+      boolean whole = incomplete == null || incomplete == Reason.EXPIRED;
       Output.lines(
           page.lines().stream()
               .filter(line -> whole || !RecordJson.isProgress(Json.parse(line)))
@@ -62,5 +65,15 @@ public final class ExportCommand implements Callable<Integer> {
               + ")");
     }
     return Output.exitCode(incomplete == null);
+  }
+
+  private CompletableFuture<byte[]> page(ClusterApi api, RecordId from) {
+    return api.get("export", Map.of("device", device, "from", from.toString(), "expired", "name"))
+        // During an upgrade, a node may not know that parameter yet.
+        .exceptionallyCompose(
+            failure ->
+                failure instanceof BadInputException
+                    ? api.get("export", Map.of("device", device, "from", from.toString()))
+                    : CompletableFuture.failedFuture(failure));
   }
 }

@@ -3,10 +3,12 @@ package io.fabricwise.recorder.upkeep;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.fabricwise.model.StreamId;
+import io.fabricwise.recorder.store.Origin;
 import io.fabricwise.recorder.store.SweptCopies.Taken;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What one node's upkeep asks of another's. Each is safe to repeat. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "call")
@@ -19,6 +21,7 @@ import java.util.Set;
   @JsonSubTypes.Type(Call.Causes.class),
   @JsonSubTypes.Type(Call.Sweep.class),
   @JsonSubTypes.Type(Call.Stubs.class),
+  @JsonSubTypes.Type(Call.Restored.class),
   @JsonSubTypes.Type(Call.Swept.class)
 })
 sealed interface Call<T> {
@@ -118,6 +121,15 @@ sealed interface Call<T> {
     @Override
     public Class<Stubs.Reply> replyType() {
       return Stubs.Reply.class;
+    }
+  }
+
+  record Restored() implements Call<Restored.Reply> {
+    record Reply(@Nullable Origin origin) {}
+
+    @Override
+    public Class<Restored.Reply> replyType() {
+      return Restored.Reply.class;
     }
   }
 }

@@ -25,15 +25,29 @@ public interface ConfigSource extends Closeable {
    *
    * @param content null if the file is gone
    * @param lineRevision gives the revision that wrote a line, by its number
+   * @param removal gives the revision that took a line away, by the number that it had before
    */
   @SuppressWarnings("ArrayRecordComponent")
   record Edit(
       String file,
       byte @Nullable [] content,
-      Revision revision,
-      IntFunction<Revision> lineRevision) {}
+      IntFunction<Revision> lineRevision,
+      IntFunction<Revision> removal) {
+    public Edit(String file, byte @Nullable [] content, Revision revision) {
+      this(file, content, _ -> revision, _ -> revision);
+    }
+  }
 
-  /** The commits of a git repository, if the path is the top of one. Otherwise its files. */
+  /**
+   * What a call of {@link #edits} found out beside them.
+   *
+   * @param written by this machine's clock, the first write since the call before that has left a
+   *     trace, even if it was undone; null if there was none
+   * @param whole false if an edit is kept back, because its file is still being written
+   */
+  record Look(@Nullable Instant written, boolean whole) {}
+
+/** The commits of a git repository, if the path is the top of one. Otherwise its files. */
   static ConfigSource open(Path path) throws IOException {
     return GitSource.isRepository(path) ? new GitSource(path, "HEAD") : folder(path);
   }
@@ -52,6 +66,10 @@ public interface ConfigSource extends Closeable {
   /** What has changed since the last call, oldest first. The first call gives every file. */
   List<Edit> edits() throws IOException;
 
+  default Look lastLook() {
+    return new Look(null, true);
+  }
+
   /** What is hidden of its lines. */
   default Masking masking() {
     return Masking.DEFAULT;
@@ -63,6 +81,11 @@ public interface ConfigSource extends Closeable {
       @Override
       public List<Edit> edits() throws IOException {
         return ConfigSource.this.edits();
+      }
+
+      @Override
+      public Look lastLook() {
+        return ConfigSource.this.lastLook();
       }
 
       @Override

@@ -30,13 +30,19 @@ final class FolderSource implements ConfigSource {
 
   private static final int MAX_LOOKS = 10;
 
-  private record Stamp(FileTime modified, long size, @Nullable Object inode) {}
+  /** The folders are there because they alone show that a file came and went. */
+  private record Listing(Instant at, Map<String, Stamp> files, List<Stamp> folders) {
+    Set<Stamp> all() {
+      return Sets.union(Set.copyOf(files.values()), Set.copyOf(folders));
+    }
+  }
 
   private final Path root;
   private final Map<String, Stamp> given = new TreeMap<>();
   private final Runnable pause;
   private Set<String> restless = Set.of();
-  private boolean begun;
+  private @Nullable Listing last;
+  private Look look = new Look(null, true);
 
   FolderSource(Path root) {
     this(root, () -> Uninterruptibles.sleepUninterruptibly(QUIET));
@@ -54,90 +60,120 @@ final class FolderSource implements ConfigSource {
   @Override
   public List<Edit> edits() throws IOException {
     List<Edit> edits = new ArrayList<>();
+    // What was kept back was written before this call.
+    look = new Look(look.whole() ? null : look.written(), true);
     Set<String> changing = look(edits);
     for (int looks = 1; looks < MAX_LOOKS && !restless.containsAll(changing); looks++) {
       changing = look(edits);
     }
     restless = changing;
+    look = new Look(look.written(), changing.isEmpty());
     return edits;
+  }
+
+  @Override
+  public Look lastLook() {
+    return look;
   }
 
   /** Adds the edits of files that are still, and returns those that are not. */
   private Set<String> look(List<Edit> edits) throws IOException {
-    Map<String, Stamp> first = list();
-    if (begun && first.equals(given)) {
+    Listing before = last;
+    Listing listing = list();
+    last = listing;
+    Map<String, Stamp> first = listing.files();
+    if (before != null && look.written() == null && !before.all().equals(listing.all())) {
+      look = new Look(Stamp.firstChange(before.all(), listing.all(), before.at()), true);
+    }
+    if (before != null && first.equals(given)) {
       return Set.of();
     }
     pause.run();
     Map<String, Edit> read = new TreeMap<>();
     for (String file : new TreeSet<>(Sets.union(first.keySet(), given.keySet()))) {
       if (!Objects.equals(first.get(file), given.get(file))) {
-        read.put(file, read(file));
+        read.put(file, read(file, first.get(file)));
       }
     }
-    Map<String, Stamp> second = list();
+    Map<String, Stamp> second = list().files();
     Set<String> changing = new TreeSet<>();
     read.forEach(
         (file, edit) -> {
           // The first call must give all.
-          if (!begun || Objects.equals(first.get(file), second.get(file))) {
+          if (before == null || Objects.equals(first.get(file), second.get(file))) {
             edits.add(edit);
             given.compute(file, (_, _) -> first.get(file));
           } else {
             changing.add(file);
           }
         });
-    begun = true;
     return changing;
   }
 
-  private Edit read(String file) throws IOException {
-    Path path = root.resolve(file);
-    try {
-      require(
-          Files.size(path) <= MAX_FILE_BYTES,
-          "%s is larger than %d MiB",
-          path,
-          MAX_FILE_BYTES >> 20);
-      Revision saved =
-          revision(Files.getLastModifiedTime(path).toInstant(), Files.getOwner(path).getName());
-      return new Edit(
-          file, Files.isDirectory(path) ? null : Files.readAllBytes(path), saved, _ -> saved);
-    } catch (NoSuchFileException _) {
-      Revision noticed = revision(Instant.now(), "");
-      return new Edit(file, null, noticed, _ -> noticed);
+  private static Edit read(String file, @Nullable Stamp stamp) throws IOException {
+    if (stamp != null) {
+      Path path = stamp.path();
+      try {
+        require(
+            Files.size(path) <= MAX_FILE_BYTES,
+            "%s is larger than %d MiB",
+            path,
+            MAX_FILE_BYTES >> 20);
+        Revision saved =
+            revision(Files.getLastModifiedTime(path).toInstant(), Files.getOwner(path).getName());
+        return new Edit(file, Files.isDirectory(path) ? null : Files.readAllBytes(path), saved);
+      } catch (NoSuchFileException _) {
+        // It was removed just now.
+      }
     }
+    return new Edit(file, null, revision(Instant.now(), ""));
   }
 
-  private static Revision revision(Instant time, String author) {
+private static Revision revision(Instant time, String author) {
     return new Revision(time.truncatedTo(ChronoUnit.MILLIS).toString(), author);
   }
 
-  private Map<String, Stamp> list() throws IOException {
-    Map<String, Stamp> stamps = new TreeMap<>();
-    list(root, "", stamps);
-    return stamps;
+  private Listing list() throws IOException {
+    Listing listing = new Listing(Instant.now(), new TreeMap<>(), new ArrayList<>());
+    Stamp top = Stamp.of(root).orElseThrow(() -> new IOException(root + " is gone"));
+    list(top, "", new HashSet<>(), listing);
+    return listing;
   }
 
-  private static void list(Path folder, String prefix, Map<String, Stamp> stamps)
+  /**
+   * @param above the folders that this one is in, to which a link may lead back
+   */
+  private static void list(Stamp folder, String prefix, Set<Object> above, Listing listing)
       throws IOException {
-    try (DirectoryStream<Path> paths = Files.newDirectoryStream(folder)) {
+    Object identity = folder.inode() == null ? folder.path().toRealPath() : folder.inode();
+    if (!above.add(identity)) {
+      return;
+    }
+    listing.folders().add(folder);
+    try (DirectoryStream<Path> paths = Files.newDirectoryStream(folder.path())) {
       for (Path path : paths) {
-        String name = prefix + path.getFileName();
-        if (IGNORED.matcher(name).find()) {
-          continue;
-        }
-        try {
-          BasicFileAttributes file = Files.readAttributes(path, BasicFileAttributes.class);
-          if (file.isRegularFile()) {
-            stamps.put(name, new Stamp(file.lastModifiedTime(), file.size(), file.fileKey()));
-          } else if (file.isDirectory() && !Files.isSymbolicLink(path)) {
-            list(path, name + "/", stamps);
+        String name = prefix + nameOf(path);
+        Stamp stamp = IGNORED.matcher(name).find() ? null : Stamp.of(path).orElse(null);
+        if (stamp != null && stamp.isFile()) {
+          listing.files().put(name, stamp);
+        } else if (stamp != null && stamp.isFolder()) {
+          try {
+            list(stamp, name + "/", above, listing);
+          } catch (NoSuchFileException _) {
+            // It was removed just now.
           }
-        } catch (NoSuchFileException _) {
-          // It was removed just now, or is a link to nothing.
         }
       }
+    } finally {
+      above.remove(identity);
     }
+  }
+
+  /** A name that is not text in this machine's encoding is spelled as in a URL. */
+  private static String nameOf(Path path) {
+    String name = String.valueOf(path.getFileName());
+    return name.indexOf(Masking.UNREADABLE) < 0
+        ? name
+        : String.valueOf(Path.of(path.toUri().getRawPath()).getFileName());
   }
 }

@@ -1,5 +1,6 @@
 package io.fabricwise.adapters.config;
 
+import org.eclipse.jgit.lib.Ref;
 import static io.fabricwise.model.Checks.require;
 
 import com.google.common.base.Suppliers;
@@ -33,11 +34,18 @@ final class GitSource implements ConfigSource {
   /** A longer run of commits, or a rewritten branch, is taken as one step. */
   private static final int MAX_COMMITS = 1_000;
 
-  private final Repository repository;
-  private final String branch;
-  private @Nullable ObjectId given;
+  private static final Logger LOG = LoggerFactory.getLogger(GitSource.class);
 
-  static boolean isRepository(Path path) {
+  private final Path path;
+  private final String branch;
+  private Repository repository;
+  private @Nullable ObjectId given;
+  private Map<String, GitFiles.File> files = Map.of();
+  private List<Stamp> refs = List.of();
+  private Instant looked = Instant.now();
+  private Look look = new Look(null, true);
+
+static boolean isRepository(Path path) {
     return Files.exists(path.resolve(Constants.DOT_GIT)) || isBare(path);
   }
 
@@ -47,34 +55,86 @@ final class GitSource implements ConfigSource {
   }
 
   GitSource(Path path, String branch) throws IOException {
-    FileRepositoryBuilder builder = new FileRepositoryBuilder().setMustExist(true);
-    this.repository =
-        (isBare(path) ? builder.setGitDir(path.toFile()) : builder.setWorkTree(path.toFile()))
-            .build();
+    this.path = path;
     this.branch = branch;
+    repository = open();
   }
 
+  private Repository open() throws IOException {
+    FileRepositoryBuilder builder = new FileRepositoryBuilder().setMustExist(true);
+    return (isBare(path) ? builder.setGitDir(path.toFile()) : builder.setWorkTree(path.toFile()))
+        .build();
+  }
+
+  /**
+   * Opens the repository afresh each time. The path may be a link that has moved, and JGit reads
+   * reftables only once.
+   */
   @Override
   public List<Edit> edits() throws IOException {
-    ObjectId head = repository.resolve(branch + "^{commit}");
+    Instant looking = Instant.now();
+    Repository fresh = open();
+    repository.close();
+    repository = fresh;
+    Ref ref = ref();
+    ObjectId head = repository.resolve((ref == null ? branch : ref.getName()) + "^{commit}");
     if (head == null) {
       throw new IOException(repository.getDirectory() + " has no commit at " + branch);
     }
+    List<Stamp> stamps = stamps(ref);
+    boolean written = given != null && !(head.equals(given) && stamps.equals(refs));
+    look = new Look(written ? Stamp.firstChange(refs, stamps, looked) : null, true);
+    refs = stamps;
+    looked = looking;
     List<Edit> edits = new ArrayList<>();
     if (!head.equals(given)) {
       try (RevWalk walk = new RevWalk(repository)) {
-        RevCommit before = given == null ? null : walk.parseCommit(given);
         for (RevCommit commit : steps(walk, walk.parseCommit(head))) {
-          addDifference(before, commit, edits);
-          before = commit;
+          addDifference(commit, edits);
+          given = commit.copy();
         }
       }
-      given = head;
     }
     return edits;
   }
 
-  /** Commit by commit, so that a removed line is put down to the one that removed it. */
+  @Override
+  public Look lastLook() {
+    return look;
+  }
+
+  /** Git itself would prefer a tag of the same name. */
+  private @Nullable Ref ref() throws IOException {
+    Ref ref =
+        branch.equals(Constants.HEAD)
+            ? null
+            : repository
+                .getRefDatabase()
+                .firstExactRef(Constants.R_HEADS + branch, Constants.R_REMOTES + branch);
+    return ref == null ? repository.findRef(branch) : ref;
+  }
+
+  /** The files that are written when the branch moves, even if it moves back. */
+  private List<Stamp> stamps(@Nullable Ref ref) throws IOException {
+    Path common = repository.getCommonDirectory().toPath();
+    List<Stamp> stamps = new ArrayList<>();
+    for (Path file :
+        List.of(
+            repository.getDirectory().toPath().resolve(Constants.HEAD),
+            common.resolve(ref == null ? Constants.HEAD : ref.getLeaf().getName()),
+            common.resolve(Constants.PACKED_REFS),
+            common.resolve(Constants.REFTABLE).resolve(Constants.TABLES_LIST))) {
+      if (Files.exists(file)) {
+        Stamp.of(file).ifPresent(stamps::add);
+      }
+    }
+    if (Files.isSymbolicLink(path)) {
+      Stamp.of(path).ifPresent(stamps::add);
+    }
+    return stamps;
+  }
+
+/** Commit by commit, so that a removed line is put down to the one that removed it. */
   private List<RevCommit> steps(RevWalk walk, RevCommit head) throws IOException {
     List<RevCommit> steps = new ArrayList<>();
     for (RevCommit commit = head;
@@ -88,67 +148,33 @@ final class GitSource implements ConfigSource {
     return List.of(head);
   }
 
-  private void addDifference(@Nullable RevCommit before, RevCommit after, List<Edit> edits)
-      throws IOException {
-    try (TreeWalk files = new TreeWalk(repository)) {
-      if (before == null) {
-        files.addTree(new EmptyTreeIterator());
-      } else {
-        files.addTree(before.getTree());
-      }
-      files.addTree(after.getTree());
-      files.setRecursive(true);
-      files.setFilter(TreeFilter.ANY_DIFF);
-      while (files.next()) {
-        String file = files.getPathString();
-        if (!IGNORED.matcher(file).find()) {
-          boolean exists = (files.getRawMode(1) & FileMode.TYPE_MASK) == FileMode.TYPE_FILE;
-          Supplier<@Nullable BlameResult> blame = Suppliers.memoize(() -> blame(file, after));
-          edits.add(
-              new Edit(
-                  file,
-                  exists ? content(file, files.getObjectId(1)) : null,
-                  revision(after),
-                  line -> revision(writer(blame.get(), line, after))));
-        }
+  private void addDifference(RevCommit after, List<Edit> edits) throws IOException {
+    Map<String, GitFiles.File> now = GitFiles.of(repository, after);
+    for (String name : new TreeSet<>(Sets.union(files.keySet(), now.keySet()))) {
+      GitFiles.File file = now.get(name);
+      GitFiles.File was = files.get(name);
+      if (!Objects.equals(file, was)) {
+        String at = requireNonNullElse(file, was).path();
+        GitAuthors authors = new GitAuthors(() -> repository, at, given, after);
+        edits.add(
+            new Edit(name, file == null ? null : content(name, file), authors::writer, authors::remover));
       }
     }
+    files = now;
   }
 
-  private byte[] content(String file, ObjectId blob) throws IOException {
-    ObjectLoader loader = repository.open(blob);
-    require(
-        loader.getSize() <= MAX_FILE_BYTES, "%s is larger than %d MiB", file, MAX_FILE_BYTES >> 20);
-    return loader.getBytes(MAX_FILE_BYTES);
-  }
-
-  private @Nullable BlameResult blame(String file, RevCommit commit) {
-    try (BlameGenerator generator = new BlameGenerator(repository, file)) {
-      return generator
-          .setTextComparator(RawTextComparator.WS_IGNORE_ALL)
-          .push(null, commit.copy())
-          .computeBlameResult();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  private byte[] content(String name, GitFiles.File file) throws IOException {
+    if (file.standIn().isEmpty()) {
+      return GitFiles.read(repository, name, file.id());
     }
+    LOG.warn(
+        "{} is a submodule or leads out of the repository, so only its target is recorded."
+            + " Give --uncommitted to follow its files on disk",
+        name);
+    return file.standIn().getBytes(UTF_8);
   }
 
-  /** Git ends lines only at line feeds, so it may count fewer. */
-  private static RevCommit writer(@Nullable BlameResult blame, int line, RevCommit otherwise) {
-    return blame != null
-            && line <= blame.getResultContents().size()
-            && blame.hasSourceData(line - 1)
-        ? blame.getSourceCommit(line - 1)
-        : otherwise;
-  }
-
-  private static Revision revision(RevCommit commit) {
-    return new Revision(
-        commit.abbreviate(12).name(),
-        commit.getAuthorIdent() == null ? "" : commit.getAuthorIdent().getName());
-  }
-
-  @Override
+@Override
   public void close() {
     repository.close();
   }

@@ -27,12 +27,15 @@ import org.slf4j.LoggerFactory;
  * would let any reader test guesses.
  */
 public final class Masking {
+  /** Keeps a record within its size limit, even with the headings that a line stands under. */
+  private static final int MAX_LINE = 4_096;
+
   private static final int KEY_BYTES = 32;
   private static final int FINGERPRINT_DIGITS = 16;
   private static final Logger LOG = LoggerFactory.getLogger(Masking.class);
 
   /** What bytes that are not UTF-8 were decoded to. */
-  private static final char UNREADABLE = '\uFFFD';
+  static final char UNREADABLE = '\uFFFD';
 
   private static final Pattern UNREADABLE_WORD =
       Pattern.compile("(?<!\\S)(?![#!])\\S*" + UNREADABLE + "\\S*");
@@ -79,7 +82,7 @@ public final class Masking {
       LOG.warn("{} has words that are not UTF-8, so they are masked", file);
     }
     List<String> lines =
-        Secrets.mask(file, written).stream()
+        Secrets.mask(file, written.stream().map(line -> Ascii.truncate(line, MAX_LINE, "...")).toList()).stream()
             .map(line -> UNREADABLE_WORD.matcher(line).replaceAll(Secrets.MASK))
             .toList();
     boolean plain = plainFiles.stream().anyMatch(pattern -> Glob.matches(pattern, file));
@@ -107,8 +110,8 @@ public final class Masking {
     // With its place in it, the same secret in two places has two fingerprints.
     String all = file + "\n" + String.join("\n", original.within()) + "\n" + original.text();
     Map<String, Object> key = new HashMap<>(line.keyFields());
-    key.put("within", safe.within());
-    key.put("text", safe.text());
+    key.put("within", safe.headings());
+key.put("text", safe.text());
     key.put("fingerprint", hmac.hashString(all, UTF_8).toString().substring(0, FINGERPRINT_DIGITS));
     return Tuple.of(line.relation(), key, line.valueFields());
   }

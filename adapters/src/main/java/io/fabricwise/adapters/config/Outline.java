@@ -14,6 +14,7 @@ public final class Outline {
   static final String RELATION = "line";
 
   private static final int MAX_DEPTH = 8;
+  private static final int MAX_REST = 512;
 
   /**
    * @param within the lines that it stands under, outermost first
@@ -23,8 +24,21 @@ public final class Outline {
     /** The statement for a line whose meaning is not known. */
     public Statement statement(String file) {
       return new Statement(
-          Tuple.of(RELATION, Map.of("file", file, "within", within, "text", text), Map.of()),
+          Tuple.of(RELATION, Map.of("file", file, "within", headings(), "text", text), Map.of()),
           number);
+    }
+
+    /** Keeps a record within its size limit: the innermost of very many headings become one. */
+    List<String> headings() {
+      if (within.size() <= MAX_DEPTH) {
+        return within;
+      }
+      String rest = String.join(" > ", within.subList(MAX_DEPTH, within.size()));
+      String last =
+          rest.length() <= MAX_REST
+              ? rest
+              : rest.substring(0, MAX_REST) + "... " + Hashing.murmur3_128().hashString(rest, UTF_8);
+      return Stream.concat(within.stream().limit(MAX_DEPTH), Stream.of(last)).toList();
     }
   }
 
@@ -37,7 +51,7 @@ public final class Outline {
     Deque<Heading> headings = new ArrayDeque<>();
     for (int i = 0; i < lines.size(); i++) {
       String text = CharMatcher.whitespace().trimAndCollapseFrom(lines.get(i), ' ');
-      if (text.isEmpty() || text.startsWith("!") || text.startsWith("#")) {
+      if (text.isEmpty() || isComment(text)) {
         continue;
       }
       int indent = indent(lines.get(i));
@@ -45,7 +59,7 @@ public final class Outline {
         headings.removeLast();
       }
       outline.add(
-          new Line(i + 1, headings.stream().limit(MAX_DEPTH).map(Heading::text).toList(), text));
+          new Line(i + 1, headings.stream().map(Heading::text).toList(), text));
       headings.add(new Heading(indent, text));
     }
     return outline;
@@ -53,5 +67,9 @@ public final class Outline {
 
   static int indent(String line) {
     return line.length() - CharMatcher.whitespace().trimLeadingFrom(line).length();
+  }
+
+  static boolean isComment(String text) {
+    return text.startsWith("!") || text.startsWith("#");
   }
 }

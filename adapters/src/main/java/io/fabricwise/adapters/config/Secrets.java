@@ -55,10 +55,16 @@ public final class Secrets {
 
   private static final Pattern BEGIN_KEY = Pattern.compile("-----BEGIN [A-Z0-9 ]*KEY");
   private static final Pattern END_KEY = Pattern.compile("-----END ");
+  /** What follows a keyword whose value is on the lines below, apart from a comment. */
   private static final Pattern OPENS_BLOCK =
       Pattern.compile("[\"']?\\s*+[:=]\\s*+[|>\\[{]?[-+]?\\s*+|\\s*+[>{\\\\]\\s*+");
 
-  private Secrets() {}
+  /** Whatever follows this, the value may go on below: YAML has anchors, tags and folded text. */
+  private static final Pattern ASSIGNS = Pattern.compile("[\"']?\\s*+[:=]");
+
+  private static final Pattern COMMENT = Pattern.compile("\\s(#|//|/\\*).*");
+
+private Secrets() {}
 
   /** The same number of lines, with the same indents. */
   public static List<String> mask(String file, List<String> lines) {
@@ -80,8 +86,15 @@ public final class Secrets {
         inKey &= !END_KEY.matcher(line).find();
       } else {
         int start = secretStart(line);
-        boolean opens = OPENS_BLOCK.matcher(line.substring(start)).matches();
-        blockIndent = opens ? indent : Integer.MAX_VALUE;
+        String rest = line.substring(start);
+        boolean opens = OPENS_BLOCK.matcher(rest).matches();
+        if (!Outline.isComment(line.substring(indent))) {
+          boolean goesOn =
+              ASSIGNS.matcher(rest).lookingAt()
+                  || OPENS_BLOCK.matcher(COMMENT.matcher(rest).replaceFirst("")).matches();
+          int column = line.startsWith("- ", indent) ? indent + 2 : indent;
+          blockIndent = goesOn ? column : Integer.MAX_VALUE;
+        }
         masked.add(
             opens || line.substring(start).isBlank()
                 ? line

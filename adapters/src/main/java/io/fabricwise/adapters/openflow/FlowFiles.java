@@ -100,13 +100,13 @@ final class FlowFiles {
   }
 
   /** Starts again from what a new watcher finds. */
-  synchronized void follow(ConfigWatcher fresh) throws IOException {
+  synchronized void follow(ConfigWatcher fresh) {
     lines.clear();
     watcher = fresh;
-    refresh();
+    take(fresh.statements());
   }
 
-  /** Until the next {@link #follow}, no line asks for anything. */
+/** Until the next {@link #follow}, no line asks for anything. */
   synchronized void forget() {
     watcher = null;
     lines.clear();
@@ -115,8 +115,14 @@ final class FlowFiles {
 
   /** Takes in whatever has been saved by now. */
   synchronized void refresh() throws IOException {
+    if (watcher != null) {
+      take(watcher.poll());
+    }
+  }
+
+  private void take(List<Change> changes) {
     long now = System.nanoTime();
-    for (Change change : watcher == null ? List.<Change>of() : watcher.poll()) {
+    for (Change change : changes) {
       Tuple.Key key = change.tuple().key();
       Line before =
           change.removed()

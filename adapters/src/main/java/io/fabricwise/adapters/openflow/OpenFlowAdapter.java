@@ -104,11 +104,11 @@ public final class OpenFlowAdapter implements AutoCloseable {
     AdapterLoop.Session session =
         device -> {
           try (ConfigSource source = ConfigSource.open(path)) {
-            files.follow(new ConfigWatcher(device.get(), source, FlowFiles::read));
+            files.follow(ConfigWatcher.begin(device, source, FlowFiles::read));
             tried.countDown();
             while (true) {
-              Thread.sleep(ConfigWatcher.POLL);
               files.refresh();
+Thread.sleep(ConfigWatcher.POLL);
             }
           } finally {
             files.forget();

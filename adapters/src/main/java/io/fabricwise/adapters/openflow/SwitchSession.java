@@ -72,11 +72,9 @@ final class SwitchSession implements AdapterLoop.Session {
         if (message != null) {
           take(connection, message, news);
         }
-        if (device.isStopped()) {
-          throw new IOException(
-              "the cluster ended this recording, or another adapter took it over");
-        }
-        long asked = agent.now();
+        AdapterLoop.checkRunning(device);
+
+long asked = agent.now();
         boolean listed = finishRound(connection, news);
         evicting = news.evicting;
         if (!news.isEmpty()) {
@@ -176,7 +174,7 @@ final class SwitchSession implements AdapterLoop.Session {
   private void refreshFiles() {
     try {
       files.refresh();
-    } catch (IOException | BadInputException _) {
+    } catch (IOException _) {
       // The files' own loop reports this. Meanwhile new entries have no recorded origin.
     }
   }

@@ -26,7 +26,7 @@ class ConfigWatcherTest {
 
   private ConfigWatcher watch() throws IOException {
     ConfigSource source = ConfigSource.open(folder).with(Masking.DEFAULT.exceptIn(List.of("a.*")));
-    return new ConfigWatcher(agent.device("config"), source, Dialect.LINES);
+    return ConfigWatcher.begin(() -> agent.device("config"), source, Dialect.LINES);
   }
 
   private void write(String text) throws IOException {

@@ -100,11 +100,11 @@ class FrrFuzzTest extends FuzzSuite {
   private static void readConfig(byte[] file, Program program) throws IOException {
     ConfigSource.Revision revision = new ConfigSource.Revision("", "");
     ConfigSource source =
-        () -> List.of(new ConfigSource.Edit("r1.conf", file, revision, _ -> revision));
+        () -> List.of(new ConfigSource.Edit("r1.conf", file, revision));
     Agent agent = Agent.into(new MemoryHistory(), Times.parse("2027-01-04T10:00:00Z"));
     try {
       for (ConfigWatcher.Change change :
-          new ConfigWatcher(agent.device("config"), source, new FrrDialect(Set.of("r1"))).poll()) {
+          ConfigWatcher.begin(() -> agent.device("config"), source, new FrrDialect(Set.of("r1"))).statements()) {
         Declaration declared = program.declarations().get(change.tuple().relation());
         if (declared != null) {
           assertThat(declared.row("config", change.tuple())).isNotNull();

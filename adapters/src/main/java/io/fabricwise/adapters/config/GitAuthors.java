@@ -1,0 +1,126 @@
+package io.fabricwise.adapters.config;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.fabricwise.adapters.config.ConfigSource.Revision;
+import org.eclipse.jgit.blame.BlameGenerator;
+import org.eclipse.jgit.blame.BlameResult;
+import org.eclipse.jgit.diff.RawTextComparator;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.Repository;
+import org.eclipse.jgit.revwalk.RevCommit;
+import org.eclipse.jgit.revwalk.RevWalk;
+import org.eclipse.jgit.treewalk.TreeWalk;
+/**
+ * Who wrote and who removed one file's lines, in the step from one commit to another. Where the
+ * history does not say, as in a partial clone or after a forced push, nobody is named.
+ */
+final class GitAuthors {
+  private static final int MAX_COMMITS = 1_000;
+
+  private final Supplier<Repository> repository;
+  private final String file;
+  private final @Nullable ObjectId before;
+  private final RevCommit after;
+  private final Supplier<Optional<BlameResult>> blame = Suppliers.memoize(this::blame);
+  private final Map<ObjectId, List<String>> versions = new HashMap<>();
+  private final Map<ObjectId, Multiset<String>> copies = new HashMap<>();
+
+  GitAuthors(
+      Supplier<Repository> repository, String file, @Nullable ObjectId before, RevCommit after) {
+    this.repository = repository;
+    this.file = file;
+    this.before = before;
+    this.after = after;
+  }
+
+  /** Git ends lines only at line feeds, so it may count fewer. */
+  Revision writer(int line) {
+    return blame
+        .get()
+        .filter(all -> line <= all.getResultContents().size() && all.hasSourceData(line - 1))
+        .map(all -> revision(all.getSourceCommit(line - 1)))
+        .orElseGet(this::ofStep);
+  }
+
+  private Optional<BlameResult> blame() {
+    try (BlameGenerator generator = new BlameGenerator(repository.get(), file)) {
+      return Optional.ofNullable(
+          generator
+              .setTextComparator(RawTextComparator.WS_IGNORE_ALL)
+              .push(null, after.copy())
+              .computeBlameResult());
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Goes back by parents that lack the line too, to the earliest commit with one that has it. */
+  Revision remover(int line) {
+    if (before == null || isOneCommit()) {
+      return ofStep();
+    }
+    try (RevWalk walk = new RevWalk(repository.get())) {
+      RevCommit old = walk.parseCommit(before);
+      ObjectId was = blob(old);
+      if (line > lines(was).size()) {
+        return ofStep();
+      }
+      String text = lines(was).get(line - 1);
+      int count = count(was, text);
+      Revision remover = ofStep();
+      RevCommit commit = count(blob(walk.parseCommit(after)), text) < count ? walk.parseCommit(after) : null;
+      // What the old head already had behind it cannot have taken the line from it.
+      for (int i = 0; commit != null && i < MAX_COMMITS && !walk.isMergedInto(commit, old); i++) {
+        RevCommit lacking = null;
+        for (RevCommit parent : commit.getParents()) {
+          if (count(blob(walk.parseCommit(parent)), text) >= count) {
+            remover = revision(commit);
+          } else if (lacking == null) {
+            lacking = parent;
+          }
+        }
+        commit = lacking;
+      }
+      return remover;
+    } catch (IOException _) {
+      return ofStep();
+    }
+  }
+
+  private ObjectId blob(RevCommit commit) throws IOException {
+    try (TreeWalk walk = TreeWalk.forPath(repository.get(), file, commit.getTree())) {
+      return walk == null || walk.isSubtree() ? ObjectId.zeroId() : walk.getObjectId(0);
+    }
+  }
+
+  private List<String> lines(ObjectId blob) throws IOException {
+    List<String> lines = versions.get(blob);
+    if (lines == null) {
+      byte[] content = blob.equals(ObjectId.zeroId()) ? new byte[0] : GitFiles.read(repository.get(), file, blob);
+      lines = new String(content, UTF_8).lines().map(String::strip).toList();
+      versions.put(blob, lines);
+    }
+    return lines;
+  }
+
+  private int count(ObjectId blob, String text) throws IOException {
+    List<String> lines = lines(blob);
+    return copies.computeIfAbsent(blob, _ -> HashMultiset.create(lines)).count(text);
+  }
+
+  private boolean isOneCommit() {
+    return before != null && after.getParentCount() == 1 && after.getParent(0).equals(before);
+  }
+
+  private Revision ofStep() {
+    return isOneCommit() ? revision(after) : new Revision(revision(after).name(), "");
+  }
+
+  private static Revision revision(RevCommit commit) {
+    return new Revision(
+        commit.abbreviate(12).name(),
+        commit.getAuthorIdent() == null ? "" : commit.getAuthorIdent().getName());
+  }
+}

@@ -1,0 +1,154 @@
+package io.fabricwise.adapters.config;
+
+import com.google.common.primitives.Bytes;
+import io.fabricwise.adapters.config.ConfigSource.Edit;
+import io.fabricwise.adapters.config.ConfigSource.Revision;
+import io.fabricwise.adapters.config.Masking.Shown;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+/** What a source's files say, and how each set of edits changes that. */
+final class Statements {
+  private static final Logger LOG = LoggerFactory.getLogger(Statements.class);
+
+  /** A statement that comes or goes. */
+  record Step(Tuple tuple, Source.Line line, boolean removed) {}
+
+  private record Said(String file, Shown shown) {}
+
+  private final Masking masking;
+  private final Dialect dialect;
+  private final Map<String, List<Shown>> files = new HashMap<>();
+  private Set<String> strays = Set.of();
+
+  /** For each key that the dialect understands, the files that state it. The last by name counts. */
+  private final Map<Tuple.Key, SortedMap<String, Shown>> claims = new HashMap<>();
+
+  private final Map<Tuple.Key, Tuple> inForce = new HashMap<>();
+
+  Statements(Masking masking, Dialect dialect) {
+    this.masking = masking;
+    this.dialect = dialect;
+  }
+
+  /**
+   * Files are compared together, so that a statement that moves between two is no change.
+   *
+   * @throws IOException if going on would remove lines that are still there
+   */
+  List<Step> apply(Map<String, Edit> edits) throws IOException {
+    for (Edit edit : edits.values()) {
+      if (isBinary(edit) && !files.getOrDefault(edit.file(), List.of()).isEmpty()) {
+        throw new IOException(edit.file() + " is no longer UTF-8 text");
+      }
+    }
+    findStrays(edits);
+    List<List<Step>> steps = new ArrayList<>();
+    Map<Tuple.Key, Said> touched = new LinkedHashMap<>();
+    for (Edit edit : edits.values()) {
+      String file = edit.file();
+      List<Shown> now = masking.read(file, lines(edit), strays.contains(file) ? Dialect.LINES : dialect);
+      List<Shown> before = files.getOrDefault(file, List.of());
+      files.compute(file, (_, _) -> edit.content() == null ? null : now);
+      for (LineDiff.Step step : LineDiff.between(only(true, before), only(true, now))) {
+        steps.add(
+            Stream.concat(
+                    Stream.ofNullable(step.gone()).map(line -> step(file, line, true, edit.removal())),
+                    Stream.ofNullable(step.come()).map(line -> step(file, line, false, edit.lineRevision())))
+                .toList());
+      }
+      for (Shown each : only(false, before)) {
+        claimsOf(each.tuple().key()).remove(file);
+        touched.put(each.tuple().key(), new Said(file, each));
+      }
+      for (Shown each : only(false, now)) {
+        claimsOf(each.tuple().key()).put(file, each);
+        touched.putIfAbsent(each.tuple().key(), new Said(file, each));
+      }
+    }
+    touched.forEach((key, old) -> settle(key, old, edits).map(List::of).ifPresent(steps::add));
+    // A removal next to an insertion of the same line is how diagnosis knows one edit of it.
+    steps.sort(
+        Comparator.comparing(
+            List::getLast,
+            Comparator.<Step, String>comparing(step -> step.line().file())
+                .thenComparing(step -> step.tuple().relation())
+                .thenComparingInt(step -> step.line().line())
+                .thenComparing(step -> !step.removed())));
+    return steps.stream().flatMap(List::stream).toList();
+  }
+
+  private void findStrays(Map<String, Edit> edits) throws IOException {
+    Set<String> all = new TreeSet<>(Sets.union(files.keySet(), edits.keySet()));
+    all.removeIf(file -> edits.containsKey(file) && edits.get(file).content() == null);
+    Set<String> now = dialect.strays(all);
+    for (String file : Sets.symmetricDifference(strays, now)) {
+      if (!edits.containsKey(file)) {
+        throw new IOException(file + " has to be read again, since a file like it came or went");
+      } else if (now.contains(file)) {
+        LOG.warn("{} is taken for a copy, so its lines are recorded as plain text", file);
+      }
+    }
+    strays = now;
+  }
+
+  private Optional<Step> settle(Tuple.Key key, Said old, Map<String, Edit> edits) {
+    Edit edit = requireNonNull(edits.get(old.file()));
+    Map.Entry<String, Shown> winner = claimsOf(key).lastEntry();
+    if (winner == null) {
+      claims.remove(key);
+      inForce.remove(key);
+      return Optional.of(step(old.file(), old.shown(), true, edit.removal()));
+    } else if (!winner.getKey().equals(old.file()) && claimsOf(key).containsKey(old.file())) {
+      LOG.warn("{}:{} does not count, since {} states it too", old.file(), old.shown().line(), winner.getKey());
+    }
+    Shown said = winner.getValue();
+    if (said.tuple().equals(inForce.put(key, said.tuple()))) {
+      return Optional.empty();
+    }
+    Edit own = edits.get(winner.getKey());
+    IntFunction<Revision> revisions =
+        own == null ? _ -> edit.removal().apply(old.shown().line()) : own.lineRevision();
+    return Optional.of(step(winner.getKey(), said, false, revisions));
+  }
+
+  private static Step step(String file, Shown said, boolean removed, IntFunction<Revision> revisions) {
+    Revision revision = revisions.apply(said.line());
+    return new Step(
+        said.tuple(),
+        new Source.Line(file, said.line(), revision.name(), revision.author(), said.text()),
+        removed);
+  }
+
+  private static List<Shown> only(boolean plain, List<Shown> all) {
+    return all.stream()
+        .filter(each -> each.tuple().relation().equals(Outline.RELATION) == plain)
+        .toList();
+  }
+
+  private SortedMap<String, Shown> claimsOf(Tuple.Key key) {
+    return claims.computeIfAbsent(key, _ -> new TreeMap<>());
+  }
+
+  private static boolean isBinary(Edit edit) {
+    return edit.content() != null && Bytes.contains(edit.content(), (byte) 0);
+  }
+
+  private static List<String> lines(Edit edit) {
+    if (isBinary(edit)) {
+      LOG.warn("{} is binary or UTF-16, so it is left out until it is saved as UTF-8", edit.file());
+      return List.of();
+    }
+    return edit.content() == null ? List.of() : decode(edit.content()).replace("\uFEFF", "").lines().toList();
+  }
+
+  /** A byte that is not UTF-8 keeps its value beside the mark, so that its edit is a change. */
+  private static String decode(byte[] content) {
+    ByteBuffer in = ByteBuffer.wrap(content);
+    CharBuffer out = CharBuffer.allocate(2 * content.length);
+    CharsetDecoder decoder = UTF_8.newDecoder();
+    while (decoder.decode(in, out, true).isError()) {
+      out.put(Masking.UNREADABLE).put((char) (0x100 + Byte.toUnsignedInt(in.get())));
+    }
+    return out.flip().toString();
+  }
+}

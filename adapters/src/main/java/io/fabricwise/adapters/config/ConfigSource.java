@@ -1,5 +1,6 @@
 package io.fabricwise.adapters.config;
 
+import java.time.Instant;
 import static io.fabricwise.model.Checks.require;
 
 import java.io.Closeable;

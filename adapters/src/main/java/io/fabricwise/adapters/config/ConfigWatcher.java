@@ -1,5 +1,23 @@
 package io.fabricwise.adapters.config;
 
+import io.fabricwise.adapters.AdapterLoop;
+import java.time.temporal.ChronoUnit;
+import io.fabricwise.model.RecordId;
+import java.util.TreeMap;
+import io.fabricwise.model.Tuple;
+import java.util.function.LongSupplier;
+import java.util.ArrayList;
+import java.util.Map;
+import java.time.Instant;
+import java.util.List;
+import static java.util.Objects.requireNonNullElse;
+import java.util.function.Supplier;
+import java.time.Duration;
+import io.fabricwise.agent.Device;
+import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
+import io.fabricwise.model.Times;
+import java.io.IOException;
 import io.fabricwise.adapters.config.ConfigSource.Edit;
 /**
  * Records what changes in a source's statements, on one device. It dates an edit by when it was
@@ -26,28 +44,30 @@ public final class ConfigWatcher {
 
   private final Device device;
   private final ConfigSource source;
+private final LongSupplier clock;
   private final Statements statements;
   private final Map<Tuple.Key, Change> recorded = new LinkedHashMap<>();
   private long lookedAt;
   private @Nullable Exception failure;
 
-  private ConfigWatcher(Device device, ConfigSource source, Dialect dialect) {
+  private ConfigWatcher(Device device, ConfigSource source, Dialect dialect, LongSupplier clock) {
+this.clock = clock;
     this.device = device;
     this.source = source;
     statements = new Statements(source.masking(), dialect);
   }
 
   /** Opens the device only once the source has been read, and restates it. */
-  public static ConfigWatcher begin(Supplier<Device> opener, ConfigSource source, Dialect dialect)
+  public static ConfigWatcher begin(Supplier<Device> opener, ConfigSource source, Dialect dialect, LongSupplier clock)
       throws IOException {
     Map<String, Edit> all = new TreeMap<>();
     source.edits().forEach(edit -> all.put(edit.file(), edit));
     Device device = opener.get();
     device.vouchThrough(0);
-    ConfigWatcher watcher = new ConfigWatcher(device, source, dialect);
+    ConfigWatcher watcher = new ConfigWatcher(device, source, dialect, clock);
     // Opening may have waited long for the recorders.
     source.edits().forEach(edit -> all.put(edit.file(), edit));
-    long read = device.now();
+    long read = clock.getAsLong();
     watcher.record(all, read);
     device.restated();
     watcher.lookedAt = read;
@@ -55,10 +75,10 @@ public final class ConfigWatcher {
   }
 
   /** Records plain lines until the source fails. */
-  public static AdapterLoop.Session session(Opener opener) {
+  public static AdapterLoop.Session session(Opener opener, LongSupplier clock) {
     return device -> {
       try (ConfigSource source = opener.open()) {
-        ConfigWatcher watcher = begin(device, source, Dialect.LINES);
+        ConfigWatcher watcher = begin(device, source, Dialect.LINES, clock);
         while (true) {
           watcher.poll();
           Thread.sleep(POLL);
@@ -83,10 +103,10 @@ public final class ConfigWatcher {
   }
 
   private List<Change> look() throws IOException {
-    long looking = device.now();
+    long looking = clock.getAsLong();
     List<Edit> edits = source.edits();
     ConfigSource.Look look = source.lastLook();
-    long time = device.now();
+    long time = clock.getAsLong();
     if (look.written() != null) {
       if (time - lookedAt > LONGEST_PAUSE_MICROS) {
         throw new IOException("files were written while they were not watched, which leaves a gap");
@@ -128,8 +148,8 @@ public final class ConfigWatcher {
     for (Statements.Step step : statements.apply(edits)) {
       RecordId id =
           step.removed()
-              ? device.deleteAt(time, step.tuple(), step.line())
-              : device.insertAt(time, step.tuple(), step.line());
+              ? device.delete(step.tuple(), step.line())
+              : device.insert(step.tuple(), step.line());
       Change change = new Change(step.tuple(), id, step.removed());
       recorded.compute(step.tuple().key(), (_, _) -> step.removed() ? null : change);
       changes.add(change);

@@ -1,5 +1,6 @@
 package io.fabricwise.adapters.config;
 
+import java.util.HashSet;
 import static io.fabricwise.model.Checks.require;
 
 import com.google.common.collect.Sets;
@@ -28,7 +29,7 @@ final class FolderSource implements ConfigSource {
   /** A file that is being saved is empty or absent for a moment, which must not be recorded. */
   private static final Duration QUIET = Duration.ofMillis(50);
 
-  private static final int MAX_LOOKS = 10;
+  private static final int MAX_LOOKS = 20;
 
   /** The folders are there because they alone show that a file came and went. */
   private record Listing(Instant at, Map<String, Stamp> files, List<Stamp> folders) {
@@ -62,11 +63,12 @@ final class FolderSource implements ConfigSource {
     List<Edit> edits = new ArrayList<>();
     // What was kept back was written before this call.
     look = new Look(look.whole() ? null : look.written(), true);
-    Set<String> changing = look(edits);
+    Set<String> changing = look(edits, true);
     for (int looks = 1; looks < MAX_LOOKS && !restless.containsAll(changing); looks++) {
-      changing = look(edits);
+      changing = look(edits, looks < MAX_LOOKS - 1);
     }
-    restless = changing;
+
+restless = changing;
     look = new Look(look.written(), changing.isEmpty());
     return edits;
   }
@@ -76,8 +78,12 @@ final class FolderSource implements ConfigSource {
     return look;
   }
 
-  /** Adds the edits of files that are still, and returns those that are not. */
-  private Set<String> look(List<Edit> edits) throws IOException {
+  /**
+   * Adds the edits of files that are still, and returns those that are not.
+   *
+   * @param patient whether to wait for one that was emptied, as by {@code show running-config >FILE}
+   */
+  private Set<String> look(List<Edit> edits, boolean patient) throws IOException {
     Listing before = last;
     Listing listing = list();
     last = listing;
@@ -100,7 +106,9 @@ final class FolderSource implements ConfigSource {
     read.forEach(
         (file, edit) -> {
           // The first call must give all.
-          if (before == null || Objects.equals(first.get(file), second.get(file))) {
+          if (before == null
+              || (Objects.equals(first.get(file), second.get(file))
+                  && !(patient && !restless.contains(file) && isEmptied(file, edit)))) {
             edits.add(edit);
             given.compute(file, (_, _) -> first.get(file));
           } else {
@@ -108,6 +116,11 @@ final class FolderSource implements ConfigSource {
           }
         });
     return changing;
+  }
+
+  private boolean isEmptied(String file, Edit edit) {
+    Stamp was = given.get(file);
+    return was != null && was.size() > 0 && edit.content() != null && edit.content().length == 0;
   }
 
   private static Edit read(String file, @Nullable Stamp stamp) throws IOException {

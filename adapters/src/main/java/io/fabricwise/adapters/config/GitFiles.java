@@ -1,5 +1,16 @@
 package io.fabricwise.adapters.config;
 
+import java.util.List;
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import com.google.common.base.Splitter;
+import static io.fabricwise.model.Checks.require;
+import java.io.IOException;
+import java.util.Map;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.Set;
+import java.util.stream.Stream;
+import static java.util.Objects.requireNonNull;
 import static com.google.common.io.Files.simplifyPath;
 import static io.fabricwise.adapters.config.ConfigSource.MAX_FILE_BYTES;
 import org.eclipse.jgit.lib.FileMode;

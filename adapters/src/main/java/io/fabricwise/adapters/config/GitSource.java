@@ -1,5 +1,14 @@
 package io.fabricwise.adapters.config;
 
+import static java.util.Objects.requireNonNullElse;
+import com.google.common.collect.Sets;
+import org.slf4j.LoggerFactory;
+import java.util.TreeSet;
+import java.util.Map;
+import java.time.Instant;
+import java.util.Objects;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import org.slf4j.Logger;
 import org.eclipse.jgit.lib.Ref;
 import static io.fabricwise.model.Checks.require;
 

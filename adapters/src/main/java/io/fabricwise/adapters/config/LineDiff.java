@@ -1,5 +1,18 @@
 package io.fabricwise.adapters.config;
 
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+import java.util.Deque;
+import io.fabricwise.model.Tuple;
+import java.util.LinkedHashMap;
+import java.util.List;
+import com.google.common.collect.Sets;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import java.util.HashSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
 import io.fabricwise.model.Value;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;

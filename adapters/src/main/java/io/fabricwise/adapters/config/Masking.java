@@ -1,5 +1,6 @@
 package io.fabricwise.adapters.config;
 
+import com.google.common.base.Ascii;
 import static io.fabricwise.model.Checks.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toMap;

@@ -1,5 +1,8 @@
 package io.fabricwise.adapters.config;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.stream.Stream;
+import com.google.common.hash.Hashing;
 import com.google.common.base.CharMatcher;
 import io.fabricwise.model.Tuple;
 import java.util.ArrayDeque;

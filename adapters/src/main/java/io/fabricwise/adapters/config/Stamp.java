@@ -1,5 +1,17 @@
 package io.fabricwise.adapters.config;
 
+import java.nio.file.Path;
+import com.google.common.collect.Sets;
+import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Set;
+import java.util.Comparator;
+import java.util.Optional;
+import static java.util.Objects.requireNonNull;
+import java.util.Collection;
 import com.google.common.collect.Comparators;
 import java.nio.file.FileSystems;
 import java.nio.file.LinkOption;

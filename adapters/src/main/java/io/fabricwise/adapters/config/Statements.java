@@ -1,5 +1,27 @@
 package io.fabricwise.adapters.config;
 
+import com.google.common.collect.Sets;
+import org.slf4j.LoggerFactory;
+import java.util.HashMap;
+import java.util.TreeSet;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.Comparator;
+import static java.util.Objects.requireNonNull;
+import java.util.LinkedHashMap;
+import java.util.TreeMap;
+import java.io.IOException;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.Set;
+import java.util.ArrayList;
+import io.fabricwise.model.Tuple;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.Optional;
+import io.fabricwise.model.Source;
+import java.util.function.IntFunction;
+import java.nio.ByteBuffer;
+import org.slf4j.Logger;
 import com.google.common.primitives.Bytes;
 import io.fabricwise.adapters.config.ConfigSource.Edit;
 import io.fabricwise.adapters.config.ConfigSource.Revision;

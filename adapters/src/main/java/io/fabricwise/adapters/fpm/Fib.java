@@ -39,7 +39,8 @@ public final class Fib {
   private static final int RTM_NEWNEXTHOP = 104;
   private static final int RTM_DELNEXTHOP = 105;
   private static final int RTA_DST = 1;
-  private static final int RTA_OIF = 4;
+  private static final int RTA_SRC = 2;
+private static final int RTA_OIF = 4;
   private static final int RTA_GATEWAY = 5;
   private static final int RTA_MULTIPATH = 9;
   private static final int RTA_TABLE = 15;
@@ -61,7 +62,7 @@ public final class Fib {
   private static final Map<Integer, String> PROTOCOLS =
       Map.of(2, "kernel", 186, "bgp", 196, "static");
 
-  private record Told(String protocol, List<Hop> hops) {}
+  private record Told(String protocol, List<Hop> hops, boolean uneven) {}
 
   private final NextHops nextHops = new NextHops();
   private final Map<Prefix, Told> told = new HashMap<>();
@@ -70,7 +71,9 @@ public final class Fib {
   private final SetMultimap<Prefix, Integer> subnetPorts = HashMultimap.create();
   private final SetMultimap<Prefix, Integer> otherTables = HashMultimap.create();
 
-  /** Reads the netlink messages of one frame. */
+  private final SetMultimap<Prefix, Prefix> sources = HashMultimap.create();
+
+/** Reads the netlink messages of one frame. */
   public static byte[] readFrame(DataInputStream in) throws IOException {
     int version = in.readUnsignedByte();
     int type = in.readUnsignedByte();
@@ -99,7 +102,18 @@ public final class Fib {
 
   /** Of any table. */
   public Set<Prefix> prefixes() {
-    return Sets.union(routes.keySet(), otherTables.keySet());
+    return Sets.union(routes.keySet(), Sets.union(otherTables.keySet(), sources.keySet()));
+  }
+
+  /** The source prefixes that have a route of their own to this very prefix. */
+  public Set<Prefix> sources(Prefix prefix) {
+    return Collections.unmodifiableSet(sources.get(prefix));
+  }
+
+  /** Whether the route's next hops have different weights. */
+  public boolean isUneven(Prefix prefix) {
+    Told route = told.get(prefix);
+    return route != null && (route.uneven() || route.hops().stream().anyMatch(nextHops::isUneven));
   }
 
   /**
@@ -134,7 +148,7 @@ public final class Fib {
       throw new BadInputException("an FPM message is cut short", e);
     }
     require(
-        told.size() + otherTables.size() + nextHops.size() <= MAX_ENTRIES,
+        told.size() + otherTables.size() + sources.size() + nextHops.size() <= MAX_ENTRIES,
         "the table has over %d entries",
         MAX_ENTRIES);
     for (Prefix prefix : List.copyOf(touched)) {
@@ -154,7 +168,7 @@ public final class Fib {
     Map<Integer, ByteBuffer> attributes = attributes(message);
     ByteBuffer wideTable = attributes.get(RTA_TABLE);
     int table = wideTable == null ? Byte.toUnsignedInt(header.get(4)) : wideTable.getInt();
-    if ((family != AF_INET && family != AF_INET6) || header.get(2) != 0) {
+    if (family != AF_INET && family != AF_INET6) {
       return;
     }
     ByteBuffer destination = attributes.get(RTA_DST);
@@ -163,19 +177,29 @@ public final class Fib {
         (destination == null ? any : address(destination))
             .withLength(Byte.toUnsignedInt(header.get(1)));
     touched.add(prefix);
-    if (table != MAIN_TABLE && adds) {
+    if (header.get(2) != 0) {
+      ByteBuffer source = attributes.get(RTA_SRC);
+      Prefix from = (source == null ? any : address(source)).withLength(Byte.toUnsignedInt(header.get(2)));
+      if (adds) {
+        sources.put(prefix, from);
+      } else {
+        sources.remove(prefix, from);
+      }
+    } else if (table != MAIN_TABLE && adds) {
       otherTables.put(prefix, table);
     } else if (table != MAIN_TABLE) {
       otherTables.remove(prefix, table);
     } else if (adds) {
       String protocol = PROTOCOLS.getOrDefault(Byte.toUnsignedInt(header.get(5)), "other");
-      told.put(prefix, new Told(protocol, hops(header.get(7), attributes)));
+      Set<Byte> weights = new HashSet<>();
+      List<Hop> hops = hops(header.get(7), attributes, weights);
+      told.put(prefix, new Told(protocol, hops, weights.size() > 1));
     } else {
       told.remove(prefix);
     }
   }
 
-  private static List<Hop> hops(int type, Map<Integer, ByteBuffer> attributes) {
+  private static List<Hop> hops(int type, Map<Integer, ByteBuffer> attributes, Set<Byte> weights) {
     ByteBuffer id = attributes.get(RTA_NH_ID);
     ByteBuffer paths = attributes.get(RTA_MULTIPATH);
     if (BLACKHOLE_UNREACHABLE_PROHIBIT.contains(type)) {
@@ -183,14 +207,14 @@ public final class Fib {
     } else if (type != RTN_UNICAST && type != RTN_LOCAL) {
       return List.of(Direct.of(Kind.UNKNOWN));
     } else if (id != null) {
-      return List.of(new Ids(List.of(id.getInt())));
+      return List.of(new Ids(List.of(id.getInt()), false));
     } else if (paths == null) {
       return List.of(inline(attributes));
     }
     List<Hop> hops = new ArrayList<>();
     while (paths.hasRemaining()) {
       ByteBuffer path = take(paths, NetworkBytes.u16(paths) - 2);
-      take(path, 6);
+      weights.add(take(path, 6).get(1));
       hops.add(inline(attributes(path)));
     }
     return hops;
@@ -228,10 +252,12 @@ public final class Fib {
     Hop hop;
     if (group != null) {
       List<Integer> members = new ArrayList<>();
+      Set<Integer> weights = new HashSet<>();
       while (group.hasRemaining()) {
-        members.add(take(group, 8).getInt());
+        members.add(group.getInt());
+        weights.add(group.getInt());
       }
-      hop = new Ids(members);
+      hop = new Ids(members, weights.size() > 1);
     } else if (attributes.containsKey(NHA_BLACKHOLE)) {
       hop = Direct.of(Kind.DISCARD);
     } else {
@@ -252,7 +278,7 @@ public final class Fib {
                     route.getValue().hops().stream()
                         .anyMatch(
                             hop ->
-                                hop instanceof Ids(List<Integer> used)
+                                hop instanceof Ids(List<Integer> used, _)
                                     && ids.contains(used.getFirst())))
             .map(Map.Entry::getKey)
             .toList();

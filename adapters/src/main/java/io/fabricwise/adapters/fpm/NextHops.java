@@ -27,8 +27,8 @@ final class NextHops {
     }
   }
 
-  /** Next hops that other messages define. */
-  record Ids(List<Integer> ids) implements Hop {}
+  /** Next hops that other messages define. They are uneven if their weights differ. */
+ record Ids(List<Integer> ids, boolean uneven) implements Hop {}
 
   /** An interface, in one address family. */
   record Port(int index, int family) {}
@@ -60,11 +60,11 @@ final class NextHops {
     }
     Set<Integer> changed = new HashSet<>(Set.of(id));
     for (int group : sent.keySet()) {
-      if (held(group) instanceof Ids(List<Integer> members) && members.contains(id)) {
+      if (held(group) instanceof Ids(List<Integer> members, boolean uneven) && members.contains(id)) {
         changed.add(group);
         // While the first table is being sent, a next hop that is new may come twice as well.
         if (following && hop.equals(before)) {
-          remains.put(group, new Ids(members.stream().filter(each -> each != id).toList()));
+          remains.put(group, new Ids(members.stream().filter(each -> each != id).toList(), uneven));
         }
       }
     }
@@ -93,7 +93,7 @@ final class NextHops {
               && (flatten(List.of(group)).stream()
                       .anyMatch(member -> cameUp.getOrDefault(member.port(), id) > id)
                   || (earlier.remains.containsKey(id) && group.equals(earlier.sent.get(id))))) {
-            remains.put(id, new Ids(List.of()));
+            remains.put(id, new Ids(List.of(), false));
           }
         });
     return Set.copyOf(remains.keySet());
@@ -104,6 +104,11 @@ final class NextHops {
     return rest == null ? sent.get(id) : rest;
   }
 
+  boolean isUneven(Hop hop) {
+    return hop instanceof Ids named
+        && named.ids().stream().anyMatch(id -> held(id) instanceof Ids group && group.uneven());
+  }
+
   Set<Direct> flatten(List<Hop> hops) {
     Set<Direct> flat = new LinkedHashSet<>();
     hops.forEach(hop -> flatten(hop, 2, flat));
@@ -112,7 +117,7 @@ final class NextHops {
 
   /** A route may name a group, but a group may not hold another. */
   private void flatten(@Nullable Hop hop, int levels, Set<Direct> flat) {
-    if (hop instanceof Ids(List<Integer> ids) && levels > 0) {
+    if (hop instanceof Ids(List<Integer> ids, _) && levels > 0) {
       ids.forEach(id -> flatten(held(id), levels - 1, flat));
     } else {
       flat.add(hop instanceof Direct direct ? direct : Direct.of(Kind.UNKNOWN));

@@ -98,6 +98,11 @@ final class BgpModel implements Listener<RecordId> {
     return expected.computeIfAbsent(spot, _ -> new Expected());
   }
 
+  boolean hasForeignPath(Spot spot) {
+    Expected here = expected.get(spot);
+    return here != null && !here.foreign.isEmpty();
+  }
+
   void forgetIfEmpty(Spot spot) {
     expected.computeIfPresent(spot, (_, each) -> each.isEmpty() ? null : each);
   }

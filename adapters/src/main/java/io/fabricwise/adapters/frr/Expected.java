@@ -38,7 +38,10 @@ final class Expected {
   /** The static routes, by next hop. */
   final Map<String, Held> statics = new HashMap<>();
 
-  /** The latest firing for each {@code route} and {@code member}, until a removal is followed. */
+  /** The {@link ForeignPaths}, by peer. */
+final SortedMap<String, Held> foreign = new TreeMap<>();
+
+/** The latest firing for each {@code route} and {@code member}, until a removal is followed. */
   final Map<Tuple.Key, Firing> entries = new HashMap<>();
 
   @Nullable Held selected;
@@ -48,7 +51,7 @@ final class Expected {
 
   /** A path or static route by way of this neighbour, whether or not it is the one selected. */
   @Nullable Held wayBy(String peer) {
-    return learned.getOrDefault(peer, statics.get(peer));
+    return learned.getOrDefault(peer, statics.getOrDefault(peer, foreign.get(peer)));
   }
 
   boolean removes(Tuple.Key entry) {
@@ -70,7 +73,7 @@ final class Expected {
 
   boolean isEmpty() {
     return learned.isEmpty()
-        && statics.isEmpty()
+        && statics.isEmpty() && foreign.isEmpty()
         && refusedFrom.isEmpty()
         && entries.isEmpty()
         && selected == null;

@@ -55,6 +55,12 @@ final class Links {
   private final Map<Ends, String> sessions = new HashMap<>();
   private final LongSupplier nanos;
 
+  /** For each subnet that a line has once disabled, the record of its latest change. */
+  private final Map<Spot, RecordId> switchedBy = new HashMap<>();
+
+  /** The ends that are shut while the far end has carrier, and the records of their subnets' end. */
+  private final Map<Ends, RecordId> shut = new HashMap<>();
+
   Links(LinkMonitor monitor, Consumer<Change> events, LongSupplier nanos) {
     this.nanos = nanos;
     this.monitor = monitor;
@@ -62,8 +68,13 @@ final class Links {
   }
 
   /** Follows the model's view of the interfaces. */
-  void changed(Tuple tuple, boolean holds) {
+  void changed(Tuple tuple, boolean holds, RecordId id) {
     if (tuple.relation().equals("enabled")) {
+      if (holds) {
+        switchedBy.replace(Spot.of(tuple), id);
+      } else {
+        switchedBy.put(Spot.of(tuple), id);
+      }
       set(enabled, Spot.of(tuple), holds);
     } else if (tuple.relation().equals("session")) {
       Ends ends = new Ends(tuple.text("router"), tuple.text("peer"));
@@ -153,6 +164,29 @@ final class Links {
     }
   }
 
+  /**
+   * Behind a switch or a media converter, the far end of a shut interface keeps its carrier and goes
+   * on sending. It takes a subnet that has settled to tell that from a far end that is heard later.
+   */
+  void reviewShut(Spot spot, Router near) {
+    for (Router far : near.neighbours) {
+      if (!link(near.name, far.name).subnets.contains(spot.prefix()) || near.fib == null) {
+        continue;
+      }
+      Ends end = new Ends(near.name, far.name);
+      RecordId line = switchedBy.get(spot);
+      Set<Prefix> subnets = link(near.name, far.name).subnets;
+      boolean up = subnets.stream().anyMatch(near::isConnectedTo);
+      if (line == null || isDown(near, far)) {
+        continue;
+      } else if (up && shut.remove(end) != null) {
+        recordPort(near, far, false, line);
+      } else if (!up && !enabled.contains(spot) && far.isConnectedTo(spot.prefix()) && shut.putIfAbsent(end, line) == null) {
+        recordPort(near, far, true, line);
+      }
+    }
+  }
+
   private static String evidence(Link link) {
     return "FRR does not report carrier: the link counts as failed because %s left the tables at both ends, with no session over it"
         .formatted(
@@ -167,6 +201,8 @@ final class Links {
     for (Router peer : router.neighbours) {
       if (link(router.name, peer.name).down) {
         recordPort(router, peer, true, monitor.down(router.name, peer.name));
+      } else if (shut.containsKey(new Ends(router.name, peer.name))) {
+        recordPort(router, peer, true, shut.get(new Ends(router.name, peer.name)));
       } else if (link(router.name, peer.name).unseen) {
         recordSight(router, peer, true);
       }

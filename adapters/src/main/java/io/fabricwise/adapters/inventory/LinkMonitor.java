@@ -1,5 +1,8 @@
 package io.fabricwise.adapters.inventory;
 
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.HashMultimap;
+import java.util.Set;
 import io.fabricwise.adapters.Caveats;
 import io.fabricwise.agent.Device;
 import io.fabricwise.model.RecordId;
@@ -17,6 +20,9 @@ public final class LinkMonitor {
   private final Device monitor;
   private final Map<List<String>, Report> latest = new HashMap<>();
 
+  /** For each link that is down, the ends that have said so. */
+  private final SetMultimap<List<String>, String> reporters = HashMultimap.create();
+
   private record Report(boolean down, Tuple tuple, RecordId event) {}
 
   public LinkMonitor(Device monitor) {
@@ -30,7 +36,8 @@ public final class LinkMonitor {
   }
 
   /** Returns the failure, for the device's {@code port_down} to cite. */
-  public RecordId down(String device, String peer) {
+  public synchronized RecordId down(String device, String peer) {
+ reporters.put(ends(device, peer), device);
     return down(ends(device, peer), tuple(ends(device, peer)));
   }
 
@@ -58,14 +65,20 @@ public final class LinkMonitor {
    */
   public synchronized Optional<RecordId> up(String device, String peer) {
     List<String> ends = ends(device, peer);
-    Report report = latest.get(ends);
-    if (report != null && report.down()) {
+reporters.removeAll(ends);
+ Report report = latest.get(ends); if (report != null && report.down()) {
       report =
           new Report(
               false, tuple(ends), monitor.delete(tuple(ends), event(Source.Event.LINK_UP, ends)));
       latest.put(ends, report);
     }
     return Optional.ofNullable(report).map(Report::event);
+  }
+
+  /** For an end that is found up: that is no repair of what only the other end has reported. */
+  public synchronized Optional<RecordId> stillUp(String device, String peer) {
+    Set<String> down = reporters.get(ends(device, peer));
+    return down.isEmpty() || down.contains(device) ? up(device, peer) : Optional.empty();
   }
 
   private static List<String> ends(String one, String other) {

@@ -61,6 +61,11 @@ record Effect(Kind kind, String target, @Nullable Prefix to, String ethernetTo) 
       ethernetTo = address;
     }
 
+    /** Two flows that do the same to an address have the same text. */
+    void rewritePartOfEthernet(String how) {
+      ethernetTo = ethernetTo.isEmpty() ? how : ethernetTo + ", then " + how;
+    }
+
     void unknown(String what) {
       if (effect == null || effect.kind() != Kind.UNMODELLED) {
         effect = unmodelled(what);

@@ -127,17 +127,20 @@ final class FlowSyntax {
 
   private Optional<Group.Bucket> bucket(String text, Group.Type type) {
     String watched = "";
-    boolean used = true;
+    int weight = 1;
     Effect.Builder effect = new Effect.Builder();
     for (Word word : words(text)) {
       switch (word.name()) {
         case "watch_port" -> watched = port(word.value());
-        case "weight" -> used = number(word.value()) > 0 || type != Group.Type.SELECT;
+        case "weight" -> weight = (int) number(word.value());
         case "bucket_id" -> {}
         default -> action(word, true, effect);
       }
     }
-    return used ? Optional.of(new Group.Bucket(watched, effect.build())) : Optional.empty();
+    boolean selects = type == Group.Type.SELECT;
+    return selects && weight == 0
+        ? Optional.empty()
+        : Optional.of(new Group.Bucket(watched, selects ? weight : 0, effect.build()));
   }
 
   private void field(Word word, Match.Builder match) {

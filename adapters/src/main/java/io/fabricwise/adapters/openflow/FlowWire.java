@@ -181,11 +181,15 @@ final class FlowWire {
     int field = header >>> 9;
     if ((field == IPV4_DST || field == IPV6_DST) && !isMasked(header) && !deferred) {
       effect.rewrite(NetworkBytes.address(in, field == IPV6_DST));
-    } else if (field == ETH_DST && !isMasked(header)) {
-      byte[] address = new byte[6];
-      in.get(address);
-      effect.rewriteEthernet(HexFormat.ofDelimiter(":").formatHex(address));
-    } else if (!steersNothing(field)) {
+    } else if (isEthernetTo(field)) {
+      String address = hex(in, 6);
+      if (isMasked(header)) {
+        effect.rewritePartOfEthernet(address + "/" + hex(in, 6));
+      } else {
+        effect.rewriteEthernet(address);
+      }
+
+} else if (!steersNothing(field)) {
       effect.unknown("set_field " + Integer.toHexString(header));
     }
   }
@@ -198,19 +202,45 @@ final class FlowWire {
     } else if (type == NX_RESUBMIT && !deferred && NetworkBytes.u16(in) == NX_SAME_PORT) {
       effect.send(Kind.GOTO, Integer.toString(in.get() & 0xff));
     } else if (type == NX_LOAD) {
-      NetworkBytes.skip(in, 2);
-      if (!steersNothing(in.getInt() >>> 9)) {
-        effect.unknown("load");
-      }
-    } else if (type != NX_NOTE && type != NX_SAMPLE) {
+      load(in, effect);
+
+} else if (type != NX_NOTE && type != NX_SAMPLE) {
       effect.unknown("Nicira action " + type);
     }
+  }
+
+  private static void load(ByteBuffer in, Effect.Builder effect) {
+    int place = NetworkBytes.u16(in);
+    int field = in.getInt() >>> 9;
+    if (isEthernetTo(field)) {
+      NetworkBytes.skip(in, 2);
+      String value = hex(in, 6);
+      int offset = place >>> 6;
+      int bits = (place & 63) + 1;
+      if (bits == 48) {
+        effect.rewriteEthernet(value);
+      } else {
+        effect.rewritePartOfEthernet("%s in bits %d..%d".formatted(value, offset, offset + bits - 1));
+      }
+    } else if (!steersNothing(field)) {
+      effect.unknown("load");
+    }
+  }
+
+  private static boolean isEthernetTo(int field) {
+    return field == ETH_DST || field == NX_ETH_DST;
+  }
+
+  private static String hex(ByteBuffer in, int length) {
+    byte[] bytes = new byte[length];
+    in.get(bytes);
+    return HexFormat.ofDelimiter(":").formatHex(bytes);
   }
 
   /** A later match on one of these is itself unmodelled, so setting it can be left out. */
   private static boolean steersNothing(int field) {
     return switch (field) {
-      case METADATA, ETH_DST, ETH_SRC, IP_DSCP, IP_ECN, NX_ETH_DST, NX_ETH_SRC -> true;
+      case METADATA, ETH_SRC, IP_DSCP, IP_ECN, NX_ETH_SRC -> true;
       default -> field >= NX_FIRST_REGISTER && field < NX_FIRST_REGISTER + 16;
     };
   }

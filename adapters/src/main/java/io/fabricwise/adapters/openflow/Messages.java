@@ -16,7 +16,10 @@ final class Messages {
   static final int VERSION = 5;
   static final int HEADER_BYTES = 8;
 
-  static final int HELLO = 0;
+  /** What a length field of 16 bits wraps around at. */
+static final int LENGTH_RANGE = 1 << 16;
+
+static final int HELLO = 0;
   static final int ERROR = 1;
   static final int ECHO_REQUEST = 2;
   static final int ECHO_REPLY = 3;
@@ -58,6 +61,21 @@ final class Messages {
 
   static int type(byte[] message) {
     return message[1] & 0xff;
+  }
+
+  static boolean isList(byte[] start) {
+    return type(start) == MULTIPART_REPLY;
+  }
+
+  static boolean isGroupList(byte[] message) {
+    return isList(message) && ByteBuffer.wrap(message).getShort(HEADER_BYTES) == GROUP_DESC;
+  }
+
+  /** Whether these bytes can begin what a switch sends between a list and the next barrier's reply. */
+  static boolean mayFollowList(byte[] header) {
+    return header[0] == VERSION
+        && ByteBuffer.wrap(header).getInt(4) == 0
+        && List.of(MULTIPART_REPLY, BARRIER_REPLY, PORT_STATUS, REQUEST_FORWARD, ECHO_REQUEST, ERROR).contains(type(header));
   }
 
   static byte[] bare(int type) {
@@ -147,7 +165,12 @@ final class Messages {
           news.ports.add(deleted ? port.gone() : port);
         }
         case GET_CONFIG_REPLY -> news.dropsFragments = (NetworkBytes.u16(in) & 3) == FRAG_DROP;
-        case REQUEST_FORWARD -> news.groupsChanged = true;
+        case REQUEST_FORWARD -> {
+          news.groupsChanged = true;
+          // The request's own header, its command and the group's type come first.
+          int at = 2 * HEADER_BYTES + 4;
+          news.groupsWritten.add(message.length >= at + 4 ? in.getInt(at) : News.ALL_GROUPS);
+        }
         default -> {}
       }
     } catch (BufferUnderflowException e) {
@@ -165,7 +188,9 @@ final class Messages {
       case GROUP_DESC -> {
         List<Group> groups = news.groups == null ? new ArrayList<>() : news.groups;
         while (in.hasRemaining()) {
-          groups.add(group(NetworkBytes.take(in, NetworkBytes.u16(in) - 2)));
+          int length = NetworkBytes.u16(in) - 2;
+          // A group that is too large for its length field is alone in its message.
+          groups.add(group(NetworkBytes.take(in, in.limit() >= LENGTH_RANGE ? in.remaining() : length)));
         }
         news.groups = groups;
       }
@@ -223,16 +248,17 @@ final class Messages {
     List<Group.Bucket> buckets = new ArrayList<>();
     while (in.hasRemaining()) {
       ByteBuffer bucket = NetworkBytes.take(in, NetworkBytes.u16(in) - 2);
-      int weight = NetworkBytes.u16(bucket);
+      int given = NetworkBytes.u16(bucket);
+int weight = type == Group.Type.SELECT ? given : 0;
       int watched = bucket.getInt();
       // Whether a group or the controller is live is not followed, so the bucket may be in use.
       boolean opaque = NetworkBytes.take(bucket, 8).getInt() != ANY || watched == CONTROLLER;
       if (weight > 0 || type != Group.Type.SELECT) {
         buckets.add(
             opaque
-                ? new Group.Bucket("", Effect.unmodelled("what the bucket watches"))
+                ? new Group.Bucket("", weight, Effect.unmodelled("what the bucket watches"))
                 : new Group.Bucket(
-                    watched == ANY ? "" : Integer.toUnsignedString(watched),
+                    watched == ANY ? "" : Integer.toUnsignedString(watched), weight,
                     FlowWire.actions(bucket)));
       }
     }

@@ -1,5 +1,7 @@
 package io.fabricwise.adapters.openflow;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
@@ -8,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a switch said before a barrier's reply. */
 final class News {
+ static final int ALL_GROUPS = -4;
   /**
    * @param expired whether the switch removed it by itself, for its age or to make room
    */
@@ -21,6 +24,9 @@ final class News {
 
   boolean groupsChanged;
 
+/** The id of the group of each write that the switch forwarded. */
+final List<Integer> groupsWritten = new ArrayList<>();
+
   /** Whether the switch is set to drop every fragment of an IP packet. */
   boolean dropsFragments;
 
@@ -32,5 +38,19 @@ final class News {
 
   boolean isEmpty() {
     return flows.isEmpty() && ports.isEmpty() && groups == null && !groupsChanged;
+  }
+
+  /** Whether an entry was in a state that the records will not show, since it changed again. */
+  boolean hidesAState() {
+    Set<Flow.Key> removed = new HashSet<>();
+    for (Update update : flows) {
+      if (update.removed()) {
+        removed.add(update.flow().key());
+      } else if (removed.contains(update.flow().key())) {
+        return true;
+      }
+    }
+    return Set.copyOf(groupsWritten).size() < groupsWritten.size()
+        || (groupsWritten.size() > 1 && groupsWritten.contains(ALL_GROUPS));
   }
 }

@@ -1,5 +1,6 @@
 package io.fabricwise.adapters.openflow;
 
+import java.io.Closeable;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.adapters.AdapterLoop;
@@ -24,7 +25,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Records the inventory, its OpenFlow switches, their links and their flow files, until closed. */
-public final class OpenFlowAdapter implements AutoCloseable {
+public final class OpenFlowAdapter implements Closeable {
   /** The inventory's setting that makes a switch this adapter's. */
   static final String ADDRESS = "openflow";
 
@@ -104,7 +105,7 @@ public final class OpenFlowAdapter implements AutoCloseable {
     AdapterLoop.Session session =
         device -> {
           try (ConfigSource source = ConfigSource.open(path)) {
-            files.follow(ConfigWatcher.begin(device, source, FlowFiles::read));
+            files.follow(ConfigWatcher.begin(device, source, FlowFiles::read, agent::now));
             tried.countDown();
             while (true) {
               files.refresh();

@@ -84,7 +84,7 @@ final class Origins {
   private Optional<FlowFiles.Line> line(
       Flow flow, BiFunction<Tuple.Key, Predicate<String>, Optional<FlowFiles.Line>> search) {
     Flow.Key key = flow.key();
-    return Stream.of(key.match().inPort(), wiring.name(key.match().inPort()))
+    return wiring.spellings(key.match().inPort())
         .distinct()
         .map(port -> new Flow.Key(key.table(), key.priority(), key.match().onPort(port)))
         .map(written -> FlowFiles.key(stem + FlowFiles.FLOWS, written))

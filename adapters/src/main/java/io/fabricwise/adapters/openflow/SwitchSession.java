@@ -33,6 +33,9 @@ final class SwitchSession implements AdapterLoop.Session {
   /** An update carries no time. One that may be older than this is not passed off as new. */
   private static final long LATE_MICROS = 2 * Times.SECOND;
 
+  /** A round that lasts longer was held up, and what was undone in it may have lasted too. */
+  private static final long BRIEF_MICROS = 500 * Times.MILLISECOND;
+
   private static final int MAX_UPDATES = 2_000_000;
 
   private final Agent agent;
@@ -57,8 +60,16 @@ final class SwitchSession implements AdapterLoop.Session {
       subscribe(connection, whole);
       finishRound(connection, whole);
       refreshFiles();
+      long opening = agent.now();
       Device device = opener.get();
       device.vouchThrough(0);
+      // What waited in the socket meanwhile is of unknown age, so it joins the first tables.
+      if (agent.now() - opening > BRIEF_MICROS) {
+        whole.groups = null;
+        whole.groupsChanged = true;
+        finishRound(connection, whole);
+        refreshFiles();
+      }
       int flows = bridge.restate(device, whole);
       long heard = agent.now();
       log.accept(device.name() + ": recording, from " + flows + " flows");
@@ -77,7 +88,9 @@ final class SwitchSession implements AdapterLoop.Session {
 long asked = agent.now();
         boolean listed = finishRound(connection, news);
         evicting = news.evicting;
-        if (!news.isEmpty()) {
+        if (news.hidesAState() && agent.now() - heard > BRIEF_MICROS) {
+          throw new IOException("an entry came and went while it was not watched, which leaves a gap");
+        } else if (!news.isEmpty()) {
           refreshFiles();
           if (agent.now() - heard > LATE_MICROS) {
             throw new IOException("changes were heard too late to be dated, which leaves a gap");

@@ -1,5 +1,6 @@
 package io.fabricwise.adapters.sflow;
 
+import java.io.Closeable;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.adapters.AdapterLoop;
@@ -29,7 +30,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /** Adds up samples for each switch and rack pair, and records them every two seconds. */
-public final class SflowAdapter implements AutoCloseable {
+public final class SflowAdapter implements Closeable {
   private static final Duration INTERVAL = Duration.ofSeconds(2);
   private static final int POLL_MILLIS = 100;
   private static final int MAX_ROWS = 100_000;

@@ -1,5 +1,16 @@
 package io.fabricwise.adapters.config;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import io.fabricwise.model.StreamKind;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.Collectors;
+import io.fabricwise.agent.Device;
+import org.junit.jupiter.params.provider.MethodSource;
+import io.fabricwise.adapters.frr.FrrDialect;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -26,7 +37,7 @@ class ConfigWatcherTest {
 
   private ConfigWatcher watch() throws IOException {
     ConfigSource source = ConfigSource.open(folder).with(Masking.DEFAULT.exceptIn(List.of("a.*")));
-    return ConfigWatcher.begin(() -> agent.device("config"), source, Dialect.LINES);
+    return ConfigWatcher.begin(() -> agent.device("config"), source, Dialect.LINES, agent::now);
   }
 
   private void write(String text) throws IOException {
@@ -61,17 +72,114 @@ class ConfigWatcherTest {
   }
 
   @Test
-  void aLineThatOnlyMovedIsNoChange() throws IOException {
+  void aLineWhoseNumberOrSpacingChangedIsNoChange() throws IOException {
     write("one\ntwo\nthree\n");
     ConfigWatcher watcher = watch();
     assertThat(news(watcher)).hasSize(3);
 
-    write("\uFEFF# sorted\r\n\r\nthree\r\none  \r\ntwo");
+    write("\uFEFF# notes\r\n\r\none  \r\ntwo\r\nthree");
     assertThat(news(watcher)).isEmpty();
 
-    write("four\nthree\none\n");
+    write("four\none\nthree\n");
     assertThat(news(watcher).stream().map(ConfigWatcherTest::brief))
-        .containsExactly("+a.conf:1 four", "-a.conf:5 two");
+        .containsExactly("+a.conf:1 four", "-a.conf:4 two");
+  }
+
+  private List<String> changesOf(String before, String after) throws IOException {
+    Files.writeString(folder.resolve("a.conf"), before, ISO_8859_1);
+    ConfigWatcher watcher = watch();
+    news(watcher);
+    Files.writeString(folder.resolve("a.conf"), after, ISO_8859_1);
+    return news(watcher).stream().map(ConfigWatcherTest::brief).toList();
+  }
+
+  @Test
+  void aLineThatPassesItsNeighboursGoesAndComes() throws IOException {
+    assertThat(changesOf("acl\n permit 1\n permit 2\n deny\n", "acl\n deny\n permit 1\n permit 2\n"))
+        .containsExactly("-a.conf:4 deny", "+a.conf:2 deny");
+  }
+
+  @Test
+  void aSecondCopyOfALineComesAndGoesAndTheFirstStays() throws IOException {
+    assertThat(changesOf("accept\nlog\ndrop\n", "drop\naccept\nlog\ndrop\n")).containsExactly("+a.conf:1 drop");
+    ConfigWatcher watcher = watch();
+    news(watcher);
+
+    write("drop\naccept\nlog\n");
+
+    assertThat(news(watcher).stream().map(ConfigWatcherTest::brief)).containsExactly("-a.conf:4 drop");
+    assertThat(watcher.statements()).hasSize(3).noneMatch(ConfigWatcher.Change::isRepetition);
+  }
+
+  static Stream<List<String>> editsThatCouldHide() {
+    String deep = IntStream.range(0, 9).mapToObj(i -> " ".repeat(i) + "level " + i + "\n").collect(Collectors.joining());
+    String nested = deep + "         inet\n%s         inet6\n%s";
+    String leaf = "          unicast\n";
+    return Stream.of(
+        List.of(nested.formatted(leaf, ""), nested.formatted("", leaf)),
+        List.of("permit " + "1 ".repeat(3_000) + "2", "permit " + "1 ".repeat(3_000) + "3"),
+        List.of("site Zürich", "site Zörich"),
+        List.of("password a mtu 1500", "password a mtu 9000"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("editsThatCouldHide")
+  void anEditThatNoRecordShowsWholeIsStillAChange(List<String> versions) throws IOException {
+    assertThat(changesOf(versions.getFirst(), versions.getLast())).hasSize(2);
+  }
+
+  @Test
+  void whatCameAndWentDuringAPauseIsAGapButAQuietPauseIsNone() throws IOException {
+    write("permit\n");
+    ConfigWatcher watcher = watch();
+    agent.advanceTo(agent.now() + Times.MINUTE);
+    long looked = agent.now();
+    news(watcher);
+
+    Files.delete(Files.writeString(folder.resolve("a.more"), "deny\n"));
+    agent.advanceTo(agent.now() + Times.MINUTE);
+
+    assertThatThrownBy(watcher::poll).hasMessageContaining("leaves a gap");
+    assertThat(agent.flush(Duration.ofSeconds(30))).isTrue();
+    assertThat(history.coverage("config", StreamKind.STATE).completeThrough()).isEqualTo(looked);
+  }
+
+  @Test
+  void whatWasEditedWhileTheRecordersWereAwayIsNotRecordedAsItWas() throws IOException {
+    write("deny\n");
+    Supplier<Device> slowly =
+        () -> {
+          assertThat(folder.resolve("a.conf").toFile().delete()).isTrue();
+          return agent.device("config");
+        };
+
+    assertThat(news(ConfigWatcher.begin(slowly, ConfigSource.open(folder), Dialect.LINES, agent::now))).isEmpty();
+  }
+
+  @Test
+  void aWatcherOfQuietFilesNoticesThatItsDeviceHasEnded() throws IOException {
+    ConfigWatcher watcher = watch();
+
+    agent.device("config").abandon();
+
+    assertThatThrownBy(watcher::poll).hasMessageContaining("ended this recording");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"leaf.conf, old/leaf.conf", "leaf/frr.conf, old/leaf/frr.conf", "live/leaf.conf, z/old/leaf.conf"})
+  void aCopyOfARoutersFileDoesNotHideItsEdits(String real, String copy) throws IOException {
+    for (String file : List.of(real, copy)) {
+      Files.createDirectories(folder.resolve(file).getParent());
+      Files.writeString(folder.resolve(file), "ip prefix-list R seq 5 permit any\n");
+    }
+    ConfigWatcher watcher =
+        ConfigWatcher.begin(() -> agent.device("config"), ConfigSource.open(folder), new FrrDialect(Set.of("leaf")), agent::now);
+    news(watcher);
+
+    Files.writeString(folder.resolve(real), "ip prefix-list R seq 5 deny any\n");
+
+    assertThat(news(watcher).stream().map(ConfigWatcherTest::brief))
+        .containsExactly("+" + real + ":1 ip prefix-list R seq 5 deny any");
   }
 
   @Test

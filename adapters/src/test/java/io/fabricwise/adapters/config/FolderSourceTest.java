@@ -1,5 +1,8 @@
 package io.fabricwise.adapters.config;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.nio.file.attribute.FileTime;
+import java.net.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -49,4 +52,51 @@ class FolderSourceTest {
     assertThat(source.edits()).isEmpty();
     assertThat(saves).isEqualTo(before + 1);
   }
+
+
+  @Test
+  void aFileThatIsEmptyForAWhileAsItIsWrittenAgainKeepsItsLines() throws IOException {
+    Path file = Files.writeString(folder.resolve("a.flows"), "x");
+    AtomicInteger pauses = new AtomicInteger();
+    FolderSource source =
+        new FolderSource(
+            folder,
+            () -> {
+              lastSave = pauses.incrementAndGet() == 10 ? 1 : 0;
+              saveAgain();
+            });
+    source.edits();
+
+    Files.writeString(file, "");
+    assertThat(source.edits()).singleElement().satisfies(edit -> assertThat(edit.content()).hasSize(1));
+
+    Files.writeString(file, "");
+    assertThat(source.edits()).singleElement().satisfies(edit -> assertThat(edit.content()).isEmpty());
+  }
+
+  @Test
+  void anEditThatKeepsTheSizeAndTimeIsSeen() throws IOException {
+    Path file = Files.setLastModifiedTime(Files.writeString(folder.resolve("a"), "1"), FileTime.fromMillis(1));
+    FolderSource source = new FolderSource(folder);
+    source.edits();
+
+    Files.setLastModifiedTime(Files.writeString(file, "2"), FileTime.fromMillis(1));
+
+    assertThat(source.edits()).hasSize(1);
+  }
+
+  @Test
+  void linkedFoldersAndNamesThatAreNotTextAreRead(@TempDir Path elsewhere) throws IOException {
+    Files.writeString(elsewhere.resolve("frr.conf"), "1");
+    Files.createSymbolicLink(folder.resolve("leaf"), elsewhere);
+    Files.createSymbolicLink(elsewhere.resolve("back"), folder);
+    Files.createSymbolicLink(folder.resolve("self"), folder.resolve("self"));
+    Files.writeString(Path.of(URI.create(folder.toUri() + "Z%FCrich")), "2");
+
+    assertThat(new FolderSource(folder).edits())
+        .allMatch(edit -> edit.content() != null)
+        .extracting(ConfigSource.Edit::file)
+        .containsExactly("Z%FCrich", "leaf/frr.conf");
+  }
+
 }

@@ -52,6 +52,14 @@ class SecretsTest {
         "<Password>hunter2</Password>",
         "snmp:\n  communities:\n  - hunter2\n\n  - name: hunter2",
         "private_key: |\n  hunter2\n  hunter2",
+        "password: |  # changed in May\n  hunter2",
+        "secret:  # see the runbook\n  hunter2",
+        "psk: &shared >-\n  hunter2",
+        "api_token: !!str |\n  hunter2",
+        "key: |2\n  hunter2",
+        "password:\n# old\n  hunter2",
+        "password: folded\n  hunter2",
+        "secrets { # two\n  hunter2\n}",
         "\"keys\": [\n  \"hunter2\"\n]",
         "-----BEGIN OPENSSH PRIVATE KEY-----\nhunter2\n-----END OPENSSH PRIVATE KEY-----"
       })

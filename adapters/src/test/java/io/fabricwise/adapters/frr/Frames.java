@@ -26,6 +26,18 @@ final class Frames {
     return number(out.putInt(0, out.capacity()), 30, nextHopId).array();
   }
 
+  /** The same route, for the sources in 0.0.0.0/1 alone. */
+  static byte[] bySource(byte[] route) {
+    route[18] = 1;
+    return route;
+  }
+
+  /** The same route, with another weight for its first next hop. */
+  static byte[] weighted(byte[] route) {
+    route[43] = 98;
+    return route;
+  }
+
   static byte[] inTable(int table, byte[] route) {
     ByteBuffer out = ByteBuffer.allocate(route.length + 8).order(ByteOrder.LITTLE_ENDIAN);
     return number(out.put(route).putInt(0, out.capacity()), 15, table).array();

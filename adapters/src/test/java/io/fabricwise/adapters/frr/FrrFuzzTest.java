@@ -104,7 +104,7 @@ class FrrFuzzTest extends FuzzSuite {
     Agent agent = Agent.into(new MemoryHistory(), Times.parse("2027-01-04T10:00:00Z"));
     try {
       for (ConfigWatcher.Change change :
-          ConfigWatcher.begin(() -> agent.device("config"), source, new FrrDialect(Set.of("r1"))).statements()) {
+          ConfigWatcher.begin(() -> agent.device("config"), source, new FrrDialect(Set.of("r1")), agent::now).statements()) {
         Declaration declared = program.declarations().get(change.tuple().relation());
         if (declared != null) {
           assertThat(declared.row("config", change.tuple())).isNotNull();

@@ -29,7 +29,7 @@ final class ConfigAdapterCommand extends AdapterCommand.Run {
 
   @Override
   AutoCloseable start(Agent agent) throws IOException {
-    AdapterLoop.Session session = ConfigWatcher.session(config.opener(path));
+    AdapterLoop.Session session = ConfigWatcher.session(config.opener(path), agent::now);
     Output.note(
         "Recording " + path + " as " + StreamId.checkDeviceName(device) + ". Ctrl-C stops.");
     return AdapterLoop.start(agent, device, session, Output::note);

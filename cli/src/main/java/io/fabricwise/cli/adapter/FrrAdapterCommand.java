@@ -1,5 +1,7 @@
 package io.fabricwise.cli.adapter;
 
+import java.io.Closeable;
+import com.google.common.io.Closer;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.adapters.config.ConfigWatcher;
@@ -21,7 +23,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "frr",
     description = "Records FRR routers' tables (FPM) and BGP routes (BMP), joined to their files.")
-final class FrrAdapterCommand extends AdapterCommand.Run {
+final class FrrAdapterCommand extends AdapterCommand.RunOnInventory {
   @Parameters(index = "0", paramLabel = "INVENTORY", description = "The racks, links and routers.")
   Path inventory = Path.of("");
 
@@ -46,18 +48,35 @@ final class FrrAdapterCommand extends AdapterCommand.Run {
   @Mixin ConfigOptions config = new ConfigOptions();
 
   @Override
-  AutoCloseable start(Agent agent) throws IOException {
-    Inventory fabric = Inventory.read(inventory);
+Path inventory() {
+return inventory;
+}
+
+@Override
+boolean recordsInventory() {
+return true;
+}
+
+@Override
+Closeable start(Agent agent, Inventory fabric) throws IOException {
+    
     ConfigWatcher.Opener files = config.opener(configs);
-    FrrAdapter adapter =
-        FrrAdapter.start(agent, fabric, files, listen(fpmPort), listen(bmpPort), Output::note);
-    Output.note(
-        "Listening on %s, port %d for FPM and %d for BMP. Ctrl-C stops."
-            .formatted(address.getHostAddress(), fpmPort, bmpPort));
-    return adapter;
+    Closer sockets = Closer.create();
+    try {
+      FrrAdapter adapter =
+          FrrAdapter.start(
+              agent, fabric, files, sockets.register(listen(fpmPort)), sockets.register(listen(bmpPort)), Output::note);
+      Output.note(
+          "Listening on %s, port %d for FPM and %d for BMP. Ctrl-C stops."
+              .formatted(address.getHostAddress(), fpmPort, bmpPort));
+      return adapter;
+    } catch (IOException | RuntimeException e) {
+      sockets.close();
+      throw e;
+    }
   }
 
-  private ServerSocketChannel listen(int port) throws IOException {
+private ServerSocketChannel listen(int port) throws IOException {
     require(port >= 1 && port <= 65_535, "a port is 1 to 65535, not %d", port);
     try {
       return ServerSocketChannel.open().bind(new InetSocketAddress(address, port));

@@ -1,5 +1,6 @@
 package io.fabricwise.cli.adapter;
 
+import java.io.Closeable;
 import io.fabricwise.adapters.inventory.Inventory;
 import io.fabricwise.adapters.kernel.KernelAdapter;
 import io.fabricwise.agent.Agent;
@@ -19,7 +20,7 @@ import picocli.CommandLine.Parameters;
         "Runs on a Linux switch, and records the firewall rules and other entries that could stop"
             + " packets and spare the probes.",
     footer = "%nExample: fabricwise adapter kernel inventory.txt leaf-17")
-final class KernelAdapterCommand extends AdapterCommand.Run {
+final class KernelAdapterCommand extends AdapterCommand.RunOnInventory {
   @Parameters(
       index = "0",
       paramLabel = "INVENTORY",
@@ -40,11 +41,16 @@ final class KernelAdapterCommand extends AdapterCommand.Run {
   List<Pattern> harmless = new ArrayList<>();
 
   @Override
-  AutoCloseable start(Agent agent) throws IOException {
+Path inventory() {
+return inventory;
+}
+
+@Override
+Closeable start(Agent agent, Inventory fabric) throws IOException {
     KernelAdapter adapter =
         new KernelAdapter(
             agent,
-            Inventory.read(inventory),
+            fabric,
             switches,
             KernelAdapter.Host.LOCAL,
             harmless,

@@ -1,5 +1,6 @@
 package io.fabricwise.cli.adapter;
 
+import java.io.Closeable;
 import io.fabricwise.adapters.inventory.Inventory;
 import io.fabricwise.adapters.openflow.OpenFlowAdapter;
 import io.fabricwise.agent.Agent;
@@ -15,7 +16,7 @@ import picocli.CommandLine.Parameters;
     name = "openflow",
     description = "Records the flows, groups and ports of Open vSwitch bridges.",
     footer = "%nExample: fabricwise adapter openflow inventory.txt --flows /etc/flows")
-final class OpenFlowAdapterCommand extends AdapterCommand.Run {
+final class OpenFlowAdapterCommand extends AdapterCommand.RunOnInventory {
   @Parameters(paramLabel = "INVENTORY", description = "The file of racks, links and switches.")
   Path inventory;
 
@@ -26,7 +27,17 @@ final class OpenFlowAdapterCommand extends AdapterCommand.Run {
   @Nullable Path flows;
 
   @Override
-  AutoCloseable start(Agent agent) throws IOException, InterruptedException {
-    return OpenFlowAdapter.start(agent, Inventory.read(inventory), flows, Output::note);
+Path inventory() {
+return inventory;
+}
+
+@Override
+boolean recordsInventory() {
+return true;
+}
+
+@Override
+Closeable start(Agent agent, Inventory fabric) throws IOException, InterruptedException {
+    return OpenFlowAdapter.start(agent, fabric, flows, Output::note);
   }
 }

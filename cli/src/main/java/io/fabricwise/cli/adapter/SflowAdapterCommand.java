@@ -1,5 +1,6 @@
 package io.fabricwise.cli.adapter;
 
+import java.io.Closeable;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.adapters.inventory.Inventory;
@@ -17,7 +18,7 @@ import picocli.CommandLine.Parameters;
     name = "sflow",
     description = "Records sFlow samples, which answers show beside the predicted loss.",
     footer = "%nExample: fabricwise adapter sflow inventory.txt --listen 192.0.2.10")
-final class SflowAdapterCommand extends AdapterCommand.Run {
+final class SflowAdapterCommand extends AdapterCommand.RunOnInventory {
   @Parameters(paramLabel = "INVENTORY", description = "The file of racks, links and switches.")
   Path inventory;
 
@@ -31,9 +32,14 @@ final class SflowAdapterCommand extends AdapterCommand.Run {
   int port = 6343;
 
   @Override
-  AutoCloseable start(Agent agent) throws IOException {
+Path inventory() {
+return inventory;
+}
+
+@Override
+Closeable start(Agent agent, Inventory fabric) throws IOException {
     require(port >= 0 && port <= 65_535, "a port is 0 to 65535, not %d", port);
     return new SflowAdapter(
-        agent, Inventory.read(inventory), new InetSocketAddress(listen, port), Output::note);
+        agent, fabric, new InetSocketAddress(listen, port), Output::note);
   }
 }

@@ -70,7 +70,7 @@ record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled
         Scope.Span span = new Scope.Span(Math.max(good, losses.span().since()), until);
         Instant open =
             loss != null && ended == null && isRecent(scope, loss.began()) ? loss.began() : null;
-        more = beyondProbes(scope, new CaveatRecords(scope, ancestry, until), probes, span, open);
+        more = beyondProbes(scope, new CaveatRecords(scope, ancestry, span), probes, span, open);
       }
     }
     listed.addAll(more.value().unmodelled());
@@ -84,14 +84,19 @@ record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled
                   losses.span().since(), Math.min(until, Times.of(began) + Durations.PULL_BACK)));
     }
     lacks.addAll(more.lacks());
-    List<Answer.Unseen> unproven =
-        latest instanceof Losses.Latest.Fault(Spell spell)
-            ? UnprovenLoss.of(scope, losses, spell)
-            : List.of();
-    lacks.addAll(lacks(unproven));
+    List<Answer.Unseen> unproven = new ArrayList<>();
+    if (latest instanceof Losses.Latest.Fault(Spell spell)) {
+      unproven.addAll(UnprovenLoss.of(scope, losses, spell));
+    }
+    Probes lost = run == null ? null : scope.counts().probes();
+    if (run != null && lost != null) {
+      unproven.addAll(ProbeReach.outdated(scope, lost, new Scope.Span(Math.min(run.began(), until), until)));
+    }
+
+lacks.addAll(lacks(unproven));
     return new Known<>(
         new BlindSpots(
-            Stream.concat(unproven.stream(), more.value().unseen().stream()).limit(LISTED).toList(),
+            Stream.concat(unproven.stream(), more.value().unseen().stream()).distinct().limit(LISTED).toList(),
             listed.stream().distinct().limit(LISTED).toList()),
         lacks);
   }
@@ -145,7 +150,13 @@ record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled
     }
     if (openFault == null
         || !caveats.changes(Times.of(openFault) + Durations.PULL_BACK, span.until()).isEmpty()) {
-      List<Answer.Unseen> unprobed = ProbeReach.unprobedWays(scope, probes, span.until());
+      List<Answer.Unseen> unprobed =
+          Stream.of(
+                  ProbeReach.unprobed(scope, probes, span),
+                  ProbeReach.pause(scope, probes, span),
+                  ProbeReach.outdated(scope, probes, span))
+              .flatMap(List::stream)
+              .toList();
       unseen.addAll(unprobed);
       lacks.addAll(lacks(unprobed));
     }

@@ -1,5 +1,14 @@
 package io.fabricwise.diagnosis.answer;
 
+import io.fabricwise.model.packet.Counts;
+import io.fabricwise.model.answer.TrafficChart;
+import java.util.Map;
+import io.fabricwise.diagnosis.trace.TableSource;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import io.fabricwise.diagnosis.read.RecordedTables;
+import io.fabricwise.model.Times;
 import io.fabricwise.diagnosis.loss.Scope;
 import io.fabricwise.diagnosis.loss.counts.Probes;
 import io.fabricwise.diagnosis.loss.tables.FlowClass;
@@ -26,10 +35,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How far probes that arrive speak for a pair's other packets: for those that go the same way, and
- * only while no entry could tell the two apart.
+ * only while they are sent and no entry could tell the two apart.
  */
 final class ProbeReach {
-  private static final Value TRUE = new Value.Bool(true);
+  private static final int MAX_TRACES = 2_000;
+private static final Value TRUE = new Value.Bool(true);
 
   /** A way out of a switch. Packets that share one are alike to all that its tables do not show. */
   private record Exit(String device, boolean v6, @Nullable String next, List<Value> framing) {
@@ -53,39 +63,162 @@ final class ProbeReach {
 
   private ProbeReach() {}
 
-  /** The ways that the tables send some of the packets, and none of the probes. */
-  static List<Answer.Unseen> unprobedWays(Scope scope, Probes probes, long time) {
-    Set<Exit> probed = new HashSet<>();
-    List<Decision> asked = new ArrayList<>();
-    for (FlowClass flow : flows(scope, time)) {
-      asked.addAll(ways(scope, flow, time));
-      ways(scope, flow.whole(), time).stream()
-          .filter(way -> probes.headers().stream().anyMatch(way.part()::overlaps))
-          .forEach(way -> probed.add(Exit.of(way)));
+  /** What the probes did not cross at some moment of a span, though the pair's packets could. */
+  static List<Answer.Unseen> unprobed(Scope scope, Probes probes, Scope.Span span) {
+    Set<Answer.Unseen> unprobed = new LinkedHashSet<>();
+    for (PathHistory path : scope.paths().paths()) {
+      FlowClass flow = path.flow();
+      long from = Math.max(span.since(), flow.from());
+      long to = Math.min(span.until(), flow.to() - 1);
+      if (from > to) {
+        continue;
+      }
+      // A subnet has a gateway and ARP of its own.
+      if (probes.headers().stream().noneMatch(flow.whole().headers()::overlaps)) {
+        unprobed.add(
+            new Answer.Unseen(
+                List.of(flow.dst().tor()),
+                "the way from %s to %s, which no probe takes".formatted(flow.src().prefix(), flow.dst().prefix()),
+                "give the probes addresses in both prefixes, other than their last"));
+      }
     }
-    return asked.stream()
-        .filter(way -> way.outcome() == null || way.outcome() == Outcome.DELIVERED)
-        .filter(way -> !probed.contains(Exit.of(way)))
-        .map(
-            way ->
-                new Answer.Unseen(
-                    List.of(way.device()),
-                    "the way that %s takes from there, which no probe does".formatted(way.part()),
-                    "give the probes addresses among these packets'"))
-        .distinct()
-        .toList();
+    return unprobed.isEmpty() ? unprobedWays(scope, probes, span) : List.copyOf(unprobed);
   }
 
-  private static List<FlowClass> flows(Scope scope, long time) {
+  
+
+/** The ways that the tables send some of the packets, and none of the probes. */
+  private static List<Answer.Unseen> unprobedWays(Scope scope, Probes probes, Scope.Span span) {
+    Map<HeaderSpace, RecordedTables> tables = new LinkedHashMap<>();
+    long time = span.since();
+    for (int traces = 0; time <= span.until(); traces++) {
+      Set<Exit> probed = new HashSet<>();
+      List<Decision> asked = new ArrayList<>();
+      for (FlowClass flow : flows(scope, time)) {
+        RecordedTables read =
+            tables.computeIfAbsent(
+                flow.whole().headers(),
+                all -> new RecordedTables(scope.history(), all, span.since(), span.until()));
+        List<Decision> all = ways(flow.whole(), read.at(time));
+        asked.addAll(flow.whole().headers().equals(flow.headers()) ? all : ways(flow, read.at(time)));
+        all.stream()
+            .filter(way -> probes.headers().stream().anyMatch(way.part()::overlaps))
+            .forEach(way -> probed.add(Exit.of(way)));
+      }
+      List<Answer.Unseen> unprobed =
+          asked.stream()
+              .filter(way -> way.outcome() == null || way.outcome() == Outcome.DELIVERED)
+              .filter(way -> !probed.contains(Exit.of(way)))
+              .map(ProbeReach::describe)
+              .distinct()
+              .toList();
+      if (!unprobed.isEmpty()) {
+        return unprobed;
+      } else if (traces == MAX_TRACES) {
+        return List.of(
+            new Answer.Unseen(
+                List.copyOf(scope.paths().sources()),
+                "whether the probes took every way, since the tables changed so often",
+                "ask about a shorter window"));
+      }
+      time = nextChange(scope, tables.values(), time);
+    }
+    return List.of();
+  }
+
+  private static long nextChange(Scope scope, Collection<RecordedTables> tables, long time) {
+    return Stream.concat(
+            tables.stream()
+                .flatMap(each -> Stream.ofNullable(each.changesAfter(time)))
+                .map(Map.Entry::getKey),
+            scope.paths().paths().stream().map(path -> path.flow().from()))
+        .filter(moment -> moment > time)
+        .min(Long::compare)
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private static Answer.Unseen describe(Decision way) {
+    return new Answer.Unseen(
+        List.of(way.device()),
+        "the way that %s takes from there, which no probe does".formatted(way.part()),
+        "give the probes addresses among these packets'");
+  }
+
+  /** The first stretch of a span in which the probes, having begun, stood still. */
+  static List<Answer.Unseen> pause(Scope scope, Probes probes, Scope.Span span) {
+    long sentThrough = Long.MAX_VALUE;
+    boolean begun = false;
+    for (TrafficChart.Span each : scope.counts().spans(span.since(), span.until(), 1)) {
+      if (each.sent() == 0) {
+        continue;
+      } else if (!begun && ranBefore(scope, probes, span.since())) {
+        sentThrough = span.since();
+      }
+      // At the lowest rate, jitter alone can leave one interval empty.
+      if (Times.of(each.from()) - sentThrough > Counts.INTERVAL_MICROS) {
+        return List.of(
+            new Answer.Unseen(
+                List.of(probes.sender()),
+                "the time from %s to %s, in which no probe was sent"
+                    .formatted(Times.format(sentThrough), Times.format(Times.of(each.from()))),
+                "ask about the time after it"));
+      }
+      begun = true;
+      sentThrough = Times.of(each.to());
+    }
+    return List.of();
+  }
+
+  private static boolean ranBefore(Scope scope, Probes probes, long time) {
+    return scope.history().including(List.of(probes.sender(), probes.receiver()), time).values().stream()
+        .allMatch(coverage -> coverage.began() < time - Durations.PULL_BACK);
+  }
+
+  /**
+   * The probes that, at either end of a span, went by other addresses or ports than the inventory
+   * gives. What they lose is no sign of a fault, and what they cross is not known.
+   */
+  static List<Answer.Unseen> outdated(Scope scope, Probes probes, Scope.Span span) {
+    List<Read.Select> reads = new ArrayList<>();
+    for (long time : List.of(span.since(), span.until())) {
+      for (int rack : probes.setups().keySet()) {
+        reads.add(setup(probes.sender(), rack, time));
+        reads.add(setup(probes.receiver(), rack, time));
+      }
+    }
+    List<String> devices =
+        scope.history().<StateRecord>read(reads).stream()
+            .flatMap(result -> result.items().stream())
+            .filter(
+                used ->
+                    !used.tuple().text("setup").equals(probes.setups().get((int) used.tuple().number("rack"))))
+            .map(StateRecord::device)
+            .distinct()
+            .toList();
+    return devices.isEmpty()
+        ? List.of()
+        : List.of(
+            new Answer.Unseen(
+                devices,
+                "what became of the probes, since they went by another version of the inventory",
+                "give every adapter and probe the same inventory"));
+  }
+
+  private static Read.Select setup(String device, int rack, long time) {
+    return Read.Select.at(device, Relations.PROBE_SETUP, KeyFilter.ALL.where("rack", Value.of(rack)), time);
+  }
+
+private static List<FlowClass> flows(Scope scope, long time) {
     return scope.paths().paths().stream()
         .map(PathHistory::flow)
         .filter(flow -> flow.from() <= time && time < flow.to())
         .toList();
   }
 
-  private static List<Decision> ways(Scope scope, FlowClass flow, long time) {
-    return flow.traceAt(scope.history(), time).ways().values().stream()
-        .flatMap(List::stream)
+  private static List<Decision> ways(FlowClass flow, TableSource tables) {
+    return flow.tracer(tables).trace().ways().values().stream()
+
+.flatMap(List::stream)
         .toList();
   }
 

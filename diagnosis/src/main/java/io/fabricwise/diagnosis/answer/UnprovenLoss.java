@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.answer;
 
+import static java.util.Objects.requireNonNull;
 import io.fabricwise.diagnosis.loss.Losses;
 import io.fabricwise.diagnosis.loss.Scope;
 import io.fabricwise.diagnosis.loss.tables.Leak;
@@ -41,7 +42,40 @@ final class UnprovenLoss {
                 "see whether probes are lost, and whether both ends monitor the link"));
       }
     }
+    doubts.addAll(unevenShares(scope, spell.at(moment), moment));
     return doubts.stream().distinct().toList();
+  }
+
+  /** A trace gives each member of a group the same share, which matters if only some lose. */
+  private static List<Answer.Unseen> unevenShares(Scope scope, List<Leak> leaks, long moment) {
+    List<Entry> members =
+        leaks.stream()
+            .filter(leak -> leak.path().at(moment).lostShare(_ -> true) < 1 - 1e-9)
+            .flatMap(leak -> leak.branch().hops().stream())
+            .flatMap(hop -> hop.entries().stream())
+            .filter(entry -> entry.id() != null && entry.tuple().relation().equals(Relations.MEMBER))
+            .toList();
+    List<Read.Select> reads =
+        members.stream()
+            .map(
+                member ->
+                    Read.Select.at(
+                        requireNonNull(member.id()).device(),
+                        Relations.UNEVEN,
+                        KeyFilter.ALL.where("group", member.tuple().get("group")),
+                        moment))
+            .distinct()
+            .toList();
+    return scope.history().<StateRecord>read(reads).stream()
+        .flatMap(result -> result.items().stream())
+        .map(
+            uneven ->
+                new Answer.Unseen(
+                    List.of(uneven.device()),
+                    "the share that is lost, since the next hops of group %s have different weights"
+                        .formatted(uneven.tuple().get("group")),
+                    "go by the probes' counts"))
+        .toList();
   }
 
   /** A monitor such as BFD also finds a sound link dead, if the far end does not run it. */

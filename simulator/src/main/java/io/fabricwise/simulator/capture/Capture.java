@@ -32,6 +32,7 @@ public final class Capture implements Closeable {
   private static final int OFFSET_OPTION = 14;
   private static final int MAX_BLOCK_BYTES = 16 << 20;
   private static final int MAX_INTERFACES = 65_536;
+private static final int PACKET_HEADER_BYTES = 20;
 
   /**
    * @param length on the wire, which may be more than was captured
@@ -85,8 +86,15 @@ public final class Capture implements Closeable {
     Interface only = interfaces.getFirst();
     long seconds = Integer.toUnsignedLong(header.getInt());
     lastMicros = seconds * 1_000_000 + (long) (header.getInt() / only.ticksPerMicro());
-    ByteBuffer frame = read(header.getInt());
-    return packet(only, header.getInt(), frame);
+    int captured = header.getInt();
+    int length = header.getInt();
+    // Otherwise a damaged length would pass for a file that stops inside a packet.
+    require(
+        Integer.compareUnsigned(captured, length) <= 0,
+        "the capture is damaged: it claims %d bytes of a packet of %d",
+        captured,
+        length);
+    return packet(only, length, read(captured));
   }
 
   private Optional<Packet> block() throws IOException {
@@ -95,8 +103,9 @@ public final class Capture implements Closeable {
       beginSection();
       return Optional.empty();
     }
-    ByteBuffer body = read(read(4).getInt() - 12);
-    read(4);
+    int length = read(4).getInt();
+    ByteBuffer body = readBody(length - 12);
+    require(read(4).getInt() == length, "the capture is damaged: a block's two lengths differ");
     if (type == INTERFACE) {
       require(
           interfaces.size() < MAX_INTERFACES, "a capture may have %d interfaces", MAX_INTERFACES);
@@ -116,6 +125,21 @@ public final class Capture implements Closeable {
       return packet(source, body.getInt(), NetworkBytes.take(body, captured));
     }
     return Optional.empty();
+  }
+
+  /** A block that runs past the file's end is damaged if its true end is among what was read. */
+  private ByteBuffer readBody(int count) throws IOException {
+    ByteBuffer body = readUpTo(count);
+    if (body.limit() == count) {
+      return body;
+    }
+    for (int at = 0; at + 4 <= body.limit(); at += 4) {
+      require(
+          at < PACKET_HEADER_BYTES || body.getInt(at) != at + 12,
+          "the capture is damaged: a block claims %d bytes",
+          count);
+    }
+    throw new EOFException();
   }
 
   /** Each section has its own byte order and interfaces. */
@@ -168,16 +192,21 @@ public final class Capture implements Closeable {
   }
 
   private ByteBuffer read(int count) throws IOException {
+    ByteBuffer bytes = readUpTo(count);
+    if (bytes.limit() < count) {
+      throw new EOFException();
+    }
+    return bytes;
+  }
+
+  private ByteBuffer readUpTo(int count) throws IOException {
     require(
         count >= 0 && count <= MAX_BLOCK_BYTES,
         "the capture is damaged: a block claims %d bytes",
         count);
-    byte[] bytes = in.readNBytes(count);
-    if (bytes.length < count) {
-      throw new EOFException();
-    }
-    return ByteBuffer.wrap(bytes).order(order);
-  }
+    return ByteBuffer.wrap(in.readNBytes(count)).order(order);
+
+}
 
   @Override
   public void close() throws IOException {

@@ -76,6 +76,25 @@ class CaptureTest {
     }
   }
 
+  @Test
+  void aDamagedLengthIsNotTakenForTheEndOfTheFile() {
+    byte[] pcap = Captures.pcap(BIG_ENDIAN, FRAMES);
+    pcap[24 + 9] |= 0x10;
+    byte[] pcapng = Captures.pcapng(BIG_ENDIAN, 6, FRAMES);
+    pcapng[Captures.pcapng(BIG_ENDIAN, 6, FRAMES.subList(0, 1)).length + 5] |= 0x10;
+
+    assertThatThrownBy(() -> read(pcap)).hasMessageContaining("damaged");
+    assertThatThrownBy(() -> read(pcapng)).hasMessageContaining("damaged");
+  }
+
+  @Test
+  void aFrameWithAnOldProviderTagIsRead() throws IOException {
+    byte[] file = Captures.pcap(BIG_ENDIAN, FRAMES.subList(0, 1));
+    file[24 + 16 + 12] = (byte) 0x91;
+
+    assertThat(read(file)).hasSize(1);
+  }
+
   private VirtualRun replay(byte[] capture) throws IOException {
     Files.write(folder.resolve("real.pcap"), capture);
     Path scenario =

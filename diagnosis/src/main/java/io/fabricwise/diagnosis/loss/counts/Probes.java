@@ -1,5 +1,11 @@
 package io.fabricwise.diagnosis.loss.counts;
 
+import java.util.TreeMap;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.Objects;
+import io.fabricwise.model.Value;
 import com.google.common.collect.Lists;
 import io.fabricwise.diagnosis.loss.tables.Leak;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
@@ -16,10 +22,16 @@ import java.util.Optional;
 /**
  * The probes between two racks. They stand in where the switches keep no counts, report no drops,
  * and speak only for their own headers.
+ *
+ * @param setups how the inventory describes each rack's probe, by rack
  */
-public record Probes(String sender, String receiver, List<HeaderSpace> headers) {
-  /** Real switches spread a few dozen flows unevenly, so a path may take this much more. */
+public record Probes(String sender, String receiver, List<HeaderSpace> headers, SortedMap<Integer, String> setups) {
+
+/** Real switches spread a few dozen flows unevenly, so a path may take this much more. */
   private static final double UNEVEN = 0.3;
+
+/** Chance alone goes this many standard deviations beyond a share once in 30,000 intervals. */
+private static final int DEVIATIONS = 4;
 
   /** So many take every way that any of them takes, since they use 64 source ports in turn. */
   static final long EVERY_WAY = 100;
@@ -28,32 +40,76 @@ public record Probes(String sender, String receiver, List<HeaderSpace> headers) 
     List<List<Tuple>> ends = inventory.probes(pair);
     List<HeaderSpace> headers = new ArrayList<>();
     for (List<Tuple> both : Lists.cartesianProduct(ends)) {
+      Tuple from = both.getFirst();
       Tuple to = both.getLast();
-      Ports port = new Ports.One((int) to.number("port"));
-      headers.add(new HeaderSpace(both.getFirst().prefix("address"), to.prefix("address"), port));
+      if (!new Value.Bool(false).equals(from.find("sends"))
+          && from.prefix("address").v6() == to.prefix("address").v6()) {
+        Ports port = new Ports.One((int) to.number("port"));
+        headers.add(new HeaderSpace(from.prefix("address"), to.prefix("address"), port));
+      }
     }
-    return headers.isEmpty()
-        ? Optional.empty()
-        : Optional.of(new Probes(device(ends.getFirst()), device(ends.getLast()), headers));
+    if (headers.isEmpty()) {
+      return Optional.empty();
+    }
+    SortedMap<Integer, String> setups = new TreeMap<>();
+    for (List<Tuple> end : ends) {
+      Tuple any = end.getFirst();
+      setups.put((int) any.number("rack"), Objects.toString(any.find("setup"), ""));
+    }
+    return Optional.of(new Probes(device(ends.getFirst()), device(ends.getLast()), headers, setups));
   }
 
-  private static String device(List<Tuple> probe) {
+private static String device(List<Tuple> probe) {
     return probe.getFirst().text("device");
   }
 
   /** The most of the probes that a leak can lose at some moment of {@code [from, to]}. */
   double mostLostTo(Leak leak, long from, long to) {
-    double most = 0;
-    for (PathHistory.Phase phase :
-        leak.path().during(Math.max(from, leak.from()), Math.min(to, leak.to() - 1))) {
-      for (Branch branch : phase.failing()) {
-        if (branch.site().equals(leak.site())
-            && headers.stream().anyMatch(branch.headers()::overlaps)) {
-          boolean whole = branch.headers().equals(leak.path().flow().headers());
-          most = Math.max(most, whole ? phase.lostShare(leak.site()::equals) + UNEVEN : 1);
+    return exposure(List.of(leak), from, to).share();
+  }
+
+  /** The most of so many probes that these leaks can lose together in {@code [from, to]}. */
+  long mostLostTo(List<Leak> leaks, long from, long to, long sent) {
+    Exposure exposure = exposure(leaks, from, to);
+    double share = exposure.share();
+    // Each probe draws its addresses, so those of a second are not spread evenly.
+    double chance = exposure.byHeaders() ? DEVIATIONS * Math.sqrt(sent * share * (1 - share)) : 0;
+    return Math.min(sent, (long) Math.ceil(sent * share + chance));
+  }
+
+  /**
+   * @param byHeaders whether some leak can take only the probes with certain addresses
+   */
+  private record Exposure(double share, boolean byHeaders) {}
+
+  private Exposure exposure(List<Leak> leaks, long from, long to) {
+    double ofAll = 0;
+    Set<HeaderSpace> exposed = new LinkedHashSet<>();
+    for (Leak leak : leaks) {
+      double most = 0;
+      for (PathHistory.Phase phase :
+          leak.path().during(Math.max(from, leak.from()), Math.min(to, leak.to() - 1))) {
+        for (Branch branch : phase.failing()) {
+          if (!branch.site().equals(leak.site())) {
+            continue;
+          }
+          List<HeaderSpace> met = headers.stream().filter(branch.headers()::overlaps).toList();
+          if (met.size() == headers.size() && branch.headers().equals(leak.path().flow().headers())) {
+            most = Math.max(most, phase.lostShare(leak.site()::equals) + UNEVEN);
+          } else {
+            exposed.addAll(met);
+          }
         }
       }
+      ofAll += most;
     }
-    return most;
+    double part = exposed.stream().mapToDouble(this::shareOf).sum();
+    return new Exposure(Math.min(1, part + (1 - part) * ofAll), !exposed.isEmpty());
+  }
+
+  /** The sources take turns, and each spreads its probes over the addresses of its family. */
+  private double shareOf(HeaderSpace header) {
+    long sources = headers.stream().map(HeaderSpace::src).distinct().count();
+    return 1.0 / sources / headers.stream().filter(each -> each.src().equals(header.src())).count();
   }
 }

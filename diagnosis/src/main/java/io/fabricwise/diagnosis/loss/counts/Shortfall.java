@@ -91,9 +91,9 @@ final class Shortfall {
       // An adapter may date a change late, and hosts take a moment to find each other again.
       long from = interval.from - Durations.PULL_BACK;
       long to = interval.to + Durations.PULL_BACK;
-      double share = leaks.stream().mapToDouble(leak -> probes.mostLostTo(leak, from, to)).sum();
-      return (long) Math.ceil(interval.sent * Math.min(1, share));
-    } else if (isSteady(interval)) {
+      return probes.mostLostTo(leaks, from, to, interval.sent);
+
+} else if (isSteady(interval)) {
       return interval.dropped(drop -> isPredicted(drop, interval) || isOutside(drop, interval));
     }
     double micros = 0;

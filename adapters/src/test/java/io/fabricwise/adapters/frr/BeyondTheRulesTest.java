@@ -1,0 +1,158 @@
+package io.fabricwise.adapters.frr;
+
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.stream.Stream;
+import io.fabricwise.model.answer.Missing;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.fabricwise.model.history.Reason;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.fabricwise.model.answer.Answer;
+import java.util.List;
+import java.time.Duration;
+import java.io.IOException;
+import io.fabricwise.model.Prefix;
+import static io.fabricwise.adapters.LiveHistory.assertMeetsUnmodelled;
+import static io.fabricwise.adapters.LiveHistory.assertTablesDeliver;
+import static io.fabricwise.adapters.frr.FabricTest.assertCertain;
+import static io.fabricwise.adapters.frr.FabricTest.causes;
+/** Routers that do what the rules do not know, and files that say it in unusual ways. */
+class BeyondTheRulesTest {
+  private static final Duration MINUTE = Duration.ofMinutes(1);
+  private static final Prefix RACK = Prefix.parse("10.0.1.0/24");
+  private static final String BLACKHOLE = "ip route 10.0.1.0/24 blackhole";
+  private static final int OSPF = 188;
+
+  private final PaperFabric fabric = new PaperFabric(3, 2);
+
+  private byte[] bySpines(int protocol) {
+    return Frames.route(RACK, protocol, fabric.spines.stream().map(spine -> fabric.address(spine, "leaf-0")).toList());
+  }
+
+  private void discardOn(String router) {
+    fabric.add(router, BLACKHOLE);
+    fabric.set(router, RACK, Frames.blackhole(RACK, Frames.STATIC));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Frames.BGP, OSPF})
+  void aDiscardIsNamedThoughTheRulesDidNotGiveTheRouteThatItDisplaced(int protocol) throws IOException {
+    fabric.withDynamicNeighbours().set("leaf-0", RACK, bySpines(protocol));
+    fabric.start().pass(MINUTE);
+
+    discardOn("leaf-0");
+
+    assertCertain(fabric.why(), "added " + BLACKHOLE);
+  }
+
+  @Test
+  void anOldHarmlessRemovalIsNotBlamedWhenSuchARouteGoes() throws IOException {
+    Prefix gateway = fabric.address("spine-0", "leaf-0");
+    String line = "ip route " + RACK + " " + gateway.addressText();
+    fabric.withDynamicNeighbours().start().add("leaf-0", line);
+    fabric.set("leaf-0", RACK, Frames.route(RACK, Frames.STATIC, List.of(gateway)));
+    fabric.pass(Duration.ofSeconds(4)).remove("leaf-0", line);
+    fabric.learn("leaf-0", RACK, fabric.spines);
+    assertTablesDeliver(fabric.why());
+
+    fabric.drop("leaf-0", RACK);
+
+    Answer answer = fabric.why();
+    assertThat(answer.loss()).isNotNull();
+    assertThat(answer.complete()).isFalse();
+    assertThat(answer.confirmed()).isFalse();
+  }
+
+  @Test
+  void aLineOnAStandbyPathIsNotBlamed() throws IOException {
+    fabric.learn("leaf-0", RACK, List.of("spine-0"));
+    fabric.start().hearBmp("leaf-0");
+    fabric.pass(MINUTE);
+    discardOn("spine-1");
+    assertTablesDeliver(fabric.pass(MINUTE).why());
+
+    fabric.remove("leaf-1", " network " + RACK);
+    List.of("spine-0", "leaf-0", "leaf-2").forEach(router -> fabric.drop(router, RACK));
+
+    assertCertain(fabric.why(), "removed network " + RACK);
+  }
+
+  @Test
+  void aRouteByWayOfAnAddressThatWentIsNotCalledDelivered() throws IOException {
+    Prefix gateway = fabric.address("spine-0", "leaf-0");
+    fabric.add("leaf-0", "ip route " + RACK + " " + gateway.addressText());
+    fabric.set("leaf-0", RACK, Frames.route(RACK, Frames.STATIC, List.of(gateway)));
+    assertTablesDeliver(fabric.start().why());
+
+    fabric.remove("spine-0", " ip address " + gateway.addressText() + "/31");
+
+    assertMeetsUnmodelled(fabric.why(), "leaf-0");
+  }
+
+  @Test
+  void aRouteForSomeSourcesIsNotSkipped() throws IOException {
+    fabric.start().set("leaf-0", RACK, Frames.bySource(Frames.blackhole(RACK, Frames.STATIC)));
+
+    assertMeetsUnmodelled(fabric.why(), "leaf-0");
+  }
+
+  @Test
+  void aShareIsNotVouchedForWhereNextHopsHaveWeights() throws IOException {
+    fabric.set("leaf-0", RACK, Frames.weighted(bySpines(Frames.BGP)));
+    fabric.start();
+
+    discardOn("spine-0");
+
+    Answer half = fabric.why();
+    assertThat(causes(half)).containsExactly("added " + BLACKHOLE);
+    assertThat(half.missing()).containsExactly(new Missing("leaf-0", Reason.UNMODELLED));
+    discardOn("spine-1");
+    assertThat(fabric.why().missing()).isEmpty();
+  }
+
+  @Test
+  void aShutInterfaceIsNamedThoughTheFarEndKeepsItsCarrier() throws IOException {
+    Prefix gateway = fabric.address("spine-0", "leaf-0");
+    fabric.add("leaf-0", "ip route " + RACK + " " + gateway.addressText());
+    fabric.set("leaf-0", RACK, Frames.route(RACK, Frames.STATIC, List.of(gateway)));
+    fabric.start().add("spine-0", "interface leaf-0\n shutdown");
+
+    fabric.drop("spine-0", gateway.withLength(31));
+
+    fabric.pass(MINUTE);
+    assertThat(fabric.history.export("spine-0"))
+        .anyMatch(record -> record.tuple().relation().equals("port_down") && record.op().adds());
+  }
+
+  private void useUnnumberedList(String... entries) {
+    fabric.edit("leaf-0", text -> text.replaceAll("ip prefix-list RACKS .*\n", ""));
+    Stream.of(entries).forEach(entry -> fabric.add("leaf-0", "ip prefix-list RACKS " + entry));
+  }
+
+  @Test
+  void inAListWithoutNumbersOnlyTheRemovedEntryIsBlamed() throws IOException {
+    useUnnumberedList("permit 10.0.5.0/24", "permit 10.0.1.0/24", "permit 10.0.2.0/24", "deny any");
+    fabric.start();
+
+    useUnnumberedList("permit 10.0.5.0/24", "permit 10.0.2.0/24", "deny any");
+    fabric.drop("leaf-0", RACK);
+
+    assertThat(causes(fabric.why()))
+        .contains("removed ip prefix-list RACKS permit 10.0.1.0/24")
+        .noneMatch(cause -> cause.contains("10.0.2.0"));
+    assertThat(fabric.history.export(BgpModel.CONFIG_DEVICE))
+        .filteredOn(record -> record.tuple().relation().equals("prefix_list") && record.tuple().text("router").equals("leaf-0"))
+        .hasSize(5);
+  }
+
+  @Test
+  void inSuchAListAWideDenyThatMovesUpOverrulesThePermits() throws IOException {
+    useUnnumberedList("permit 10.0.1.0/24", "permit 10.0.2.0/24", "deny 10.0.0.0/23 le 32");
+    assertTablesDeliver(fabric.start().why());
+
+    useUnnumberedList("deny 10.0.0.0/23 le 32", "permit 10.0.1.0/24", "permit 10.0.2.0/24");
+    fabric.drop("leaf-0", RACK);
+
+    assertCertain(fabric.why(), "added ip prefix-list RACKS deny 10.0.0.0/23 le 32");
+  }
+}

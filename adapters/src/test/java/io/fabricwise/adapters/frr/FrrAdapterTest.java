@@ -1,0 +1,82 @@
+package io.fabricwise.adapters.frr;
+
+import io.fabricwise.agent.Transport;
+import io.fabricwise.agent.AgentOptions;
+import io.fabricwise.adapters.config.ConfigSource;
+import io.fabricwise.model.StreamKind;
+import java.nio.ByteBuffer;
+import io.fabricwise.model.Placement;
+import java.nio.channels.ServerSocketChannel;
+import io.fabricwise.model.Prefix;
+import org.junit.jupiter.api.io.TempDir;
+import java.net.SocketAddress;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import java.nio.channels.SocketChannel;
+import java.net.InetAddress;
+import io.fabricwise.agent.Agent;
+import io.fabricwise.adapters.inventory.Inventory;
+import static org.awaitility.Awaitility.await;
+import io.fabricwise.wire.Frame;
+import io.fabricwise.adapters.LiveHistory;
+class FrrAdapterTest {
+  private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+
+  private volatile LiveHistory cluster = new LiveHistory();
+  @TempDir Path files;
+
+  private Transport.Connection connect(String node, StreamKind kind, Transport.Listener listener) {
+    return new Transport.Connection() {
+      @Override
+      public void send(Frame frame) {
+        cluster.connect(node, kind, listener).send(frame);
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  /** Sends its table on each new connection, as zebra does. */
+  private static void actAsRouter(SocketAddress adapter) {
+    byte[] route = Frames.blackhole(Prefix.parse("10.0.4.0/24"), Frames.STATIC);
+    while (true) {
+      try (SocketChannel fpm = SocketChannel.open(adapter)) {
+        fpm.write(ByteBuffer.allocate(4 + route.length).putInt(0x0101_0004 + route.length).put(route).flip());
+        fpm.read(ByteBuffer.allocate(1));
+      } catch (IOException _) {
+        return;
+      }
+    }
+  }
+
+  private void awaitAllKnown() {
+    cluster.awaitKnownAfter(LiveHistory.now(), List.of("inventory", "bgp", "monitor", "frr-config", "leaf"));
+    assertThat(cluster.history.export("leaf")).anyMatch(record -> record.rule().equals("install"));
+  }
+
+  @Test
+  void afterTheClusterHasLostItsRecordsEveryDeviceIsRestated() throws Exception {
+    Files.writeString(files.resolve("leaf.conf"), "ip route 10.0.4.0/24 blackhole\n");
+    Inventory inventory =
+        Inventory.parse("inventory", "rack 1 10.0.1.0/24 leaf\nswitch leaf address=127.0.0.1".getBytes(UTF_8));
+    ServerSocketChannel fpm = ServerSocketChannel.open().bind(new InetSocketAddress(LOOPBACK, 0));
+    ServerSocketChannel bmp = ServerSocketChannel.open().bind(new InetSocketAddress(LOOPBACK, 0));
+    SocketAddress address = fpm.getLocalAddress();
+    try (Agent agent = Agent.start(this::connect, new Placement(1, List.of(List.of("memory"))), new AgentOptions());
+        FrrAdapter _ = FrrAdapter.start(agent, inventory, () -> ConfigSource.open(files), fpm, bmp, System.out::println)) {
+      Thread.startVirtualThread(() -> actAsRouter(address));
+      awaitAllKnown();
+
+      cluster = new LiveHistory();
+
+      awaitAllKnown();
+    }
+  }
+}

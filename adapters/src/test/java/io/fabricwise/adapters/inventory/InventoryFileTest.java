@@ -1,0 +1,56 @@
+package io.fabricwise.adapters.inventory;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import java.util.concurrent.CopyOnWriteArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.time.Duration;
+import org.junit.jupiter.api.io.TempDir;
+import static org.awaitility.Awaitility.await;
+class InventoryFileTest {
+  private final List<String> events = new CopyOnWriteArrayList<>();
+  private final AtomicInteger vouched = new AtomicInteger();
+  @TempDir Path folder;
+
+  private InventoryFile.Running start(Inventory inventory) {
+    events.add("start " + inventory.racks().getFirst().prefix());
+    return new InventoryFile.Running() {
+      @Override
+      public Runnable beforeLook() {
+        return vouched::incrementAndGet;
+      }
+
+      @Override
+      public void close() {
+        events.add("stop");
+      }
+    };
+  }
+
+  private void awaitEvent(String text) {
+    await().atMost(Duration.ofSeconds(60)).until(() -> events.stream().anyMatch(each -> each.contains(text)));
+  }
+
+  @Test
+  void anEditRestartsTheAdapterAndABadOneIsReportedAndNotVouchedFor() throws Exception {
+    Path file = Files.writeString(folder.resolve("inventory"), "rack 1 10.0.1.0/24 a\n");
+    try (InventoryFile _ = InventoryFile.follow(file, this::start, events::add)) {
+      Files.writeString(file, "rack 1 ten a\n");
+      awaitEvent("inventory:1");
+      int before = vouched.get();
+      Files.writeString(file, "rack one 10.0.1.0/24 a\n");
+      await().atMost(Duration.ofSeconds(60)).until(() -> events.size() == 3);
+      assertThat(vouched).hasValue(before);
+      assertThat(events).doesNotContain("stop");
+
+      Files.writeString(file, "rack 1 10.0.20.0/24 a\n");
+
+      awaitEvent("start 10.0.20.0/24");
+      assertThat(events).containsOnlyOnce("stop");
+      await().atMost(Duration.ofSeconds(60)).until(() -> vouched.get() > before);
+    }
+  }
+}

@@ -1,12 +1,12 @@
 package io.fabricwise.adapters.config;
 
-import java.time.Instant;
 import static io.fabricwise.model.Checks.require;
 
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
@@ -48,7 +48,7 @@ public interface ConfigSource extends Closeable {
    */
   record Look(@Nullable Instant written, boolean whole) {}
 
-/** The commits of a git repository, if the path is the top of one. Otherwise its files. */
+  /** The commits of a git repository, if the path is the top of one. Otherwise its files. */
   static ConfigSource open(Path path) throws IOException {
     return GitSource.isRepository(path) ? new GitSource(path, "HEAD") : folder(path);
   }

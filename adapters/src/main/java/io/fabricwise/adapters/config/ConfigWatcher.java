@@ -1,24 +1,26 @@
 package io.fabricwise.adapters.config;
 
-import io.fabricwise.adapters.AdapterLoop;
-import java.time.temporal.ChronoUnit;
-import io.fabricwise.model.RecordId;
-import java.util.TreeMap;
-import io.fabricwise.model.Tuple;
-import java.util.function.LongSupplier;
-import java.util.ArrayList;
-import java.util.Map;
-import java.time.Instant;
-import java.util.List;
 import static java.util.Objects.requireNonNullElse;
-import java.util.function.Supplier;
-import java.time.Duration;
-import io.fabricwise.agent.Device;
-import java.util.LinkedHashMap;
-import org.jspecify.annotations.Nullable;
-import io.fabricwise.model.Times;
-import java.io.IOException;
+
+import io.fabricwise.adapters.AdapterLoop;
 import io.fabricwise.adapters.config.ConfigSource.Edit;
+import io.fabricwise.agent.Device;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.Tuple;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Records what changes in a source's statements, on one device. It dates an edit by when it was
  * written, and vouches only as far as it has looked. Any thread may call it.
@@ -44,21 +46,22 @@ public final class ConfigWatcher {
 
   private final Device device;
   private final ConfigSource source;
-private final LongSupplier clock;
+  private final LongSupplier clock;
   private final Statements statements;
   private final Map<Tuple.Key, Change> recorded = new LinkedHashMap<>();
   private long lookedAt;
   private @Nullable Exception failure;
 
   private ConfigWatcher(Device device, ConfigSource source, Dialect dialect, LongSupplier clock) {
-this.clock = clock;
+    this.clock = clock;
     this.device = device;
     this.source = source;
     statements = new Statements(source.masking(), dialect);
   }
 
   /** Opens the device only once the source has been read, and restates it. */
-  public static ConfigWatcher begin(Supplier<Device> opener, ConfigSource source, Dialect dialect, LongSupplier clock)
+  public static ConfigWatcher begin(
+      Supplier<Device> opener, ConfigSource source, Dialect dialect, LongSupplier clock)
       throws IOException {
     Map<String, Edit> all = new TreeMap<>();
     source.edits().forEach(edit -> all.put(edit.file(), edit));
@@ -148,8 +151,8 @@ this.clock = clock;
     for (Statements.Step step : statements.apply(edits)) {
       RecordId id =
           step.removed()
-              ? device.delete(step.tuple(), step.line())
-              : device.insert(step.tuple(), step.line());
+              ? device.deleteAt(time, step.tuple(), step.line())
+              : device.insertAt(time, step.tuple(), step.line());
       Change change = new Change(step.tuple(), id, step.removed());
       recorded.compute(step.tuple().key(), (_, _) -> step.removed() ? null : change);
       changes.add(change);

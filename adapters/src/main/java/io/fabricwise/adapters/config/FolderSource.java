@@ -1,6 +1,5 @@
 package io.fabricwise.adapters.config;
 
-import java.util.HashSet;
 import static io.fabricwise.model.Checks.require;
 
 import com.google.common.collect.Sets;
@@ -10,12 +9,11 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -68,7 +66,7 @@ final class FolderSource implements ConfigSource {
       changing = look(edits, looks < MAX_LOOKS - 1);
     }
 
-restless = changing;
+    restless = changing;
     look = new Look(look.written(), changing.isEmpty());
     return edits;
   }
@@ -81,7 +79,8 @@ restless = changing;
   /**
    * Adds the edits of files that are still, and returns those that are not.
    *
-   * @param patient whether to wait for one that was emptied, as by {@code show running-config >FILE}
+   * @param patient whether to wait for one that was emptied, as by {@code show running-config
+   *     >FILE}
    */
   private Set<String> look(List<Edit> edits, boolean patient) throws IOException {
     Listing before = last;
@@ -142,7 +141,7 @@ restless = changing;
     return new Edit(file, null, revision(Instant.now(), ""));
   }
 
-private static Revision revision(Instant time, String author) {
+  private static Revision revision(Instant time, String author) {
     return new Revision(time.truncatedTo(ChronoUnit.MILLIS).toString(), author);
   }
 

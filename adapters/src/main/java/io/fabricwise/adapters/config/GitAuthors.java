@@ -1,17 +1,17 @@
 package io.fabricwise.adapters.config;
 
-import java.util.List;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
-import java.util.Map;
-import java.io.IOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Optional;
+
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.fabricwise.adapters.config.ConfigSource.Revision;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.eclipse.jgit.blame.BlameGenerator;
 import org.eclipse.jgit.blame.BlameResult;
 import org.eclipse.jgit.diff.RawTextComparator;
@@ -20,6 +20,8 @@ import org.eclipse.jgit.lib.Repository;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.RevWalk;
 import org.eclipse.jgit.treewalk.TreeWalk;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Who wrote and who removed one file's lines, in the step from one commit to another. Where the
  * history does not say, as in a partial clone or after a forced push, nobody is named.
@@ -78,7 +80,8 @@ final class GitAuthors {
       String text = lines(was).get(line - 1);
       int count = count(was, text);
       Revision remover = ofStep();
-      RevCommit commit = count(blob(walk.parseCommit(after)), text) < count ? walk.parseCommit(after) : null;
+      RevCommit commit =
+          count(blob(walk.parseCommit(after)), text) < count ? walk.parseCommit(after) : null;
       // What the old head already had behind it cannot have taken the line from it.
       for (int i = 0; commit != null && i < MAX_COMMITS && !walk.isMergedInto(commit, old); i++) {
         RevCommit lacking = null;
@@ -106,7 +109,10 @@ final class GitAuthors {
   private List<String> lines(ObjectId blob) throws IOException {
     List<String> lines = versions.get(blob);
     if (lines == null) {
-      byte[] content = blob.equals(ObjectId.zeroId()) ? new byte[0] : GitFiles.read(repository.get(), file, blob);
+      byte[] content =
+          blob.equals(ObjectId.zeroId())
+              ? new byte[0]
+              : GitFiles.read(repository.get(), file, blob);
       lines = new String(content, UTF_8).lines().map(String::strip).toList();
       versions.put(blob, lines);
     }

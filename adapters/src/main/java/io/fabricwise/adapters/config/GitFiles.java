@@ -1,24 +1,26 @@
 package io.fabricwise.adapters.config;
 
-import java.util.List;
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import com.google.common.base.Splitter;
-import static io.fabricwise.model.Checks.require;
-import java.io.IOException;
-import java.util.Map;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Set;
-import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
 import static com.google.common.io.Files.simplifyPath;
 import static io.fabricwise.adapters.config.ConfigSource.MAX_FILE_BYTES;
+import static io.fabricwise.model.Checks.require;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.eclipse.jgit.lib.FileMode;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectLoader;
 import org.eclipse.jgit.lib.Repository;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.treewalk.TreeWalk;
+
 /** A commit's files as a checkout would show them, with the links followed. */
 final class GitFiles {
   private static final int MAX_LINKS = 8;
@@ -93,9 +95,12 @@ final class GitFiles {
     for (int i = 0; i < parts.size(); i++) {
       String next = simplifyPath(at.isEmpty() ? parts.get(i) : at + "/" + parts.get(i));
       if (isLink(next) && linksLeft > 0) {
-        String target = new String(read(repository, next, requireNonNull(nodes.get(next)).id()), UTF_8);
+        String target =
+            new String(read(repository, next, requireNonNull(nodes.get(next)).id()), UTF_8);
         String rest = String.join("/", parts.subList(i + 1, parts.size()));
-        return target.startsWith("/") ? "/" : resolve(at + "/" + target + "/" + rest, linksLeft - 1);
+        return target.startsWith("/")
+            ? "/"
+            : resolve(at + "/" + target + "/" + rest, linksLeft - 1);
       }
       at = next;
     }

@@ -1,42 +1,30 @@
 package io.fabricwise.adapters.config;
 
-import static java.util.Objects.requireNonNullElse;
-import com.google.common.collect.Sets;
-import org.slf4j.LoggerFactory;
-import java.util.TreeSet;
-import java.util.Map;
-import java.time.Instant;
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.slf4j.Logger;
-import org.eclipse.jgit.lib.Ref;
-import static io.fabricwise.model.Checks.require;
+import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.base.Suppliers;
+import com.google.common.collect.Sets;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
-import org.eclipse.jgit.blame.BlameGenerator;
-import org.eclipse.jgit.blame.BlameResult;
-import org.eclipse.jgit.diff.RawTextComparator;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
 import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.lib.FileMode;
 import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.lib.ObjectLoader;
+import org.eclipse.jgit.lib.Ref;
 import org.eclipse.jgit.lib.Repository;
 import org.eclipse.jgit.lib.RepositoryCache.FileKey;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.RevWalk;
 import org.eclipse.jgit.storage.file.FileRepositoryBuilder;
-import org.eclipse.jgit.treewalk.EmptyTreeIterator;
-import org.eclipse.jgit.treewalk.TreeWalk;
-import org.eclipse.jgit.treewalk.filter.TreeFilter;
 import org.eclipse.jgit.util.FS;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The commits of one branch. It only reads: fetching is someone else's job. */
 final class GitSource implements ConfigSource {
@@ -54,7 +42,7 @@ final class GitSource implements ConfigSource {
   private Instant looked = Instant.now();
   private Look look = new Look(null, true);
 
-static boolean isRepository(Path path) {
+  static boolean isRepository(Path path) {
     return Files.exists(path.resolve(Constants.DOT_GIT)) || isBare(path);
   }
 
@@ -143,7 +131,7 @@ static boolean isRepository(Path path) {
     return stamps;
   }
 
-/** Commit by commit, so that a removed line is put down to the one that removed it. */
+  /** Commit by commit, so that a removed line is put down to the one that removed it. */
   private List<RevCommit> steps(RevWalk walk, RevCommit head) throws IOException {
     List<RevCommit> steps = new ArrayList<>();
     for (RevCommit commit = head;
@@ -166,7 +154,11 @@ static boolean isRepository(Path path) {
         String at = requireNonNullElse(file, was).path();
         GitAuthors authors = new GitAuthors(() -> repository, at, given, after);
         edits.add(
-            new Edit(name, file == null ? null : content(name, file), authors::writer, authors::remover));
+            new Edit(
+                name,
+                file == null ? null : content(name, file),
+                authors::writer,
+                authors::remover));
       }
     }
     files = now;
@@ -183,7 +175,7 @@ static boolean isRepository(Path path) {
     return file.standIn().getBytes(UTF_8);
   }
 
-@Override
+  @Override
   public void close() {
     repository.close();
   }

@@ -1,25 +1,26 @@
 package io.fabricwise.adapters.config;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.Deque;
-import io.fabricwise.model.Tuple;
-import java.util.LinkedHashMap;
-import java.util.List;
-import com.google.common.collect.Sets;
-import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
-import java.util.HashSet;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Set;
-import io.fabricwise.model.Value;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import io.fabricwise.adapters.config.Masking.Shown;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.Value;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.eclipse.jgit.diff.HistogramDiff;
 import org.eclipse.jgit.diff.Sequence;
 import org.eclipse.jgit.diff.SequenceComparator;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Compares two versions of the lines whose meaning is not known. Such a file may be read in order,
  * so a line's place among those under the same headings counts, and so does a second copy.

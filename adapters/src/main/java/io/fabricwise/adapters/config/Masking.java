@@ -1,12 +1,12 @@
 package io.fabricwise.adapters.config;
 
-import com.google.common.base.Ascii;
 import static io.fabricwise.model.Checks.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
+import io.fabricwise.adapters.Caveats;
 import io.fabricwise.model.Glob;
 import io.fabricwise.model.Tuple;
 import java.io.IOException;
@@ -83,7 +83,8 @@ public final class Masking {
       LOG.warn("{} has words that are not UTF-8, so they are masked", file);
     }
     List<String> lines =
-        Secrets.mask(file, written.stream().map(line -> Ascii.truncate(line, MAX_LINE, "...")).toList()).stream()
+        Secrets.mask(file, written.stream().map(line -> Caveats.shortened(line, MAX_LINE)).toList())
+            .stream()
             .map(line -> UNREADABLE_WORD.matcher(line).replaceAll(Secrets.MASK))
             .toList();
     boolean plain = plainFiles.stream().anyMatch(pattern -> Glob.matches(pattern, file));
@@ -112,7 +113,7 @@ public final class Masking {
     String all = file + "\n" + String.join("\n", original.within()) + "\n" + original.text();
     Map<String, Object> key = new HashMap<>(line.keyFields());
     key.put("within", safe.headings());
-key.put("text", safe.text());
+    key.put("text", safe.text());
     key.put("fingerprint", hmac.hashString(all, UTF_8).toString().substring(0, FINGERPRINT_DIGITS));
     return Tuple.of(line.relation(), key, line.valueFields());
   }

@@ -1,15 +1,17 @@
 package io.fabricwise.adapters.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.stream.Stream;
-import com.google.common.hash.Hashing;
+
 import com.google.common.base.CharMatcher;
+import com.google.common.hash.Hashing;
+import io.fabricwise.adapters.Caveats;
 import io.fabricwise.model.Tuple;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** A file's lines without blanks and comments, each under the less indented ones above it. */
 public final class Outline {
@@ -40,7 +42,9 @@ public final class Outline {
       String last =
           rest.length() <= MAX_REST
               ? rest
-              : rest.substring(0, MAX_REST) + "... " + Hashing.murmur3_128().hashString(rest, UTF_8);
+              : Caveats.shortened(rest, MAX_REST)
+                  + " "
+                  + Hashing.murmur3_128().hashString(rest, UTF_8);
       return Stream.concat(within.stream().limit(MAX_DEPTH), Stream.of(last)).toList();
     }
   }
@@ -61,8 +65,7 @@ public final class Outline {
       while (!headings.isEmpty() && headings.getLast().indent() >= indent) {
         headings.removeLast();
       }
-      outline.add(
-          new Line(i + 1, headings.stream().map(Heading::text).toList(), text));
+      outline.add(new Line(i + 1, headings.stream().map(Heading::text).toList(), text));
       headings.add(new Heading(indent, text));
     }
     return outline;

@@ -55,6 +55,7 @@ public final class Secrets {
 
   private static final Pattern BEGIN_KEY = Pattern.compile("-----BEGIN [A-Z0-9 ]*KEY");
   private static final Pattern END_KEY = Pattern.compile("-----END ");
+
   /** What follows a keyword whose value is on the lines below, apart from a comment. */
   private static final Pattern OPENS_BLOCK =
       Pattern.compile("[\"']?\\s*+[:=]\\s*+[|>\\[{]?[-+]?\\s*+|\\s*+[>{\\\\]\\s*+");
@@ -64,7 +65,7 @@ public final class Secrets {
 
   private static final Pattern COMMENT = Pattern.compile("\\s(#|//|/\\*).*");
 
-private Secrets() {}
+  private Secrets() {}
 
   /** The same number of lines, with the same indents. */
   public static List<String> mask(String file, List<String> lines) {

@@ -1,29 +1,37 @@
 package io.fabricwise.adapters.config;
 
-import java.nio.file.Path;
-import com.google.common.collect.Sets;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.Set;
-import java.util.Comparator;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
-import java.util.Collection;
+
 import com.google.common.collect.Comparators;
-import java.nio.file.FileSystems;
-import java.nio.file.LinkOption;
-import java.nio.file.FileSystemException;
+import com.google.common.collect.Sets;
+import java.io.IOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Differs after any write to a file, or to a folder's list of names. A copy can keep the size and
  * the time of modification, but no program can set the time of the last change.
  */
-record Stamp(Path path, boolean isFolder, boolean isFile, Instant changed, long size, @Nullable Object inode) {
+record Stamp(
+    Path path,
+    boolean isFolder,
+    boolean isFile,
+    Instant changed,
+    long size,
+    @Nullable Object inode) {
   private static final boolean UNIX =
       FileSystems.getDefault().supportedFileAttributeViews().contains("unix");
 
@@ -33,11 +41,14 @@ record Stamp(Path path, boolean isFolder, boolean isFile, Instant changed, long 
       Map<String, Object> file =
           Files.readAttributes(
               path,
-              (UNIX ? "unix:ctime," : "") + "lastModifiedTime,size,fileKey,isDirectory,isRegularFile");
+              (UNIX ? "unix:ctime," : "")
+                  + "lastModifiedTime,size,fileKey,isDirectory,isRegularFile");
       Instant changed = time(file.get(UNIX ? "ctime" : "lastModifiedTime"));
       if (UNIX && Files.isSymbolicLink(path)) {
         // A link that is turned to an old file changes it now.
-        changed = Comparators.max(changed, time(Files.getAttribute(path, "unix:ctime", LinkOption.NOFOLLOW_LINKS)));
+        changed =
+            Comparators.max(
+                changed, time(Files.getAttribute(path, "unix:ctime", LinkOption.NOFOLLOW_LINKS)));
       }
       return Optional.of(
           new Stamp(

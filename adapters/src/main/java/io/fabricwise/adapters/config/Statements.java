@@ -1,33 +1,35 @@
 package io.fabricwise.adapters.config;
 
-import com.google.common.collect.Sets;
-import org.slf4j.LoggerFactory;
-import java.util.HashMap;
-import java.util.TreeSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
-import java.util.LinkedHashMap;
-import java.util.TreeMap;
-import java.io.IOException;
-import java.util.Map;
-import java.util.stream.Stream;
-import java.util.Set;
-import java.util.ArrayList;
-import io.fabricwise.model.Tuple;
-import java.util.List;
-import java.util.SortedMap;
-import java.util.Optional;
-import io.fabricwise.model.Source;
-import java.util.function.IntFunction;
-import java.nio.ByteBuffer;
-import org.slf4j.Logger;
+
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Bytes;
 import io.fabricwise.adapters.config.ConfigSource.Edit;
 import io.fabricwise.adapters.config.ConfigSource.Revision;
 import io.fabricwise.adapters.config.Masking.Shown;
+import io.fabricwise.model.Source;
+import io.fabricwise.model.Tuple;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** What a source's files say, and how each set of edits changes that. */
 final class Statements {
   private static final Logger LOG = LoggerFactory.getLogger(Statements.class);
@@ -42,7 +44,9 @@ final class Statements {
   private final Map<String, List<Shown>> files = new HashMap<>();
   private Set<String> strays = Set.of();
 
-  /** For each key that the dialect understands, the files that state it. The last by name counts. */
+  /**
+   * For each key that the dialect understands, the files that state it. The last by name counts.
+   */
   private final Map<Tuple.Key, SortedMap<String, Shown>> claims = new HashMap<>();
 
   private final Map<Tuple.Key, Tuple> inForce = new HashMap<>();
@@ -68,14 +72,17 @@ final class Statements {
     Map<Tuple.Key, Said> touched = new LinkedHashMap<>();
     for (Edit edit : edits.values()) {
       String file = edit.file();
-      List<Shown> now = masking.read(file, lines(edit), strays.contains(file) ? Dialect.LINES : dialect);
+      List<Shown> now =
+          masking.read(file, lines(edit), strays.contains(file) ? Dialect.LINES : dialect);
       List<Shown> before = files.getOrDefault(file, List.of());
       files.compute(file, (_, _) -> edit.content() == null ? null : now);
       for (LineDiff.Step step : LineDiff.between(only(true, before), only(true, now))) {
         steps.add(
             Stream.concat(
-                    Stream.ofNullable(step.gone()).map(line -> step(file, line, true, edit.removal())),
-                    Stream.ofNullable(step.come()).map(line -> step(file, line, false, edit.lineRevision())))
+                    Stream.ofNullable(step.gone())
+                        .map(line -> step(file, line, true, edit.removal())),
+                    Stream.ofNullable(step.come())
+                        .map(line -> step(file, line, false, edit.lineRevision())))
                 .toList());
       }
       for (Shown each : only(false, before)) {
@@ -121,7 +128,11 @@ final class Statements {
       inForce.remove(key);
       return Optional.of(step(old.file(), old.shown(), true, edit.removal()));
     } else if (!winner.getKey().equals(old.file()) && claimsOf(key).containsKey(old.file())) {
-      LOG.warn("{}:{} does not count, since {} states it too", old.file(), old.shown().line(), winner.getKey());
+      LOG.warn(
+          "{}:{} does not count, since {} states it too",
+          old.file(),
+          old.shown().line(),
+          winner.getKey());
     }
     Shown said = winner.getValue();
     if (said.tuple().equals(inForce.put(key, said.tuple()))) {
@@ -133,7 +144,8 @@ final class Statements {
     return Optional.of(step(winner.getKey(), said, false, revisions));
   }
 
-  private static Step step(String file, Shown said, boolean removed, IntFunction<Revision> revisions) {
+  private static Step step(
+      String file, Shown said, boolean removed, IntFunction<Revision> revisions) {
     Revision revision = revisions.apply(said.line());
     return new Step(
         said.tuple(),
@@ -160,7 +172,9 @@ final class Statements {
       LOG.warn("{} is binary or UTF-16, so it is left out until it is saved as UTF-8", edit.file());
       return List.of();
     }
-    return edit.content() == null ? List.of() : decode(edit.content()).replace("\uFEFF", "").lines().toList();
+    return edit.content() == null
+        ? List.of()
+        : decode(edit.content()).replace("\uFEFF", "").lines().toList();
   }
 
   /** A byte that is not UTF-8 keeps its value beside the mark, so that its edit is a change. */

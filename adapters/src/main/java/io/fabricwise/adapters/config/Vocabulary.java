@@ -48,7 +48,8 @@ final class Vocabulary {
   private static final Pattern FIRST_WORD = Pattern.compile("([\\w.-]++)(=|:?(?=\\s|$))");
 
   /** The lines below are this line's argument. */
-  private static final Pattern OPENS_TEXT = Pattern.compile("[:=] ?([&!]\\S*+ )*+[|>][-+\\d]{0,2}( #.*)?$");
+  private static final Pattern OPENS_TEXT =
+      Pattern.compile("[:=] ?([&!]\\S*+ )*+[|>][-+\\d]{0,2}( #.*)?$");
 
   private Vocabulary() {}
 

@@ -40,7 +40,7 @@ public final class Fib {
   private static final int RTM_DELNEXTHOP = 105;
   private static final int RTA_DST = 1;
   private static final int RTA_SRC = 2;
-private static final int RTA_OIF = 4;
+  private static final int RTA_OIF = 4;
   private static final int RTA_GATEWAY = 5;
   private static final int RTA_MULTIPATH = 9;
   private static final int RTA_TABLE = 15;
@@ -67,13 +67,14 @@ private static final int RTA_OIF = 4;
   private final NextHops nextHops = new NextHops();
   private final Map<Prefix, Told> told = new HashMap<>();
   private final Map<Prefix, FibRoute> routes = new HashMap<>();
+  private final Set<Prefix> repeated = new HashSet<>();
   private final Set<Prefix> unknown = new HashSet<>();
   private final SetMultimap<Prefix, Integer> subnetPorts = HashMultimap.create();
   private final SetMultimap<Prefix, Integer> otherTables = HashMultimap.create();
 
   private final SetMultimap<Prefix, Prefix> sources = HashMultimap.create();
 
-/** Reads the netlink messages of one frame. */
+  /** Reads the netlink messages of one frame. */
   public static byte[] readFrame(DataInputStream in) throws IOException {
     int version = in.readUnsignedByte();
     int type = in.readUnsignedByte();
@@ -108,6 +109,14 @@ private static final int RTA_OIF = 4;
   /** The source prefixes that have a route of their own to this very prefix. */
   public Set<Prefix> sources(Prefix prefix) {
     return Collections.unmodifiableSet(sources.get(prefix));
+  }
+
+  /**
+   * Whether the prefix may be in two VRFs. Those in network namespaces all call their table the
+   * main one, so a route has then come twice with no removal between, and none names another table.
+   */
+  public boolean mayBeInTwoVrfs(Prefix prefix) {
+    return repeated.contains(prefix) && otherTables.isEmpty();
   }
 
   /** Whether the route's next hops have different weights. */
@@ -179,7 +188,8 @@ private static final int RTA_OIF = 4;
     touched.add(prefix);
     if (header.get(2) != 0) {
       ByteBuffer source = attributes.get(RTA_SRC);
-      Prefix from = (source == null ? any : address(source)).withLength(Byte.toUnsignedInt(header.get(2)));
+      Prefix from =
+          (source == null ? any : address(source)).withLength(Byte.toUnsignedInt(header.get(2)));
       if (adds) {
         sources.put(prefix, from);
       } else {
@@ -193,7 +203,10 @@ private static final int RTA_OIF = 4;
       String protocol = PROTOCOLS.getOrDefault(Byte.toUnsignedInt(header.get(5)), "other");
       Set<Byte> weights = new HashSet<>();
       List<Hop> hops = hops(header.get(7), attributes, weights);
-      told.put(prefix, new Told(protocol, hops, weights.size() > 1));
+      if (told.put(prefix, new Told(protocol, hops, weights.size() > 1)) != null
+          && repeated.size() < MAX_ENTRIES) {
+        repeated.add(prefix);
+      }
     } else {
       told.remove(prefix);
     }

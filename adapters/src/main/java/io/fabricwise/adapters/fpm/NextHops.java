@@ -28,7 +28,7 @@ final class NextHops {
   }
 
   /** Next hops that other messages define. They are uneven if their weights differ. */
- record Ids(List<Integer> ids, boolean uneven) implements Hop {}
+  record Ids(List<Integer> ids, boolean uneven) implements Hop {}
 
   /** An interface, in one address family. */
   record Port(int index, int family) {}
@@ -60,7 +60,8 @@ final class NextHops {
     }
     Set<Integer> changed = new HashSet<>(Set.of(id));
     for (int group : sent.keySet()) {
-      if (held(group) instanceof Ids(List<Integer> members, boolean uneven) && members.contains(id)) {
+      if (held(group) instanceof Ids(List<Integer> members, boolean uneven)
+          && members.contains(id)) {
         changed.add(group);
         // While the first table is being sent, a next hop that is new may come twice as well.
         if (following && hop.equals(before)) {

@@ -101,7 +101,7 @@ final class ConfigReader {
       }
       statements.add(tuple == null ? line.statement(file) : new Statement(tuple, line.number()));
     }
- return ListOrder.number(statements);
+    return ListOrder.number(statements);
   }
 
   private boolean is(Pattern pattern) {

@@ -39,9 +39,9 @@ final class Expected {
   final Map<String, Held> statics = new HashMap<>();
 
   /** The {@link ForeignPaths}, by peer. */
-final SortedMap<String, Held> foreign = new TreeMap<>();
+  final SortedMap<String, Held> foreign = new TreeMap<>();
 
-/** The latest firing for each {@code route} and {@code member}, until a removal is followed. */
+  /** The latest firing for each {@code route} and {@code member}, until a removal is followed. */
   final Map<Tuple.Key, Firing> entries = new HashMap<>();
 
   @Nullable Held selected;
@@ -73,7 +73,8 @@ final SortedMap<String, Held> foreign = new TreeMap<>();
 
   boolean isEmpty() {
     return learned.isEmpty()
-        && statics.isEmpty() && foreign.isEmpty()
+        && statics.isEmpty()
+        && foreign.isEmpty()
         && refusedFrom.isEmpty()
         && entries.isEmpty()
         && selected == null;

@@ -58,7 +58,9 @@ final class Links {
   /** For each subnet that a line has once disabled, the record of its latest change. */
   private final Map<Spot, RecordId> switchedBy = new HashMap<>();
 
-  /** The ends that are shut while the far end has carrier, and the records of their subnets' end. */
+  /**
+   * The ends that are shut while the far end has carrier, and the records of their subnets' end.
+   */
   private final Map<Ends, RecordId> shut = new HashMap<>();
 
   Links(LinkMonitor monitor, Consumer<Change> events, LongSupplier nanos) {
@@ -165,8 +167,9 @@ final class Links {
   }
 
   /**
-   * Behind a switch or a media converter, the far end of a shut interface keeps its carrier and goes
-   * on sending. It takes a subnet that has settled to tell that from a far end that is heard later.
+   * Behind a switch or a media converter, the far end of a shut interface keeps its carrier and
+   * goes on sending. It takes a subnet that has settled to tell that from a far end that is heard
+   * later.
    */
   void reviewShut(Spot spot, Router near) {
     for (Router far : near.neighbours) {
@@ -181,7 +184,10 @@ final class Links {
         continue;
       } else if (up && shut.remove(end) != null) {
         recordPort(near, far, false, line);
-      } else if (!up && !enabled.contains(spot) && far.isConnectedTo(spot.prefix()) && shut.putIfAbsent(end, line) == null) {
+      } else if (!up
+          && !enabled.contains(spot)
+          && far.isConnectedTo(spot.prefix())
+          && shut.putIfAbsent(end, line) == null) {
         recordPort(near, far, true, line);
       }
     }

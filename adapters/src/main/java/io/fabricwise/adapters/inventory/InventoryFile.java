@@ -1,15 +1,17 @@
 package io.fabricwise.adapters.inventory;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.nio.file.Files;
-import java.time.Duration;
-import java.util.function.Consumer;
-import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
-import io.fabricwise.model.BadInputException;
 import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.fabricwise.model.BadInputException;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** Keeps an adapter running on the inventory as the file has it now. */
 public final class InventoryFile implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(200);
@@ -75,13 +77,17 @@ public final class InventoryFile implements AutoCloseable {
           if (running != null && Arrays.equals(now, inUse)) {
             vouch.run();
             reported = "";
-          } else if (still == STILL_LOOKS || (running == null && still % (10 * STILL_LOOKS) == STILL_LOOKS)) {
+          } else if (still == STILL_LOOKS
+              || (running == null && still % (10 * STILL_LOOKS) == STILL_LOOKS)) {
             adopt(now);
           }
         } catch (IOException | RuntimeException e) {
           String problem = requireNonNullElse(e.getMessage(), e.toString());
           if (!problem.equals(reported)) {
-            log.accept("cannot follow the inventory: " + problem + ". Answers are incomplete until it is mended");
+            log.accept(
+                "cannot follow the inventory: "
+                    + problem
+                    + ". Answers are incomplete until it is mended");
           }
           reported = problem;
         }

@@ -1,8 +1,7 @@
 package io.fabricwise.adapters.inventory;
 
-import com.google.common.collect.SetMultimap;
 import com.google.common.collect.HashMultimap;
-import java.util.Set;
+import com.google.common.collect.SetMultimap;
 import io.fabricwise.adapters.Caveats;
 import io.fabricwise.agent.Device;
 import io.fabricwise.model.RecordId;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Makes one {@code link_down} event of what a link's two ends report. Any thread may call it. */
@@ -37,7 +37,7 @@ public final class LinkMonitor {
 
   /** Returns the failure, for the device's {@code port_down} to cite. */
   public synchronized RecordId down(String device, String peer) {
- reporters.put(ends(device, peer), device);
+    reporters.put(ends(device, peer), device);
     return down(ends(device, peer), tuple(ends(device, peer)));
   }
 
@@ -65,8 +65,9 @@ public final class LinkMonitor {
    */
   public synchronized Optional<RecordId> up(String device, String peer) {
     List<String> ends = ends(device, peer);
-reporters.removeAll(ends);
- Report report = latest.get(ends); if (report != null && report.down()) {
+    reporters.removeAll(ends);
+    Report report = latest.get(ends);
+    if (report != null && report.down()) {
       report =
           new Report(
               false, tuple(ends), monitor.delete(tuple(ends), event(Source.Event.LINK_UP, ends)));

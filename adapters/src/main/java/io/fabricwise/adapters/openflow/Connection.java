@@ -1,9 +1,9 @@
 package io.fabricwise.adapters.openflow;
 
-import com.google.common.primitives.Bytes;
 import static io.fabricwise.model.Checks.require;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.primitives.Bytes;
 import io.fabricwise.adapters.Drain;
 import io.fabricwise.model.BadInputException;
 import java.io.Closeable;
@@ -28,12 +28,12 @@ final class Connection implements Closeable {
   private static final int DEFAULT_PORT = 6653;
   private static final int CONNECT_MILLIS = 5_000;
   private static final int BACKLOG_BYTES = 64 << 20;
-private static final int MAX_GROUP_BYTES = 16 << 20;
+  private static final int MAX_GROUP_BYTES = 16 << 20;
 
   private final SocketChannel channel;
   private final Drain drain;
   private final DataInputStream in;
-private byte @Nullable [] nextHeader;
+  private byte @Nullable [] nextHeader;
 
   private Connection(SocketChannel channel) throws IOException {
     this.channel = channel;
@@ -98,30 +98,33 @@ private byte @Nullable [] nextHeader;
       byte[] header = nextHeader == null ? read(Messages.HEADER_BYTES) : nextHeader;
       nextHeader = null;
       int length = Short.toUnsignedInt(ByteBuffer.wrap(header).getShort(2));
-      if (Messages.isList(header) && length < 2 * Messages.HEADER_BYTES) {
+      if (Messages.mayOverflow(header) && length < 2 * Messages.HEADER_BYTES) {
         length += Messages.LENGTH_RANGE;
       } else if (length < Messages.HEADER_BYTES) {
         throw new IOException("the switch does not speak OpenFlow");
       }
       byte[] message = Bytes.concat(header, read(length - Messages.HEADER_BYTES));
-      return Messages.isGroupList(message) ? withOverflow(message) : message;
+      return Messages.holdsGroups(message) ? withOverflow(message) : message;
 
-} catch (EOFException e) {
+    } catch (EOFException e) {
       throw new IOException("the switch closed the connection", e);
     }
   }
 
   /**
-   * Open vSwitch lists a group of over 64 KiB whole, under a length that has wrapped around. A
-   * barrier's reply follows every list, so the bytes after it show whether it has ended.
+   * Open vSwitch sends a group of over 64 KiB whole, under a length that has wrapped around. Only
+   * the bytes after it show whether it has ended, and an echo makes sure that there are some.
    */
   private byte[] withOverflow(byte[] start) throws IOException {
+    send(Messages.bare(Messages.ECHO_REQUEST));
+
     byte[] message = start;
-    for (nextHeader = read(Messages.HEADER_BYTES); !Messages.mayFollowList(nextHeader); ) {
+    for (nextHeader = read(Messages.HEADER_BYTES); !Messages.isHeader(nextHeader); ) {
       if (message.length > MAX_GROUP_BYTES) {
         throw new IOException("the switch's list of groups has no end");
       }
-      message = Bytes.concat(message, nextHeader, read(Messages.LENGTH_RANGE - Messages.HEADER_BYTES));
+      message =
+          Bytes.concat(message, nextHeader, read(Messages.LENGTH_RANGE - Messages.HEADER_BYTES));
       nextHeader = read(Messages.HEADER_BYTES);
     }
     return message;

@@ -106,7 +106,7 @@ final class FlowFiles {
     take(fresh.statements());
   }
 
-/** Until the next {@link #follow}, no line asks for anything. */
+  /** Until the next {@link #follow}, no line asks for anything. */
   synchronized void forget() {
     watcher = null;
     lines.clear();

@@ -189,7 +189,7 @@ final class FlowWire {
         effect.rewriteEthernet(address);
       }
 
-} else if (!steersNothing(field)) {
+    } else if (!steersNothing(field)) {
       effect.unknown("set_field " + Integer.toHexString(header));
     }
   }
@@ -204,7 +204,7 @@ final class FlowWire {
     } else if (type == NX_LOAD) {
       load(in, effect);
 
-} else if (type != NX_NOTE && type != NX_SAMPLE) {
+    } else if (type != NX_NOTE && type != NX_SAMPLE) {
       effect.unknown("Nicira action " + type);
     }
   }
@@ -220,7 +220,8 @@ final class FlowWire {
       if (bits == 48) {
         effect.rewriteEthernet(value);
       } else {
-        effect.rewritePartOfEthernet("%s in bits %d..%d".formatted(value, offset, offset + bits - 1));
+        effect.rewritePartOfEthernet(
+            "%s in bits %d..%d".formatted(value, offset, offset + bits - 1));
       }
     } else if (!steersNothing(field)) {
       effect.unknown("load");

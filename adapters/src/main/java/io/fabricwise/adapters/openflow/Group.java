@@ -15,8 +15,8 @@ record Group(String id, Type type, List<Bucket> buckets) {
   /**
    * @param watched the port on whose health the bucket depends; empty if none
    * @param weight 0 unless the group selects
- */
- record Bucket(String watched, int weight, Effect effect) {
+   */
+  record Bucket(String watched, int weight, Effect effect) {
     Bucket {
       boolean plain = effect.kind() == Effect.Kind.OUTPUT && effect.to() == null;
       effect =

@@ -17,9 +17,9 @@ final class Messages {
   static final int HEADER_BYTES = 8;
 
   /** What a length field of 16 bits wraps around at. */
-static final int LENGTH_RANGE = 1 << 16;
+  static final int LENGTH_RANGE = 1 << 16;
 
-static final int HELLO = 0;
+  static final int HELLO = 0;
   static final int ERROR = 1;
   static final int ECHO_REQUEST = 2;
   static final int ECHO_REPLY = 3;
@@ -63,19 +63,23 @@ static final int HELLO = 0;
     return message[1] & 0xff;
   }
 
-  static boolean isList(byte[] start) {
-    return type(start) == MULTIPART_REPLY;
+  /** Whether a message of this type may hold a whole group, of any size. */
+  static boolean mayOverflow(byte[] header) {
+    return type(header) == MULTIPART_REPLY || type(header) == REQUEST_FORWARD;
   }
 
-  static boolean isGroupList(byte[] message) {
-    return isList(message) && ByteBuffer.wrap(message).getShort(HEADER_BYTES) == GROUP_DESC;
+  static boolean holdsGroups(byte[] message) {
+    return type(message) == REQUEST_FORWARD
+        || (type(message) == MULTIPART_REPLY
+            && ByteBuffer.wrap(message).getShort(HEADER_BYTES) == GROUP_DESC);
   }
 
-  /** Whether these bytes can begin what a switch sends between a list and the next barrier's reply. */
-  static boolean mayFollowList(byte[] header) {
-    return header[0] == VERSION
-        && ByteBuffer.wrap(header).getInt(4) == 0
-        && List.of(MULTIPART_REPLY, BARRIER_REPLY, PORT_STATUS, REQUEST_FORWARD, ECHO_REQUEST, ERROR).contains(type(header));
+  /** Whether these bytes can begin a message to this adapter, whose requests all have the id 0. */
+  static boolean isHeader(byte[] bytes) {
+    return bytes[0] == VERSION
+        && type(bytes) <= REQUEST_FORWARD
+        && ByteBuffer.wrap(bytes).getShort(2) != 0
+        && ByteBuffer.wrap(bytes).getInt(4) == 0;
   }
 
   static byte[] bare(int type) {
@@ -190,7 +194,8 @@ static final int HELLO = 0;
         while (in.hasRemaining()) {
           int length = NetworkBytes.u16(in) - 2;
           // A group that is too large for its length field is alone in its message.
-          groups.add(group(NetworkBytes.take(in, in.limit() >= LENGTH_RANGE ? in.remaining() : length)));
+          groups.add(
+              group(NetworkBytes.take(in, in.limit() >= LENGTH_RANGE ? in.remaining() : length)));
         }
         news.groups = groups;
       }
@@ -249,7 +254,7 @@ static final int HELLO = 0;
     while (in.hasRemaining()) {
       ByteBuffer bucket = NetworkBytes.take(in, NetworkBytes.u16(in) - 2);
       int given = NetworkBytes.u16(bucket);
-int weight = type == Group.Type.SELECT ? given : 0;
+      int weight = type == Group.Type.SELECT ? given : 0;
       int watched = bucket.getInt();
       // Whether a group or the controller is live is not followed, so the bucket may be in use.
       boolean opaque = NetworkBytes.take(bucket, 8).getInt() != ANY || watched == CONTROLLER;
@@ -258,7 +263,8 @@ int weight = type == Group.Type.SELECT ? given : 0;
             opaque
                 ? new Group.Bucket("", weight, Effect.unmodelled("what the bucket watches"))
                 : new Group.Bucket(
-                    watched == ANY ? "" : Integer.toUnsignedString(watched), weight,
+                    watched == ANY ? "" : Integer.toUnsignedString(watched),
+                    weight,
                     FlowWire.actions(bucket)));
       }
     }

@@ -1,16 +1,17 @@
 package io.fabricwise.adapters.openflow;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** What a switch said before a barrier's reply. */
 final class News {
- static final int ALL_GROUPS = -4;
+  static final int ALL_GROUPS = -4;
+
   /**
    * @param expired whether the switch removed it by itself, for its age or to make room
    */
@@ -24,8 +25,8 @@ final class News {
 
   boolean groupsChanged;
 
-/** The id of the group of each write that the switch forwarded. */
-final List<Integer> groupsWritten = new ArrayList<>();
+  /** The id of the group of each write that the switch forwarded. */
+  final List<Integer> groupsWritten = new ArrayList<>();
 
   /** Whether the switch is set to drop every fragment of an IP packet. */
   boolean dropsFragments;

@@ -1,6 +1,5 @@
 package io.fabricwise.adapters.openflow;
 
-import java.io.Closeable;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.adapters.AdapterLoop;
@@ -13,6 +12,7 @@ import io.fabricwise.agent.Device;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.SocketAddress;
 import java.nio.file.Path;
@@ -109,7 +109,7 @@ public final class OpenFlowAdapter implements Closeable {
             tried.countDown();
             while (true) {
               files.refresh();
-Thread.sleep(ConfigWatcher.POLL);
+              Thread.sleep(ConfigWatcher.POLL);
             }
           } finally {
             files.forget();

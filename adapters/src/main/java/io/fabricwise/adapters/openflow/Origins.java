@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +83,8 @@ final class Origins {
   private Optional<FlowFiles.Line> line(
       Flow flow, BiFunction<Tuple.Key, Predicate<String>, Optional<FlowFiles.Line>> search) {
     Flow.Key key = flow.key();
-    return wiring.spellings(key.match().inPort())
+    return wiring
+        .spellings(key.match().inPort())
         .distinct()
         .map(port -> new Flow.Key(key.table(), key.priority(), key.match().onPort(port)))
         .map(written -> FlowFiles.key(stem + FlowFiles.FLOWS, written))

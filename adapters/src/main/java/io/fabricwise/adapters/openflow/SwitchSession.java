@@ -3,7 +3,6 @@ package io.fabricwise.adapters.openflow;
 import io.fabricwise.adapters.AdapterLoop;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.Device;
-import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Times;
 import java.io.IOException;
 import java.net.SocketAddress;
@@ -85,11 +84,12 @@ final class SwitchSession implements AdapterLoop.Session {
         }
         AdapterLoop.checkRunning(device);
 
-long asked = agent.now();
+        long asked = agent.now();
         boolean listed = finishRound(connection, news);
         evicting = news.evicting;
         if (news.hidesAState() && agent.now() - heard > BRIEF_MICROS) {
-          throw new IOException("an entry came and went while it was not watched, which leaves a gap");
+          throw new IOException(
+              "an entry came and went while it was not watched, which leaves a gap");
         } else if (!news.isEmpty()) {
           refreshFiles();
           if (agent.now() - heard > LATE_MICROS) {

@@ -1,23 +1,15 @@
 package io.fabricwise.adapters.config;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import io.fabricwise.model.StreamKind;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
-import java.util.Set;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.Collectors;
-import io.fabricwise.agent.Device;
-import org.junit.jupiter.params.provider.MethodSource;
-import io.fabricwise.adapters.frr.FrrDialect;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fabricwise.adapters.frr.FrrDialect;
 import io.fabricwise.agent.Agent;
+import io.fabricwise.agent.Device;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.history.MemoryHistory;
 import java.io.IOException;
@@ -25,9 +17,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.eclipse.jgit.api.Git;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class ConfigWatcherTest {
   private final MemoryHistory history = new MemoryHistory();
@@ -95,24 +95,30 @@ class ConfigWatcherTest {
 
   @Test
   void aLineThatPassesItsNeighboursGoesAndComes() throws IOException {
-    assertThat(changesOf("acl\n permit 1\n permit 2\n deny\n", "acl\n deny\n permit 1\n permit 2\n"))
+    assertThat(
+            changesOf("acl\n permit 1\n permit 2\n deny\n", "acl\n deny\n permit 1\n permit 2\n"))
         .containsExactly("-a.conf:4 deny", "+a.conf:2 deny");
   }
 
   @Test
   void aSecondCopyOfALineComesAndGoesAndTheFirstStays() throws IOException {
-    assertThat(changesOf("accept\nlog\ndrop\n", "drop\naccept\nlog\ndrop\n")).containsExactly("+a.conf:1 drop");
+    assertThat(changesOf("accept\nlog\ndrop\n", "drop\naccept\nlog\ndrop\n"))
+        .containsExactly("+a.conf:1 drop");
     ConfigWatcher watcher = watch();
     news(watcher);
 
     write("drop\naccept\nlog\n");
 
-    assertThat(news(watcher).stream().map(ConfigWatcherTest::brief)).containsExactly("-a.conf:4 drop");
+    assertThat(news(watcher).stream().map(ConfigWatcherTest::brief))
+        .containsExactly("-a.conf:4 drop");
     assertThat(watcher.statements()).hasSize(3).noneMatch(ConfigWatcher.Change::isRepetition);
   }
 
   static Stream<List<String>> editsThatCouldHide() {
-    String deep = IntStream.range(0, 9).mapToObj(i -> " ".repeat(i) + "level " + i + "\n").collect(Collectors.joining());
+    String deep =
+        IntStream.range(0, 9)
+            .mapToObj(i -> " ".repeat(i) + "level " + i + "\n")
+            .collect(Collectors.joining());
     String nested = deep + "         inet\n%s         inet6\n%s";
     String leaf = "          unicast\n";
     return Stream.of(
@@ -153,7 +159,21 @@ class ConfigWatcherTest {
           return agent.device("config");
         };
 
-    assertThat(news(ConfigWatcher.begin(slowly, ConfigSource.open(folder), Dialect.LINES, agent::now))).isEmpty();
+    assertThat(
+            news(ConfigWatcher.begin(slowly, ConfigSource.open(folder), Dialect.LINES, agent::now)))
+        .isEmpty();
+  }
+
+  @Test
+  void anEditIsDatedByItsWritingAndNotByWhenItWasSeen() throws IOException {
+    ConfigWatcher watcher = watch();
+    news(watcher);
+
+    write("deny\n");
+    agent.advanceTo(agent.now() + Times.SECOND);
+
+    // The watcher itself waits 50 ms for the file to be still.
+    assertThat(news(watcher).getFirst().time()).isLessThan(agent.now() - 40 * Times.MILLISECOND);
   }
 
   @Test
@@ -166,14 +186,22 @@ class ConfigWatcherTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"leaf.conf, old/leaf.conf", "leaf/frr.conf, old/leaf/frr.conf", "live/leaf.conf, z/old/leaf.conf"})
+  @CsvSource({
+    "leaf.conf, old/leaf.conf",
+    "leaf/frr.conf, old/leaf/frr.conf",
+    "live/leaf.conf, z/old/leaf.conf"
+  })
   void aCopyOfARoutersFileDoesNotHideItsEdits(String real, String copy) throws IOException {
     for (String file : List.of(real, copy)) {
       Files.createDirectories(folder.resolve(file).getParent());
       Files.writeString(folder.resolve(file), "ip prefix-list R seq 5 permit any\n");
     }
     ConfigWatcher watcher =
-        ConfigWatcher.begin(() -> agent.device("config"), ConfigSource.open(folder), new FrrDialect(Set.of("leaf")), agent::now);
+        ConfigWatcher.begin(
+            () -> agent.device("config"),
+            ConfigSource.open(folder),
+            new FrrDialect(Set.of("leaf")),
+            agent::now);
     news(watcher);
 
     Files.writeString(folder.resolve(real), "ip prefix-list R seq 5 deny any\n");

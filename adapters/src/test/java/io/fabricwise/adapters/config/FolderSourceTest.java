@@ -1,14 +1,14 @@
 package io.fabricwise.adapters.config;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.nio.file.attribute.FileTime;
-import java.net.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -53,7 +53,6 @@ class FolderSourceTest {
     assertThat(saves).isEqualTo(before + 1);
   }
 
-
   @Test
   void aFileThatIsEmptyForAWhileAsItIsWrittenAgainKeepsItsLines() throws IOException {
     Path file = Files.writeString(folder.resolve("a.flows"), "x");
@@ -68,15 +67,21 @@ class FolderSourceTest {
     source.edits();
 
     Files.writeString(file, "");
-    assertThat(source.edits()).singleElement().satisfies(edit -> assertThat(edit.content()).hasSize(1));
+    assertThat(source.edits())
+        .singleElement()
+        .satisfies(edit -> assertThat(edit.content()).hasSize(1));
 
     Files.writeString(file, "");
-    assertThat(source.edits()).singleElement().satisfies(edit -> assertThat(edit.content()).isEmpty());
+    assertThat(source.edits())
+        .singleElement()
+        .satisfies(edit -> assertThat(edit.content()).isEmpty());
   }
 
   @Test
   void anEditThatKeepsTheSizeAndTimeIsSeen() throws IOException {
-    Path file = Files.setLastModifiedTime(Files.writeString(folder.resolve("a"), "1"), FileTime.fromMillis(1));
+    Path file =
+        Files.setLastModifiedTime(
+            Files.writeString(folder.resolve("a"), "1"), FileTime.fromMillis(1));
     FolderSource source = new FolderSource(folder);
     source.edits();
 
@@ -98,5 +103,4 @@ class FolderSourceTest {
         .extracting(ConfigSource.Edit::file)
         .containsExactly("Z%FCrich", "leaf/frr.conf");
   }
-
 }

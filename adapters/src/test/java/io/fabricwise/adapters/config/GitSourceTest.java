@@ -1,18 +1,14 @@
 package io.fabricwise.adapters.config;
 
-import java.nio.file.Files;
-import org.junit.jupiter.api.AfterEach;
-import java.nio.file.Path;
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.adapters.config.ConfigSource.Edit;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import org.eclipse.jgit.api.Git;
 import org.eclipse.jgit.api.MergeCommand;
 import org.eclipse.jgit.api.ResetCommand;
@@ -22,7 +18,13 @@ import org.eclipse.jgit.dircache.DirCacheEntry;
 import org.eclipse.jgit.internal.storage.file.FileRepository;
 import org.eclipse.jgit.lib.FileMode;
 import org.eclipse.jgit.revwalk.RevCommit;
-import io.fabricwise.adapters.config.ConfigSource.Edit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class GitSourceTest {
   @TempDir Path top;
 
@@ -47,7 +49,12 @@ class GitSourceTest {
   }
 
   private RevCommit commit(String author) throws Exception {
-    return git.commit().setAuthor(author, "ops@example.com").setCommitter(author, "ops@example.com").setSign(false).setMessage("edit").call();
+    return git.commit()
+        .setAuthor(author, "ops@example.com")
+        .setCommitter(author, "ops@example.com")
+        .setSign(false)
+        .setMessage("edit")
+        .call();
   }
 
   private static List<String> contents(ConfigSource source) throws IOException {
@@ -60,7 +67,11 @@ class GitSourceTest {
   void aLinkThatIsTurnedToAnotherCheckoutIsFollowed() throws Exception {
     commit("ann", "1");
     Path old = top.resolve("old");
-    Git.cloneRepository().setURI(folder.toUri().toString()).setDirectory(old.toFile()).call().close();
+    Git.cloneRepository()
+        .setURI(folder.toUri().toString())
+        .setDirectory(old.toFile())
+        .call()
+        .close();
     commit("ann", "2");
     Path current = Files.createSymbolicLink(top.resolve("current"), old);
     try (ConfigSource source = ConfigSource.open(current)) {
@@ -146,7 +157,11 @@ class GitSourceTest {
       commit("cat", "spare\n");
       RevCommit topic = commit("dan", "spare\nmore\n");
       git.checkout().setName("prod").call();
-      git.merge().include(topic).setFastForward(MergeCommand.FastForwardMode.NO_FF).setCommit(false).call();
+      git.merge()
+          .include(topic)
+          .setFastForward(MergeCommand.FastForwardMode.NO_FF)
+          .setCommit(false)
+          .call();
       commit("merger");
       assertThat(source.edits().getFirst().removal().apply(1).author()).isEqualTo("cat");
     }

@@ -1,21 +1,24 @@
 package io.fabricwise.adapters.frr;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.stream.Stream;
-import io.fabricwise.model.answer.Missing;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.fabricwise.model.history.Reason;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.fabricwise.model.answer.Answer;
-import java.util.List;
-import java.time.Duration;
-import java.io.IOException;
-import io.fabricwise.model.Prefix;
 import static io.fabricwise.adapters.LiveHistory.assertMeetsUnmodelled;
 import static io.fabricwise.adapters.LiveHistory.assertTablesDeliver;
 import static io.fabricwise.adapters.frr.FabricTest.assertCertain;
 import static io.fabricwise.adapters.frr.FabricTest.causes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.model.Prefix;
+import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.history.Reason;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Routers that do what the rules do not know, and files that say it in unusual ways. */
 class BeyondTheRulesTest {
   private static final Duration MINUTE = Duration.ofMinutes(1);
@@ -26,7 +29,10 @@ class BeyondTheRulesTest {
   private final PaperFabric fabric = new PaperFabric(3, 2);
 
   private byte[] bySpines(int protocol) {
-    return Frames.route(RACK, protocol, fabric.spines.stream().map(spine -> fabric.address(spine, "leaf-0")).toList());
+    return Frames.route(
+        RACK,
+        protocol,
+        fabric.spines.stream().map(spine -> fabric.address(spine, "leaf-0")).toList());
   }
 
   private void discardOn(String router) {
@@ -36,7 +42,8 @@ class BeyondTheRulesTest {
 
   @ParameterizedTest
   @ValueSource(ints = {Frames.BGP, OSPF})
-  void aDiscardIsNamedThoughTheRulesDidNotGiveTheRouteThatItDisplaced(int protocol) throws IOException {
+  void aDiscardIsNamedThoughTheRulesDidNotGiveTheRouteThatItDisplaced(int protocol)
+      throws IOException {
     fabric.withDynamicNeighbours().set("leaf-0", RACK, bySpines(protocol));
     fabric.start().pass(MINUTE);
 
@@ -46,7 +53,7 @@ class BeyondTheRulesTest {
   }
 
   @Test
-  void anOldHarmlessRemovalIsNotBlamedWhenSuchARouteGoes() throws IOException {
+  void anOldHarmlessRemovalIsNotConfirmedWhenSuchARouteGoes() throws IOException {
     Prefix gateway = fabric.address("spine-0", "leaf-0");
     String line = "ip route " + RACK + " " + gateway.addressText();
     fabric.withDynamicNeighbours().start().add("leaf-0", line);
@@ -59,6 +66,7 @@ class BeyondTheRulesTest {
 
     Answer answer = fabric.why();
     assertThat(answer.loss()).isNotNull();
+    assertThat(causes(answer)).contains("foreign_path");
     assertThat(answer.complete()).isFalse();
     assertThat(answer.confirmed()).isFalse();
   }
@@ -97,6 +105,23 @@ class BeyondTheRulesTest {
   }
 
   @Test
+  void aVrfThatIsReportedAsTheMainTableDoesNotEraseItsRoutes() throws IOException {
+    Prefix half = RACK.lowerHalf();
+    fabric
+        .start()
+        .add(
+            "leaf-0",
+            "ip route %1$s blackhole\nvrf tenant\n ip route %1$s blackhole".formatted(half));
+    fabric.set("leaf-0", half, Frames.blackhole(half, Frames.STATIC));
+    fabric.set("leaf-0", half, Frames.blackhole(half, Frames.STATIC));
+
+    fabric.pass(MINUTE).drop("leaf-0", half);
+
+    assertThat(fabric.why().context().unmodelled())
+        .anyMatch(entry -> entry.text().contains("pinned"));
+  }
+
+  @Test
   void aShareIsNotVouchedForWhereNextHopsHaveWeights() throws IOException {
     fabric.set("leaf-0", RACK, Frames.weighted(bySpines(Frames.BGP)));
     fabric.start();
@@ -125,8 +150,11 @@ class BeyondTheRulesTest {
   }
 
   private void useUnnumberedList(String... entries) {
-    fabric.edit("leaf-0", text -> text.replaceAll("ip prefix-list RACKS .*\n", ""));
-    Stream.of(entries).forEach(entry -> fabric.add("leaf-0", "ip prefix-list RACKS " + entry));
+    String list =
+        Stream.of(entries)
+            .map(entry -> "ip prefix-list RACKS " + entry + "\n")
+            .collect(Collectors.joining());
+    fabric.edit("leaf-0", text -> text.replaceAll("ip prefix-list RACKS .*\n", "") + list);
   }
 
   @Test
@@ -141,7 +169,10 @@ class BeyondTheRulesTest {
         .contains("removed ip prefix-list RACKS permit 10.0.1.0/24")
         .noneMatch(cause -> cause.contains("10.0.2.0"));
     assertThat(fabric.history.export(BgpModel.CONFIG_DEVICE))
-        .filteredOn(record -> record.tuple().relation().equals("prefix_list") && record.tuple().text("router").equals("leaf-0"))
+        .filteredOn(
+            record ->
+                record.tuple().relation().equals("prefix_list")
+                    && record.tuple().text("router").equals("leaf-0"))
         .hasSize(5);
   }
 

@@ -1,30 +1,31 @@
 package io.fabricwise.adapters.frr;
 
-import io.fabricwise.agent.Transport;
-import io.fabricwise.agent.AgentOptions;
-import io.fabricwise.adapters.config.ConfigSource;
-import io.fabricwise.model.StreamKind;
-import java.nio.ByteBuffer;
-import io.fabricwise.model.Placement;
-import java.nio.channels.ServerSocketChannel;
-import io.fabricwise.model.Prefix;
-import org.junit.jupiter.api.io.TempDir;
-import java.net.SocketAddress;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
-import java.nio.channels.SocketChannel;
-import java.net.InetAddress;
-import io.fabricwise.agent.Agent;
-import io.fabricwise.adapters.inventory.Inventory;
-import static org.awaitility.Awaitility.await;
-import io.fabricwise.wire.Frame;
+
 import io.fabricwise.adapters.LiveHistory;
+import io.fabricwise.adapters.config.ConfigSource;
+import io.fabricwise.adapters.inventory.Inventory;
+import io.fabricwise.agent.Agent;
+import io.fabricwise.agent.AgentOptions;
+import io.fabricwise.agent.Transport;
+import io.fabricwise.model.Placement;
+import io.fabricwise.model.Prefix;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.wire.Frame;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class FrrAdapterTest {
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
@@ -48,7 +49,11 @@ class FrrAdapterTest {
     byte[] route = Frames.blackhole(Prefix.parse("10.0.4.0/24"), Frames.STATIC);
     while (true) {
       try (SocketChannel fpm = SocketChannel.open(adapter)) {
-        fpm.write(ByteBuffer.allocate(4 + route.length).putInt(0x0101_0004 + route.length).put(route).flip());
+        fpm.write(
+            ByteBuffer.allocate(4 + route.length)
+                .putInt(0x0101_0004 + route.length)
+                .put(route)
+                .flip());
         fpm.read(ByteBuffer.allocate(1));
       } catch (IOException _) {
         return;
@@ -57,7 +62,8 @@ class FrrAdapterTest {
   }
 
   private void awaitAllKnown() {
-    cluster.awaitKnownAfter(LiveHistory.now(), List.of("inventory", "bgp", "monitor", "frr-config", "leaf"));
+    cluster.awaitKnownAfter(
+        LiveHistory.now(), List.of("inventory", "bgp", "monitor", "frr-config", "leaf"));
     assertThat(cluster.history.export("leaf")).anyMatch(record -> record.rule().equals("install"));
   }
 
@@ -65,12 +71,17 @@ class FrrAdapterTest {
   void afterTheClusterHasLostItsRecordsEveryDeviceIsRestated() throws Exception {
     Files.writeString(files.resolve("leaf.conf"), "ip route 10.0.4.0/24 blackhole\n");
     Inventory inventory =
-        Inventory.parse("inventory", "rack 1 10.0.1.0/24 leaf\nswitch leaf address=127.0.0.1".getBytes(UTF_8));
+        Inventory.parse(
+            "inventory", "rack 1 10.0.1.0/24 leaf\nswitch leaf address=127.0.0.1".getBytes(UTF_8));
     ServerSocketChannel fpm = ServerSocketChannel.open().bind(new InetSocketAddress(LOOPBACK, 0));
     ServerSocketChannel bmp = ServerSocketChannel.open().bind(new InetSocketAddress(LOOPBACK, 0));
     SocketAddress address = fpm.getLocalAddress();
-    try (Agent agent = Agent.start(this::connect, new Placement(1, List.of(List.of("memory"))), new AgentOptions());
-        FrrAdapter _ = FrrAdapter.start(agent, inventory, () -> ConfigSource.open(files), fpm, bmp, System.out::println)) {
+    try (Agent agent =
+            Agent.start(
+                this::connect, new Placement(1, List.of(List.of("memory"))), new AgentOptions());
+        FrrAdapter _ =
+            FrrAdapter.start(
+                agent, inventory, () -> ConfigSource.open(files), fpm, bmp, System.out::println)) {
       Thread.startVirtualThread(() -> actAsRouter(address));
       awaitAllKnown();
 

@@ -99,12 +99,13 @@ class FrrFuzzTest extends FuzzSuite {
   /** No file may be refused, since that would stop the recording of all the others. */
   private static void readConfig(byte[] file, Program program) throws IOException {
     ConfigSource.Revision revision = new ConfigSource.Revision("", "");
-    ConfigSource source =
-        () -> List.of(new ConfigSource.Edit("r1.conf", file, revision));
+    ConfigSource source = () -> List.of(new ConfigSource.Edit("r1.conf", file, revision));
     Agent agent = Agent.into(new MemoryHistory(), Times.parse("2027-01-04T10:00:00Z"));
     try {
       for (ConfigWatcher.Change change :
-          ConfigWatcher.begin(() -> agent.device("config"), source, new FrrDialect(Set.of("r1")), agent::now).statements()) {
+          ConfigWatcher.begin(
+                  () -> agent.device("config"), source, new FrrDialect(Set.of("r1")), agent::now)
+              .statements()) {
         Declaration declared = program.declarations().get(change.tuple().relation());
         if (declared != null) {
           assertThat(declared.row("config", change.tuple())).isNotNull();

@@ -1,15 +1,17 @@
 package io.fabricwise.adapters.inventory;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.CopyOnWriteArrayList;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.awaitility.Awaitility.await;
+
 class InventoryFileTest {
   private final List<String> events = new CopyOnWriteArrayList<>();
   private final AtomicInteger vouched = new AtomicInteger();
@@ -31,7 +33,9 @@ class InventoryFileTest {
   }
 
   private void awaitEvent(String text) {
-    await().atMost(Duration.ofSeconds(60)).until(() -> events.stream().anyMatch(each -> each.contains(text)));
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(() -> events.stream().anyMatch(each -> each.contains(text)));
   }
 
   @Test

@@ -8,7 +8,12 @@ import io.fabricwise.adapters.LiveHistory;
 import io.fabricwise.adapters.inventory.Inventory;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.Times;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -147,5 +152,35 @@ class KernelListingTest {
         .filter(record -> record.op().adds() || record.op().removes())
         .map((StateRecord record) -> record.op().name() + " " + record.tuple().text("text"))
         .toList();
+  }
+
+  @Test
+  void aNewEntryCountsFromTheLastListingThatLackedIt() {
+    LiveHistory live = new LiveHistory();
+    AtomicInteger listings = new AtomicInteger();
+    AtomicLong came = new AtomicLong();
+    try (Agent agent = live.newAgent()) {
+      KernelAdapter.Host host =
+          _ -> {
+            int number = listings.incrementAndGet();
+            if (number == 3) {
+              came.set(agent.now());
+            }
+            return number <= 3 ? USUAL : "== RULE\n7: from 10.1.1.9 prohibit";
+          };
+      try (var _ = new KernelAdapter(agent, INVENTORY, List.of("leaf"), host, List.of(), _ -> {})) {
+        await().atMost(Duration.ofSeconds(60)).until(() -> !recorded(live).isEmpty());
+        live.awaitKnownAfter(LiveHistory.now(), List.of("leaf.kernel"));
+      }
+    }
+
+    long after = came.get() + Times.MILLISECOND;
+    boolean gap =
+        live.history
+            .coverage("leaf.kernel", StreamKind.STATE)
+            .unknownDuring(after, after)
+            .isPresent();
+    assertThat(live.history.export("leaf.kernel"))
+        .anyMatch(record -> record.op().adds() && (gap || record.time() <= after));
   }
 }

@@ -1,8 +1,10 @@
 package io.fabricwise.adapters.openflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
+
 @SuppressWarnings("ByteBufferBackingArray")
 class NewsTest {
   private final News news = new News();

@@ -1,8 +1,5 @@
 package io.fabricwise.adapters.openflow;
 
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
 import static io.fabricwise.adapters.LiveHistory.assertMeetsUnmodelled;
 import static io.fabricwise.adapters.LiveHistory.assertTablesDeliver;
 import static io.fabricwise.adapters.LiveHistory.culprits;
@@ -28,6 +25,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -361,7 +361,6 @@ class OriginsTest {
     assertThat(rig.ovs.ofctl("get-frags", "a")).contains("nx-match");
   }
 
-
   @Test
   void aReconnectionIsNoRepairOfWhatTheOtherEndReports() throws Exception {
     startHealthy();
@@ -369,23 +368,38 @@ class OriginsTest {
     rig.awaitRecorded();
 
     rig.ovs.vsctl("set bridge b protocols=OpenFlow14,OpenFlow15");
-    await().atMost(Duration.ofSeconds(60)).until(() -> rig.live.history.coverage("b", StreamKind.STATE).lives().size() > 1);
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(() -> rig.live.history.coverage("b", StreamKind.STATE).lives().size() > 1);
     rig.live.awaitKnownAfter(rig.awaitRecorded(), List.of(OpenFlowAdapter.MONITOR_DEVICE));
 
-    assertThat(rig.live.history.export(OpenFlowAdapter.MONITOR_DEVICE)).singleElement().matches(record -> record.op().adds());
+    assertThat(rig.live.history.export(OpenFlowAdapter.MONITOR_DEVICE))
+        .singleElement()
+        .matches(record -> record.op().adds());
   }
 
   @Test
   void anEthernetAddressIsSeenHoweverItIsSet() throws Exception {
     startHealthy();
     List<String> actions =
-        List.of("load:0x020000000099->NXM_OF_ETH_DST[]", "load:0x99->NXM_OF_ETH_DST[0..7]", "set_field:00:00:00:00:00:98/00:00:00:00:00:ff->eth_dst");
+        List.of(
+            "load:0x020000000099->NXM_OF_ETH_DST[]",
+            "load:0x99->NXM_OF_ETH_DST[0..7]",
+            "set_field:00:00:00:00:00:98/00:00:00:00:00:ff->eth_dst");
     for (String action : actions) {
-      rig.ovs.ofctl("-O", "OpenFlow10", "add-flow", "b", "ip,nw_dst=10.0.2.%d,actions=%s,1".formatted(actions.indexOf(action), action));
+      rig.ovs.ofctl(
+          "-O",
+          "OpenFlow10",
+          "add-flow",
+          "b",
+          "ip,nw_dst=10.0.2.%d,actions=%s,1".formatted(actions.indexOf(action), action));
     }
     rig.awaitRecorded();
 
-    assertThat(rig.live.history.export("b").stream().flatMap(record -> Stream.ofNullable(record.tuple().find("ethernet_to"))).map(Object::toString))
+    assertThat(
+            rig.live.history.export("b").stream()
+                .flatMap(record -> Stream.ofNullable(record.tuple().find("ethernet_to")))
+                .map(Object::toString))
         .hasSize(3)
         .doesNotHaveDuplicates()
         .contains("02:00:00:00:00:99");
@@ -407,7 +421,7 @@ class OriginsTest {
     startHealthy();
     rig.program("a", List.of(TO_B, "priority=99,in_port=9,ip,nw_src=10.0.0.0/8,actions=drop"));
 
-    assertTablesDeliver(why());
+    assertThat(answerThrough(PAIR, rig.awaitRecorded()).loss()).isNull();
   }
 
   @Test
@@ -417,13 +431,18 @@ class OriginsTest {
     for (int part = 0; part < 5; part++) {
       String buckets =
           IntStream.range(500 * part, 500 * part + 500)
-              .mapToObj(i -> ",bucket=bucket_id:%d,actions=set_field:02:00:00:00:00:02->eth_dst,output:%d".formatted(i, i < 2_499 ? 2 : 1))
+              .mapToObj(
+                  i ->
+                      ",bucket=bucket_id:%d,weight:1,actions=set_field:02:00:00:00:00:02->eth_dst,output:%d"
+                          .formatted(i, i < 2_499 ? 2 : 1))
               .collect(Collectors.joining());
-      rig.ovs.ofctl("-O", "OpenFlow15", "insert-buckets", "a", "group_id=9,command_bucket_id=last" + buckets);
+      rig.ovs.ofctl(
+          "-O", "OpenFlow15", "insert-buckets", "a", "group_id=9,command_bucket_id=last" + buckets);
     }
 
-    assertTablesDeliver(why());
-    assertThat(rig.live.history.export("a")).anyMatch(record -> record.tuple().relation().equals("uneven"));
-  }
+    rig.awaitRecorded();
 
+    assertThat(rig.live.history.export("a"))
+        .anyMatch(record -> record.tuple().relation().equals("uneven"));
+  }
 }

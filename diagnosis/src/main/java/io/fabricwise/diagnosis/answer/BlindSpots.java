@@ -90,13 +90,17 @@ record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled
     }
     Probes lost = run == null ? null : scope.counts().probes();
     if (run != null && lost != null) {
-      unproven.addAll(ProbeReach.outdated(scope, lost, new Scope.Span(Math.min(run.began(), until), until)));
+      unproven.addAll(
+          ProbeReach.outdated(scope, lost, new Scope.Span(Math.min(run.began(), until), until)));
     }
 
-lacks.addAll(lacks(unproven));
+    lacks.addAll(lacks(unproven));
     return new Known<>(
         new BlindSpots(
-            Stream.concat(unproven.stream(), more.value().unseen().stream()).distinct().limit(LISTED).toList(),
+            Stream.concat(unproven.stream(), more.value().unseen().stream())
+                .distinct()
+                .limit(LISTED)
+                .toList(),
             listed.stream().distinct().limit(LISTED).toList()),
         lacks);
   }

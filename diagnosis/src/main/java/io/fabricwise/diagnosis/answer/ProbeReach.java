@@ -1,34 +1,34 @@
 package io.fabricwise.diagnosis.answer;
 
-import io.fabricwise.model.packet.Counts;
-import io.fabricwise.model.answer.TrafficChart;
-import java.util.Map;
-import io.fabricwise.diagnosis.trace.TableSource;
-import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import io.fabricwise.diagnosis.read.RecordedTables;
-import io.fabricwise.model.Times;
 import io.fabricwise.diagnosis.loss.Scope;
 import io.fabricwise.diagnosis.loss.counts.Probes;
 import io.fabricwise.diagnosis.loss.tables.FlowClass;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.read.Durations;
+import io.fabricwise.diagnosis.read.RecordedTables;
+import io.fabricwise.diagnosis.trace.TableSource;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.Value;
 import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.TrafficChart;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
+import io.fabricwise.model.packet.Counts;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.Decision;
 import io.fabricwise.rules.forwarding.Entry;
 import io.fabricwise.rules.forwarding.HeaderSpace;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ProbeReach {
   private static final int MAX_TRACES = 2_000;
-private static final Value TRUE = new Value.Bool(true);
+  private static final Value TRUE = new Value.Bool(true);
 
   /** A way out of a switch. Packets that share one are alike to all that its tables do not show. */
   private record Exit(String device, boolean v6, @Nullable String next, List<Value> framing) {
@@ -78,16 +78,15 @@ private static final Value TRUE = new Value.Bool(true);
         unprobed.add(
             new Answer.Unseen(
                 List.of(flow.dst().tor()),
-                "the way from %s to %s, which no probe takes".formatted(flow.src().prefix(), flow.dst().prefix()),
+                "the way from %s to %s, which no probe takes"
+                    .formatted(flow.src().prefix(), flow.dst().prefix()),
                 "give the probes addresses in both prefixes, other than their last"));
       }
     }
     return unprobed.isEmpty() ? unprobedWays(scope, probes, span) : List.copyOf(unprobed);
   }
 
-  
-
-/** The ways that the tables send some of the packets, and none of the probes. */
+  /** The ways that the tables send some of the packets, and none of the probes. */
   private static List<Answer.Unseen> unprobedWays(Scope scope, Probes probes, Scope.Span span) {
     Map<HeaderSpace, RecordedTables> tables = new LinkedHashMap<>();
     long time = span.since();
@@ -100,7 +99,8 @@ private static final Value TRUE = new Value.Bool(true);
                 flow.whole().headers(),
                 all -> new RecordedTables(scope.history(), all, span.since(), span.until()));
         List<Decision> all = ways(flow.whole(), read.at(time));
-        asked.addAll(flow.whole().headers().equals(flow.headers()) ? all : ways(flow, read.at(time)));
+        asked.addAll(
+            flow.whole().headers().equals(flow.headers()) ? all : ways(flow, read.at(time)));
         all.stream()
             .filter(way -> probes.headers().stream().anyMatch(way.part()::overlaps))
             .forEach(way -> probed.add(Exit.of(way)));
@@ -170,7 +170,11 @@ private static final Value TRUE = new Value.Bool(true);
   }
 
   private static boolean ranBefore(Scope scope, Probes probes, long time) {
-    return scope.history().including(List.of(probes.sender(), probes.receiver()), time).values().stream()
+    return scope
+        .history()
+        .including(List.of(probes.sender(), probes.receiver()), time)
+        .values()
+        .stream()
         .allMatch(coverage -> coverage.began() < time - Durations.PULL_BACK);
   }
 
@@ -191,7 +195,9 @@ private static final Value TRUE = new Value.Bool(true);
             .flatMap(result -> result.items().stream())
             .filter(
                 used ->
-                    !used.tuple().text("setup").equals(probes.setups().get((int) used.tuple().number("rack"))))
+                    !used.tuple()
+                        .text("setup")
+                        .equals(probes.setups().get((int) used.tuple().number("rack"))))
             .map(StateRecord::device)
             .distinct()
             .toList();
@@ -205,10 +211,11 @@ private static final Value TRUE = new Value.Bool(true);
   }
 
   private static Read.Select setup(String device, int rack, long time) {
-    return Read.Select.at(device, Relations.PROBE_SETUP, KeyFilter.ALL.where("rack", Value.of(rack)), time);
+    return Read.Select.at(
+        device, Relations.PROBE_SETUP, KeyFilter.ALL.where("rack", Value.of(rack)), time);
   }
 
-private static List<FlowClass> flows(Scope scope, long time) {
+  private static List<FlowClass> flows(Scope scope, long time) {
     return scope.paths().paths().stream()
         .map(PathHistory::flow)
         .filter(flow -> flow.from() <= time && time < flow.to())
@@ -216,10 +223,7 @@ private static List<FlowClass> flows(Scope scope, long time) {
   }
 
   private static List<Decision> ways(FlowClass flow, TableSource tables) {
-    return flow.tracer(tables).trace().ways().values().stream()
-
-.flatMap(List::stream)
-        .toList();
+    return flow.tracer(tables).trace().ways().values().stream().flatMap(List::stream).toList();
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.fabricwise.diagnosis.answer;
 
 import static java.util.Objects.requireNonNull;
+
 import io.fabricwise.diagnosis.loss.Losses;
 import io.fabricwise.diagnosis.loss.Scope;
 import io.fabricwise.diagnosis.loss.tables.Leak;
@@ -53,7 +54,8 @@ final class UnprovenLoss {
             .filter(leak -> leak.path().at(moment).lostShare(_ -> true) < 1 - 1e-9)
             .flatMap(leak -> leak.branch().hops().stream())
             .flatMap(hop -> hop.entries().stream())
-            .filter(entry -> entry.id() != null && entry.tuple().relation().equals(Relations.MEMBER))
+            .filter(
+                entry -> entry.id() != null && entry.tuple().relation().equals(Relations.MEMBER))
             .toList();
     List<Read.Select> reads =
         members.stream()

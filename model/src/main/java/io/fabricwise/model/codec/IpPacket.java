@@ -27,7 +27,8 @@ public record IpPacket(Header header, int id) {
       return Optional.empty();
     }
     int type = Short.toUnsignedInt(NetworkBytes.take(frame, length).getShort(typeAt));
-    while ((type == 0x8100 || type == 0x88a8 || type == 0x9100 || type == 0x9200 || type == 0x9300) && frame.remaining() >= 4) {
+    while ((type == 0x8100 || type == 0x88a8 || type == 0x9100 || type == 0x9200 || type == 0x9300)
+        && frame.remaining() >= 4) {
       type = frame.getInt() & 0xffff;
     }
     return type == IPV4 || type == IPV6 ? bare(frame) : Optional.empty();

@@ -1,23 +1,23 @@
 package io.fabricwise.diagnosis.loss.counts;
 
-import java.util.TreeMap;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.Objects;
-import io.fabricwise.model.Value;
 import com.google.common.collect.Lists;
 import io.fabricwise.diagnosis.loss.tables.Leak;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.read.Inventory;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.model.Value;
 import io.fabricwise.model.packet.RackPair;
 import io.fabricwise.rules.forwarding.HeaderSpace;
 import io.fabricwise.rules.forwarding.Ports;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * The probes between two racks. They stand in where the switches keep no counts, report no drops,
@@ -25,13 +25,14 @@ import java.util.Optional;
  *
  * @param setups how the inventory describes each rack's probe, by rack
  */
-public record Probes(String sender, String receiver, List<HeaderSpace> headers, SortedMap<Integer, String> setups) {
+public record Probes(
+    String sender, String receiver, List<HeaderSpace> headers, SortedMap<Integer, String> setups) {
 
-/** Real switches spread a few dozen flows unevenly, so a path may take this much more. */
+  /** Real switches spread a few dozen flows unevenly, so a path may take this much more. */
   private static final double UNEVEN = 0.3;
 
-/** Chance alone goes this many standard deviations beyond a share once in 30,000 intervals. */
-private static final int DEVIATIONS = 4;
+  /** Chance alone goes this many standard deviations beyond a share once in 30,000 intervals. */
+  private static final int DEVIATIONS = 4;
 
   /** So many take every way that any of them takes, since they use 64 source ports in turn. */
   static final long EVERY_WAY = 100;
@@ -56,10 +57,11 @@ private static final int DEVIATIONS = 4;
       Tuple any = end.getFirst();
       setups.put((int) any.number("rack"), Objects.toString(any.find("setup"), ""));
     }
-    return Optional.of(new Probes(device(ends.getFirst()), device(ends.getLast()), headers, setups));
+    return Optional.of(
+        new Probes(device(ends.getFirst()), device(ends.getLast()), headers, setups));
   }
 
-private static String device(List<Tuple> probe) {
+  private static String device(List<Tuple> probe) {
     return probe.getFirst().text("device");
   }
 
@@ -94,7 +96,8 @@ private static String device(List<Tuple> probe) {
             continue;
           }
           List<HeaderSpace> met = headers.stream().filter(branch.headers()::overlaps).toList();
-          if (met.size() == headers.size() && branch.headers().equals(leak.path().flow().headers())) {
+          if (met.size() == headers.size()
+              && branch.headers().equals(leak.path().flow().headers())) {
             most = Math.max(most, phase.lostShare(leak.site()::equals) + UNEVEN);
           } else {
             exposed.addAll(met);

@@ -93,7 +93,7 @@ final class Shortfall {
       long to = interval.to + Durations.PULL_BACK;
       return probes.mostLostTo(leaks, from, to, interval.sent);
 
-} else if (isSteady(interval)) {
+    } else if (isSteady(interval)) {
       return interval.dropped(drop -> isPredicted(drop, interval) || isOutside(drop, interval));
     }
     double micros = 0;

@@ -114,6 +114,10 @@ public final class Restore {
         "%s is the cluster that the backup came from. Restore into a new one; a node that has"
             + " lost its disk needs no backup, since the others refill it",
         cluster.path());
+    require(
+        cluster.map().version() == 1,
+        "%s is from a cluster that has run. Restore into a new one, and delete that file if it is left from another",
+        cluster.path().resolve(ClusterFolder.MAP_FILE));
     for (ClusterFolder.Node node : cluster.nodes()) {
       require(
           !isListening(node),
@@ -165,6 +169,9 @@ public final class Restore {
           });
       // The store lets them go in its own time, perhaps only once the node has started.
       Store.Usage usage = store.usage();
+      if (usage.stateBlocks() + usage.stateIndex() > options.changesBudgetBytes()) {
+        throw doesNotFit();
+      }
       if (usage.packets() > options.packetBudgetBytes()) {
         cut.add(StreamKind.PACKETS);
       }
@@ -234,15 +241,19 @@ public final class Restore {
     if (!store.hasRoom(lane)) {
       flush(store);
       if (!store.hasRoom(lane)) {
-        throw new IOException(
-            "the backup does not fit: free some disk, raise changes.budget in "
-                + Config.FILE
-                + ", or restore into more nodes");
+        throw doesNotFit();
       }
     }
     log.append(entries);
     log.confirm(new StreamLog.Confirmed(log.length(), log.confirmed().mark()));
     return true;
+  }
+
+  private static IOException doesNotFit() {
+    return new IOException(
+        "the backup does not fit: free some disk, raise changes.budget in "
+            + Config.FILE
+            + ", or restore into more nodes");
   }
 
   private void flush(Store store) throws IOException {

@@ -1,0 +1,15 @@
+# Untouched lines of a prefix-list without `seq` were blamed
+
+**Found by** a model reading a public report on MetalLB.
+
+**How it showed.** Deleting one permit recorded every later one as edited.
+
+**Cause.** An entry's value held a number taken from its position. Knowing the entry by its text hid that in the repro, but the edits were still
+recorded.
+
+**Fix.** `ListOrder` numbers an entry by what it says, narrowest first. Only one that must overrule a narrower entry below it gets another number.
+
+**Tests.** `BeyondTheRulesTest.inAListWithoutNumbersOnlyTheRemovedEntryIsBlamed` and `inSuchAListAWideDenyThatMovesUpOverrulesThePermits`.
+
+**Cost.** The recorded `seq` of such entries is not FRR's. Lists that mix numbered and unnumbered entries keep FRR's numbers, which there do decide
+the order.

@@ -103,6 +103,24 @@ public final class Device {
     return change(time, Op.DELETE, tuple, "", List.of(), source);
   }
 
+  /**
+   * See {@link #insertAt}. No cause may be later than the time.
+   *
+   * @hidden
+   */
+  public RecordId deriveAt(long time, Tuple tuple, String rule, List<? extends Cause> causes) {
+    return change(time, Op.DERIVE, tuple, rule, causes, null);
+  }
+
+  /**
+   * See {@link #deriveAt}.
+   *
+   * @hidden
+   */
+  public RecordId underiveAt(long time, Tuple tuple, String rule, List<? extends Cause> causes) {
+    return change(time, Op.UNDERIVE, tuple, rule, causes, null);
+  }
+
   private RecordId change(
       Op op, Tuple tuple, String rule, List<? extends Cause> causes, @Nullable Source source) {
     return change(StateWriter.NOW, op, tuple, rule, causes, source);

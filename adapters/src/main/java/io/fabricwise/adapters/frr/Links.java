@@ -172,19 +172,18 @@ final class Links {
    * later.
    */
   void reviewShut(Spot spot, Router near) {
+    RecordId line = switchedBy.get(spot);
     for (Router far : near.neighbours) {
-      if (!link(near.name, far.name).subnets.contains(spot.prefix()) || near.fib == null) {
+      Set<Prefix> subnets = link(near.name, far.name).subnets;
+      if (line == null || !subnets.contains(spot.prefix()) || near.fib == null || isDown(near, far)) {
         continue;
       }
       Ends end = new Ends(near.name, far.name);
-      RecordId line = switchedBy.get(spot);
-      Set<Prefix> subnets = link(near.name, far.name).subnets;
       boolean up = subnets.stream().anyMatch(near::isConnectedTo);
-      if (line == null || isDown(near, far)) {
-        continue;
-      } else if (up && shut.remove(end) != null) {
+      if (up && shut.remove(end) != null) {
         recordPort(near, far, false, line);
-      } else if (!up
+
+} else if (!up
           && !enabled.contains(spot)
           && far.isConnectedTo(spot.prefix())
           && shut.putIfAbsent(end, line) == null) {
@@ -208,7 +207,7 @@ final class Links {
       if (link(router.name, peer.name).down) {
         recordPort(router, peer, true, monitor.down(router.name, peer.name));
       } else if (shut.containsKey(new Ends(router.name, peer.name))) {
-        recordPort(router, peer, true, shut.get(new Ends(router.name, peer.name)));
+        recordPort(router, peer, true, requireNonNull(shut.get(new Ends(router.name, peer.name))));
       } else if (link(router.name, peer.name).unseen) {
         recordSight(router, peer, true);
       }

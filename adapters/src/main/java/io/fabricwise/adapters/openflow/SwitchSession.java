@@ -95,7 +95,7 @@ final class SwitchSession implements AdapterLoop.Session {
           if (agent.now() - heard > LATE_MICROS) {
             throw new IOException("changes were heard too late to be dated, which leaves a gap");
           }
-          bridge.apply(device, news);
+          bridge.apply(device, news, agent::now);
         }
         bridge.recordSettings(device, news);
         groupsChanged = news.groupsChanged;

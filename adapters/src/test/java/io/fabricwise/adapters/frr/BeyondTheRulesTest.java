@@ -1,5 +1,6 @@
 package io.fabricwise.adapters.frr;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.fabricwise.adapters.LiveHistory.assertMeetsUnmodelled;
 import static io.fabricwise.adapters.LiveHistory.assertTablesDeliver;
 import static io.fabricwise.adapters.frr.FabricTest.assertCertain;
@@ -147,6 +148,44 @@ class BeyondTheRulesTest {
     fabric.pass(MINUTE);
     assertThat(fabric.history.export("spine-0"))
         .anyMatch(record -> record.tuple().relation().equals("port_down") && record.op().adds());
+  }
+
+  @Test
+  void aChangeThatIsUndoneWhileItWaitsForAnExplanationLeavesACaveat() throws IOException {
+    Prefix half = RACK.lowerHalf();
+    fabric.start().set("spine-0", half, Frames.blackhole(half, Frames.KERNEL));
+
+    fabric.blink().drop("spine-0", half);
+
+    fabric.pass(MINUTE);
+    assertThat(fabric.history.export("spine-0"))
+        .map(StateRecord::tuple)
+        .anyMatch(tuple -> tuple.find("selective") != null && half.equals(tuple.find("prefix")));
+  }
+
+  @Test
+  @ExpectedToFail(value = "N09", withExceptions = AssertionError.class)
+  void aChangeThatNothingExplainsIsDatedWhenItWasHeard() throws IOException {
+    fabric.start();
+    long heard = fabric.history.coverage("leaf-0", StreamKind.STATE).completeThrough();
+
+    fabric.drop("leaf-0", RACK);
+
+    fabric.pass(MINUTE);
+    assertThat(fabric.history.export("leaf-0"))
+        .filteredOn(record -> record.op().removes())
+        .isNotEmpty()
+        .allMatch(record -> record.time() < heard + 100 * Times.MILLISECOND);
+  }
+
+  /** FRR before 10.5 does so with an update that it reads while soft reconfiguration is pending. */
+  @Test
+  void aRouterThatMissesAWithdrawalGetsNoOtherLineBlamed() throws IOException {
+    fabric.start().add("leaf-0", "ip prefix-list RACKS seq 50 deny 10.0.9.0/24");
+    fabric.remove("leaf-1", " network " + RACK);
+    List.of("spine-0", "spine-1", "leaf-2").forEach(router -> fabric.drop(router, RACK));
+
+    assertThat(causes(fabric.why())).contains("removed network " + RACK).noneMatch(cause -> cause.contains("deny"));
   }
 
   private void useUnnumberedList(String... entries) {

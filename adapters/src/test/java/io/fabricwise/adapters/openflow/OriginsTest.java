@@ -1,5 +1,6 @@
 package io.fabricwise.adapters.openflow;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.fabricwise.adapters.LiveHistory.assertMeetsUnmodelled;
 import static io.fabricwise.adapters.LiveHistory.assertTablesDeliver;
 import static io.fabricwise.adapters.LiveHistory.culprits;
@@ -444,5 +445,29 @@ class OriginsTest {
 
     assertThat(rig.live.history.export("a"))
         .anyMatch(record -> record.tuple().relation().equals("uneven"));
+  }
+
+
+  @Test
+  void noStateIsRecordedInsideABundle() throws Exception {
+    startHealthy();
+    rig.program("a", List.of(TO_B, DROP, TO_B.replace("priority=10", "priority=30")));
+    rig.awaitRecorded();
+
+    assertThat(rig.live.history.export("a"))
+        .filteredOn(record -> record.tuple().relation().equals("flow") && record.tuple().number("priority") > 10)
+        .extracting(StateRecord::time)
+        .hasSize(2)
+        .satisfies(times -> assertThat(times.getFirst()).isEqualTo(times.getLast()));
+  }
+
+  @Test
+  @ExpectedToFail(value = "N11", withExceptions = AssertionError.class)
+  void aTableMissIsNoDropWhereTheTableIsSetToContinue() throws Exception {
+    startHealthy();
+    rig.ovs.ofctl("-O", "OpenFlow12", "mod-table", "a", "0", "continue");
+    rig.program("a", List.of("table=1," + TO_B));
+
+    assertThat(answerThrough(PAIR, rig.awaitRecorded()).loss()).isNull();
   }
 }

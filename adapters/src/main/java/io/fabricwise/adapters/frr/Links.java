@@ -1,5 +1,6 @@
 package io.fabricwise.adapters.frr;
 
+import static java.util.Objects.requireNonNull;
 import io.fabricwise.adapters.config.ConfigWatcher.Change;
 import io.fabricwise.adapters.inventory.LinkMonitor;
 import io.fabricwise.model.Prefix;

@@ -1,5 +1,6 @@
 package io.fabricwise.adapters.frr;
 
+import io.fabricwise.adapters.Caveats;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.fabricwise.adapters.frr.Expected.Firing;

@@ -1,5 +1,8 @@
 package io.fabricwise.adapters.frr;
 
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.StateRecord;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.fabricwise.adapters.LiveHistory.assertMeetsUnmodelled;
 import static io.fabricwise.adapters.LiveHistory.assertTablesDeliver;

@@ -77,7 +77,7 @@ class OpenFlowFuzzTest extends FuzzSuite {
     Bridge bridge =
         new Bridge(
             "a", inventory, new FlowFiles(), new LinkMonitor(agent.device("links")), _ -> {});
-    bridge.apply(device, news);
+    bridge.apply(device, news, agent::now);
     bridge.restate(device, news);
     agent.abort();
   }

@@ -1,5 +1,6 @@
 package io.fabricwise.adapters.openflow;
 
+import io.fabricwise.model.StateRecord;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.fabricwise.adapters.LiveHistory.assertMeetsUnmodelled;
 import static io.fabricwise.adapters.LiveHistory.assertTablesDeliver;

@@ -8,6 +8,8 @@
 
 **Fix.** It is dated at the last listing that lacked it. A pause of 3 s between listings is a gap.
 
+A routing daemon's route is the exception: dated back, it would come before the switch's own record of it, and pass for a stray one.
+
 **Tests.** `KernelListingTest.aNewEntryCountsFromTheLastListingThatLackedIt`.
 
 **Cost.** An entry makes answers incomplete up to a round before it came.

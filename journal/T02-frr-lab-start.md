@@ -10,6 +10,10 @@ Besides, FRR before 10.5 never acts on an update that it reads while soft reconf
 **Fix.** `Routers.startAll` waits until each router has every path, and only then does the adapter start. The leaves, whose policy the lab edits,
 store no routes before policy, and the spines never filter anew. With both, 0 of 24 set-ups failed under load at release 0.1.0.
 
-**Tests.** `RealFrrTest`, `RealFlapTest` and `lab frr` start that way.
+**Tests.** `RealFrrTest`, `RealFlapTest` and `lab frr` start that way. Three tests keep what they no longer meet:
 
-**Cost.** None in the product. The lab no longer covers a cold start under a running adapter, an inbound deny with stored routes, or FRR's missed update.
+- real case 25 starts the adapter before the routers, and judges every answer from then on;
+- real case 46 makes an inbound deny on a leaf that has `soft-reconfiguration inbound`;
+- real case 47 holds bgpd up so that it misses a withdrawal. CI runs its twin in virtual time, `BeyondTheRulesTest.aRouterThatMissesAWithdrawalGetsNoOtherLineBlamed`.
+
+**Cost.** None in the product, and about half a minute of CI for case 46.

@@ -1,6 +1,7 @@
 package io.fabricwise.adapters.frr;
 
 import static java.util.Objects.requireNonNull;
+
 import io.fabricwise.adapters.config.ConfigWatcher.Change;
 import io.fabricwise.adapters.inventory.LinkMonitor;
 import io.fabricwise.model.Prefix;
@@ -176,7 +177,10 @@ final class Links {
     RecordId line = switchedBy.get(spot);
     for (Router far : near.neighbours) {
       Set<Prefix> subnets = link(near.name, far.name).subnets;
-      if (line == null || !subnets.contains(spot.prefix()) || near.fib == null || isDown(near, far)) {
+      if (line == null
+          || !subnets.contains(spot.prefix())
+          || near.fib == null
+          || isDown(near, far)) {
         continue;
       }
       Ends end = new Ends(near.name, far.name);
@@ -184,7 +188,7 @@ final class Links {
       if (up && shut.remove(end) != null) {
         recordPort(near, far, false, line);
 
-} else if (!up
+      } else if (!up
           && !enabled.contains(spot)
           && far.isConnectedTo(spot.prefix())
           && shut.putIfAbsent(end, line) == null) {

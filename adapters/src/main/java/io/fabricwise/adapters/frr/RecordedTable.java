@@ -1,8 +1,8 @@
 package io.fabricwise.adapters.frr;
 
-import io.fabricwise.adapters.Caveats;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import io.fabricwise.adapters.Caveats;
 import io.fabricwise.adapters.frr.Expected.Firing;
 import io.fabricwise.agent.Device;
 import io.fabricwise.model.Prefix;
@@ -84,9 +84,17 @@ final class RecordedTable {
   /** Notes a state that waits for an explanation, unless it only lacks some of the next hops. */
   void hold(Prefix prefix, List<Tuple> entries, List<Write> due) {
     boolean diverts =
-        due.stream().anyMatch(write -> write.changesTable() && (write.adds() || write.tuple().relation().equals(Relations.ROUTE)));
+        due.stream()
+            .anyMatch(
+                write ->
+                    write.changesTable()
+                        && (write.adds() || write.tuple().relation().equals(Relations.ROUTE)));
     if (diverts) {
-      skipped.put(prefix, entries.isEmpty() ? "absent" : entries.getLast().text("action") + " by " + entries.getLast().text("protocol"));
+      skipped.put(
+          prefix,
+          entries.isEmpty()
+              ? "absent"
+              : entries.getLast().text("action") + " by " + entries.getLast().text("protocol"));
     }
   }
 
@@ -97,12 +105,16 @@ final class RecordedTable {
    */
   void admitSkipped(Prefix prefix, boolean selective) {
     String state = skipped.remove(prefix);
-    boolean routed = written.getOrDefault(prefix, Map.of()).values().stream().anyMatch(Written::adds);
+    boolean routed =
+        written.getOrDefault(prefix, Map.of()).values().stream().anyMatch(Written::adds);
     // A withdrawn route comes and goes while BGP hunts for other paths.
     if (state != null && (routed || selective)) {
-      String text = "the route to %s was %s for a moment, which is not recorded".formatted(prefix, state);
+      String text =
+          "the route to %s was %s for a moment, which is not recorded".formatted(prefix, state);
       Tuple caveat =
-          selective ? Caveats.selective(text, text, Map.of("prefix", prefix)) : Caveats.unmodelled(text, text);
+          selective
+              ? Caveats.selective(text, text, Map.of("prefix", prefix))
+              : Caveats.unmodelled(text, text);
       device.insert(caveat, null);
       device.delete(caveat, null);
     }

@@ -1,9 +1,10 @@
 package io.fabricwise.adapters.openflow;
 
-import java.util.List;
 import io.fabricwise.agent.Device;
-import io.fabricwise.model.Tuple;
 import io.fabricwise.model.Cause;
+import io.fabricwise.model.Tuple;
+import java.util.List;
+
 /**
  * Records changes to a switch's entries as of one time. The switch may have made them as one
  * bundle, and no state between them is to be recorded that never was.

@@ -1,7 +1,6 @@
 package io.fabricwise.adapters.openflow;
 
 import io.fabricwise.adapters.Caveats;
-import io.fabricwise.agent.Device;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Tuple;
 import java.time.Duration;

@@ -1,9 +1,5 @@
 package io.fabricwise.adapters.frr;
 
-import io.fabricwise.model.StreamKind;
-import io.fabricwise.model.Times;
-import io.fabricwise.model.StateRecord;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.fabricwise.adapters.LiveHistory.assertMeetsUnmodelled;
 import static io.fabricwise.adapters.LiveHistory.assertTablesDeliver;
 import static io.fabricwise.adapters.frr.FabricTest.assertCertain;
@@ -11,6 +7,9 @@ import static io.fabricwise.adapters.frr.FabricTest.causes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.model.Prefix;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.history.Reason;
@@ -22,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Routers that do what the rules do not know, and files that say it in unusual ways. */
 class BeyondTheRulesTest {
@@ -188,7 +188,9 @@ class BeyondTheRulesTest {
     fabric.remove("leaf-1", " network " + RACK);
     List.of("spine-0", "spine-1", "leaf-2").forEach(router -> fabric.drop(router, RACK));
 
-    assertThat(causes(fabric.why())).contains("removed network " + RACK).noneMatch(cause -> cause.contains("deny"));
+    assertThat(causes(fabric.why()))
+        .contains("removed network " + RACK)
+        .noneMatch(cause -> cause.contains("deny"));
   }
 
   private void useUnnumberedList(String... entries) {

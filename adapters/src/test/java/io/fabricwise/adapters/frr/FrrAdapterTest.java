@@ -81,7 +81,7 @@ class FrrAdapterTest {
                 this::connect, new Placement(1, List.of(List.of("memory"))), new AgentOptions());
         FrrAdapter _ =
             FrrAdapter.start(
-                agent, inventory, () -> ConfigSource.open(files), fpm, bmp, System.out::println)) {
+                agent, inventory, () -> ConfigSource.open(files), fpm, bmp, _ -> {})) {
       Thread.startVirtualThread(() -> actAsRouter(address));
       awaitAllKnown();
 

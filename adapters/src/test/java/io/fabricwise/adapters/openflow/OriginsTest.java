@@ -1,7 +1,5 @@
 package io.fabricwise.adapters.openflow;
 
-import io.fabricwise.model.StateRecord;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.fabricwise.adapters.LiveHistory.assertMeetsUnmodelled;
 import static io.fabricwise.adapters.LiveHistory.assertTablesDeliver;
 import static io.fabricwise.adapters.LiveHistory.culprits;
@@ -14,6 +12,7 @@ import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.Device;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Source;
+import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
@@ -35,6 +34,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Who is blamed for an entry, on two real bridges: rack 1, a, b, rack 2. */
 class OriginsTest {
@@ -448,7 +448,6 @@ class OriginsTest {
         .anyMatch(record -> record.tuple().relation().equals("uneven"));
   }
 
-
   @Test
   void noStateIsRecordedInsideABundle() throws Exception {
     startHealthy();
@@ -456,7 +455,9 @@ class OriginsTest {
     rig.awaitRecorded();
 
     assertThat(rig.live.history.export("a"))
-        .filteredOn(record -> record.tuple().relation().equals("flow") && record.tuple().number("priority") > 10)
+        .filteredOn(
+            record ->
+                record.tuple().relation().equals("flow") && record.tuple().number("priority") > 10)
         .extracting(StateRecord::time)
         .hasSize(2)
         .satisfies(times -> assertThat(times.getFirst()).isEqualTo(times.getLast()));

@@ -80,8 +80,7 @@ class FrrAdapterTest {
             Agent.start(
                 this::connect, new Placement(1, List.of(List.of("memory"))), new AgentOptions());
         FrrAdapter _ =
-            FrrAdapter.start(
-                agent, inventory, () -> ConfigSource.open(files), fpm, bmp, _ -> {})) {
+            FrrAdapter.start(agent, inventory, () -> ConfigSource.open(files), fpm, bmp, _ -> {})) {
       Thread.startVirtualThread(() -> actAsRouter(address));
       awaitAllKnown();
 

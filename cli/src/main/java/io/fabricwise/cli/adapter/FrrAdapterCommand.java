@@ -1,14 +1,14 @@
 package io.fabricwise.cli.adapter;
 
-import java.io.Closeable;
-import com.google.common.io.Closer;
 import static io.fabricwise.model.Checks.require;
 
+import com.google.common.io.Closer;
 import io.fabricwise.adapters.config.ConfigWatcher;
 import io.fabricwise.adapters.frr.FrrAdapter;
 import io.fabricwise.adapters.inventory.Inventory;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.cli.common.Output;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -48,24 +48,29 @@ final class FrrAdapterCommand extends AdapterCommand.RunOnInventory {
   @Mixin ConfigOptions config = new ConfigOptions();
 
   @Override
-Path inventory() {
-return inventory;
-}
+  Path inventory() {
+    return inventory;
+  }
 
-@Override
-boolean recordsInventory() {
-return true;
-}
+  @Override
+  boolean recordsInventory() {
+    return true;
+  }
 
-@Override
-Closeable start(Agent agent, Inventory fabric) throws IOException {
-    
+  @Override
+  Closeable start(Agent agent, Inventory fabric) throws IOException {
+
     ConfigWatcher.Opener files = config.opener(configs);
     Closer sockets = Closer.create();
     try {
       FrrAdapter adapter =
           FrrAdapter.start(
-              agent, fabric, files, sockets.register(listen(fpmPort)), sockets.register(listen(bmpPort)), Output::note);
+              agent,
+              fabric,
+              files,
+              sockets.register(listen(fpmPort)),
+              sockets.register(listen(bmpPort)),
+              Output::note);
       Output.note(
           "Listening on %s, port %d for FPM and %d for BMP. Ctrl-C stops."
               .formatted(address.getHostAddress(), fpmPort, bmpPort));
@@ -76,7 +81,7 @@ Closeable start(Agent agent, Inventory fabric) throws IOException {
     }
   }
 
-private ServerSocketChannel listen(int port) throws IOException {
+  private ServerSocketChannel listen(int port) throws IOException {
     require(port >= 1 && port <= 65_535, "a port is 1 to 65535, not %d", port);
     try {
       return ServerSocketChannel.open().bind(new InetSocketAddress(address, port));

@@ -1,10 +1,10 @@
 package io.fabricwise.cli.adapter;
 
-import java.io.Closeable;
 import io.fabricwise.adapters.inventory.Inventory;
 import io.fabricwise.adapters.kernel.KernelAdapter;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.cli.common.Output;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -41,20 +41,15 @@ final class KernelAdapterCommand extends AdapterCommand.RunOnInventory {
   List<Pattern> harmless = new ArrayList<>();
 
   @Override
-Path inventory() {
-return inventory;
-}
+  Path inventory() {
+    return inventory;
+  }
 
-@Override
-Closeable start(Agent agent, Inventory fabric) throws IOException {
+  @Override
+  Closeable start(Agent agent, Inventory fabric) throws IOException {
     KernelAdapter adapter =
         new KernelAdapter(
-            agent,
-            fabric,
-            switches,
-            KernelAdapter.Host.LOCAL,
-            harmless,
-            Output::note);
+            agent, fabric, switches, KernelAdapter.Host.LOCAL, harmless, Output::note);
     Output.note("Recording the kernel of %s. Ctrl-C stops.".formatted(String.join(", ", switches)));
     return adapter;
   }

@@ -1,10 +1,10 @@
 package io.fabricwise.cli.adapter;
 
-import java.io.Closeable;
 import io.fabricwise.adapters.inventory.Inventory;
 import io.fabricwise.adapters.openflow.OpenFlowAdapter;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.cli.common.Output;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -27,17 +27,17 @@ final class OpenFlowAdapterCommand extends AdapterCommand.RunOnInventory {
   @Nullable Path flows;
 
   @Override
-Path inventory() {
-return inventory;
-}
+  Path inventory() {
+    return inventory;
+  }
 
-@Override
-boolean recordsInventory() {
-return true;
-}
+  @Override
+  boolean recordsInventory() {
+    return true;
+  }
 
-@Override
-Closeable start(Agent agent, Inventory fabric) throws IOException, InterruptedException {
+  @Override
+  Closeable start(Agent agent, Inventory fabric) throws IOException, InterruptedException {
     return OpenFlowAdapter.start(agent, fabric, flows, Output::note);
   }
 }

@@ -1,12 +1,12 @@
 package io.fabricwise.cli.adapter;
 
-import java.io.Closeable;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.adapters.inventory.Inventory;
 import io.fabricwise.adapters.sflow.SflowAdapter;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.cli.common.Output;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -32,14 +32,13 @@ final class SflowAdapterCommand extends AdapterCommand.RunOnInventory {
   int port = 6343;
 
   @Override
-Path inventory() {
-return inventory;
-}
+  Path inventory() {
+    return inventory;
+  }
 
-@Override
-Closeable start(Agent agent, Inventory fabric) throws IOException {
+  @Override
+  Closeable start(Agent agent, Inventory fabric) throws IOException {
     require(port >= 0 && port <= 65_535, "a port is 0 to 65535, not %d", port);
-    return new SflowAdapter(
-        agent, fabric, new InetSocketAddress(listen, port), Output::note);
+    return new SflowAdapter(agent, fabric, new InetSocketAddress(listen, port), Output::note);
   }
 }

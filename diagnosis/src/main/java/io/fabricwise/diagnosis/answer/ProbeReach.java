@@ -97,7 +97,9 @@ final class ProbeReach {
         RecordedTables read =
             tables.computeIfAbsent(
                 flow.whole().headers(),
-                all -> new RecordedTables(scope.history(), all, flow.monitors(), span.since(), span.until()));
+                all ->
+                    new RecordedTables(
+                        scope.history(), all, flow.monitors(), span.since(), span.until()));
         List<Decision> all = ways(flow.whole(), read.at(time));
         asked.addAll(
             flow.whole().headers().equals(flow.headers()) ? all : ways(flow, read.at(time)));

@@ -32,7 +32,7 @@ public final class Capture implements Closeable {
   private static final int OFFSET_OPTION = 14;
   private static final int MAX_BLOCK_BYTES = 16 << 20;
   private static final int MAX_INTERFACES = 65_536;
-private static final int PACKET_HEADER_BYTES = 20;
+  private static final int PACKET_HEADER_BYTES = 20;
 
   /**
    * @param length on the wire, which may be more than was captured
@@ -205,8 +205,7 @@ private static final int PACKET_HEADER_BYTES = 20;
         "the capture is damaged: a block claims %d bytes",
         count);
     return ByteBuffer.wrap(in.readNBytes(count)).order(order);
-
-}
+  }
 
   @Override
   public void close() throws IOException {

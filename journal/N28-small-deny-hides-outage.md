@@ -11,3 +11,7 @@
 **Tests.** `BlindSpotsTest.aDenyOfOneProbeAddressAccountsOnlyForItsShareOfTheLostProbes`.
 
 **Cost.** Chance alone exceeds the bound in about one second of 30,000 while such a filter stands (calculated).
+
+**Seen on the way.** On real routers one spine of two took 11 of the probes' 12 flows, so its discard lost 90% of them, and the rest of the loss was
+called silent. While any probe arrives, a path may now take four standard deviations more than its share of so few flows
+(`oneOfTwoPathsMayTakeNearlyAllOfAFewFlowsButNotAll`). A second, partial loss can hide in that; a total one cannot.

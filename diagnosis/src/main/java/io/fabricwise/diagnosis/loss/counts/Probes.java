@@ -67,12 +67,12 @@ public record Probes(
 
   /** The most of the probes that a leak can lose at some moment of {@code [from, to]}. */
   double mostLostTo(Leak leak, long from, long to) {
-    return exposure(List.of(leak), from, to).share();
+    return exposure(List.of(leak), from, to, false).share();
   }
 
   /** The most of so many probes that these leaks can lose together in {@code [from, to]}. */
-  long mostLostTo(List<Leak> leaks, long from, long to, long sent) {
-    Exposure exposure = exposure(leaks, from, to);
+  long mostLostTo(List<Leak> leaks, long from, long to, long sent, boolean someArrived) {
+ Exposure exposure = exposure(leaks, from, to, someArrived);
     double share = exposure.share();
     // Each probe draws its addresses, so those of a second are not spread evenly.
     double chance = exposure.byHeaders() ? DEVIATIONS * Math.sqrt(sent * share * (1 - share)) : 0;
@@ -84,7 +84,11 @@ public record Probes(
    */
   private record Exposure(double share, boolean byHeaders) {}
 
-  private Exposure exposure(List<Leak> leaks, long from, long to) {
+  /**
+   * @param someArrived whether to allow for the luck of a few flows, of which one path in two can
+   *     take all but one. That it takes all is too rare to pass over a total loss for it.
+   */
+  private Exposure exposure(List<Leak> leaks, long from, long to, boolean someArrived) {
     double ofAll = 0;
     Set<HeaderSpace> exposed = new LinkedHashSet<>();
     for (Leak leak : leaks) {
@@ -98,7 +102,9 @@ public record Probes(
           List<HeaderSpace> met = headers.stream().filter(branch.headers()::overlaps).toList();
           if (met.size() == headers.size()
               && branch.headers().equals(leak.path().flow().headers())) {
-            most = Math.max(most, phase.lostShare(leak.site()::equals) + UNEVEN);
+            double share = Math.min(1, phase.lostShare(leak.site()::equals));
+            double luck = someArrived ? DEVIATIONS * Math.sqrt(share * (1 - share) / headers.size()) : 0;
+            most = Math.max(most, share + Math.max(UNEVEN, luck));
           } else {
             exposed.addAll(met);
           }

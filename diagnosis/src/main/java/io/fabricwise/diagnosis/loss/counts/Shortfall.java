@@ -91,7 +91,7 @@ final class Shortfall {
       // An adapter may date a change late, and hosts take a moment to find each other again.
       long from = interval.from - Durations.PULL_BACK;
       long to = interval.to + Durations.PULL_BACK;
-      return probes.mostLostTo(leaks, from, to, interval.sent);
+      return probes.mostLostTo(leaks, from, to, interval.sent, interval.delivered > 0);
 
     } else if (isSteady(interval)) {
       return interval.dropped(drop -> isPredicted(drop, interval) || isOutside(drop, interval));

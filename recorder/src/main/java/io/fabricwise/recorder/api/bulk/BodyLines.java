@@ -3,6 +3,7 @@ package io.fabricwise.recorder.api.bulk;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fabricwise.client.access.Grant;
 import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.Expired;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.codec.RecordCodec;
@@ -34,6 +35,8 @@ final class BodyLines {
     record Entry(StateRecord record, byte[] bytes) implements Line {}
 
     record Mark(RecordJson.Progress progress) implements Line {}
+
+    record Absent(Expired run) implements Line {}
 
     record Bad(String reason) implements Line {}
   }
@@ -84,6 +87,8 @@ final class BodyLines {
         return new Line.Blank();
       } else if (json.hasNonNull("device") && !grant.mayWrite(json.get("device").asText())) {
         return new Line.Bad("the credential '" + grant.name() + "' may not write this device");
+      } else if (Expired.isLine(json)) {
+        return new Line.Absent(Expired.fromJson(json));
       } else if (RecordJson.isProgress(json)) {
         return new Line.Mark(RecordJson.progress(json));
       }

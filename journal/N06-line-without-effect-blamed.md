@@ -12,6 +12,8 @@ innocent lines. The folder's watcher now waits a second before it believes that 
 
 **Tests.** `FabricTest`, real cases 01 to 05, and `FolderSourceTest.aFileThatIsEmptyForAWhileAsItIsWrittenAgainKeepsItsLines`.
 
+Two versions of one line are one cause: `CausesAcrossRestartsTest.aLineThatWasRespelledIsOneCauseAlsoWhenItsEntryIsRestated`.
+
 **Cost.** A file that is really emptied is recorded a second later, with its true time. One that is empty for longer is recorded as removed and added.
 
 **The repros** begin by waiting for `no_fault` on a fabric without probes, which is now rightly incomplete (N03), so they no longer set up. They were

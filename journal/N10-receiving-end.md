@@ -8,6 +8,9 @@
 
 **Fix.** `Tracer` ends a branch at a next hop that has a `port_down` towards the sender, as it does at a dead switch. One that is only `inferred` stops nothing.
 
+The FRR adapter records one for an interface that a line shuts, once the far end is seen to keep its subnet
+(`BeyondTheRulesTest.aShutInterfaceIsDownThoughTheFarEndKeepsItsCarrier`).
+
 **Test.** `SpellsTest.aPortThatIsDownReceivesNothing`.
 
 **Cost.** One more select at the last switch of a path, in a batch that is read anyway.

@@ -140,7 +140,7 @@ class BeyondTheRulesTest {
   }
 
   @Test
-  void aShutInterfaceIsNamedThoughTheFarEndKeepsItsCarrier() throws IOException {
+  void aShutInterfaceIsDownThoughTheFarEndKeepsItsCarrier() throws IOException {
     Prefix gateway = fabric.address("spine-0", "leaf-0");
     fabric.add("leaf-0", "ip route " + RACK + " " + gateway.addressText());
     fabric.set("leaf-0", RACK, Frames.route(RACK, Frames.STATIC, List.of(gateway)));

@@ -72,7 +72,7 @@ public record Probes(
 
   /** The most of so many probes that these leaks can lose together in {@code [from, to]}. */
   long mostLostTo(List<Leak> leaks, long from, long to, long sent, boolean someArrived) {
- Exposure exposure = exposure(leaks, from, to, someArrived);
+    Exposure exposure = exposure(leaks, from, to, someArrived);
     double share = exposure.share();
     // Each probe draws its addresses, so those of a second are not spread evenly.
     double chance = exposure.byHeaders() ? DEVIATIONS * Math.sqrt(sent * share * (1 - share)) : 0;
@@ -103,7 +103,8 @@ public record Probes(
           if (met.size() == headers.size()
               && branch.headers().equals(leak.path().flow().headers())) {
             double share = Math.min(1, phase.lostShare(leak.site()::equals));
-            double luck = someArrived ? DEVIATIONS * Math.sqrt(share * (1 - share) / headers.size()) : 0;
+            double luck =
+                someArrived ? DEVIATIONS * Math.sqrt(share * (1 - share) / headers.size()) : 0;
             most = Math.max(most, share + Math.max(UNEVEN, luck));
           } else {
             exposed.addAll(met);

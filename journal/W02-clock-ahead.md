@@ -12,9 +12,10 @@ And a member was put back before the `switch_down` was seen to go.
 chain (`Spell.undisturbed`). A leak that one recovery both began and ended is no loss (`Transients.isAfterRecovery`). The second also covers a link whose
 two ends record its return a moment apart, which the random histories found once both ends were looked at (N10). A key that cites a record had
 also seen all that set it off, whatever its date (`SeenInputs`), and the failure that began a leak is never later than it.
+That uncovered a wrong answer behind an incomplete one: undoing a failure left a `port_down` that was dated before it. `CitationReplay` now looks 3 s further back.
 With clocks up to 20 ms apart, 40 random histories went from 58 incomplete answers of 238 to none, and none is wrong.
 
-**Test.** `ReroutingTest.aRepositorysFastClockChangesNoCause` and `aMonitorsFastClockDoesNotSendPacketsToASwitchThatIsStillDown`.
+**Test.** `ReroutingTest.aRepositorysFastClockChangesNoCause`, `aFailureIsUndoneWithThePortsThatWereDatedBeforeIt` and `aMonitorsFastClockDoesNotSendPacketsToASwitchThatIsStillDown`.
 
 **Cost.** A replay by another timing follows more triggers; not measured.
 

@@ -95,6 +95,24 @@ class ReroutingTest {
   }
 
   @Test
+  void aFailureIsUndoneWithThePortsThatWereDatedBeforeIt() {
+    RecordId pin = fabric.at(2).addLine(12);
+    fabric.derive("tor-0", TinyFabric.route("pinned", rack(2), "next", "agg-0-0"), pin);
+    RecordId cut =
+        fabric
+            .at(5.01)
+            .insert(
+                "monitor",
+                Tuple.of("link_down", Map.of("a", "tor-0", "b", "agg-0-0"), Map.of()),
+                new Source.Event("link_down", List.of("tor-0", "agg-0-0"), ""));
+    fabric.at(5).derive("agg-0-0", TinyFabric.portDown("tor-0"), cut);
+    fabric.at(5.02).derive("tor-0", TinyFabric.portDown("agg-0-0"), cut);
+    fabric.at(5.1).underive("tor-0", member(2, "agg-0-0"), cut);
+
+    assertThat(askUntil(50).causes()).extracting(RootCause::vertex).containsExactly(pin, cut);
+  }
+
+  @Test
   void aRepositorysFastClockChangesNoCause() {
     Map<String, RecordId> rules =
         fabric

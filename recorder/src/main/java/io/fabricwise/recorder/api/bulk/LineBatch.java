@@ -16,6 +16,7 @@ final class LineBatch {
   private final List<Long> entryLines = new ArrayList<>();
   private final List<Mark> marks = new ArrayList<>();
   private long firstTime;
+  private int linesWithEntries;
 
   private record Mark(long line, long time) {}
 
@@ -40,7 +41,7 @@ final class LineBatch {
   }
 
   int lines() {
-    return entries.size() + marks.size();
+    return linesWithEntries + marks.size();
   }
 
   /** Whether the record can share this batch. If not, the recorder judges it in one of its own. */
@@ -51,6 +52,8 @@ final class LineBatch {
   void add(long line, long time, byte[] entry) {
     firstTime = lines() == 0 ? time : firstTime;
     entries.add(UnsafeByteOperations.unsafeWrap(entry));
+    // One line may stand for many expired records.
+    linesWithEntries += entryLines.isEmpty() || entryLines.getLast() != line ? 1 : 0;
     entryLines.add(line);
   }
 
@@ -84,6 +87,7 @@ final class LineBatch {
       entryLines.removeLast();
       entries.removeLast();
     }
+    linesWithEntries = (int) entryLines.stream().distinct().count();
     marks.removeIf(mark -> mark.line() >= line);
   }
 

@@ -1,0 +1,19 @@
+# Streams were never freed
+
+**Found by** a model reviewing release 0.1.0.
+
+**How it showed.** Eight restarts of 1,000 devices used up a small node's streams, and then no device could start. 16,000 incarnations of one device
+stalled an idle cluster.
+
+**Cause.** Nothing ever removed a stream. And each stream of a survey was looked up by walking its device's list.
+
+**Fix.** Streams are found by binary search. Each replica frees by itself the streams of ended incarnations in which retention has left nothing
+(`SpentStreams`). A device's first and last stay, and so does the one with the highest floor. So what goes is a hole between two incarnations on every
+copy, and nothing has to be agreed or sent. A node ignores for a while the heads of what it has freed, so as not to copy it back.
+
+This is not all. An ended incarnation's state stream stays while it holds a record that never expires: a config line, a cause that is still cited, or
+the last version of a key that was not recorded again. Freeing those would need the records moved out of their streams.
+
+**Tests.** `SweptCopiesTest.incarnationsOfWhichNothingIsLeftAreFreedAndReadAsExpired`.
+
+**Cost.** An old file whose incarnations have been freed is stored again if it is recorded again. `status` counts no records of freed streams.

@@ -105,11 +105,11 @@ class HiddenReasonsTest extends CauseCase {
 
   @Test
   void aReplayThatNeedsAVersionWhichASweepMayHaveTakenSaysSo() {
-    fabric.derive(
-        "tor-0",
-        route("main", rack(2), "local", ""),
-        write(10, Op.INSERT, announce("own", "tor-0")));
-    fabric.underive("tor-0", ROUTE, write(20, Op.DELETE, announce("own", "tor-0")));
+    fabric.at(1).add("tor-0", Op.DELETE, ROUTE, Source.INVENTORY);
+    // Of this key, the sweep has taken the good version that came before the wrong one.
+    Tuple wrong = route("pinned", rack(2), "local", "");
+    fabric.derive("tor-0", wrong, write(10, Op.INSERT, announce("own", "tor-0")));
+    fabric.underive("tor-0", wrong, write(20, Op.DELETE, announce("own", "tor-0")));
     History swept = new SweptHistory(fabric.through(110), _ -> true, TinyFabric.micros(50));
 
     Answer answer =

@@ -1,5 +1,12 @@
 package io.fabricwise.recorder.node;
 
+import io.fabricwise.recorder.store.journal.Disk;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.channels.FileChannel;
+import java.nio.file.attribute.FileTime;
+import java.security.SecureRandom;
+import java.util.HexFormat;
 import static io.fabricwise.model.Checks.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -108,12 +115,34 @@ final class NodeFiles implements KnownMap.Disk {
     return onlyMoved && offered.version() > own.version() ? offered : own;
   }
 
-  /** Differs in a copy of the folder, unless that was made beneath the file system. Never 0. */
+  /**
+   * Stays the same from start to start, and changes when the folder's files have been copied or put
+   * back. It is kept in a file that names its own inode, and that each start makes anew, so that no
+   * tool can take an earlier one for unchanged. Never 0.
+   */
   long stamp() throws IOException {
-    long born =
-        Files.readAttributes(ownerFile, BasicFileAttributes.class).creationTime().toMillis();
-    long inode = (Long) Files.getAttribute(ownerFile, "unix:ino");
-    return Hashing.murmur3_128().newHasher().putLong(born).putLong(inode).hash().asLong() | 1;
+    Path file = data.resolve("STAMP");
+    String found = Files.notExists(file) ? "" : new String(Files.readAllBytes(file), UTF_8);
+    boolean original = found.matches("(?s)[0-9a-f]{16} .*") && found.endsWith(identityOf(file));
+    long stamp =
+        original ? HexFormat.fromHexDigitsToLong(found, 0, 16) : new SecureRandom().nextLong() | 1;
+    Path next = data.resolve("STAMP.new");
+    Files.deleteIfExists(next);
+    FileTime created = Files.getLastModifiedTime(Files.createFile(next));
+    Files.writeString(next, HexFormat.of().toHexDigits(stamp) + identityOf(next));
+    // Where a file system keeps no time of birth, this one is given for it.
+    Files.setLastModifiedTime(next, created);
+    try (FileChannel written = FileChannel.open(next, StandardOpenOption.WRITE)) {
+      written.force(true);
+    }
+    Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+    Disk.LOCAL.syncDirectory(data);
+    return stamp;
+  }
+
+  private static String identityOf(Path file) throws IOException {
+    long born = Files.readAttributes(file, BasicFileAttributes.class).creationTime().toMillis();
+    return " " + Files.getAttribute(file, "unix:ino") + " " + born + "\n";
   }
 
   private ClusterMap readMap() throws IOException {

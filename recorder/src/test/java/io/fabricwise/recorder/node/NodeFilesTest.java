@@ -144,8 +144,19 @@ class NodeFilesTest {
     assertThat(new NodeFiles(folder, A).stamp()).isEqualTo(stamp);
 
     Path copy =
-        Files.copy(data.resolve("OWNER"), data.resolve("copy"), StandardCopyOption.COPY_ATTRIBUTES);
-    Files.move(copy, data.resolve("OWNER"), StandardCopyOption.REPLACE_EXISTING);
+        Files.copy(data.resolve("STAMP"), data.resolve("copy"), StandardCopyOption.COPY_ATTRIBUTES);
+    Files.move(copy, data.resolve("STAMP"), StandardCopyOption.REPLACE_EXISTING);
+
+    assertThat(new NodeFiles(folder, A).stamp()).isNotEqualTo(stamp);
+  }
+
+  @Test
+  void soHasOneThatIsPutBackInPlace() throws IOException {
+    long stamp = new NodeFiles(folder, A).stamp();
+    byte[] copied = Files.readAllBytes(data.resolve("STAMP"));
+    assertThat(new NodeFiles(folder, A).stamp()).isEqualTo(stamp);
+
+    Files.write(data.resolve("STAMP"), copied);
 
     assertThat(new NodeFiles(folder, A).stamp()).isNotEqualTo(stamp);
   }

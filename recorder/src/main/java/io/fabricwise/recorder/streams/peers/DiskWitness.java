@@ -34,10 +34,10 @@ public final class DiskWitness {
   private final Map<String, Long> peerGenerations = new TreeMap<>();
   private final Set<String> blank = new HashSet<>();
   private final Set<String> absent = new TreeSet<>();
-  private long stamp;
+  private volatile long stamp;
   private long time;
   private long writesWatched;
-  private volatile boolean suspect;
+  private boolean suspect;
   private long generation;
   private long syncedGeneration;
   private long highestRemembered;
@@ -66,6 +66,11 @@ public final class DiskWitness {
         LOG.warn("The data folder is a copy, and may be old. Catching up with every peer first");
       }
       absent.addAll(note.getAbsentList());
+      if (!absent.isEmpty()) {
+        LOG.info(
+            "{} missed this disk's last writes. Unless another peer vouches for it, it votes on a shard only once both others are up, or the missing one is replaced",
+            absent);
+      }
       time = note.getClusterTime();
       term = note.getTerm();
       probation = note.getProbationMap();
@@ -89,9 +94,9 @@ public final class DiskWitness {
     return wasRolledBack;
   }
 
-  /** Whether the disk had been used, and has yet to be vouched for. Safe on any thread. */
-  public boolean isSuspect() {
-    return suspect;
+  /** Whether its files are a copy, and it has yet to catch up in full. Safe on any thread. */
+  public boolean isCopy() {
+    return stamp != host.diskStamp();
   }
 
   /** A cluster time that the node has reached, or 0. */

@@ -74,6 +74,27 @@ class OldDiskTest extends Story {
     save(a, entries(3, 3));
   }
 
+  @Test
+  void aDiskThatNobodyCanVouchForStillHelpsToReplaceTheMissingNode() {
+    save(a, entries(1, 1));
+    c.kill();
+    time.runFor(SECOND);
+    save(a, entries(2, 2));
+    time.runFor(SECOND);
+    a.kill();
+    b.kill();
+    a.start();
+    c.start();
+    time.runFor(5 * SECOND);
+    assertThat(a.node().runsOnACopy()).as("its keeper waits").isFalse();
+
+    cluster.changes.add().start();
+    cluster.changes.start();
+    time.runFor((cluster.map.replaceAfterSeconds() + 30) * SECOND);
+
+    save(c, entries(3, 3));
+  }
+
   private void assertNoRivalIsTakenAt(long seq) {
     c.start();
     // The doubt has to outlast a restart.
@@ -81,7 +102,7 @@ class OldDiskTest extends Story {
       a.kill();
       a.start();
       assertThat(isBusy(insist(c, batch(DEVICE, seq, record(T + seq * SECOND, "rival"))))).isTrue();
-      assertThat(a.node().mayHaveOldDisk()).isTrue();
+      assertThat(a.node().runsOnACopy()).isEqualTo(a.diskStamp > 1);
     }
 
     b.start();

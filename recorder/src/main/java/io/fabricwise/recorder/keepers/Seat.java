@@ -76,7 +76,8 @@ final class Seat implements AutoCloseable {
   synchronized void tend() throws IOException {
     // In this order, because a peer counts as heard only after its word has been taken.
     Set<String> heard = node.heardSinceStart();
-    // Any lesser doubt must not keep it out: only the keepers can give up the node that would end it.
+    // Any lesser doubt must not keep it out: only the keepers can give up the node that would end
+    // it.
     boolean suspect = node.runsOnACopy() && !heard.containsAll(node.placement().holders());
     if (node.hadOldDisk() && !renounced) {
       renounce();

@@ -1,12 +1,5 @@
 package io.fabricwise.recorder.node;
 
-import io.fabricwise.recorder.store.journal.Disk;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import java.nio.channels.FileChannel;
-import java.nio.file.attribute.FileTime;
-import java.security.SecureRandom;
-import java.util.HexFormat;
 import static io.fabricwise.model.Checks.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -19,11 +12,18 @@ import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.recorder.cluster.KnownMap;
 import io.fabricwise.recorder.store.StreamStore;
+import io.fabricwise.recorder.store.journal.Disk;
 import io.fabricwise.wire.peer.DiskNote;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.security.SecureRandom;
+import java.util.HexFormat;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -2,6 +2,7 @@ package io.fabricwise.adapters.frr;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import io.fabricwise.adapters.Caveats;
 import io.fabricwise.adapters.frr.Expected.Firing;
 import io.fabricwise.agent.Device;
 import io.fabricwise.model.Prefix;
@@ -33,6 +34,9 @@ final class RecordedTable {
 
   private final Map<Prefix, Map<Tuple.Key, Written>> written = new HashMap<>();
   private final ListMultimap<Prefix, Tuple> diversions = ArrayListMultimap.create();
+
+  /** What a route was for a while, as long as no record has followed that. */
+  private final Map<Prefix, String> skipped = new HashMap<>();
 
   RecordedTable(Device device) {
     this.device = device;
@@ -77,6 +81,45 @@ final class RecordedTable {
     return due;
   }
 
+  /** Notes a state that waits for an explanation, unless it only lacks some of the next hops. */
+  void hold(Prefix prefix, List<Tuple> entries, List<Write> due) {
+    boolean diverts =
+        due.stream()
+            .anyMatch(
+                write ->
+                    write.changesTable()
+                        && (write.adds() || write.tuple().relation().equals(Relations.ROUTE)));
+    if (diverts) {
+      skipped.put(
+          prefix,
+          entries.isEmpty()
+              ? "absent"
+              : entries.getLast().text("action") + " by " + entries.getLast().text("protocol"));
+    }
+  }
+
+  /**
+   * Says that a change was undone before it could be recorded.
+   *
+   * @param selective whether it may have spared the probes
+   */
+  void admitSkipped(Prefix prefix, boolean selective) {
+    String state = skipped.remove(prefix);
+    boolean routed =
+        written.getOrDefault(prefix, Map.of()).values().stream().anyMatch(Written::adds);
+    // A withdrawn route comes and goes while BGP hunts for other paths.
+    if (state != null && (routed || selective)) {
+      String text =
+          "the route to %s was %s for a moment, which is not recorded".formatted(prefix, state);
+      Tuple caveat =
+          selective
+              ? Caveats.selective(text, text, Map.of("prefix", prefix))
+              : Caveats.unmodelled(text, text);
+      device.insert(caveat, null);
+      device.delete(caveat, null);
+    }
+  }
+
   /** Records the write as {@code shown}, which may have remarks that the entry has not. */
   void record(Prefix prefix, Write write, Tuple shown) {
     if (write.firing() != null) {
@@ -85,6 +128,9 @@ final class RecordedTable {
       device.insert(shown, null);
     } else {
       device.delete(shown, null);
+    }
+    if (write.changesTable()) {
+      skipped.remove(prefix);
     }
     Map<Tuple.Key, Written> entries = written.computeIfAbsent(prefix, _ -> new HashMap<>());
     entries.put(write.tuple().key(), new Written(write.tuple(), write.adds(), write.firing()));

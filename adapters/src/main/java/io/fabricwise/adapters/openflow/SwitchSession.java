@@ -3,7 +3,6 @@ package io.fabricwise.adapters.openflow;
 import io.fabricwise.adapters.AdapterLoop;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.Device;
-import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Times;
 import java.io.IOException;
 import java.net.SocketAddress;
@@ -33,6 +32,9 @@ final class SwitchSession implements AdapterLoop.Session {
   /** An update carries no time. One that may be older than this is not passed off as new. */
   private static final long LATE_MICROS = 2 * Times.SECOND;
 
+  /** A round that lasts longer was held up, and what was undone in it may have lasted too. */
+  private static final long BRIEF_MICROS = 500 * Times.MILLISECOND;
+
   private static final int MAX_UPDATES = 2_000_000;
 
   private final Agent agent;
@@ -57,8 +59,16 @@ final class SwitchSession implements AdapterLoop.Session {
       subscribe(connection, whole);
       finishRound(connection, whole);
       refreshFiles();
+      long opening = agent.now();
       Device device = opener.get();
       device.vouchThrough(0);
+      // What waited in the socket meanwhile is of unknown age, so it joins the first tables.
+      if (agent.now() - opening > BRIEF_MICROS) {
+        whole.groups = null;
+        whole.groupsChanged = true;
+        finishRound(connection, whole);
+        refreshFiles();
+      }
       int flows = bridge.restate(device, whole);
       long heard = agent.now();
       log.accept(device.name() + ": recording, from " + flows + " flows");
@@ -72,19 +82,20 @@ final class SwitchSession implements AdapterLoop.Session {
         if (message != null) {
           take(connection, message, news);
         }
-        if (device.isStopped()) {
-          throw new IOException(
-              "the cluster ended this recording, or another adapter took it over");
-        }
+        AdapterLoop.checkRunning(device);
+
         long asked = agent.now();
         boolean listed = finishRound(connection, news);
         evicting = news.evicting;
-        if (!news.isEmpty()) {
+        if (news.hidesAState() && agent.now() - heard > BRIEF_MICROS) {
+          throw new IOException(
+              "an entry came and went while it was not watched, which leaves a gap");
+        } else if (!news.isEmpty()) {
           refreshFiles();
           if (agent.now() - heard > LATE_MICROS) {
             throw new IOException("changes were heard too late to be dated, which leaves a gap");
           }
-          bridge.apply(device, news);
+          bridge.apply(device, news, agent::now);
         }
         bridge.recordSettings(device, news);
         groupsChanged = news.groupsChanged;
@@ -176,7 +187,7 @@ final class SwitchSession implements AdapterLoop.Session {
   private void refreshFiles() {
     try {
       files.refresh();
-    } catch (IOException | BadInputException _) {
+    } catch (IOException _) {
       // The files' own loop reports this. Meanwhile new entries have no recorded origin.
     }
   }

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -48,5 +51,56 @@ class FolderSourceTest {
 
     assertThat(source.edits()).isEmpty();
     assertThat(saves).isEqualTo(before + 1);
+  }
+
+  @Test
+  void aFileThatIsEmptyForAWhileAsItIsWrittenAgainKeepsItsLines() throws IOException {
+    Path file = Files.writeString(folder.resolve("a.flows"), "x");
+    AtomicInteger pauses = new AtomicInteger();
+    FolderSource source =
+        new FolderSource(
+            folder,
+            () -> {
+              lastSave = pauses.incrementAndGet() == 10 ? 1 : 0;
+              saveAgain();
+            });
+    source.edits();
+
+    Files.writeString(file, "");
+    assertThat(source.edits())
+        .singleElement()
+        .satisfies(edit -> assertThat(edit.content()).hasSize(1));
+
+    Files.writeString(file, "");
+    assertThat(source.edits())
+        .singleElement()
+        .satisfies(edit -> assertThat(edit.content()).isEmpty());
+  }
+
+  @Test
+  void anEditThatKeepsTheSizeAndTimeIsSeen() throws IOException {
+    Path file =
+        Files.setLastModifiedTime(
+            Files.writeString(folder.resolve("a"), "1"), FileTime.fromMillis(1));
+    FolderSource source = new FolderSource(folder);
+    source.edits();
+
+    Files.setLastModifiedTime(Files.writeString(file, "2"), FileTime.fromMillis(1));
+
+    assertThat(source.edits()).hasSize(1);
+  }
+
+  @Test
+  void linkedFoldersAndNamesThatAreNotTextAreRead(@TempDir Path elsewhere) throws IOException {
+    Files.writeString(elsewhere.resolve("frr.conf"), "1");
+    Files.createSymbolicLink(folder.resolve("leaf"), elsewhere);
+    Files.createSymbolicLink(elsewhere.resolve("back"), folder);
+    Files.createSymbolicLink(folder.resolve("self"), folder.resolve("self"));
+    Files.writeString(Path.of(URI.create(folder.toUri() + "Z%FCrich")), "2");
+
+    assertThat(new FolderSource(folder).edits())
+        .allMatch(edit -> edit.content() != null)
+        .extracting(ConfigSource.Edit::file)
+        .containsExactly("Z%FCrich", "leaf/frr.conf");
   }
 }

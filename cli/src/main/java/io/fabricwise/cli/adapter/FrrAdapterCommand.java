@@ -2,11 +2,13 @@ package io.fabricwise.cli.adapter;
 
 import static io.fabricwise.model.Checks.require;
 
+import com.google.common.io.Closer;
 import io.fabricwise.adapters.config.ConfigWatcher;
 import io.fabricwise.adapters.frr.FrrAdapter;
 import io.fabricwise.adapters.inventory.Inventory;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.cli.common.Output;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -21,7 +23,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "frr",
     description = "Records FRR routers' tables (FPM) and BGP routes (BMP), joined to their files.")
-final class FrrAdapterCommand extends AdapterCommand.Run {
+final class FrrAdapterCommand extends AdapterCommand.RunOnInventory {
   @Parameters(index = "0", paramLabel = "INVENTORY", description = "The racks, links and routers.")
   Path inventory = Path.of("");
 
@@ -46,15 +48,37 @@ final class FrrAdapterCommand extends AdapterCommand.Run {
   @Mixin ConfigOptions config = new ConfigOptions();
 
   @Override
-  AutoCloseable start(Agent agent) throws IOException {
-    Inventory fabric = Inventory.read(inventory);
+  Path inventory() {
+    return inventory;
+  }
+
+  @Override
+  boolean recordsInventory() {
+    return true;
+  }
+
+  @Override
+  Closeable start(Agent agent, Inventory fabric) throws IOException {
+
     ConfigWatcher.Opener files = config.opener(configs);
-    FrrAdapter adapter =
-        FrrAdapter.start(agent, fabric, files, listen(fpmPort), listen(bmpPort), Output::note);
-    Output.note(
-        "Listening on %s, port %d for FPM and %d for BMP. Ctrl-C stops."
-            .formatted(address.getHostAddress(), fpmPort, bmpPort));
-    return adapter;
+    Closer sockets = Closer.create();
+    try {
+      FrrAdapter adapter =
+          FrrAdapter.start(
+              agent,
+              fabric,
+              files,
+              sockets.register(listen(fpmPort)),
+              sockets.register(listen(bmpPort)),
+              Output::note);
+      Output.note(
+          "Listening on %s, port %d for FPM and %d for BMP. Ctrl-C stops."
+              .formatted(address.getHostAddress(), fpmPort, bmpPort));
+      return adapter;
+    } catch (IOException | RuntimeException e) {
+      sockets.close();
+      throw e;
+    }
   }
 
   private ServerSocketChannel listen(int port) throws IOException {

@@ -11,3 +11,5 @@
 **Test.** `RetirementTest`, and `RecordingTest#aSilentDeviceLagsUntilItIsRetiredAndKeepsItsHistory`.
 
 **Cost.** A switch that 0.1.0 retired keeps its stream of counts, so if it comes back as a feed without counts, answers from then on still name it.
+
+The script that showed the lists no longer sets up, probably because it asks `impact` about a line that was never recorded, which is now an error.

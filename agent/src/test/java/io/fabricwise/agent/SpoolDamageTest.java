@@ -1,5 +1,6 @@
 package io.fabricwise.agent;
 
+import java.time.Duration;
 import static io.fabricwise.agent.Samples.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -202,14 +203,21 @@ class SpoolDamageTest {
     FakeCluster.NODES.forEach(node -> cluster.clockErrors.put(node, -5 * Times.SECOND));
     cluster.open(cluster.agent(new AgentOptions()), "tor-1");
 
-    start();
+    agent = cluster.instantAgent(new AgentOptions().spool(folder, 2 << 20));
     cluster.runUntil(() -> agent.stats().spoolBytes() == 0);
 
+    assertThat(List.of(agent.flush(Duration.ZERO), agent.flush(Duration.ZERO)))
+        .as("the loss of the later ones is told, once")
+        .containsExactly(false, true);
     long began = coverage(StreamKind.STATE).lives().get(1).began();
     assertThat(firstIncarnation())
         .map(StateRecord::time)
         .hasSizeGreaterThan(CHANGES / 10)
         .isEqualTo(times.stream().filter(time -> time <= began).toList());
+    assertThat(times)
+        .filteredOn(time -> time > began)
+        .isNotEmpty()
+        .allMatch(time -> coverage(StreamKind.STATE).unknownDuring(time, time).isPresent());
   }
 
   private void start() {

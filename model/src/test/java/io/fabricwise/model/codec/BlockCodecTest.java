@@ -1,5 +1,6 @@
 package io.fabricwise.model.codec;
 
+import java.util.Base64;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -46,6 +47,15 @@ class BlockCodecTest {
     "x12345678901234",
     "b-"
   };
+
+  @Test
+  void aBlockThatTheFirstReleaseWroteWithAChoiceOfZeroIsStillRead() {
+    byte[] block = Base64.getDecoder().decode("AQI9c1jgCvQDAwMHBBgQIBAAIBBgAX0AAMDAAQR0b3ItgQIBDDCAQIABAQAAFQAACgAAqAAAUACBAAIBBAIIBAAAAAAGBBAIIBBAIAAAYMHdg5CgKLUv/SABCQAAQAIBZAA=");
+
+    assertThat(PacketBlock.read(STREAM, 1, block))
+        .map(packet -> packet.flow().path().get(0).choices())
+        .containsExactly(List.of(0L));
+  }
 
   @Property(tries = 300)
   void packetsComeBackAsTheyWentIn(@ForAll long seed) {

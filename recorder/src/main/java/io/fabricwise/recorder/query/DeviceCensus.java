@@ -21,6 +21,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ final class DeviceCensus {
   /** A new map reaches every node that can take it well within this time. */
   private static final Duration MAP_PATIENCE = Duration.ofSeconds(1);
 
+  private static final Duration WAIT_FOR_DAMAGE = Duration.ofMillis(400);
   private static final Duration PAUSE = Duration.ofMillis(20);
 
   private record Reply(String node, @Nullable DeviceNames devices) {}
@@ -42,15 +44,22 @@ final class DeviceCensus {
   private final Replicas replicas;
   private final Set<String> confirmed = new TreeSet<>();
   private final Set<String> unconfirmed = new TreeSet<>();
+  private final @Nullable ObjIntConsumer<String> damage;
   private boolean mapsDiffered;
 
-  private DeviceCensus(Streams streams, Replicas replicas) {
+  private DeviceCensus(
+      Streams streams, Replicas replicas, @Nullable ObjIntConsumer<String> damage) {
+    this.damage = damage;
     this.streams = streams;
     this.replicas = replicas;
   }
 
-  static ClusterHistory.Devices take(Streams streams, Replicas replicas, ClusterHistory history) {
-    DeviceCensus census = new DeviceCensus(streams, replicas);
+  static ClusterHistory.Devices take(
+      Streams streams,
+      Replicas replicas,
+      ClusterHistory history,
+      @Nullable ObjIntConsumer<String> damage) {
+    DeviceCensus census = new DeviceCensus(streams, replicas, damage);
     try {
       long deadline = System.nanoTime() + MAP_PATIENCE.toNanos();
       boolean witnessed = census.askAll();
@@ -66,7 +75,7 @@ final class DeviceCensus {
     }
   }
 
-  /** Returns as soon as every shard has its witnesses, so that a paused node costs nothing. */
+  /** Returns once every shard has its witnesses, so that a paused node costs next to nothing. */
   private boolean askAll() throws InterruptedException {
     mapsDiffered = false;
     long deadline = System.nanoTime() + Gather.LIMIT.toNanos();
@@ -86,6 +95,7 @@ final class DeviceCensus {
               .whenComplete((devices, _) -> replies.add(new Reply(node, devices)));
     }
     Map<String, Set<Integer>> caughtUp = new HashMap<>();
+    boolean witnessed = false;
     for (int left = asked.size(); left > 0; left--) {
       Reply reply = replies.poll(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
       if (reply == null) {
@@ -93,6 +103,9 @@ final class DeviceCensus {
       }
       DeviceNames devices = reply.devices();
       if (devices != null) {
+        if (damage != null) {
+          damage.accept(reply.node(), devices.getDamagedBlocks());
+        }
         confirmed.addAll(devices.getNamesList());
         unconfirmed.addAll(devices.getUnconfirmedList());
         if (devices.getMapVersion() == own.placement().version()) {
@@ -103,11 +116,12 @@ final class DeviceCensus {
           mapsDiffered = true;
         }
       }
-      if (shards(own).allMatch(shard -> isWitnessed(shard, own, caughtUp))) {
-        return true;
+      if (!witnessed && shards(own).allMatch(shard -> isWitnessed(shard, own, caughtUp))) {
+        witnessed = true;
+        deadline = System.nanoTime() + (damage == null ? 0 : WAIT_FOR_DAMAGE.toNanos());
       }
     }
-    return false;
+    return witnessed;
   }
 
   private static IntStream shards(Streams.Witness own) {

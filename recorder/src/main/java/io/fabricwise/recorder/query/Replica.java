@@ -1,9 +1,11 @@
 package io.fabricwise.recorder.query;
 
+import com.google.common.collect.Maps;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.history.Lookup;
 import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
 import io.fabricwise.model.packet.Packet;
 import io.fabricwise.model.packet.PacketId;
@@ -11,6 +13,7 @@ import io.fabricwise.recorder.store.index.LastChanges;
 import io.fabricwise.wire.DeviceNames;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -54,9 +57,22 @@ interface Replica {
     }
   }
 
-  /** Reads of devices that the replica holds. */
+  /**
+   * Reads of devices that the replica holds.
+   *
+   * @param asStored what stands in the place of an expired record is given, and no ancestors
+   */
   record Request(
-      List<Read<?>> reads, List<RecordId> records, List<PacketId> packets, Refresh refresh) {
+      List<Read<?>> reads,
+      List<RecordId> records,
+      List<PacketId> packets,
+      Refresh refresh,
+      boolean asStored) {
+    public Request(
+        List<Read<?>> reads, List<RecordId> records, List<PacketId> packets, Refresh refresh) {
+      this(reads, records, packets, refresh, false);
+    }
+
     boolean refreshes() {
       return refresh != Refresh.NONE;
     }
@@ -73,5 +89,14 @@ interface Replica {
       Map<RecordId, Lookup<StateRecord>> records,
       List<Lookup<Packet>> packets,
       Set<String> certain,
-      Map<String, LastChanges> changes) {}
+      Map<String, LastChanges> changes) {
+    static Reply tooLarge(Request request) {
+      return new Reply(
+          Collections.nCopies(request.reads().size(), Result.tooLarge()),
+          Maps.toMap(request.records(), _ -> new Lookup.Missing<>(Reason.TOO_LARGE)),
+          Collections.nCopies(request.packets().size(), new Lookup.Missing<>(Reason.TOO_LARGE)),
+          Set.of(),
+          Map.of());
+    }
+  }
 }

@@ -3,6 +3,7 @@ package io.fabricwise.recorder.api.bulk;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.client.access.Grant;
+import io.fabricwise.model.Expired;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
@@ -14,6 +15,7 @@ import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Result;
 import io.fabricwise.recorder.api.bulk.BodyLines.Line;
 import io.fabricwise.recorder.query.ClusterHistory;
+import io.fabricwise.recorder.store.Origin;
 import io.fabricwise.recorder.streams.Streams;
 import io.fabricwise.wire.Frame;
 import io.fabricwise.wire.FrameReply;
@@ -38,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 public final class RecordLoader {
   private static final int FRAME_BYTES = 2 << 20;
 
+  private static final String RESTORED =
+      "this cluster was restored from a backup that may lack records of this incarnation: begin a new one with a record, or send the feed again from the backup's last record";
+
   private final Streams streams;
   private final ClusterHistory history;
   private final Map<String, LineBatch> byDevice = new LinkedHashMap<>();
@@ -46,6 +51,8 @@ public final class RecordLoader {
 
   /** The streams whose end was read from replicas that may be behind. */
   private final Set<StreamId> guessed = new HashSet<>();
+
+  private final Set<StreamId> withRecords = new HashSet<>();
 
   private long lines;
   private int bytes;
@@ -75,18 +82,52 @@ public final class RecordLoader {
     switch (line) {
       case Line.Blank _ -> {}
       case Line.Bad(String reason) -> refuse(number, reason, true);
+      case Line.Entry(StateRecord record, byte[] _)
+          when streams.origin().filter(origin -> origin.mayReuse(record)).isPresent() ->
+          refuse(number, RESTORED, true);
+      case Line.Absent(Expired run) -> {
+        List<StateRecord> records = run.records();
+        LineBatch batch =
+            batch(run.first().stream(), run.first().seq(), open -> open.takes(records.getFirst()));
+        // They differ only in their ids, which are not stored.
+        byte[] entry = RecordCodec.encode(records.getFirst());
+        records.forEach(_ -> batch.add(number, run.time(), entry));
+        withRecords.add(batch.stream());
+        nextSeqs.put(batch.stream(), batch.nextSeq());
+        bytes += entry.length * records.size();
+      }
       case Line.Entry(StateRecord record, byte[] entry) -> {
         LineBatch batch =
             batch(record.id().stream(), record.id().seq(), open -> open.takes(record));
         batch.add(number, record.time(), entry);
+        withRecords.add(batch.stream());
         nextSeqs.put(batch.stream(), batch.nextSeq());
         bytes += entry.length + record.device().length();
       }
       case Line.Mark(RecordJson.Progress progress) -> {
         StreamId stream = streamOf(progress);
-        batch(stream, requireNonNull(nextSeqs.get(stream)), _ -> true)
-            .mark(number, progress.time());
+        if (mayFollow(stream, progress.time(), number)) {
+          batch(stream, requireNonNull(nextSeqs.get(stream)), _ -> true)
+              .mark(number, progress.time());
+        }
       }
+    }
+    return refusal == null;
+  }
+
+  /** Refuses a progress line that could vouch for records which a restore has lost. */
+  private boolean mayFollow(StreamId stream, long time, long line) {
+    Optional<Origin> origin = streams.origin();
+    if (origin.isEmpty() || withRecords.contains(stream)) {
+      return true;
+    }
+    Coverage coverage = history.read(toTheEnd(stream)).coverage();
+    if (!origin.get().mayVouchForLost(stream, coverage, time)) {
+      return true;
+    }
+    ClusterHistory.Extent extent = history.extent(stream.device());
+    if (origin.get().mayVouchForLost(stream, extent.coverage(), time)) {
+      refuse(line, RESTORED, extent.certain());
     }
     return refusal == null;
   }
@@ -106,6 +147,8 @@ public final class RecordLoader {
     for (Line line : slice) {
       if (line instanceof Line.Entry(StateRecord record, byte[] _)) {
         seen.add(record.id().stream());
+      } else if (line instanceof Line.Absent(Expired run)) {
+        seen.add(run.first().stream());
       } else if (line instanceof Line.Mark(RecordJson.Progress progress)
           && !nextSeqs.containsKey(streamOf(progress))
           && seen.add(streamOf(progress))) {

@@ -1,6 +1,5 @@
 package io.fabricwise.model.codec;
 
-import java.util.Base64;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +20,7 @@ import io.fabricwise.model.packet.RackPair;
 import io.fabricwise.model.packet.Train;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -50,7 +50,10 @@ class BlockCodecTest {
 
   @Test
   void aBlockThatTheFirstReleaseWroteWithAChoiceOfZeroIsStillRead() {
-    byte[] block = Base64.getDecoder().decode("AQI9c1jgCvQDAwMHBBgQIBAAIBBgAX0AAMDAAQR0b3ItgQIBDDCAQIABAQAAFQAACgAAqAAAUACBAAIBBAIIBAAAAAAGBBAIIBBAIAAAYMHdg5CgKLUv/SABCQAAQAIBZAA=");
+    byte[] block =
+        Base64.getDecoder()
+            .decode(
+                "AQI9c1jgCvQDAwMHBBgQIBAAIBBgAX0AAMDAAQR0b3ItgQIBDDCAQIABAQAAFQAACgAAqAAAUACBAAIBBAIIBAAAAAAGBBAIIBBAIAAAYMHdg5CgKLUv/SABCQAAQAIBZAA=");
 
     assertThat(PacketBlock.read(STREAM, 1, block))
         .map(packet -> packet.flow().path().get(0).choices())

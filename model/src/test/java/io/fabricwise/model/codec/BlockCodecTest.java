@@ -20,6 +20,7 @@ import io.fabricwise.model.packet.RackPair;
 import io.fabricwise.model.packet.Train;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -46,6 +47,18 @@ class BlockCodecTest {
     "x12345678901234",
     "b-"
   };
+
+  @Test
+  void aBlockThatTheFirstReleaseWroteWithAChoiceOfZeroIsStillRead() {
+    byte[] block =
+        Base64.getDecoder()
+            .decode(
+                "AQI9c1jgCvQDAwMHBBgQIBAAIBBgAX0AAMDAAQR0b3ItgQIBDDCAQIABAQAAFQAACgAAqAAAUACBAAIBBAIIBAAAAAAGBBAIIBBAIAAAYMHdg5CgKLUv/SABCQAAQAIBZAA=");
+
+    assertThat(PacketBlock.read(STREAM, 1, block))
+        .map(packet -> packet.flow().path().get(0).choices())
+        .containsExactly(List.of(0L));
+  }
 
   @Property(tries = 300)
   void packetsComeBackAsTheyWentIn(@ForAll long seed) {

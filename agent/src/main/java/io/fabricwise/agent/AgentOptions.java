@@ -32,7 +32,13 @@ public final class AgentOptions {
     return this;
   }
 
-  /** Moves what cannot be sent to this folder, and sends what an earlier process left there. */
+  /**
+   * Moves what cannot be sent to this folder, and sends what an earlier process left there.
+   *
+   * <p>Records then outlive a long outage and a restart of the process. It is off because the agent
+   * knows of no folder that it may fill. Turn it on wherever the device has a disk. The gain was
+   * not measured. See journal/spool-damage.md.
+   */
   public AgentOptions spool(Path folder, long bytes) {
     require(bytes > 0, "a spool needs some room");
     spoolFolder = folder;
@@ -50,7 +56,13 @@ public final class AgentOptions {
     return this;
   }
 
-  /** Starts with a clock that stands at this time, until {@link Agent#advanceTo} moves it. */
+  /**
+   * Starts with a clock that stands at this time, until {@link Agent#advanceTo} moves it.
+   *
+   * <p>Records can then have times in the past. It is off because a live device must follow the
+   * cluster's clock. Turn it on to load history, or to simulate. The gain was not measured. See
+   * journal/L08-shared-incarnation.md.
+   */
   public AgentOptions startAt(long time) {
     require(time > 0, "a time must be after 1970");
     startAt = time;
@@ -60,6 +72,10 @@ public final class AgentOptions {
   /**
    * For a data plane that may fall behind the clock: gives the earliest sending time that it may
    * still count or record. The counts and packet marks wait for it. It is read from any thread.
+   *
+   * <p>Counts that come late then still count. It is off because only the caller knows how far
+   * behind it is. Turn it on if packets are counted from a queue. The gain was not measured. See
+   * journal/visible-expiry.md.
    */
   public AgentOptions countsWatermark(LongSupplier time) {
     countsWatermark = time;

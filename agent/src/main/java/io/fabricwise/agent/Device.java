@@ -279,6 +279,10 @@ public final class Device {
   /**
    * For a writer that only hears of the device's changes: says that it has recorded all of them up
    * to this time. From the first call on, this incarnation's state is marked complete no further.
+   *
+   * <p>A writer that falls behind then shows as lagging, and stale state is not taken for current.
+   * It is off because a writer that makes the changes itself is never behind. Call it in any
+   * adapter. The gain was not measured. See journal/openflow-adapter.md.
    */
   public void vouchThrough(long time) {
     outboxes().get(0).limitMarks(time);

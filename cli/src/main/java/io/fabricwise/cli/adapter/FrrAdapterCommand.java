@@ -33,6 +33,9 @@ final class FrrAdapterCommand extends AdapterCommand.RunOnInventory {
       description = "A folder or git repository with ROUTER.conf or ROUTER/frr.conf for each.")
   Path configs = Path.of("");
 
+  // Lets routers on other machines reach the adapter. Only loopback is open by default, because
+  // their protocol has no authentication. Give an address on the management network. The gain was
+  // not measured. See journal/explaining-bgp.md.
   @Option(
       names = "--listen",
       paramLabel = "ADDRESS",

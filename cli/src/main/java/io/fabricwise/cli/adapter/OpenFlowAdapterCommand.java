@@ -20,6 +20,9 @@ final class OpenFlowAdapterCommand extends AdapterCommand.RunOnInventory {
   @Parameters(paramLabel = "INVENTORY", description = "The file of racks, links and switches.")
   Path inventory;
 
+  // Lets an answer blame a line, and not just an entry. Off because the adapter cannot know where
+  // the files are. Use it if flows are loaded from files. The gain was not measured. See
+  // journal/openflow-adapter.md.
   @Option(
       names = "--flows",
       paramLabel = "DIR",

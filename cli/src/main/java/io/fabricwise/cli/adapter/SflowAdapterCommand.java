@@ -22,6 +22,9 @@ final class SflowAdapterCommand extends AdapterCommand.RunOnInventory {
   @Parameters(paramLabel = "INVENTORY", description = "The file of racks, links and switches.")
   Path inventory;
 
+  // Lets switches on other machines reach the adapter. Only loopback is open by default, because
+  // their protocol has no authentication. Give an address on the management network. The gain was
+  // not measured. No journal entry covers it.
   @Option(
       names = "--listen",
       paramLabel = "ADDRESS",

@@ -30,6 +30,8 @@ public final class WhyCommand implements Callable<Integer> {
   @Mixin Target target = new Target();
   @Mixin Output output = new Output();
 
+  // Lets a reader check each step. Off because a proof has dozens of records, which bury the
+  // verdict. Use it to audit an answer. The gain was not measured. No journal entry covers it.
   @Option(names = "--proof", description = "Also print every record of the proof.")
   boolean proof;
 
@@ -46,6 +48,9 @@ public final class WhyCommand implements Callable<Integer> {
       description = "Compare with the flow as it was at this time.")
   @Nullable String workingAt;
 
+  // Lets an answer be repeated after its records have expired. Off because the file holds config
+  // lines, outside the cluster's access control. Use it for a post-mortem. The gain was not
+  // measured. See journal/stored-formats.md.
   @Option(names = "--save", paramLabel = "FILE", description = "Also write the evidence to a file.")
   @Nullable Path save;
 

@@ -40,6 +40,9 @@ public final class InitCommand implements Callable<Integer> {
   static final String NEXT_STEP =
       "Copy a node's folder to its host, and run there: fabricwise serve --cluster FOLDER";
 
+  // With zones, the loss of one costs a shard at most one copy. They are off because only the
+  // operator knows what fails together. Name them if there are three or more. The gain was not
+  // measured. See journal/moving-shards.md.
   @Parameters(
       arity = "1..*",
       paramLabel = "NAME=HOST:PORT[@ZONE]",
@@ -47,6 +50,8 @@ public final class InitCommand implements Callable<Integer> {
           "The nodes, at the addresses that agents and the other nodes will use. Copies are kept in different zones.")
   List<String> nodes = List.of();
 
+  // Lets clients trust the nodes by a root that they already have. Off so that a cluster needs no
+  // PKI. Use it where policy demands one. The gain was not measured. See journal/credentials.md.
   @Option(
       names = "--ca",
       paramLabel = "FILE",

@@ -83,6 +83,9 @@ public final class NodeCommand {
   @Command(name = "drain", description = "Moves a node's shards to the others, and waits for that.")
   int drain(
       @Parameters(paramLabel = "NAME") String name,
+      // Frees a script at once. Off because a node must not be switched off until its shards have
+      // moved. Use it if something else watches the moves. The gain was not measured. See
+      // journal/moving-shards.md.
       @Option(names = "--no-wait", description = "Return once the moves are ordered.")
           boolean noWait,
       @Mixin FolderOption folder,

@@ -24,6 +24,7 @@ public final class ServeCommand implements Callable<Integer> {
       description = "Which node, if the folder has the credentials of several.")
   @Nullable String node;
 
+  // Off unless given, as is the setting: Config.listen says what it gains, and when to use it.
   @Option(
       names = "--listen",
       paramLabel = "ADDRESS",

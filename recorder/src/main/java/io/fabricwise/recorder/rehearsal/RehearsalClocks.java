@@ -9,6 +9,10 @@ import org.jspecify.annotations.Nullable;
  * A wall clock that is wrong on purpose, for scenarios that rehearse one. It is off by the property
  * {@code fabricwise.clock.offsetMicros}, and by {@code fabricwise.clock.stepMicros} more once the
  * file {@code fabricwise.clock.stepFile} exists. Without them it is the system's.
+ *
+ * <p>They let a scenario try a wrong clock without changing the machine's. They are off because the
+ * clock is then wrong. Set them only for rehearsals and tests. The gain was not measured. See
+ * journal/one-nodes-view.md.
  */
 public record RehearsalClocks(long offset, long step, @Nullable Path stepFile) implements Clocks {
   public static RehearsalClocks fromProperties() {

@@ -1,0 +1,206 @@
+#!/usr/bin/env python3
+"""During a sweep, `changes` is complete and lacks the older lines, with no fault at all.
+
+`ChangeSearch` takes the repository's floor from a read made before it walks back through the records. A sweep that comes in between puts
+stubs there, `Rewind` stops at the first, and `stopAt` leaves that to the old floor. With --control the ages are the default.
+"""
+import http.client, json, os, random, re, shutil, signal, socket, ssl, subprocess, sys, tempfile, time, urllib.parse
+from datetime import datetime, timezone
+
+FABRICWISE = os.path.abspath("fabricwise")
+CONTROL = "--control" in sys.argv
+JAVA = os.environ | {"FABRICWISE_JAVA_OPTS": "-Xmx512m -XX:TieredStopAtLevel=1"}
+STARTED, UNDO = [], []
+
+
+class SetUpFailed(Exception):
+    pass
+
+
+def iso(seconds):
+    return datetime.fromtimestamp(seconds, timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+
+
+def free_port():
+    while True:
+        port = random.randrange(10000, 32000)
+        with socket.socket() as probe:
+            try:
+                probe.bind(("127.0.0.1", port))
+                return port
+            except OSError:
+                pass
+
+
+def wait_for(what, test, limit, step=0.25):
+    deadline = time.monotonic() + limit
+    while time.monotonic() < deadline:
+        if found := test():
+            return found
+        time.sleep(step)
+    if what:
+        raise SetUpFailed(f"waited {limit} s for {what}")
+
+
+def need(holds, what):
+    if not holds:
+        raise SetUpFailed(what)
+
+
+def own_namespaces():
+    """Runs this script again in network and mount namespaces of its own. That needs root."""
+    if "REPRO_INSIDE" not in os.environ:
+        if subprocess.run(["unshare", "-nm", "true"]).returncode:
+            print("set-up failed: no namespaces")
+            sys.exit(2)
+        os.execvpe("unshare", ["unshare", "-nm", sys.executable, *sys.argv], os.environ | {"REPRO_INSIDE": "1"})
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+
+class Cluster:
+    """Real nodes on loopback ports, in a folder of their own."""
+
+    def __init__(self, folder, names, settings={}):
+        self.dir, self.processes = folder, {}
+        self.ports = {name: free_port() for name in names}
+        self.run("init", *[f"{name}=127.0.0.1:{port}" for name, port in self.ports.items()], check=True)
+        with open(f"{folder}/fabricwise.conf", "w") as file:
+            file.writelines(f"{name} = {value}\n" for name, value in settings.items())
+        self.tls = self.credential(folder)
+
+    @staticmethod
+    def credential(folder):
+        tls = ssl.create_default_context(cafile=f"{folder}/ca.pem")
+        tls.load_cert_chain(f"{folder}/credential.pem")
+        return tls
+
+    def run(self, *arguments, check=False, limit=200):
+        done = subprocess.run([FABRICWISE, *arguments, "--cluster", self.dir], capture_output=True, text=True, timeout=limit, env=JAVA)
+        need(not check or done.returncode == 0, f"{arguments[0]}: {done.stderr.strip()[-300:]}")
+        return done
+
+    def spawn(self, name, *arguments, **how):
+        with open(f"{self.dir}/{name}.log", "a") as log:
+            self.processes[name] = subprocess.Popen([FABRICWISE, *arguments, "--cluster", self.dir], stdout=log, stderr=log, **{"env": JAVA} | how)
+        STARTED.append(self.processes[name])
+        return self.processes[name]
+
+    def start(self, *names, wait=True, **how):
+        for name in names:
+            self.spawn(name, "serve", "--node", name, **how)
+        for name in names if wait else ():
+            wait_for(f"{name} to be ready", lambda: self.call(name, "/ready")[0] == 200, 90)
+
+    def stop(self, *names, how=signal.SIGTERM):
+        for name in names:
+            self.processes[name].send_signal(how)
+        for name in names:
+            self.processes[name].wait(60)
+
+    def log(self, name):
+        with open(f"{self.dir}/{name}.log") as file:
+            return file.read()
+
+    def call(self, name, path, body=None, tls=None, **parameters):
+        link = http.client.HTTPSConnection("127.0.0.1", self.ports[name], context=tls or self.tls, timeout=60, source_address=("127.0.0.9", 0))
+        try:
+            link.request("GET" if body is None else "POST", path + ("?" + urllib.parse.urlencode(parameters) if parameters else ""), body)
+            reply = link.getresponse()
+            text = reply.read().decode()
+            return reply.status, json.loads(text) if text.startswith("{") else text
+        except (OSError, http.client.HTTPException) as failure:
+            return 0, str(failure)
+        finally:
+            link.close()
+
+    def get(self, name, what, **parameters):
+        status, reply = self.call(name, f"/v1/{what}", **parameters)
+        need(status == 200, f"{what}: {status} {reply}")
+        return reply
+
+    def try_record(self, name, lines, **more):
+        return self.call(name, "/v1/records", "\n".join(map(json.dumps, lines)).encode(), **more)
+
+    def record(self, name, lines):
+        for _ in range(20):
+            status, reply = self.try_record(name, lines)
+            if status == 200:
+                return
+            time.sleep(0.5)
+        raise SetUpFailed(f"record: {status} {reply}")
+
+    def states(self, name):
+        status, reply = self.call(name, "/v1/nodes")
+        return {node["name"]: node["state"] for node in reply["nodes"]} if status == 200 else {}
+
+    def await_all_up(self):
+        for name in self.ports:
+            wait_for("all nodes to be up", lambda: set(self.states(name).values()) == {"up"}, 60)
+
+
+class Device:
+    """Numbers one incarnation's lines."""
+
+    def __init__(self, name, incarnation=1):
+        self.head, self.seq = {"device": name, "incarnation": incarnation}, 0
+
+    def line(self, at, op, relation, key, value=None, **more):
+        self.seq += 1
+        return self.head | {"seq": self.seq, "time": iso(at), "op": op, "relation": relation, "key": key, "value": value or {}} | more
+
+    def progress(self, at):
+        return self.head | {"time": iso(at), "op": "progress"}
+
+
+def conclude(scenario):
+    """The scenario returns whether the result is right, and a line that says what was expected and got."""
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    folder = tempfile.mkdtemp()
+    try:
+        right, line = scenario(folder)
+        code = 0 if right else 1
+    except Exception as failure:
+        code, line = 2, f"set-up failed: {failure!r}"
+    finally:
+        for process in STARTED:
+            process.kill()
+            process.wait()
+        for undo in UNDO:
+            undo()
+        shutil.rmtree(folder, ignore_errors=True)
+    print(line)
+    sys.exit(code)
+
+
+def scenario(folder):
+    import threading
+    ages = {} if CONTROL else {f"{tier}.age": "1h" for tier in ("packets", "counts", "changes")} | {"min_stay": "8s"}
+    cluster = Cluster(f"{folder}/c", "a", ages)
+    cluster.start("a")
+    start, repo, inventory = time.time() - 7200, Device("config"), Device("inventory")
+    lines = [inventory.line(start, "insert", "repository", {"device": "config"}, source="inventory"), inventory.progress(time.time())]
+    for n in range(1, 21):
+        lines.append(repo.line(start + n, "insert", "deny", {"name": f"d{n}"}, {}, source={"file": "acl.conf", "line": n}))
+        lines += [repo.line(start + n, "insert", "poll", {"of": "git"}, {"n": n * 10000 + i}, source="clock") for i in range(3000)]
+    cluster.record("a", lines + [repo.progress(time.time())])
+    seen, over = [], threading.Event()
+
+    def ask():
+        while not over.is_set():
+            status, reply = cluster.call("a", "/v1/changes", since=iso(start), until=iso(start + 1000))
+            if status == 200:
+                seen.append((reply["complete"], len(reply["records"])))
+
+    threads = [threading.Thread(target=ask) for _ in range(4)]
+    [each.start() for each in threads]
+    swept = wait_for(None, lambda: "Swept" in cluster.log("a"), 25 if CONTROL else 120)
+    time.sleep(2)
+    over.set()
+    [each.join() for each in threads]
+    need(swept or CONTROL, "no sweep")
+    need((True, 20) in seen, "no list from before the sweep")
+    wrong = [count for complete, count in seen if complete and count != 20]
+    return not wrong, f"expected: 20 lines in each complete list; got: {len(wrong)} of {len(seen)} lists complete with {wrong} lines"
+
+
+conclude(scenario)

@@ -5,8 +5,21 @@ A router records two config lines and a deploy among its own route changes, and 
 taken some of its routes, `Rewind` stops at the first stub, and `ChangeSearch.needed` (which samples 64 records) does not count the device,
 so its floor is never reported. With --control the ages are the default, and nothing is swept.
 """
-import http.client, json, os, random, re, shutil, signal, socket, ssl, subprocess, sys, tempfile, time, urllib.parse
-from datetime import datetime, timezone
+
+import http.client
+import json
+import os
+import random
+import shutil
+import signal
+import socket
+import ssl
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.parse
+from datetime import UTC, datetime
 
 FABRICWISE = os.path.abspath("fabricwise")
 CONTROL = "--control" in sys.argv
@@ -19,7 +32,7 @@ class SetUpFailed(Exception):
 
 
 def iso(seconds):
-    return datetime.fromtimestamp(seconds, timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+    return datetime.fromtimestamp(seconds, UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
 
 
 def free_port():
@@ -54,17 +67,25 @@ def own_namespaces():
         if subprocess.run(["unshare", "-nm", "true"]).returncode:
             print("set-up failed: no namespaces")
             sys.exit(2)
-        os.execvpe("unshare", ["unshare", "-nm", sys.executable, *sys.argv], os.environ | {"REPRO_INSIDE": "1"})
+        os.execvpe(
+            "unshare",
+            ["unshare", "-nm", sys.executable, *sys.argv],
+            os.environ | {"REPRO_INSIDE": "1"},
+        )
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
 class Cluster:
     """Real nodes on loopback ports, in a folder of their own."""
 
-    def __init__(self, folder, names, settings={}):
+    def __init__(self, folder, names, settings=None):
+        if settings is None:
+            settings = {}
         self.dir, self.processes = folder, {}
         self.ports = {name: free_port() for name in names}
-        self.run("init", *[f"{name}=127.0.0.1:{port}" for name, port in self.ports.items()], check=True)
+        self.run(
+            "init", *[f"{name}=127.0.0.1:{port}" for name, port in self.ports.items()], check=True
+        )
         with open(f"{folder}/fabricwise.conf", "w") as file:
             file.writelines(f"{name} = {value}\n" for name, value in settings.items())
         self.tls = self.credential(folder)
@@ -76,13 +97,24 @@ class Cluster:
         return tls
 
     def run(self, *arguments, check=False, limit=200):
-        done = subprocess.run([FABRICWISE, *arguments, "--cluster", self.dir], capture_output=True, text=True, timeout=limit, env=JAVA)
+        done = subprocess.run(
+            [FABRICWISE, *arguments, "--cluster", self.dir],
+            capture_output=True,
+            text=True,
+            timeout=limit,
+            env=JAVA,
+        )
         need(not check or done.returncode == 0, f"{arguments[0]}: {done.stderr.strip()[-300:]}")
         return done
 
     def spawn(self, name, *arguments, **how):
         with open(f"{self.dir}/{name}.log", "a") as log:
-            self.processes[name] = subprocess.Popen([FABRICWISE, *arguments, "--cluster", self.dir], stdout=log, stderr=log, **{"env": JAVA} | how)
+            self.processes[name] = subprocess.Popen(
+                [FABRICWISE, *arguments, "--cluster", self.dir],
+                stdout=log,
+                stderr=log,
+                **{"env": JAVA} | how,
+            )
         STARTED.append(self.processes[name])
         return self.processes[name]
 
@@ -103,9 +135,19 @@ class Cluster:
             return file.read()
 
     def call(self, name, path, body=None, tls=None, **parameters):
-        link = http.client.HTTPSConnection("127.0.0.1", self.ports[name], context=tls or self.tls, timeout=60, source_address=("127.0.0.9", 0))
+        link = http.client.HTTPSConnection(
+            "127.0.0.1",
+            self.ports[name],
+            context=tls or self.tls,
+            timeout=60,
+            source_address=("127.0.0.9", 0),
+        )
         try:
-            link.request("GET" if body is None else "POST", path + ("?" + urllib.parse.urlencode(parameters) if parameters else ""), body)
+            link.request(
+                "GET" if body is None else "POST",
+                path + ("?" + urllib.parse.urlencode(parameters) if parameters else ""),
+                body,
+            )
             reply = link.getresponse()
             text = reply.read().decode()
             return reply.status, json.loads(text) if text.startswith("{") else text
@@ -147,7 +189,18 @@ class Device:
 
     def line(self, at, op, relation, key, value=None, **more):
         self.seq += 1
-        return self.head | {"seq": self.seq, "time": iso(at), "op": op, "relation": relation, "key": key, "value": value or {}} | more
+        return (
+            self.head
+            | {
+                "seq": self.seq,
+                "time": iso(at),
+                "op": op,
+                "relation": relation,
+                "key": key,
+                "value": value or {},
+            }
+            | more
+        )
 
     def progress(self, at):
         return self.head | {"time": iso(at), "op": "progress"}
@@ -174,13 +227,37 @@ def conclude(scenario):
 
 
 def scenario(folder):
-    ages = {} if CONTROL else {f"{tier}.age": "1h" for tier in ("packets", "counts", "changes")} | {"min_stay": "5s"}
+    ages = (
+        {}
+        if CONTROL
+        else {f"{tier}.age": "1h" for tier in ("packets", "counts", "changes")} | {"min_stay": "5s"}
+    )
     cluster = Cluster(f"{folder}/c", "a", ages)
     cluster.start("a")
     start, router = time.time() - 7200, Device("router-1")
-    lines = [router.line(start + n, "insert", "deny", {"name": f"d{n}"}, {"dst": f"10.0.{n}.0/24"}, source={"file": "acl.conf", "line": n})
-             for n in (1, 2)]
-    lines += [router.line(start + 10 + n, "derive", "neighbour", {"peer": "p"}, {"n": n}, rule="hello", causes=["router-1/1/1"]) for n in range(600)]
+    lines = [
+        router.line(
+            start + n,
+            "insert",
+            "deny",
+            {"name": f"d{n}"},
+            {"dst": f"10.0.{n}.0/24"},
+            source={"file": "acl.conf", "line": n},
+        )
+        for n in (1, 2)
+    ]
+    lines += [
+        router.line(
+            start + 10 + n,
+            "derive",
+            "neighbour",
+            {"peer": "p"},
+            {"n": n},
+            rule="hello",
+            causes=["router-1/1/1"],
+        )
+        for n in range(600)
+    ]
     cluster.record("a", lines + [router.progress(time.time())])
 
     def ask():
@@ -189,14 +266,33 @@ def scenario(folder):
 
     before = ask()
     need(before == (True, ["router-1/1/1", "router-1/1/2"]), f"before any sweep: {before}")
-    swept = lambda: not cluster.get("a", "explain", id="router-1/1/100")["complete"]
+
+    def swept():
+        return not cluster.get("a", "explain", id="router-1/1/100")["complete"]
+
     need(wait_for(None, swept, 15 if CONTROL else 90, step=1) or CONTROL, "no sweep")
     need(cluster.get("a", "explain", id="router-1/1/2")["complete"], "the line itself is gone")
     after = ask()
-    by_file = cluster.call("a", "/v1/changes", since=iso(start), until=iso(start + 1000), file="acl.conf", device="router-1")
+    by_file = cluster.call(
+        "a",
+        "/v1/changes",
+        since=iso(start),
+        until=iso(start + 1000),
+        file="acl.conf",
+        device="router-1",
+    )
     impact = cluster.call("a", "/v1/impact", change="acl.conf:2")
-    print("with --file and --device:", by_file[0], by_file[1].get("complete"), by_file[1].get("records"), "; impact acl.conf:2:", impact)
-    return after == before or not after[0], f"expected: {before[1]}, or an incomplete list; got: complete {after[0]}, {after[1]}"
+    print(
+        "with --file and --device:",
+        by_file[0],
+        by_file[1].get("complete"),
+        by_file[1].get("records"),
+        "; impact acl.conf:2:",
+        impact,
+    )
+    return after == before or not after[
+        0
+    ], f"expected: {before[1]}, or an incomplete list; got: complete {after[0]}, {after[1]}"
 
 
 conclude(scenario)

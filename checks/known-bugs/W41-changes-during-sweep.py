@@ -4,8 +4,21 @@
 `ChangeSearch` takes the repository's floor from a read made before it walks back through the records. A sweep that comes in between puts
 stubs there, `Rewind` stops at the first, and `stopAt` leaves that to the old floor. With --control the ages are the default.
 """
-import http.client, json, os, random, re, shutil, signal, socket, ssl, subprocess, sys, tempfile, time, urllib.parse
-from datetime import datetime, timezone
+
+import http.client
+import json
+import os
+import random
+import shutil
+import signal
+import socket
+import ssl
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.parse
+from datetime import UTC, datetime
 
 FABRICWISE = os.path.abspath("fabricwise")
 CONTROL = "--control" in sys.argv
@@ -18,7 +31,7 @@ class SetUpFailed(Exception):
 
 
 def iso(seconds):
-    return datetime.fromtimestamp(seconds, timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+    return datetime.fromtimestamp(seconds, UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
 
 
 def free_port():
@@ -53,17 +66,25 @@ def own_namespaces():
         if subprocess.run(["unshare", "-nm", "true"]).returncode:
             print("set-up failed: no namespaces")
             sys.exit(2)
-        os.execvpe("unshare", ["unshare", "-nm", sys.executable, *sys.argv], os.environ | {"REPRO_INSIDE": "1"})
+        os.execvpe(
+            "unshare",
+            ["unshare", "-nm", sys.executable, *sys.argv],
+            os.environ | {"REPRO_INSIDE": "1"},
+        )
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
 class Cluster:
     """Real nodes on loopback ports, in a folder of their own."""
 
-    def __init__(self, folder, names, settings={}):
+    def __init__(self, folder, names, settings=None):
+        if settings is None:
+            settings = {}
         self.dir, self.processes = folder, {}
         self.ports = {name: free_port() for name in names}
-        self.run("init", *[f"{name}=127.0.0.1:{port}" for name, port in self.ports.items()], check=True)
+        self.run(
+            "init", *[f"{name}=127.0.0.1:{port}" for name, port in self.ports.items()], check=True
+        )
         with open(f"{folder}/fabricwise.conf", "w") as file:
             file.writelines(f"{name} = {value}\n" for name, value in settings.items())
         self.tls = self.credential(folder)
@@ -75,13 +96,24 @@ class Cluster:
         return tls
 
     def run(self, *arguments, check=False, limit=200):
-        done = subprocess.run([FABRICWISE, *arguments, "--cluster", self.dir], capture_output=True, text=True, timeout=limit, env=JAVA)
+        done = subprocess.run(
+            [FABRICWISE, *arguments, "--cluster", self.dir],
+            capture_output=True,
+            text=True,
+            timeout=limit,
+            env=JAVA,
+        )
         need(not check or done.returncode == 0, f"{arguments[0]}: {done.stderr.strip()[-300:]}")
         return done
 
     def spawn(self, name, *arguments, **how):
         with open(f"{self.dir}/{name}.log", "a") as log:
-            self.processes[name] = subprocess.Popen([FABRICWISE, *arguments, "--cluster", self.dir], stdout=log, stderr=log, **{"env": JAVA} | how)
+            self.processes[name] = subprocess.Popen(
+                [FABRICWISE, *arguments, "--cluster", self.dir],
+                stdout=log,
+                stderr=log,
+                **{"env": JAVA} | how,
+            )
         STARTED.append(self.processes[name])
         return self.processes[name]
 
@@ -102,9 +134,19 @@ class Cluster:
             return file.read()
 
     def call(self, name, path, body=None, tls=None, **parameters):
-        link = http.client.HTTPSConnection("127.0.0.1", self.ports[name], context=tls or self.tls, timeout=60, source_address=("127.0.0.9", 0))
+        link = http.client.HTTPSConnection(
+            "127.0.0.1",
+            self.ports[name],
+            context=tls or self.tls,
+            timeout=60,
+            source_address=("127.0.0.9", 0),
+        )
         try:
-            link.request("GET" if body is None else "POST", path + ("?" + urllib.parse.urlencode(parameters) if parameters else ""), body)
+            link.request(
+                "GET" if body is None else "POST",
+                path + ("?" + urllib.parse.urlencode(parameters) if parameters else ""),
+                body,
+            )
             reply = link.getresponse()
             text = reply.read().decode()
             return reply.status, json.loads(text) if text.startswith("{") else text
@@ -146,7 +188,18 @@ class Device:
 
     def line(self, at, op, relation, key, value=None, **more):
         self.seq += 1
-        return self.head | {"seq": self.seq, "time": iso(at), "op": op, "relation": relation, "key": key, "value": value or {}} | more
+        return (
+            self.head
+            | {
+                "seq": self.seq,
+                "time": iso(at),
+                "op": op,
+                "relation": relation,
+                "key": key,
+                "value": value or {},
+            }
+            | more
+        )
 
     def progress(self, at):
         return self.head | {"time": iso(at), "op": "progress"}
@@ -174,20 +227,44 @@ def conclude(scenario):
 
 def scenario(folder):
     import threading
-    ages = {} if CONTROL else {f"{tier}.age": "1h" for tier in ("packets", "counts", "changes")} | {"min_stay": "8s"}
+
+    ages = (
+        {}
+        if CONTROL
+        else {f"{tier}.age": "1h" for tier in ("packets", "counts", "changes")} | {"min_stay": "8s"}
+    )
     cluster = Cluster(f"{folder}/c", "a", ages)
     cluster.start("a")
     start, repo, inventory = time.time() - 7200, Device("config"), Device("inventory")
-    lines = [inventory.line(start, "insert", "repository", {"device": "config"}, source="inventory"), inventory.progress(time.time())]
+    lines = [
+        inventory.line(start, "insert", "repository", {"device": "config"}, source="inventory"),
+        inventory.progress(time.time()),
+    ]
     for n in range(1, 21):
-        lines.append(repo.line(start + n, "insert", "deny", {"name": f"d{n}"}, {}, source={"file": "acl.conf", "line": n}))
-        lines += [repo.line(start + n, "insert", "poll", {"of": "git"}, {"n": n * 10000 + i}, source="clock") for i in range(3000)]
+        lines.append(
+            repo.line(
+                start + n,
+                "insert",
+                "deny",
+                {"name": f"d{n}"},
+                {},
+                source={"file": "acl.conf", "line": n},
+            )
+        )
+        lines += [
+            repo.line(
+                start + n, "insert", "poll", {"of": "git"}, {"n": n * 10000 + i}, source="clock"
+            )
+            for i in range(3000)
+        ]
     cluster.record("a", lines + [repo.progress(time.time())])
     seen, over = [], threading.Event()
 
     def ask():
         while not over.is_set():
-            status, reply = cluster.call("a", "/v1/changes", since=iso(start), until=iso(start + 1000))
+            status, reply = cluster.call(
+                "a", "/v1/changes", since=iso(start), until=iso(start + 1000)
+            )
             if status == 200:
                 seen.append((reply["complete"], len(reply["records"])))
 
@@ -200,7 +277,10 @@ def scenario(folder):
     need(swept or CONTROL, "no sweep")
     need((True, 20) in seen, "no list from before the sweep")
     wrong = [count for complete, count in seen if complete and count != 20]
-    return not wrong, f"expected: 20 lines in each complete list; got: {len(wrong)} of {len(seen)} lists complete with {wrong} lines"
+    return (
+        not wrong,
+        f"expected: 20 lines in each complete list; got: {len(wrong)} of {len(seen)} lists complete with {wrong} lines",
+    )
 
 
 conclude(scenario)

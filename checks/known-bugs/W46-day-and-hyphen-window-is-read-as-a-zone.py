@@ -1,8 +1,19 @@
 #!/usr/bin/env python3
 """`--when 'yesterday 10:15-10:24'` is read as 10:15 in the zone -10:24, so the complete answer is about half an hour at 20:39 the day
 before, and misses a change at 10:20. `10:15-10:24` alone is a window. With --control the ends are joined by ' to '."""
-import http.client, json, os, random, shutil, signal, socket, ssl, subprocess, sys, tempfile, threading, time
-from datetime import datetime, timezone
+
+import http.client
+import json
+import os
+import random
+import shutil
+import socket
+import ssl
+import subprocess
+import sys
+import tempfile
+import time
+from datetime import UTC, datetime
 from urllib.parse import urlencode
 
 FW = os.path.abspath("fabricwise")
@@ -14,7 +25,7 @@ os.environ["FABRICWISE_JAVA_OPTS"] = "-Xmx512m -XX:TieredStopAtLevel=1 -XX:+UseS
 
 
 def stamp(seconds):
-    return datetime.fromtimestamp(seconds, timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+    return datetime.fromtimestamp(seconds, UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
 
 
 def free_port():
@@ -26,7 +37,9 @@ def free_port():
 
 
 def fw(*words, timeout=100, **more):
-    return subprocess.run([FW, *words, "--cluster", ADMIN], capture_output=True, text=True, timeout=timeout, **more)
+    return subprocess.run(
+        [FW, *words, "--cluster", ADMIN], capture_output=True, text=True, timeout=timeout, **more
+    )
 
 
 def spawn(name, command, **more):
@@ -60,7 +73,11 @@ def call(node, path, body=None, host="127.0.0.1", timeout=30, **query):
     context.check_hostname = False
     link = http.client.HTTPSConnection(host, PORTS[node], context=context, timeout=timeout)
     try:
-        link.request("GET" if body is None else "POST", path + ("?" + urlencode(query) if query else ""), body)
+        link.request(
+            "GET" if body is None else "POST",
+            path + ("?" + urlencode(query) if query else ""),
+            body,
+        )
         reply = link.getresponse()
         text = reply.read()
         return reply.status, json.loads(text) if text[:1] == b"{" else text.decode(errors="replace")
@@ -77,11 +94,16 @@ def init(names="abc"):
 
 
 def serve(name, listen="127.0.0.1"):
-    NODES[name] = spawn(name, [FW, "serve", "--listen", listen, "--cluster", f"{ADMIN}/hosts/{name}"])
+    NODES[name] = spawn(
+        name, [FW, "serve", "--listen", listen, "--cluster", f"{ADMIN}/hosts/{name}"]
+    )
 
 
 def await_ready():
-    need(until(lambda: all(call(name, "/ready", timeout=2)[0] == 200 for name in PORTS), 120), "the cluster did not start")
+    need(
+        until(lambda: all(call(name, "/ready", timeout=2)[0] == 200 for name in PORTS), 120),
+        "the cluster did not start",
+    )
 
 
 def cluster(names="abc"):
@@ -112,13 +134,26 @@ def check():
     now = time.time()
     at = now // 86400 * 86400 - 86400 + 10 * 3600 + 20 * 60
     line = dict(device="config", incarnation=1, op="insert", relation="deny")
-    lines = [line | dict(seq=seq, time=stamp(moment), key=dict(name=str(seq)), source=dict(file="acl.conf", line=seq))
-             for seq, moment in ((1, at - 2 * 86400), (2, at))]
+    lines = [
+        line
+        | dict(
+            seq=seq,
+            time=stamp(moment),
+            key=dict(name=str(seq)),
+            source=dict(file="acl.conf", line=seq),
+        )
+        for seq, moment in ((1, at - 2 * 86400), (2, at))
+    ]
     lines.append(dict(device="config", incarnation=1, op="progress", time=stamp(now - 1)))
     need(call("a", "/v1/records", "\n".join(map(json.dumps, lines)))[0] == 200, "not recorded")
-    done = fw("changes", "--when", "yesterday 10:15 to 10:24" if CONTROL else "yesterday 10:15-10:24")
-    return (done.returncode == 2 or "acl.conf:2" in done.stdout, "yesterday's change at 10:20, or a refusal",
-            f"exit {done.returncode}, {done.stdout.strip()}")
+    done = fw(
+        "changes", "--when", "yesterday 10:15 to 10:24" if CONTROL else "yesterday 10:15-10:24"
+    )
+    return (
+        done.returncode == 2 or "acl.conf:2" in done.stdout,
+        "yesterday's change at 10:20, or a refusal",
+        f"exit {done.returncode}, {done.stdout.strip()}",
+    )
 
 
 run(check)

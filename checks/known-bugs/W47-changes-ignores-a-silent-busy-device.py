@@ -4,8 +4,21 @@
 A router records a config line and then 100 route changes, and is cut off. An edit that it makes meanwhile is missing from a complete list, and is
 in the same window's list once the router is back. With --control it has recorded only 10 route changes since the line.
 """
-import http.client, json, os, random, re, shutil, signal, socket, ssl, subprocess, sys, tempfile, time, urllib.parse
-from datetime import datetime, timezone
+
+import http.client
+import json
+import os
+import random
+import shutil
+import signal
+import socket
+import ssl
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.parse
+from datetime import UTC, datetime
 
 FABRICWISE = os.path.abspath("fabricwise")
 CONTROL = "--control" in sys.argv
@@ -18,7 +31,7 @@ class SetUpFailed(Exception):
 
 
 def iso(seconds):
-    return datetime.fromtimestamp(seconds, timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+    return datetime.fromtimestamp(seconds, UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
 
 
 def free_port():
@@ -53,17 +66,25 @@ def own_namespaces():
         if subprocess.run(["unshare", "-nm", "true"]).returncode:
             print("set-up failed: no namespaces")
             sys.exit(2)
-        os.execvpe("unshare", ["unshare", "-nm", sys.executable, *sys.argv], os.environ | {"REPRO_INSIDE": "1"})
+        os.execvpe(
+            "unshare",
+            ["unshare", "-nm", sys.executable, *sys.argv],
+            os.environ | {"REPRO_INSIDE": "1"},
+        )
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
 class Cluster:
     """Real nodes on loopback ports, in a folder of their own."""
 
-    def __init__(self, folder, names, settings={}):
+    def __init__(self, folder, names, settings=None):
+        if settings is None:
+            settings = {}
         self.dir, self.processes = folder, {}
         self.ports = {name: free_port() for name in names}
-        self.run("init", *[f"{name}=127.0.0.1:{port}" for name, port in self.ports.items()], check=True)
+        self.run(
+            "init", *[f"{name}=127.0.0.1:{port}" for name, port in self.ports.items()], check=True
+        )
         with open(f"{folder}/fabricwise.conf", "w") as file:
             file.writelines(f"{name} = {value}\n" for name, value in settings.items())
         self.tls = self.credential(folder)
@@ -75,13 +96,24 @@ class Cluster:
         return tls
 
     def run(self, *arguments, check=False, limit=200):
-        done = subprocess.run([FABRICWISE, *arguments, "--cluster", self.dir], capture_output=True, text=True, timeout=limit, env=JAVA)
+        done = subprocess.run(
+            [FABRICWISE, *arguments, "--cluster", self.dir],
+            capture_output=True,
+            text=True,
+            timeout=limit,
+            env=JAVA,
+        )
         need(not check or done.returncode == 0, f"{arguments[0]}: {done.stderr.strip()[-300:]}")
         return done
 
     def spawn(self, name, *arguments, **how):
         with open(f"{self.dir}/{name}.log", "a") as log:
-            self.processes[name] = subprocess.Popen([FABRICWISE, *arguments, "--cluster", self.dir], stdout=log, stderr=log, **{"env": JAVA} | how)
+            self.processes[name] = subprocess.Popen(
+                [FABRICWISE, *arguments, "--cluster", self.dir],
+                stdout=log,
+                stderr=log,
+                **{"env": JAVA} | how,
+            )
         STARTED.append(self.processes[name])
         return self.processes[name]
 
@@ -102,9 +134,19 @@ class Cluster:
             return file.read()
 
     def call(self, name, path, body=None, tls=None, **parameters):
-        link = http.client.HTTPSConnection("127.0.0.1", self.ports[name], context=tls or self.tls, timeout=60, source_address=("127.0.0.9", 0))
+        link = http.client.HTTPSConnection(
+            "127.0.0.1",
+            self.ports[name],
+            context=tls or self.tls,
+            timeout=60,
+            source_address=("127.0.0.9", 0),
+        )
         try:
-            link.request("GET" if body is None else "POST", path + ("?" + urllib.parse.urlencode(parameters) if parameters else ""), body)
+            link.request(
+                "GET" if body is None else "POST",
+                path + ("?" + urllib.parse.urlencode(parameters) if parameters else ""),
+                body,
+            )
             reply = link.getresponse()
             text = reply.read().decode()
             return reply.status, json.loads(text) if text.startswith("{") else text
@@ -146,7 +188,18 @@ class Device:
 
     def line(self, at, op, relation, key, value=None, **more):
         self.seq += 1
-        return self.head | {"seq": self.seq, "time": iso(at), "op": op, "relation": relation, "key": key, "value": value or {}} | more
+        return (
+            self.head
+            | {
+                "seq": self.seq,
+                "time": iso(at),
+                "op": op,
+                "relation": relation,
+                "key": key,
+                "value": value or {},
+            }
+            | more
+        )
 
     def progress(self, at):
         return self.head | {"time": iso(at), "op": "progress"}
@@ -176,9 +229,30 @@ def scenario(folder):
     cluster = Cluster(f"{folder}/c", "a")
     cluster.start("a")
     start, router = time.time() - 600, Device("router-1")
-    edit = lambda at, n: router.line(start + at, "insert", "deny", {"name": f"d{n}"}, {"dst": f"10.0.{n}.0/24"}, source={"file": "acl.conf", "line": n})
+
+    def edit(at, n):
+        return router.line(
+            start + at,
+            "insert",
+            "deny",
+            {"name": f"d{n}"},
+            {"dst": f"10.0.{n}.0/24"},
+            source={"file": "acl.conf", "line": n},
+        )
+
     lines = [edit(0, 1)]
-    lines += [router.line(start + 1 + n, "derive", "neighbour", {"peer": "p"}, {"n": n}, rule="hello", causes=["router-1/1/1"]) for n in range(10 if CONTROL else 100)]
+    lines += [
+        router.line(
+            start + 1 + n,
+            "derive",
+            "neighbour",
+            {"peer": "p"},
+            {"n": n},
+            rule="hello",
+            causes=["router-1/1/1"],
+        )
+        for n in range(10 if CONTROL else 100)
+    ]
     cluster.record("a", lines + [router.progress(start + 200)])
 
     def ask():
@@ -189,7 +263,10 @@ def scenario(folder):
     cluster.record("a", [edit(300, 2), router.progress(time.time())])
     second = ask()
     need(second[0] and len(second[1]) == 1, f"with every record: {second}")
-    return not first[0], f"expected: an incomplete list while the router is silent; got: (complete, records) {first}, and later {second}"
+    return (
+        not first[0],
+        f"expected: an incomplete list while the router is silent; got: (complete, records) {first}, and later {second}",
+    )
 
 
 conclude(scenario)

@@ -5,6 +5,7 @@ A window that ends inside that minute says so. One that holds all of it is a com
 Run from a checkout's root, with bugs/repros/fabric.py beside this file. Exits 1 while the fault is there.
 With --control the port's return cites an event of its own.
 """
+
 from fabric import *
 
 control = "--control" in sys.argv
@@ -22,5 +23,8 @@ with Cluster() as c:
     c.record(f.lines(600))
     during, after = c.why(f, 100, 170), c.why(f, 100, 300)
     listed = c.get("losses", since=f.at(100), until=f.at(300))
-finish(not says(after, "no_fault"), "the loss from second 120 to 180, also once it is over",
-       f"{brief(during)} while it lasts, and then {brief(after)}, with the losing pairs {pairs(listed)}")
+finish(
+    not says(after, "no_fault"),
+    "the loss from second 120 to 180, also once it is over",
+    f"{brief(during)} while it lasts, and then {brief(after)}, with the losing pairs {pairs(listed)}",
+)

@@ -4,6 +4,7 @@
 Run from a checkout's root, with bugs/repros/fabric.py beside this file. Exits 1 while the fault is there.
 With --control the second deploy is called 1.2.
 """
+
 from fabric import *
 
 control = "--control" in sys.argv
@@ -14,4 +15,6 @@ f.deploy(200, version, {"spine_route": ("omit", f.prefix(2))})
 with Cluster() as c:
     c.record(f.lines(3000))
     why = c.why(f, 2000, 2900)
-finish(says(why, "cause", [f"version {version}"]), f"complete cause ['version {version}']", brief(why))
+finish(
+    says(why, "cause", [f"version {version}"]), f"complete cause ['version {version}']", brief(why)
+)

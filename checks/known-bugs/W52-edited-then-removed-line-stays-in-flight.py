@@ -5,11 +5,16 @@
 Run from a checkout's root, with bugs/repros/fabric.py beside this file. Exits 1 while the fault is there.
 With --control the permit is not narrowed first.
 """
+
 from fabric import *
 
 control = "--control" in sys.argv
-f = Fabric(first=[lambda f: f.filter("default", "leaf-2", "10.0.0.0/8", priority=1),
-                  lambda f: f.filter("open", "leaf-2", "10.0.2.0/24", action="permit")])
+f = Fabric(
+    first=[
+        lambda f: f.filter("default", "leaf-2", "10.0.0.0/8", priority=1),
+        lambda f: f.filter("open", "leaf-2", "10.0.2.0/24", action="permit"),
+    ]
+)
 narrow = f.filter("open", "leaf-2", "10.0.2.0/25", action="permit")
 if not control:
     f.commit(100, narrow)

@@ -5,6 +5,7 @@ restating, a deny that has stood all along is taken to be gone, and `why` is a c
 Run from a checkout's root, with bugs/repros/fabric.py beside this file. Exits 1 while the fault is there.
 With --control it restarts once.
 """
+
 from fabric import *
 
 control = "--control" in sys.argv
@@ -16,8 +17,15 @@ lines.remove(mark)
 restarts = [(210, held)] if control else [(200, held[:1]), (210, held)]
 for before, (began, restated) in enumerate(restarts, 1):
     lines.append(dict(mark, incarnation=before, time=f.at(began - 1e-6)))
-    lines += [dict(line, incarnation=before + 1, seq=seq, time=f.at(began + (10 if line["relation"] == "acl" else 0)))
-              for seq, line in enumerate(restated, 1)]
+    lines += [
+        dict(
+            line,
+            incarnation=before + 1,
+            seq=seq,
+            time=f.at(began + (10 if line["relation"] == "acl" else 0)),
+        )
+        for seq, line in enumerate(restated, 1)
+    ]
 lines.append(dict(mark, incarnation=len(restarts) + 1))
 with Cluster() as c:
     c.record(lines)

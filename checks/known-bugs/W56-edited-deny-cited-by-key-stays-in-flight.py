@@ -5,6 +5,7 @@
 Run from a checkout's root, with bugs/repros/fabric.py beside this file. Exits 1 while the fault is there.
 With --control the controller cites by id.
 """
+
 from fabric import *
 
 f = Fabric(by_key="--control" not in sys.argv)

@@ -1,5 +1,6 @@
 package io.fabricwise.cli.ask;
 
+import io.fabricwise.client.access.PrivateFiles;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.cli.common.Output;
@@ -69,7 +70,7 @@ public final class WhyCommand implements Callable<Integer> {
       return output.answer(diagnose(Files.readAllBytes(from)), proof);
     } else if (save != null) {
       byte[] evidence = target.talk(any -> ClusterApi.await(any.get("evidence", pair.checked())));
-      Files.write(save, evidence);
+      PrivateFiles.write(save, evidence);
       return output.answer(diagnose(evidence), proof);
     }
     return output.answer(target.get("why", pair.checked(), Answer.class), proof);

@@ -1,5 +1,8 @@
 package io.fabricwise.cli.operate;
 
+import io.fabricwise.client.access.KnownRevocations;
+import java.util.SortedSet;
+import java.time.Instant;
 import static io.fabricwise.model.Checks.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -113,15 +116,26 @@ public final class CredentialCommand {
                             + " is not the credential '"
                             + name
                             + "': name its folder with --out"));
+    // No node accepts an expired one, and the nodes' own may have expired on the same day.
+    boolean expired = old.getNotAfter().toInstant().isBefore(Instant.now());
+    try {
+      revoke(cluster, List.of());
+    } catch (IOException unreachable) {
+      if (!expired) {
+        throw unreachable;
+      }
+    }
     require(
-        !revoke(cluster, List.of()).serials().contains(Credential.serial(old)),
+        !KnownRevocations.in(cluster.path()).serials().contains(Credential.serial(old)),
         "'%s' has been revoked: issue a new credential",
         name);
     cluster.authority().issue(grant, null, life.duration()).write(file);
-    revoke(cluster, List.of(Credential.serial(old)));
+    if (!expired) {
+      revoke(cluster, List.of(Credential.serial(old)));
+    }
     output.print(
         Map.of("file", file.toString()),
-        () -> List.of("Wrote " + file + ", and revoked what it held."));
+        () -> List.of("Wrote " + file + (expired ? ". What it held had expired." : ", and revoked what it held.")));
     return Output.DONE;
   }
 
@@ -132,7 +146,6 @@ public final class CredentialCommand {
     Path copy = out == null ? null : ClusterFolder.read(out).asNode(name).credential();
     Authority authority = cluster.authority();
     List<String> earlier = authority.serialsOf(name);
-    boolean shutOut = revoke(cluster, List.of()).serials().containsAll(earlier);
     Credential renewed =
         authority.issue(
             new Grant(name, Role.NODE, List.of()), cluster.node(name).host(), life.duration());
@@ -141,21 +154,25 @@ public final class CredentialCommand {
       renewed.write(copy);
     }
     String byHand = "Copy %s over %s/credential.pem in the node's folder".formatted(file, name);
-    if (shutOut) {
-      // Whoever answers at its address may be the one that it was revoked against.
+    try {
+      revoke(cluster, List.of());
+    } catch (IOException failure) {
+      if (!KnownRevocations.in(cluster.path()).serials().containsAll(earlier)) {
+        throw notTaken(name, byHand, failure);
+      }
+    }
+    if (KnownRevocations.in(cluster.path()).serials().containsAll(earlier)) {
       output.print(
           Map.of("file", file.toString()),
           () -> List.of(name + " had been revoked, so it was sent nothing. " + byHand + "."));
       return Output.DONE;
     }
+    // Its new connections refuse a revoked certificate, so whoever holds one is sent no key.
     Members members = new Members(cluster, Output::note);
     try {
       members.install(name, renewed);
     } catch (IOException failure) {
-      throw new IOException(
-          "%s did not take its new certificate, so nothing was revoked: %s. Start it, and repeat this. If its certificate has expired or been revoked, do this first: %s"
-              .formatted(name, failure.getMessage(), byHand),
-          failure);
+      throw notTaken(name, byHand, failure);
     }
     members.reconnect(name, Credential.serial(renewed.certificate()));
     revoke(cluster, earlier);
@@ -163,6 +180,13 @@ public final class CredentialCommand {
         Map.of("file", file.toString()),
         () -> List.of(name + " serves with its new certificate, and the old is revoked."));
     return Output.DONE;
+  }
+
+  private static IOException notTaken(String name, String byHand, IOException failure) {
+    return new IOException(
+          "%s did not take its new certificate, so nothing was revoked: %s. Start it, and repeat this. If its certificate has expired or been revoked, do this first: %s"
+              .formatted(name, failure.getMessage(), byHand),
+          failure);
   }
 
   @Command(
@@ -219,12 +243,20 @@ public final class CredentialCommand {
     return Output.DONE;
   }
 
-  /** Returns all the revocations so far. */
+  /** Sends the earlier ones too, which the nodes may have lost with their disks. Returns all. */
   static Revoked revoke(ClusterFolder cluster, List<String> serials)
       throws IOException, InterruptedException {
-    byte[] request = Json.write(new Revoked(new TreeSet<>(serials))).getBytes(UTF_8);
-    return Json.readReply(
-        ClusterApi.await(ClusterApi.to(cluster).post("revocations", request)), Revoked.class);
+    KnownRevocations known = KnownRevocations.in(cluster.path());
+    SortedSet<String> all = known.serials();
+    all.addAll(serials);
+    byte[] request = Json.write(new Revoked(all)).getBytes(UTF_8);
+    try {
+      Revoked reply = Json.readReply(ClusterApi.await(ClusterApi.to(cluster).post("revocations", request)), Revoked.class);
+      all.addAll(reply.serials());
+      return reply;
+    } finally {
+      known.add(all);
+    }
   }
 
   static final class Life {

@@ -1,5 +1,9 @@
 package io.fabricwise.client.access;
 
+import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
+import java.security.cert.CertificateNotYetValidException;
+import java.security.cert.CertificateExpiredException;
 import static io.fabricwise.model.Checks.require;
 
 import com.google.common.net.InetAddresses;
@@ -53,6 +57,11 @@ public final class Authority {
   /** Devices' clocks may be far behind. */
   private static final Duration BACKDATED = Duration.ofDays(1);
 
+  /** Java reads no handshake message over 32 KiB, and a session's ticket holds the certificate. */
+  private static final int MAX_PEM_BYTES = 42_000;
+
+  private static final int KEY_CERT_SIGN = 5;
+
   private static final String KEY_FILE = "authority.pem";
 
   private final Path folder;
@@ -68,9 +77,9 @@ public final class Authority {
   /** Starts an authority in a new folder: the operator's own if one is given. */
   public static Authority create(Path folder, String clusterId, @Nullable Credential operators)
       throws IOException {
-    require(
-        operators == null || operators.certificate().getBasicConstraints() >= 0,
-        "that certificate is not a CA's");
+    if (operators != null) {
+      checkCanSign(operators);
+    }
     Credential own =
         operators != null
             ? operators
@@ -86,6 +95,23 @@ public final class Authority {
                 });
     own.write(folder.resolve(KEY_FILE));
     return new Authority(folder, clusterId, own);
+  }
+
+  /** Otherwise its certificates would be issued, and then refused by every connection. */
+  private static void checkCanSign(Credential authority) throws IOException {
+    X509Certificate certificate = authority.certificate();
+    require(certificate.getBasicConstraints() >= 0, "that certificate is not a CA's");
+    boolean[] usage = certificate.getKeyUsage();
+    require(usage == null || usage[KEY_CERT_SIGN], "that CA's key usage lacks keyCertSign");
+    X509Certificate trial = sign("trial", authority, Instant.now(), unused -> {}).certificate();
+    try {
+      certificate.checkValidity();
+      trial.verify(certificate.getPublicKey());
+    } catch (CertificateExpiredException | CertificateNotYetValidException e) {
+      throw new BadInputException("that CA's certificate is not valid now: " + e.getMessage(), e);
+    } catch (GeneralSecurityException e) {
+      throw new BadInputException("that CA's private key does not go with its certificate", e);
+    }
   }
 
   public static Authority open(Path folder, String clusterId) throws IOException {
@@ -138,13 +164,26 @@ public final class Authority {
               certificate.addExtension(
                   Extension.authorityKeyIdentifier,
                   false,
-                  new JcaX509ExtensionUtils()
-                      .createAuthorityKeyIdentifier(own.certificate().getPublicKey()));
+                  ownKeyId());
             });
+    int size = Credential.pem(credential.certificate()).length();
+    require(
+        size <= MAX_PEM_BYTES,
+        "a certificate that names these %s devices takes %s bytes, and only %s fit in a handshake: use patterns such as 'tor-*', or several credentials",
+        grant.devices().size(), size, MAX_PEM_BYTES);
     PrivateFiles.replace(
         folder.resolve(Credential.serial(credential.certificate()) + ".crt"),
         Credential.pem(credential.certificate()));
     return credential;
+  }
+
+  /** A CA chooses its key's identifier freely, and a certificate's issuer is looked up by it. */
+  private AuthorityKeyIdentifier ownKeyId() throws IOException, GeneralSecurityException {
+    byte[] stated = own.certificate().getExtensionValue(Extension.subjectKeyIdentifier.getId());
+    return stated == null
+        ? new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(own.certificate().getPublicKey())
+        : new AuthorityKeyIdentifier(
+            SubjectKeyIdentifier.getInstance(JcaX509ExtensionUtils.parseExtensionValue(stated)).getKeyIdentifier());
   }
 
   /** Every certificate that was issued, by name and then expiry. */

@@ -1,5 +1,6 @@
 package io.fabricwise.client.access;
 
+import javax.net.ssl.X509ExtendedTrustManager;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -31,7 +32,9 @@ public record Tls(TrustManager trust, KeyManager identity) {
       TrustManagerFactory trust =
           TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       trust.init(anchors);
-      return new Tls(trust.getTrustManagers()[0], new FromFile(credentialFile));
+      return new Tls(
+ new UnlessRevoked((X509ExtendedTrustManager) trust.getTrustManagers()[0], KnownRevocations.in(authorityFile.resolveSibling("."))),
+ new FromFile(credentialFile));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (GeneralSecurityException e) {

@@ -1,5 +1,10 @@
 package io.fabricwise.recorder.access;
 
+import java.util.function.Predicate;
+import java.util.concurrent.CompletableFuture;
+import io.fabricwise.client.access.KnownRevocations;
+import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.RateLimiter;
@@ -27,27 +32,50 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The revoked credentials. The set only grows, so nodes need no agreement: each keeps the union of
- * what it hears. A revocation is done once most nodes have it on disk, and a starting node lets
- * nobody but its peers in until it has heard from most of them.
+ * what it hears, and believes it whether or not it can save it. A revocation is done once most nodes
+ * have it on disk. A node lets nobody but its peers in until it has heard from most of them, after
+ * its start and whenever they turn it away, since it would then hear of no more revocations.
  */
 public final class Revocations implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Revocations.class);
+  private static final long GOSSIP_MILLIS = 1_000;
+  private static final long STARTING_GOSSIP_MILLIS = 50;
+  private static final long REPLY_SECONDS = 3;
+
+  /** A node's reply to a peer. {@code unsaved}: some of these are not on its disk. */
+  public record Held(SortedSet<String> serials, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean unsaved) {}
+
+  /** What one round of asking peers brought. */
+  private static final class Round {
+    final AtomicInteger answered = new AtomicInteger();
+    final AtomicInteger saved = new AtomicInteger();
+    volatile boolean turnedAway;
+  }
 
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("revocations").daemon().factory());
   private final Path file;
+  private final KnownRevocations spare;
   private final Supplier<List<ClusterApi>> peers;
-  private volatile Set<String> serials = Set.of();
-  private volatile boolean current;
+  private final CompletableFuture<Void> firstRound = new CompletableFuture<>();
   private final RateLimiter complaints = RateLimiter.create(1.0 / 60);
+  private volatile Set<String> serials = Set.of();
+  private volatile int savedCount;
+  private volatile boolean current;
+  private volatile boolean shutOut;
 
-  public Revocations(Path file, Supplier<List<ClusterApi>> peers) throws IOException {
+  /** {@code spare} is the cluster folder's copy, which outlives the disk of {@code file}. */
+  public Revocations(Path file, KnownRevocations spare, Supplier<List<ClusterApi>> peers) throws IOException {
     this.file = file;
+    this.spare = spare;
     this.peers = peers;
     if (Files.exists(file)) {
       serials = Set.copyOf(Json.read(Files.readAllBytes(file), Revoked.class).serials());
+      savedCount = serials.size();
+      spare.add(serials);
     }
+    merge(new Revoked(spare.serials()));
     timer.execute(this::gossip);
   }
 
@@ -55,28 +83,50 @@ public final class Revocations implements AutoCloseable {
     return serials.contains(serial);
   }
 
+  int count() {
+    return serials.size();
+  }
+
   public boolean isCurrent() {
     return current;
   }
 
-  /** Adds what a peer knows, and returns all that is known here. */
-  public synchronized Revoked merge(Revoked heard) {
-    SortedSet<String> all = new TreeSet<>(serials);
-    if (all.addAll(heard.serials())) {
-      try {
-        PrivateFiles.replace(file, Json.write(new Revoked(all)));
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-      serials = Set.copyOf(all);
-    }
-    return new Revoked(all);
+  /** Whether the peers refuse this node's own certificate. */
+  boolean isShutOut() {
+    return shutOut;
   }
 
-  /** Returns whether most nodes now have the revocations. */
+  /** Done once most peers have answered this node's first question, or could not. */
+  CompletableFuture<Void> firstRound() {
+    return firstRound;
+  }
+
+  /** Adds what a peer knows, and returns all that is known here. */
+  public synchronized Held merge(Revoked heard) {
+    SortedSet<String> all = new TreeSet<>(serials);
+    if (all.addAll(heard.serials())) {
+      serials = Set.copyOf(all);
+      spare.add(all);
+    }
+    if (savedCount < all.size()) {
+      try {
+        PrivateFiles.replace(file, Json.write(new Revoked(all)));
+        savedCount = all.size();
+      } catch (IOException e) {
+        if (complaints.tryAcquire()) {
+          LOG.error("The revocations hold, but cannot be saved in {}: {}", file, e.toString());
+        }
+      }
+    }
+    return new Held(all, savedCount < all.size() ? true : null);
+  }
+
+  /** Returns whether most nodes now have the revocations on disk. */
   public boolean revoke(Revoked more) {
-    merge(more);
-    return exchangeWithMost(peers.get());
+    List<ClusterApi> others = peers.get();
+    int needed = most(others) + (merge(more).unsaved() == null ? 0 : 1);
+    Predicate<Round> done = round -> round.saved.get() >= needed;
+    return done.test(exchange(others, done));
   }
 
   public Revoked all() {
@@ -86,35 +136,59 @@ public final class Revocations implements AutoCloseable {
   private void gossip() {
     try {
       List<ClusterApi> others = peers.get();
-      if (!current) {
-        current = exchangeWithMost(others);
-      } else if (!others.isEmpty()) {
-        exchange(List.of(others.get(ThreadLocalRandom.current().nextInt(others.size()))), 1);
+      // One refusal may be of an old connection, made before this node's certificate was replaced.
+      if (!current || isTurnedAwayByOneOf(others)) {
+        Predicate<Round> heardMost = round -> round.answered.get() >= most(others);
+        Round round = exchange(others, heardMost);
+        if (heardMost.test(round)) {
+          shutOut = false;
+          current = true;
+        } else if (round.turnedAway) {
+          shutOut = true;
+          current = false;
+          complainOfOwnCredential();
+        }
       }
     } finally {
-      var _ = timer.schedule(this::gossip, current ? 1000 : 50, TimeUnit.MILLISECONDS);
+      firstRound.complete(null);
+      var _ = timer.schedule(this::gossip, current || shutOut ? GOSSIP_MILLIS : STARTING_GOSSIP_MILLIS, TimeUnit.MILLISECONDS);
     }
   }
 
-  private boolean exchangeWithMost(List<ClusterApi> others) {
-    return exchange(others, (others.size() + 1) / 2);
+  private boolean isTurnedAwayByOneOf(List<ClusterApi> others) {
+    if (others.isEmpty()) {
+      // Saves what a full disk refused.
+      merge(all());
+      return false;
+    }
+    ClusterApi one = others.get(ThreadLocalRandom.current().nextInt(others.size()));
+    return exchange(List.of(one), _ -> false).turnedAway;
   }
 
-  private boolean exchange(List<ClusterApi> others, int needed) {
+  /** How many of the others make a majority with this node. */
+  private static int most(List<ClusterApi> others) {
+    return (others.size() + 1) / 2;
+  }
+
+  private Round exchange(List<ClusterApi> others, Predicate<Round> enough) {
     byte[] known = Json.write(all()).getBytes(UTF_8);
     Semaphore done = new Semaphore(0);
-    AtomicInteger answered = new AtomicInteger();
+    Round round = new Round();
     for (ClusterApi peer : others) {
       var _ =
           peer.post("peer/revocations", known)
-              .thenAccept(reply -> merge(Json.read(reply, Revoked.class)))
+              .thenAccept(
+                  reply -> {
+                    Held held = Json.read(reply, Held.class);
+                    merge(new Revoked(held.serials()));
+                    round.answered.incrementAndGet();
+                    round.saved.addAndGet(held.unsaved() == null ? 1 : 0);
+                  })
               .whenComplete(
                   (_, error) -> {
-                    if (error == null) {
-                      answered.incrementAndGet();
-                    } else if (String.valueOf(error.getMessage()).contains(Gate.ENDED)) {
-                      complainOfOwnCredential();
-                    } else {
+                    if (error != null && String.valueOf(error.getMessage()).contains(Gate.ENDED)) {
+                      round.turnedAway = true;
+                    } else if (error != null) {
                       LOG.debug("A peer's revocations could not be read", error);
                     }
                     done.release();
@@ -122,13 +196,13 @@ public final class Revocations implements AutoCloseable {
     }
     try {
       for (int left = others.size();
-          left > 0 && answered.get() < needed && done.tryAcquire(3, TimeUnit.SECONDS); ) {
+          left > 0 && !enough.test(round) && done.tryAcquire(REPLY_SECONDS, TimeUnit.SECONDS); ) {
         left--;
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    return answered.get() >= needed;
+    return round;
   }
 
   private void complainOfOwnCredential() {

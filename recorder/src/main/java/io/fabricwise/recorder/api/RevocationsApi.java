@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.api;
 
+import java.util.Set;
 import static io.fabricwise.recorder.access.Replies.json;
 
 import com.linecorp.armeria.common.HttpResponse;
@@ -19,6 +20,7 @@ final class RevocationsApi {
   /** They need different threads, because an admin's request waits for the peers'. */
   void addTo(Routes admins, Routes peers) {
     admins.post("revocations", (_, body) -> revoke(Json.read(body, Revoked.class)));
+    peers.serve("revoked", Set.of(), _ -> json(HttpStatus.OK, revocations.all()));
     peers.post(
         "peer/revocations",
         (_, body) -> json(HttpStatus.OK, revocations.merge(Json.read(body, Revoked.class))));
@@ -27,7 +29,7 @@ final class RevocationsApi {
   private HttpResponse revoke(Revoked revoked) {
     if (!revocations.revoke(revoked)) {
       throw new Routes.NotNowException(
-          "too few nodes answer to be sure of the revocation: repeat it");
+          "too few nodes answer, or have room on disk, to be sure of the revocation: repeat it");
     }
     return json(HttpStatus.OK, revocations.all());
   }

@@ -1,5 +1,23 @@
 package io.fabricwise.recorder.access;
 
+import com.linecorp.armeria.server.ServiceRequestContext;
+import com.linecorp.armeria.server.RoutingContext;
+import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.common.ExchangeType;
+import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.common.HttpStatus;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLContext;
+import java.util.concurrent.atomic.AtomicInteger;
+import io.fabricwise.client.access.KnownRevocations;
+import io.fabricwise.client.access.Credential;
+import java.util.stream.IntStream;
+import io.fabricwise.model.BadInputException;
+import com.google.common.io.Closer;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -41,6 +59,10 @@ class ConnectionsTest {
   private static final String NODE = "recorder-0";
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
+  private static final String UNARY = "/fabricwise.v1.peer.PeerReads/ListDevices";
+  private static final byte[] PAGE = new byte[100_000];
+
+  private final AtomicInteger pagesAsked = new AtomicInteger();
   private final CompletableFuture<Void> called = new CompletableFuture<>();
   private ClusterFolder cluster;
   private Revocations revocations;
@@ -49,14 +71,30 @@ class ConnectionsTest {
   @BeforeEach
   void start(@TempDir Path folder) throws IOException {
     cluster = LocalCluster.create(folder, 1);
-    revocations = new Revocations(folder.resolve("revoked.json"), List::of);
+    revocations = new Revocations(folder.resolve("data.json"), KnownRevocations.in(folder), List::of);
     ServerBuilder builder =
         Server.builder()
             .port(
                 new InetSocketAddress(LocalCluster.HOST, cluster.node(NODE).port()),
                 SessionProtocol.HTTPS)
             .requestTimeout(Duration.ZERO)
-            .service("/v1/status", (_, _) -> HttpResponse.of("well"))
+            .service("/page.js", (_, _) -> {
+   pagesAsked.incrementAndGet();
+   return HttpResponse.of(HttpStatus.OK, MediaType.JAVASCRIPT_UTF_8, PAGE);
+ })
+ .service("/live", (_, _) -> HttpResponse.of("alive"))
+ .service(UNARY, new HttpService() {
+   @Override
+   public HttpResponse serve(ServiceRequestContext context, com.linecorp.armeria.common.HttpRequest request) {
+     return HttpResponse.of("read");
+   }
+
+   @Override
+   public ExchangeType exchangeType(RoutingContext routing) {
+     return ExchangeType.UNARY;
+   }
+ })
+ .service("/v1/status", (_, _) -> HttpResponse.of("well"))
             .service(
                 "/fabricwise.v1.Ingest/Append",
                 (_, _) -> {
@@ -151,5 +189,84 @@ class ConnectionsTest {
     } catch (IOException closed) {
       called.completeExceptionally(closed);
     }
+  }
+
+  private SSLContext anonymous() throws Exception {
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(new KeyManager[0], new TrustManager[] {cluster.tls().trust()}, null);
+    return context;
+  }
+
+  /** Sends the text and reads nothing, until the node closes the connection. */
+  private void sendUntilClosed(SSLContext tls, String text) throws Exception {
+    try (var socket = (SSLSocket) tls.getSocketFactory().createSocket(LocalCluster.HOST, cluster.node(NODE).port())) {
+      socket.startHandshake();
+      try {
+        socket.getOutputStream().write(text.getBytes(UTF_8));
+      } catch (IOException closedAlready) {
+        return;
+      }
+      await().atMost(PATIENCE).until(() -> server.numConnections() == 0);
+    }
+  }
+
+  @Test
+  void aCallerThatAsksOnAndReadsNothingIsCutOff() throws Exception {
+    String ask = "GET /page.js HTTP/1.1\r\nHost: node\r\n\r\n";
+    sendUntilClosed(anonymous(), ask.repeat(1_000));
+    // Some replies fit in the sockets' buffers.
+    assertThat(pagesAsked).hasValueLessThan(500);
+
+    String known = "GET /fabricwise.v1.Ingest/Append HTTP/1.1\r\nHost: node\r\n\r\n";
+    sendUntilClosed(cluster.tls().context(), known.repeat(3_000));
+    assertThat(status(http())).isEqualTo("well");
+  }
+
+  @Test
+  void aStrangersUnfinishedBodyIsNotKept() throws Exception {
+    sendUntilClosed(
+        anonymous(),
+        "POST %s HTTP/1.1\r\nHost: node\r\nContent-Length: 9000000\r\n\r\n".formatted(UNARY) + "x".repeat(1 << 20));
+  }
+
+  @Test
+  void socketsThatNeverBeginLockNobodyOut() throws Exception {
+    try (Closer idle = Closer.create()) {
+      HttpClient early = http();
+      assertThat(status(early)).isEqualTo("well");
+      for (int i = 0; i < 12; i++) {
+        idle.register(new Socket(LocalCluster.HOST, cluster.node(NODE).port()));
+      }
+      await().atMost(PATIENCE).until(() -> server.numConnections() <= 3);
+
+      assertThat(status(http())).isEqualTo("well");
+      assertThat(status(early)).isEqualTo("well");
+    }
+  }
+
+  @Test
+  void aHealthCheckMayAskForEver() throws Exception {
+    try (HttpClient check = HttpClient.newBuilder().sslContext(anonymous()).version(HttpClient.Version.HTTP_1_1).build()) {
+      var live = HttpRequest.newBuilder(cluster.node(NODE).url().resolve("/live")).header("x-padding", "x".repeat(4_000)).POST(HttpRequest.BodyPublishers.noBody()).build();
+      for (int i = 0; i < 40; i++) {
+        assertThat(check.send(live, BodyHandlers.ofString()).body()).isEqualTo("alive");
+      }
+    }
+  }
+
+  @Test
+  void theLargestCredentialThatIsIssuedConnects() throws Exception {
+    Credential largest = null;
+    try {
+      for (int count = 500; ; count += 10) {
+        List<String> devices = IntStream.range(0, count).mapToObj(i -> "tor-" + i).toList();
+        largest = cluster.authority().issue(new Grant("pod", Role.DEVICE, devices), null, Duration.ofDays(1));
+      }
+    } catch (BadInputException tooLarge) {
+      assertThat(tooLarge).hasMessageContaining("use patterns");
+    }
+    requireNonNull(largest).write(cluster.credential());
+
+    assertThat(status(http())).contains("a device credential may not");
   }
 }

@@ -1,5 +1,9 @@
 package io.fabricwise.simulator.hosts;
 
+import io.fabricwise.client.access.KnownRevocations;
+import io.fabricwise.client.ClusterApi;
+import java.util.concurrent.ScheduledExecutorService;
+import java.time.Instant;
 import static io.fabricwise.model.Checks.require;
 import static java.util.Objects.requireNonNull;
 
@@ -62,6 +66,8 @@ final class GrpcLinks implements Hosts.Links {
   /** A machine that is gone closes no connection, so silence for twice this long ends its calls. */
   private static final long KEEP_ALIVE_SECONDS = 60;
 
+  private static final long REPLY_SECONDS = 10;
+
   private final ClusterFolder cluster;
   private final Tls tls;
   private final List<HostAndPort> addresses;
@@ -70,6 +76,10 @@ final class GrpcLinks implements Hosts.Links {
   private final Server server;
   private final Map<Integer, ManagedChannel> channels = new ConcurrentHashMap<>();
   private final Set<X509Certificate> admitted = ConcurrentHashMap.newKeySet();
+  private final ClusterApi recorders;
+  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().name("sim-revoked").factory());
+  private final CompletableFuture<Void> asked = new CompletableFuture<>();
+  private volatile Set<String> revoked = Set.of();
 
   GrpcLinks(
       ClusterFolder cluster, List<HostAndPort> addresses, int here, UnaryOperator<byte[]> answer)
@@ -81,6 +91,7 @@ final class GrpcLinks implements Hosts.Links {
     this.cluster = cluster;
     this.tls = cluster.tls();
     this.addresses = addresses;
+ recorders = ClusterApi.to(cluster);
     HostAndPort own = addresses.get(here);
     var credentials =
         TlsServerCredentials.newBuilder()
@@ -109,10 +120,18 @@ final class GrpcLinks implements Hosts.Links {
       throw new IOException(
           "share " + here + " cannot listen on " + own + ": " + Throwables.getRootCause(e), e);
     }
+    var _ = timer.scheduleWithFixedDelay(this::askForRevoked, 0, 1, TimeUnit.SECONDS);
   }
 
   private static boolean isShare(X509Certificate certificate, ClusterFolder cluster) {
     return Grant.of(certificate, cluster.id()).filter(Grant::mayWriteAll).isPresent();
+  }
+
+  /** Any reply makes the folder learn the revocations. With none, it goes by those that it knows. */
+  private void askForRevoked() {
+    recorders.get("revoked", Map.of()).exceptionally(_ -> null).completeOnTimeout(null, REPLY_SECONDS, TimeUnit.SECONDS).join();
+    revoked = KnownRevocations.in(cluster.path()).serials();
+    asked.complete(null);
   }
 
   private final class Admission implements ServerInterceptor {
@@ -123,18 +142,21 @@ final class GrpcLinks implements Hosts.Links {
         return next.startCall(call, headers);
       }
       call.close(
-          Status.PERMISSION_DENIED.withDescription("this credential may not write every device"),
+          Status.PERMISSION_DENIED.withDescription("this credential has ended, or may not write every device"),
           new Metadata());
       return new ServerCall.Listener<>() {};
     }
 
     private boolean admits(SSLSession session) {
       try {
-        var certificate = (X509Certificate) session.getPeerCertificates()[0];
+        asked.join();
+ var certificate = (X509Certificate) session.getPeerCertificates()[0];
         if (!admitted.contains(certificate) && isShare(certificate, cluster)) {
           admitted.add(certificate);
         }
-        return admitted.contains(certificate);
+        return admitted.contains(certificate)
+  && Instant.now().isBefore(certificate.getNotAfter().toInstant())
+  && !revoked.contains(Credential.serial(certificate));
       } catch (SSLPeerUnverifiedException e) {
         return false;
       }
@@ -210,7 +232,8 @@ final class GrpcLinks implements Hosts.Links {
 
   @Override
   public void close() {
-    channels.values().forEach(ManagedChannel::shutdownNow);
+    timer.shutdownNow();
+ channels.values().forEach(ManagedChannel::shutdownNow);
     try {
       // Lets the reply to the last call leave.
       server.shutdown().awaitTermination(2, TimeUnit.SECONDS);

@@ -1,0 +1,65 @@
+package io.fabricwise.client.access;
+
+import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.api.Revoked;
+import io.fabricwise.model.codec.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The revocations that a cluster folder has learned of. By them its users turn a revoked node away,
+ * and the authority's folder tells nodes that have lost theirs. It is a spare copy, so a file that
+ * cannot be read or written stops nothing.
+ */
+public final class KnownRevocations {
+  private static final System.Logger LOG = System.getLogger(KnownRevocations.class.getName());
+
+  /** One for each folder, so that what is learned counts even if the folder cannot be written. */
+  private static final Map<Path, KnownRevocations> BY_FOLDER = new ConcurrentHashMap<>();
+
+  private final Path file;
+  private final Set<String> unsaved = ConcurrentHashMap.newKeySet();
+
+  private KnownRevocations(Path folder) {
+    file = folder.resolve("revoked.json");
+  }
+
+  public static KnownRevocations in(Path folder) {
+    return BY_FOLDER.computeIfAbsent(folder.toAbsolutePath().normalize(), KnownRevocations::new);
+  }
+
+  /** Other processes add to the file, so each call reads it. */
+  public SortedSet<String> serials() {
+    SortedSet<String> all = new TreeSet<>(unsaved);
+    try {
+      all.addAll(Json.read(Files.readAllBytes(file), Revoked.class).serials());
+    } catch (NoSuchFileException none) {
+      return all;
+    } catch (IOException | BadInputException e) {
+      LOG.log(System.Logger.Level.DEBUG, "The revocations will be learned again", e);
+    }
+    return all;
+  }
+
+  public synchronized void add(Collection<String> more) {
+    SortedSet<String> all = serials();
+    if (!all.addAll(more)) {
+      return;
+    }
+    try {
+      PrivateFiles.replace(file, Json.write(new Revoked(all)));
+      unsaved.clear();
+    } catch (IOException e) {
+      unsaved.addAll(more);
+      LOG.log(System.Logger.Level.DEBUG, "The next user will learn the revocations again", e);
+    }
+  }
+}

@@ -1,0 +1,170 @@
+package io.fabricwise.recorder.access;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.SessionProtocol;
+import com.linecorp.armeria.server.Server;
+import com.linecorp.armeria.server.ServerBuilder;
+import io.fabricwise.client.ClusterApi;
+import io.fabricwise.client.ClusterFolder;
+import io.fabricwise.client.access.Credential;
+import io.fabricwise.client.access.KnownRevocations;
+import io.fabricwise.client.local.LocalCluster;
+import io.fabricwise.model.api.Revoked;
+import io.fabricwise.model.codec.Json;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Gates with their revocations, each in its own host's folder, and no recorder behind them. */
+class RevocationsTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final Revoked SOME = new Revoked(new TreeSet<>(Set.of("abc")));
+
+  @TempDir Path folder;
+  private ClusterFolder cluster;
+  private final List<Runnable> stops = new ArrayList<>();
+
+  @BeforeEach
+  void create() throws IOException {
+    cluster = LocalCluster.create(folder.resolve("cluster"), 3);
+  }
+
+  @AfterEach
+  void stop() {
+    stops.forEach(Runnable::run);
+  }
+
+  private Path data(int node) {
+    return folder.resolve("data-" + node);
+  }
+
+  private Revocations start(int node) throws IOException {
+    return start(node, CompletableFuture.completedFuture(null));
+  }
+
+  /** It asks no peer until {@code mayAsk} is done. */
+  private Revocations start(int node, CompletableFuture<?> mayAsk) throws IOException {
+    String name = "recorder-" + node;
+    ClusterFolder host = ClusterFolder.read(cluster.writeHostFolder(name)).asNode(name);
+    ClusterApi anyone = ClusterApi.to(host);
+    Revocations revocations =
+        new Revocations(
+            data(node).resolve("revoked.json"),
+            KnownRevocations.in(host.path()),
+            () -> {
+              mayAsk.join();
+              return host.nodes().stream().filter(peer -> !peer.name().equals(name)).map(anyone::only).toList();
+            });
+    ServerBuilder builder =
+        Server.builder()
+            .port(new InetSocketAddress(LocalCluster.HOST, host.node(name).port()), SessionProtocol.HTTPS)
+            .service("/v1/status", (_, _) -> Replies.json(HttpStatus.OK, Map.of()))
+            .service("/v1/peer/map", (_, _) -> Replies.json(HttpStatus.OK, Map.of()))
+            .service(
+                "/v1/peer/revocations",
+                (_, request) ->
+                    HttpResponse.of(
+                        request.aggregate().thenApply(
+                            whole -> Replies.json(HttpStatus.OK, revocations.merge(Json.read(whole.content().array(), Revoked.class))))));
+    new Gate(host, revocations).guard(builder);
+    Server server = builder.build();
+    server.start().join();
+    stops.add(() -> {
+      revocations.close();
+      var _ = server.stop();
+    });
+    return revocations;
+  }
+
+  private Revoked certificateOf(int node) throws IOException {
+    Path file = cluster.asNode("recorder-" + node).credential();
+    return new Revoked(new TreeSet<>(Set.of(Credential.serial(Credential.readCertificate(file)))));
+  }
+
+  private CompletableFuture<byte[]> ask(ClusterFolder caller, int node, String path) {
+    return ClusterApi.to(caller).only(cluster.node("recorder-" + node)).get(path, Map.of());
+  }
+
+  @Test
+  void aNodeThatCannotSaveBelievesAndDoesNotCountAsACopy() throws Exception {
+    Files.createFile(data(1));
+    Revocations sound = start(0);
+    Revocations full = start(1);
+    await().atMost(PATIENCE).until(() -> sound.isCurrent() && full.isCurrent());
+
+    assertThat(sound.revoke(SOME)).isFalse();
+    assertThat(full.revoke(SOME)).isFalse();
+    assertThat(full.contains("abc")).isTrue();
+
+    Files.delete(data(1));
+    await().atMost(PATIENCE).until(() -> sound.revoke(SOME));
+    assertThat(data(1).resolve("revoked.json")).content(UTF_8).contains("abc");
+  }
+
+  @Test
+  void anEmptiedDiskUndoesNothing() throws Exception {
+    KnownRevocations spare = KnownRevocations.in(folder);
+    try (Revocations sole = new Revocations(data(0).resolve("revoked.json"), spare, List::of)) {
+      assertThat(sole.revoke(SOME)).isTrue();
+    }
+    try (Revocations again = new Revocations(data(1).resolve("revoked.json"), spare, List::of)) {
+      assertThat(again.contains("abc")).isTrue();
+    }
+  }
+
+  @Test
+  void aNodeThatIsTurnedAwayServesNobodyUntilItHasANewCertificate() throws Exception {
+    Revocations staying = start(0);
+    Revocations removed = start(1);
+    await().atMost(PATIENCE).until(removed::isCurrent);
+
+    // It must not hear of this, like one that was out of reach.
+    staying.merge(certificateOf(1));
+
+    await().atMost(PATIENCE).until(removed::isShutOut);
+    assertThatThrownBy(() -> ask(cluster, 1, "status").join()).hasMessageContaining("has been removed");
+
+    cluster.issueTo(cluster.map().members().get(1));
+    cluster.writeHostFolder("recorder-1");
+    await().atMost(PATIENCE).until(removed::isCurrent);
+  }
+
+  @Test
+  void aStartingNodeAsksItsPeersBeforeItAdmitsOne() throws Exception {
+    start(0).merge(certificateOf(2));
+    CompletableFuture<Void> mayAsk = new CompletableFuture<>();
+    start(1, mayAsk);
+    CompletableFuture<byte[]> early = ask(cluster.asNode("recorder-2"), 1, "peer/map");
+
+    await().during(Duration.ofSeconds(1)).until(() -> !early.isDone());
+    mayAsk.complete(null);
+
+    assertThat(early).failsWithin(PATIENCE);
+  }
+
+  @Test
+  void aClientSendsNothingToANodeThatItKnowsToBeRevoked() throws Exception {
+    start(0);
+    KnownRevocations.in(cluster.path()).add(certificateOf(0).serials());
+
+    assertThatThrownBy(() -> ask(cluster, 0, "status").join()).hasMessageContaining("its certificate has been revoked");
+  }
+}

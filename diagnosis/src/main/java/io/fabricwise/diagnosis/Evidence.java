@@ -39,8 +39,9 @@ public final class Evidence implements History {
    *
    * @param repeated false if it is the answer that was saved, because this release's diagnosis
    *     reads something that the saving one did not
+   * @param saved the answer that was given then
    */
-  public record Outcome(Question question, Answer answer, boolean repeated) {}
+  public record Outcome(Question question, Answer answer, boolean repeated, Answer saved) {}
 
   /** The file. Reads are keyed by their text, which names every one of their fields. */
   record Contents(
@@ -94,9 +95,10 @@ public final class Evidence implements History {
     Evidence evidence = load(file);
     Question question = requireNonNull(evidence.contents.question());
     Answer again = new Diagnoser().why(evidence, question);
+    Answer saved = requireNonNull(evidence.contents.answer()).read();
     return evidence.fellShort()
-        ? new Outcome(question, requireNonNull(evidence.contents.answer()).read(), false)
-        : new Outcome(question, again, true);
+        ? new Outcome(question, saved, false, saved)
+        : new Outcome(question, again, true, saved);
   }
 
   private synchronized boolean fellShort() {

@@ -113,7 +113,7 @@ class ExplainTest {
 
     assertThat(
             diagnoser
-                .packets(fabric.through(10), Question.of("0", "2").during(instant(5.2), null), 10)
+                .packets(fabric.through(10), fabric.history.devices(), Question.of("0", "2").during(instant(5.2), null), 10)
                 .packets())
         .hasSize(1);
   }
@@ -136,7 +136,7 @@ class ExplainTest {
     fabric.traffic(2, 0, 0);
     History history = fabric.through(10);
 
-    PacketList list = diagnoser.packets(history, Question.of("0", "2"), 2);
+    PacketList list = diagnoser.packets(history, fabric.history.devices(), Question.of("0", "2"), 2);
     Explanation explanation = diagnoser.explain(history, list.packets().getFirst().id().toString());
 
     assertThat(list.complete() && list.truncated()).isTrue();
@@ -145,7 +145,98 @@ class ExplainTest {
         .extracting(Vertex::id)
         .containsExactly(line, choice, template);
     assertThat(
-            diagnoser.packets(history, Question.of("0", "2").narrowed(53, null, null), 2).packets())
+            diagnoser.packets(history, fabric.history.devices(), Question.of("0", "2").narrowed(53, null, null), 2).packets())
         .isEmpty();
+  }
+
+  private static Tuple valued(String value) {
+    return Tuple.of("best", Map.of("p", 1), Map.of("via", value));
+  }
+
+  private List<RecordId> causesOf(RecordId id) {
+    Explanation explanation = diagnoser.explain(fabric.through(10), id.toString());
+    assertThat(explanation.complete()).isTrue();
+    return explanation.vertices().stream().filter(each -> each.id().equals(id)).findFirst().orElseThrow().causes();
+  }
+
+  @Test
+  void aCauseCitedByKeyIsNeverTheRecordItselfOrALaterOne() {
+    Cause.ByKey best = new Cause.ByKey("app", valued("").key());
+    RecordId old = fabric.at(1).insert("app", valued("x"), null);
+    RecordId improved = fabric.at(2).derive("app", valued("y"), best);
+    RecordId effect = fabric.derive("app", fact("a"), best);
+    RecordId later = fabric.insert("app", valued("z"), null);
+    RecordId elsewhere = fabric.at(3).derive("tor-0", fact("b"), best);
+    fabric.derive("app", valued("echo"), elsewhere);
+
+    assertThat(causesOf(improved)).containsExactly(old);
+    assertThat(causesOf(effect)).containsExactly(improved);
+    assertThat(causesOf(elsewhere)).containsExactly(later);
+  }
+
+  @Test
+  void aStatedTimeIsNeverMovedBackToTheMark() {
+    fabric.at(1).insert("app", valued("old"), null);
+    fabric.at(9).silence("app");
+    RecordId fresh = fabric.at(10).insert("app", valued("new"), null);
+
+    Explanation explanation = diagnoser.explain(fabric.through(11), "app", valued("").key(), instant(10));
+
+    assertThat(explanation.roots()).containsExactly(fresh);
+    assertThat(explanation.missing()).containsExactly(new Missing("app", Reason.LAGGING));
+  }
+
+  @Test
+  void aKeyOfAnEarlierIncarnationIsFound() {
+    RecordId held = fabric.at(1).insert("app", fact("held"), null);
+    fabric.insert("app", fact("removed"), null);
+    RecordId removal = fabric.at(2).add("app", Op.DELETE, fact("removed"), null);
+    fabric.through(3);
+    fabric.restartWith("app", fact("other"));
+    History history = fabric.through(10);
+
+    Explanation removed = diagnoser.explain(history, "app", fact("removed").key(), null);
+    Explanation gone = diagnoser.explain(history, "app", fact("held").key(), null);
+
+    assertThat(removed.roots()).containsExactly(removal);
+    assertThat(removed.complete()).isTrue();
+    assertThat(gone.roots()).containsExactly(held);
+    assertThat(gone.missing()).containsExactly(new Missing("app", Reason.GAP));
+  }
+
+  private void addPackets(String device, int port, Outcome outcome, double second, int count) {
+    Flow flow =
+        new Flow(
+            TinyFabric.PAIR,
+            new Header(rack(0).host(1), rack(2).host(2), 6, 999, port),
+            List.of(new Hop(new RecordId(device, 1, 1), List.of())),
+            outcome);
+    for (int i = 0; i < count; i++) {
+      fabric.history.addPacket(new Packet(new PacketId(device, 1, (long) second, i), micros(second) + i, 66, 1, flow));
+    }
+  }
+
+  @Test
+  void aPortsLatestPacketsAreFoundBehindManyOthers() {
+    addPackets("tor-0", 22, Outcome.ACL_DENY, 1, 3);
+    addPackets("tor-2", 22, Outcome.DELIVERED, 2, 3);
+    addPackets("tor-2", 443, Outcome.DELIVERED, 3, 100_001);
+    fabric.traffic(2, 0, 0);
+
+    PacketList list = diagnoser.packets(fabric.through(10), fabric.history.devices(), Question.of("0", "2").narrowed(22, null, null), 3);
+
+    assertThat(list.complete()).isTrue();
+    assertThat(list.packets()).extracting(each -> each.id().device()).containsExactly("tor-2", "tor-2", "tor-2");
+  }
+
+  @Test
+  void packetsThatEndedOffTheTablesWayAreListed() {
+    addPackets("tor-3", 443, Outcome.NO_ROUTE, 2, 3);
+    fabric.traffic(2, 3, 0);
+
+    PacketList list = diagnoser.packets(fabric.through(10), fabric.history.devices(), Question.of("0", "2"), 10);
+
+    assertThat(list.complete()).isTrue();
+    assertThat(list.packets()).hasSize(3);
   }
 }

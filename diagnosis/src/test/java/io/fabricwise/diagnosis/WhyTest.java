@@ -118,12 +118,12 @@ class WhyTest {
 
     byte[] evidence = Evidence.gather(fabric.through(10), WHY);
 
-    assertThat(Evidence.repeat(evidence)).isEqualTo(new Evidence.Outcome(WHY, answer, true));
+    assertThat(Evidence.repeat(evidence)).isEqualTo(new Evidence.Outcome(WHY, answer, true, answer));
     // As if an earlier release had saved it, whose diagnosis made other reads.
     ObjectNode earlier = (ObjectNode) Json.tree(evidence);
     earlier.putObject("traffic");
     assertThat(Evidence.repeat(Json.write(earlier).getBytes(UTF_8)))
-        .isEqualTo(new Evidence.Outcome(WHY, answer, false));
+        .isEqualTo(new Evidence.Outcome(WHY, answer, false, answer));
     byte[] damaged = Json.write(earlier).replace("observed", "predicted").getBytes(UTF_8);
     assertThatThrownBy(() -> Evidence.repeat(damaged)).hasMessageContaining("is damaged");
     assertThat(Json.read(Json.write(answer).getBytes(UTF_8), Answer.class)).isEqualTo(answer);
@@ -410,7 +410,7 @@ class WhyTest {
     assertThat(answer.window()).isEqualTo(new Window(instant(-10), instant(10)));
     assertThat(answer.verdict()).isEqualTo(Verdict.NO_FAULT);
     assertThat(Evidence.repeat(Evidence.gather(fabric.through(20), waited)))
-        .isEqualTo(new Evidence.Outcome(waited, answer, true));
+        .isEqualTo(new Evidence.Outcome(waited, answer, true, answer));
     assertThat(ask(20, waited.during(null, instant(18))).verdict()).isEqualTo(Verdict.CAUSE);
   }
 

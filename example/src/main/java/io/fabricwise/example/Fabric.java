@@ -46,6 +46,7 @@ record Fabric(List<String> leaves, List<String> spines) {
     String inventory = Relations.INVENTORY_DEVICE;
     fact(ledger, inventory, Relations.CONTROLLER, Map.of("device", APP), Map.of("app", APP));
     fact(ledger, inventory, Relations.MONITOR, Map.of("device", MONITOR), Map.of());
+    fact(ledger, inventory, Relations.REPOSITORY, Map.of("device", REPOSITORY), Map.of());
     for (int rack = 0; rack < leaves.size(); rack++) {
       String leaf = leaves.get(rack);
       Prefix prefix = Prefix.parse("10.0." + rack + ".0/24");

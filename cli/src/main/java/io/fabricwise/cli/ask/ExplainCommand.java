@@ -1,5 +1,10 @@
 package io.fabricwise.cli.ask;
 
+import io.fabricwise.model.BadInputException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
+import java.util.stream.Stream;
+import java.util.Iterator;
 import static io.fabricwise.model.Checks.require;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -31,6 +36,8 @@ import picocli.CommandLine.Parameters;
     footer =
         "%nExamples:%n  fabricwise explain config/1/12%n  fabricwise explain tor-17 link peer=agg-0-0 --at 5m")
 public final class ExplainCommand implements Callable<Integer> {
+  private static final int MAX_READINGS = 64;
+
   @Parameters(
       arity = "1..*",
       paramLabel = "WHAT",
@@ -49,39 +56,55 @@ public final class ExplainCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Map<String, String> parameters =
-        new TreeMap<>(
-            what.size() == 1
-                ? Map.of("id", what.getFirst())
-                : Map.of(
-                    "device",
-                    what.get(0),
-                    "relation",
-                    what.get(1),
-                    "key",
-                    key(what.subList(2, what.size()))));
-    if (at != null) {
-      parameters.put("at", at);
+    Iterator<Map<String, String>> readings =
+        (what.size() == 1
+                ? Stream.of(Map.of("id", what.getFirst()))
+                : keys(what.subList(2, what.size())).map(key -> Map.of("device", what.get(0), "relation", what.get(1), "key", key)))
+            .iterator();
+    Explanation found = ask(readings.next());
+    for (int tried = 1; found.roots().isEmpty() && readings.hasNext(); tried++) {
+      require(tried < MAX_READINGS, "many of these fields could be a number or text: give the key as one JSON object");
+      found = ask(readings.next());
     }
-    Explanation explanation = target.get("explain", parameters, Explanation.class);
+    Explanation explanation = found;
     output.print(explanation, () -> Listings.of(explanation));
     return Output.exitCode(explanation.complete());
   }
 
-  private static String key(List<String> words) {
-    if (words.size() == 1 && words.getFirst().startsWith("{")) {
-      return words.getFirst();
+  private Explanation ask(Map<String, String> about) throws IOException, InterruptedException {
+    Map<String, String> parameters = new TreeMap<>(about);
+    if (at != null) {
+      parameters.put("at", at);
     }
-    ObjectNode key = JsonNodeFactory.instance.objectNode();
+    return target.get("explain", parameters, Explanation.class);
+  }
+
+  /** Each key that the words may mean. {@code k=100} is the number first, and then the text. */
+  private static Stream<String> keys(List<String> words) {
+    if (words.size() == 1 && words.getFirst().startsWith("{")) {
+      return Stream.of(words.getFirst());
+    }
+    List<List<Map.Entry<String, JsonNode>>> fields = new ArrayList<>();
     for (String word : words) {
       String[] parts = word.split("=", 2);
       require(parts.length == 2, "'%s' is not name=value", word);
-      key.set(
-          parts[0],
-          parts[1].matches("0|-?[1-9]\\d*|true|false|\".*\"|\\[.*]")
-              ? Json.parse(parts[1])
-              : key.textNode(parts[1]));
+      fields.add(values(parts[1]).stream().map(value -> Map.entry(parts[0], value)).toList());
     }
-    return key.toString();
+    return Lists.cartesianProduct(fields).stream()
+        .map(
+            reading -> {
+              ObjectNode key = JsonNodeFactory.instance.objectNode();
+              reading.forEach(field -> key.set(field.getKey(), field.getValue()));
+              return key.toString();
+            });
+  }
+
+  private static List<JsonNode> values(String typed) {
+    JsonNode text = JsonNodeFactory.instance.textNode(typed);
+    try {
+      return typed.matches("-?(0|[1-9]\\d*)(\\.\\d+)?([eE][-+]?\\d+)?|true|false|null|\".*\"|\\[.*]|\\{.*}") ? List.of(Json.parse(typed), text) : List.of(text);
+    } catch (BadInputException noJson) {
+      return List.of(text);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.fabricwise.cli.ask;
 
+import io.fabricwise.cli.text.AnswerText;
 import io.fabricwise.client.access.PrivateFiles;
 import static io.fabricwise.model.Checks.require;
 
@@ -93,6 +94,10 @@ public final class WhyCommand implements Callable<Integer> {
         question.dst());
     if (!saved.repeated()) {
       Output.note("This is the answer as it was saved: this release needs more to repeat it.");
+    } else if (!saved.saved().equals(saved.answer())) {
+      Output.note(
+          "This answer differs from the saved one: another release gave that, or the file has been changed. It began: "
+              + AnswerText.of(saved.saved(), false).getFirst());
     }
     return saved.answer();
   }

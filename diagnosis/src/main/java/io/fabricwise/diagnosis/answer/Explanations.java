@@ -69,25 +69,27 @@ public final class Explanations {
   public static Explanation of(
       History history, String device, Tuple.Key key, @Nullable Instant at) {
     Marks marks = new Marks(history);
-    long time = at == null ? marks.now() : Math.min(marks.now(), Times.of(at));
+    long time = at == null ? marks.now() : Times.of(at);
     Coverage coverage = requireNonNull(marks.including(List.of(device), time).get(device));
-    if (coverage.completeThrough() >= marks.now() - Durations.PULL_BACK) {
+    if (at == null && coverage.completeThrough() >= marks.now() - Durations.PULL_BACK) {
       time = Math.min(time, coverage.completeThrough());
     }
     Result<StateRecord> result = marks.read(Ancestry.select(new Cause.ByKey(device, key), time));
-    return explanation(
-        marks,
-        null,
-        result.items().stream()
-            .filter(record -> record.tuple().key().equals(key))
-            .map(StateRecord::id)
-            .toList(),
-        result
-            .coverage()
-            .unknownDuring(time, time)
-            .map(reason -> new Missing(device, reason))
-            .stream()
-            .toList());
+    Optional<StateRecord> version = last(result, key);
+    Optional<Reason> unknown = result.coverage().unknownDuring(time, time);
+    if (version.isEmpty() && result.coverage().lives().size() > 1) {
+      // It may have been removed before a restart, or have gone with one.
+      Result<StateRecord> ever = marks.read(Read.Select.versions(device, key, time));
+      version = last(ever, key);
+      boolean wentUnseen = version.filter(each -> each.op().adds()).isPresent();
+      unknown = unknown.or(() -> Optional.of(Reason.GAP).filter(_ -> wentUnseen))
+          .or(() -> Optional.of(Reason.UNREACHABLE).filter(_ -> !ever.coverage().reachable()));
+    }
+    return explanation(marks, null, version.map(StateRecord::id).stream().toList(), unknown.map(reason -> new Missing(device, reason)).stream().toList());
+  }
+
+  private static Optional<StateRecord> last(Result<StateRecord> versions, Tuple.Key key) {
+    return versions.items().reversed().stream().filter(record -> record.tuple().key().equals(key)).findFirst();
   }
 
   private static Explanation explanation(

@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis.lists;
 
+import com.google.common.collect.Streams;
+import java.util.HashSet;
 import static io.fabricwise.model.Checks.require;
 import static java.util.Objects.requireNonNull;
 
@@ -44,8 +46,8 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeSearch {
   static final int MAX_RECORDS = 1_000_000;
 
-  /** How many of an unlisted device's latest records show whether it records changes. */
-  private static final int SAMPLE = 64;
+  /** A record that only restates costs a read of its own, and counts as this many. */
+  private static final int RESTATEMENT_COST = 10;
 
   private static final List<String> EVENTS =
       List.of(Relations.DEPLOY, Relations.FAILOVER, Relations.LINK_DOWN, Relations.SWITCH_DOWN);
@@ -77,7 +79,11 @@ public final class ChangeSearch {
   private final List<String> devices;
   private final int maxRecords;
   private final List<Missing> missing = new ArrayList<>();
+  private final Restatements restatements;
+  private final Set<String> swept = new HashSet<>();
   private @Nullable Writers searched;
+  private boolean listsRestatements;
+  private int stubs;
 
   /** {@code devices} are all that have recorded anything. */
   public ChangeSearch(History history, List<String> devices) {
@@ -88,6 +94,13 @@ public final class ChangeSearch {
     this.history = history;
     this.devices = devices;
     this.maxRecords = maxRecords;
+    this.restatements = new Restatements(history, missing::add);
+  }
+
+  /** A line that has moved is found under its present number only among these. */
+  ChangeSearch withRestatements() {
+    listsRestatements = true;
+    return this;
   }
 
   /**
@@ -112,12 +125,12 @@ public final class ChangeSearch {
       requireALine(
           new ChangeFilter("", "", filter.author(), ""), "by an author '" + filter.author() + "'");
     }
-    return new ChangeList(missing, list.window(), list.next(), list.allDevices(), list.records());
+    return new ChangeList(missing, list.window(), list.truncated(), list.next(), list.allDevices(), list.records());
   }
 
   private void requireALine(ChangeFilter filter, String what) {
     Writers writers = requireNonNull(searched);
-    Known<Boolean> found = RecordedLines.any(history, writers, filter, maxRecords);
+    Known<Boolean> found = RecordedLines.any(history, writers, writers.readWhole(), filter::matches, maxRecords);
     missing.addAll(Lack.missing(found.lacks()));
     require(
         found.value() || !found.lacks().isEmpty(),
@@ -151,13 +164,12 @@ public final class ChangeSearch {
 
     Writers writers = new Writers(history, devices, filter.device(), Math.max(1, from), to);
     searched = writers;
-    SortedSet<String> needed = needed(writers, to);
-    Window window = window(writers, needed, Math.max(1, from), Math.max(1, to), now);
+    Window window = window(writers, Math.max(1, from), Math.max(1, to), now);
     long end = Times.of(window.until());
     Predicate<StateRecord> earlyEnough =
         record -> record.time() <= end && (cursor == null || cursor.isAfter(record));
     ChangeList list =
-        page(writers, needed, window, newestFirst(writers, window, earlyEnough), filter, limit);
+        page(writers, window, newestFirst(writers, window, earlyEnough), filter, limit);
     require(
         filter.app().isEmpty()
             || !list.records().isEmpty()
@@ -169,77 +181,54 @@ public final class ChangeSearch {
     return list;
   }
 
-  private ChangeList page(
-      Writers writers,
-      Set<String> needed,
-      Window window,
-      Iterator<StateRecord> records,
-      ChangeFilter filter,
-      int limit) {
+  private ChangeList page(Writers writers, Window window, Iterator<StateRecord> records, ChangeFilter filter, int limit) {
     long start = Times.of(window.since());
+    Predicate<StateRecord> matches = record -> isChange(record) && filter.matches(record);
+    Iterator<List<StateRecord>> batches =
+        Iterators.partition(
+            Streams.stream(records).takeWhile(record -> record.time() >= start).iterator(), Math.clamp(limit + 1L, 128, 4_096));
     List<Vertex> found = new ArrayList<>();
     Cursor last = null;
     Cursor next = null;
-    for (int read = 0; next == null && records.hasNext(); read++) {
-      StateRecord record = records.next();
-      if (record.time() < start) {
-        break;
-      }
-      boolean wanted = isChange(record) && filter.matches(record);
-      if (wanted && found.size() == limit) {
-        next = last;
-      } else if (read == maxRecords) {
-        next = last;
-        if (found.size() < limit) {
-          missing.add(new Missing(record.device(), Reason.TOO_LARGE));
+    for (int read = 0; next == null && batches.hasNext(); ) {
+      List<StateRecord> batch = batches.next();
+      Set<RecordId> restated = listsRestatements ? Set.of() : restatements.among(batch.stream().filter(matches).toList());
+      for (int i = 0; next == null && i < batch.size(); i++) {
+        StateRecord record = batch.get(i);
+        boolean wanted = matches.test(record) && !restated.contains(record.id());
+        if (wanted && found.size() == limit) {
+          next = last;
+        } else if (read >= maxRecords) {
+          next = last;
+          if (found.size() < limit) {
+            missing.add(new Missing(record.device(), Reason.TOO_LARGE));
+          }
+        } else if (wanted) {
+          found.add(Vertex.of(record, List.of()));
         }
-      } else if (wanted) {
-        found.add(Vertex.of(record, List.of()));
-        needed.add(record.device());
+        read += restated.contains(record.id()) ? RESTATEMENT_COST : 1;
+        last = new Cursor(start, record.time(), record.id());
       }
-      last = new Cursor(start, record.time(), record.id());
     }
-    noteUnknown(writers, needed, next == null ? start : next.time(), Times.of(window.until()));
+    noteUnknown(writers, next == null ? start : next.time(), Times.of(window.until()));
     return new ChangeList(
-        missing,
-        window,
-        next == null ? null : next.toString(),
-        writers.readsAll(),
-        found.reversed());
+        missing, window, next != null, next == null ? null : next.toString(), writers.readsAll(), found.reversed());
   }
 
-  /**
-   * The devices whose silence could hide a change: those that the inventory names, and any other
-   * that was recording changes when last heard. A dead switch hides none.
-   */
-  private SortedSet<String> needed(Writers writers, long until) {
-    SortedSet<String> needed = new TreeSet<>(writers.listed());
-    for (String device : writers.readWhole()) {
-      Coverage coverage = writers.coverage(device);
-      if (!coverage.reachable()
-          || (!needed.contains(device)
-              && Iterators.any(
-                  Iterators.limit(
-                      Iterators.concat(
-                          rewinds(device, coverage, until, each -> each.time() <= until)
-                              .reversed()
-                              .iterator()),
-                      SAMPLE),
-                  ChangeSearch::isChange))) {
-        needed.add(device);
-      }
-    }
-    // Without it, a large history's writers are not known.
+  /** The devices that are read, and in a large history the inventory, which says who they are. */
+  private static SortedSet<String> asked(Writers writers) {
+    SortedSet<String> asked = new TreeSet<>(writers.listed());
+    asked.addAll(writers.readWhole());
     if (!writers.readsAll()) {
-      needed.add(Relations.INVENTORY_DEVICE);
+      asked.add(Relations.INVENTORY_DEVICE);
     }
-    return needed;
+    return asked;
   }
 
   /** It starts no earlier than recording did, unless it also ends before that. */
-  private Window window(Writers writers, Set<String> needed, long from, long to, long now) {
+  private Window window(Writers writers, long from, long to, long now) {
     long end = to;
-    for (String device : needed) {
+    for (String device : asked(writers)) {
       end = Writers.pullBack(end, writers.coverage(device), now);
     }
     long began = writers.began();
@@ -249,13 +238,26 @@ public final class ChangeSearch {
     return Window.of(Math.min(end, began > end ? from : Math.max(from, began)), end);
   }
 
-  private void noteUnknown(Writers writers, Set<String> needed, long from, long to) {
-    for (String device : needed) {
-      Optional<Reason> unknown = writers.coverage(device).unknownDuring(from, to);
-      if (unknown.isPresent() && !writers.wasGoneAt(device, from)) {
-        missing.add(new Missing(device, unknown.get()));
-      }
+  private void noteUnknown(Writers writers, long from, long to) {
+    for (String device : asked(writers)) {
+      writers.coverage(device).unknownDuring(from, to)
+          .filter(reason -> mayHideAChange(writers, device, reason, from))
+          .ifPresent(reason -> missing.add(new Missing(device, reason)));
     }
+  }
+
+  /**
+   * A silence or a gap matters if the inventory names the device, or it has ever recorded a change.
+   * So a dead switch hides none. What has expired may have been the only sign of that.
+   */
+  private boolean mayHideAChange(Writers writers, String device, Reason reason, long from) {
+    if (writers.wasGoneAt(device, from)) {
+      return false;
+    } else if (reason == Reason.EXPIRED || reason == Reason.UNREACHABLE || writers.listed().contains(device) || !writers.readWhole().contains(device)) {
+      return true;
+    }
+    Known<Boolean> records = RecordedLines.any(history, writers, List.of(device), ChangeSearch::isChange, maxRecords);
+    return records.value() || !records.lacks().isEmpty();
   }
 
   private Iterator<StateRecord> newestFirst(
@@ -264,7 +266,11 @@ public final class ChangeSearch {
     long end = Times.of(window.until());
     List<Iterator<StateRecord>> streams = new ArrayList<>();
     for (String device : writers.readWhole()) {
-      streams.addAll(rewinds(device, writers.coverage(device), end, earlyEnough));
+      for (Coverage.Life life : writers.coverage(device).lives()) {
+        if (life.began() <= end) {
+          streams.add(new Rewind(history, device, life, earlyEnough, absent -> goesOnPast(absent, writers, start)));
+        }
+      }
     }
     List<Read.Select> selects = new ArrayList<>();
     for (String device : writers.readByRelation()) {
@@ -291,21 +297,22 @@ public final class ChangeSearch {
     return Iterators.mergeSorted(streams, StateRecord.ORDER.reversed());
   }
 
-  private List<Iterator<StateRecord>> rewinds(
-      String device, Coverage coverage, long until, Predicate<StateRecord> earlyEnough) {
-    return coverage.lives().stream()
-        .filter(life -> life.began() <= until)
-        .<Iterator<StateRecord>>map(
-            life -> new Rewind(history, device, life, earlyEnough, this::stopAt))
-        .toList();
-  }
-
-  /** Expiry is left to the coverage, which knows its time. */
-  private boolean stopAt(Missing record) {
+  /**
+   * Retention keeps some records among those that it takes. An expired one has no time, but is
+   * older than the floor, which is read again since a sweep may have raised it meanwhile.
+   */
+  private boolean goesOnPast(Missing record, Writers writers, long start) {
     if (record.reason() != Reason.EXPIRED) {
       missing.add(record);
+      return false;
+    } else if (swept.add(record.device())) {
+      writers.readCoverageAgain(record.device());
     }
-    return false;
+    long floor = writers.coverage(record.device()).expiredBefore();
+    if (floor == 0) {
+      missing.add(record);
+    }
+    return (floor == 0 || floor > start) && stubs++ < maxRecords;
   }
 
   private static boolean isChange(StateRecord record) {

@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis.lists;
 
+import io.fabricwise.model.Source;
+import com.google.common.collect.Iterables;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.diagnosis.read.Ancestry;
@@ -29,16 +31,34 @@ final class NamedChange {
   private final String text;
   private final @Nullable RecordId id;
 
-  NamedChange(String text) {
+  private final Restatements restatements;
+
+  NamedChange(String text, Restatements restatements) {
     this.text = text;
+    this.restatements = restatements;
     id = text.matches(".+:\\d+") ? null : RecordId.parse(text);
   }
 
+  /** A cause goes by one of its records, and a user may name any. */
   boolean is(RootCause cause) {
-    return id != null
-        ? cause.vertex().equals(id)
-        : cause instanceof RootCause.Config line
-            && ("/" + line.file() + ":" + line.line()).endsWith("/" + text);
+    if (id != null) {
+      return cause.vertex().equals(id)
+          || restatements.sameChange(id).stream().anyMatch(record -> record.id().equals(cause.vertex()) || isByAnotherProcess(record, cause));
+    }
+    return cause instanceof RootCause.Config named
+        && (isAt(named.file(), named.line())
+            || restatements.sameChange(cause.vertex()).stream()
+                .anyMatch(record -> record.source() instanceof Source.Line line && isAt(line.file(), line.line())));
+  }
+
+  private static boolean isByAnotherProcess(StateRecord record, RootCause cause) {
+    return cause instanceof RootCause.Controller deploy
+        && !record.device().equals(cause.vertex().device())
+        && new Source.Deploy(deploy.app(), deploy.version()).equals(record.source());
+  }
+
+  private boolean isAt(String file, int line) {
+    return ("/" + file + ":" + line).endsWith("/" + text);
   }
 
   /**
@@ -53,7 +73,7 @@ final class NamedChange {
     }
     Ancestry.Link link = new Ancestry(history).records(List.of(latest.value().get())).getFirst();
     return switch (link) {
-      case Ancestry.Link.To(StateRecord record) -> life(history, record);
+      case Ancestry.Link.To(StateRecord record) -> life(history, Iterables.getFirst(restatements.sameChange(record.id()), record));
       case Ancestry.Link.Broken(Missing why) -> {
         require(
             why.reason() == Reason.EXPIRED || why.reason() == Reason.UNREACHABLE,
@@ -70,10 +90,10 @@ final class NamedChange {
         "%s is no change, but follows from one: 'explain' shows which",
         text);
     Result<StateRecord> found =
-        history.read(Read.Select.versions(change.device(), change.tuple().key(), history.now()));
+        history.read(Read.Select.versions(change.device(), change.tuple().key(), change.time()));
     long since = change.time();
     long until = Math.max(since, history.now());
-    for (StateRecord version : found.items()) {
+    for (StateRecord version : restatements.changesOfKey(change)) {
       if (id == null && version.time() < change.time()) {
         since = version.time();
       } else if (version.time() > change.time() && version.op().adds() != change.op().adds()) {
@@ -92,7 +112,7 @@ final class NamedChange {
     String next = null;
     for (int page = 1; ; page++) {
       ChangeList found =
-          new ChangeSearch(history, devices)
+          new ChangeSearch(history, devices).withRestatements()
               .find(ChangeFilter.file(text), Instant.EPOCH, null, next, 1);
       next = found.next();
       if (!found.records().isEmpty()) {

@@ -1,5 +1,10 @@
 package io.fabricwise.diagnosis.lists;
 
+import java.util.TreeSet;
+import java.util.SortedSet;
+import java.util.Optional;
+import java.util.Iterator;
+import java.util.Collection;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.diagnosis.loss.Scope;
@@ -26,10 +31,17 @@ import java.util.function.Function;
 
 /**
  * Lists a pair's packets, by asking every switch that they could reach for those that ended there.
+ * Unless the counts show that all ended on that way, it asks every other device too.
  */
 public final class PacketSearch {
   /** The most packets in one listing. */
   private static final int MAX_PACKETS = 100_000;
+
+  /** The most that one listing sifts for those of a port or a host. */
+  private static final int MAX_SIFTED = 50 * MAX_PACKETS;
+
+  /** One device's latest wanted packets. It may have more before {@code siftedFrom}. */
+  private record Found(String device, List<Packet> packets, Coverage coverage, long siftedFrom) {}
 
   private static final Comparator<Packet> ORDER =
       Comparator.comparingLong(Packet::time)
@@ -40,7 +52,7 @@ public final class PacketSearch {
 
   private PacketSearch() {}
 
-  public static PacketList list(History history, Question question, int limit) {
+  public static PacketList list(History history, List<String> devices, Question question, int limit) {
     require(
         limit >= 1 && limit <= MAX_PACKETS,
         "the limit is 1 to %s packets, not %s",
@@ -49,7 +61,7 @@ public final class PacketSearch {
     return Scope.resolve(
         new Marks(history),
         question,
-        scope -> scope.settle(span -> list(scope, span, limit), Function.identity()).value(),
+        scope -> scope.settle(span -> list(scope, devices, span, limit), Function.identity()).value(),
         unplaced ->
             new PacketList(
                 List.of(unplaced.missing()),
@@ -60,29 +72,57 @@ public final class PacketSearch {
                 List.of()));
   }
 
-  private static Known<PacketList> list(Scope scope, Scope.Span span, int limit) {
+  private static boolean areAllAccountedFor(Scope scope, Scope.Span span) {
+    return scope.counts().areKept()
+        && !scope.counts().areProbes()
+        && scope.counts().lacks(span.since(), span.until()).isEmpty()
+        && scope.counts().spans(span.since(), span.until(), 0).stream().allMatch(each -> each.sent() == each.delivered() + each.dropped());
+  }
+
+  /** The store cannot narrow to a port or host, so each device is read backwards, page by page. */
+  private static List<Found> find(Scope scope, Collection<String> devices, Scope.Span span, int limit) {
+    int each = scope.isWholePair() ? limit + 1 : MAX_PACKETS;
+    List<Read.Packets> reads = devices.stream().map(device -> new Read.Packets(device, scope.pair(), span.since(), span.until(), each)).toList();
+    Iterator<Result<Packet>> firstPages = scope.history().<Packet>read(reads).iterator();
+    List<Found> found = new ArrayList<>();
+    long sifted = 0;
+    for (String device : devices) {
+      Result<Packet> page = firstPages.next();
+      Coverage coverage = page.coverage();
+      SortedSet<Packet> wanted = new TreeSet<>(ORDER);
+      long siftedFrom = span.since();
+      for (long until = span.until(); ; ) {
+        page.items().stream()
+            .filter(packet -> scope.isWholePair() || scope.latest().headers().overlaps(HeaderSpace.of(packet.flow().header())))
+            .forEach(wanted::add);
+        sifted += page.items().size();
+        if (page.items().size() < each || wanted.size() > limit) {
+          break;
+        }
+        // The next page begins at the same instant, since more packets may share it.
+        long oldest = page.items().getFirst().time();
+        if (oldest == until || sifted > MAX_SIFTED) {
+          siftedFrom = oldest + 1;
+          break;
+        }
+        until = oldest;
+        page = scope.history().read(new Read.Packets(device, scope.pair(), span.since(), until, each));
+        coverage = coverage.lesser(page.coverage());
+      }
+      found.add(new Found(device, List.copyOf(wanted), coverage, siftedFrom));
+    }
+    return found;
+  }
+
+  private static Known<PacketList> list(Scope scope, List<String> devices, Scope.Span span, int limit) {
     // A packet can end some time after the tables chose its way.
     Set<String> switches = scope.paths().switches(span.since() - Durations.PULL_BACK, span.until());
-    // The store cannot narrow to a port or host, so a narrow question sifts the most that it may
-    // read.
-    int each = scope.isWholePair() ? limit + 1 : MAX_PACKETS;
-    List<Read.Packets> reads =
-        switches.stream()
-            .map(device -> new Read.Packets(device, scope.pair(), span.since(), span.until(), each))
-            .toList();
-    List<Result<Packet>> results = scope.history().read(reads);
-    List<Packet> packets =
-        results.stream()
-            .flatMap(result -> result.items().stream())
-            .filter(
-                packet ->
-                    scope.isWholePair()
-                        || scope
-                            .latest()
-                            .headers()
-                            .overlaps(HeaderSpace.of(packet.flow().header())))
-            .sorted(ORDER)
-            .toList();
+    SortedSet<String> asked = new TreeSet<>(switches);
+    if (!areAllAccountedFor(scope, span)) {
+      asked.addAll(devices);
+    }
+    List<Found> found = find(scope, asked, span, limit);
+    List<Packet> packets = found.stream().flatMap(each -> each.packets().stream()).sorted(ORDER).toList();
     List<Packet> listed = packets.subList(Math.max(0, packets.size() - limit), packets.size());
 
     long from = listed.size() < packets.size() ? listed.getFirst().time() : span.since();
@@ -92,13 +132,17 @@ public final class PacketSearch {
         .during(from, span.until())
         .flatMap(phase -> phase.unmodelled().stream())
         .forEach(place -> lacks.add(Lack.of(place.device(), Reason.UNMODELLED)));
-    for (int i = 0; i < reads.size(); i++) {
-      String device = reads.get(i).device();
-      Coverage coverage = results.get(i).coverage();
-      scope
-          .paths()
-          .unknown(device, coverage, PathHistory.Phase::switches, from, span.until())
-          .ifPresent(reason -> lacks.add(Lack.of(device, reason, coverage.completeThrough())));
+    for (Found each : found) {
+      String device = each.device();
+      Coverage coverage = each.coverage();
+      if (each.siftedFrom() > from) {
+        lacks.add(Lack.of(device, Reason.TOO_LARGE));
+      }
+      Optional<Reason> unknown =
+          switches.contains(device)
+              ? scope.paths().unknown(device, coverage, PathHistory.Phase::switches, from, span.until())
+              : coverage.unknownDuring(from, span.until()).filter(_ -> !coverage.reachable() || !each.packets().isEmpty());
+      unknown.ifPresent(reason -> lacks.add(Lack.of(device, reason, coverage.completeThrough())));
     }
     List<Missing> missing = Lack.missing(lacks);
     return new Known<>(
@@ -107,8 +151,7 @@ public final class PacketSearch {
             scope.lagging(switches, missing, span.until()),
             span.window(),
             scope.pair(),
-            listed.size() < packets.size()
-                || results.stream().anyMatch(result -> result.items().size() == each),
+            listed.size() < packets.size(),
             listed.stream().map(PacketList.Item::of).toList()),
         lacks);
   }

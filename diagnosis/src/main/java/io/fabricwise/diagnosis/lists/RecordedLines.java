@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis.lists;
 
+import java.util.function.Predicate;
+import java.util.Collection;
 import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.model.RecordId;
@@ -16,7 +18,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Tells a mistyped name from a quiet window, by looking for a line at any time. Devices are read
+ * Looks for a line at any time: to tell a mistyped name from a quiet window, or a device that
+ * records changes from one that does not. Devices are read
  * from both ends, since most files are in the first load and most authors in the latest edits.
  */
 final class RecordedLines {
@@ -26,10 +29,10 @@ final class RecordedLines {
 
   private RecordedLines() {}
 
-  /** Whether a record that has not expired passes the filter. Only a no can lack anything. */
-  static Known<Boolean> any(History history, Writers writers, ChangeFilter filter, int maxRecords) {
+  /** Whether a record that has not expired is wanted. Only a no can lack anything. */
+  static Known<Boolean> any(History history, Writers writers, Collection<String> devices, Predicate<StateRecord> wanted, int maxRecords) {
     Deque<Unread> spans = new ArrayDeque<>();
-    for (String device : writers.readWhole()) {
+    for (String device : devices) {
       for (Coverage.Life life : writers.coverage(device).lives()) {
         spans.add(new Unread(new RecordId(device, life.incarnation(), 1), life.lastSeq(), true));
       }
@@ -44,7 +47,7 @@ final class RecordedLines {
       for (Lookup<StateRecord> each :
           history.range(span.oldestNext() ? first : first.withSeq(first.seq() + rest), count)) {
         if (each instanceof Lookup.Found<StateRecord>(StateRecord record)
-            && filter.matches(record)) {
+            && wanted.test(record)) {
           return Known.fully(true);
         } else if (each instanceof Lookup.Missing<StateRecord>(Reason reason)
             && reason != Reason.EXPIRED) {

@@ -97,6 +97,11 @@ final class Writers {
     return requireNonNull(coverage.get(device));
   }
 
+  void readCoverageAgain(String device) {
+    Result<StateRecord> again = history.read(Read.Select.at(device, Relations.RETIRED, KeyFilter.ALL, until));
+    coverage.merge(device, again.coverage(), Coverage::lesser);
+  }
+
   /** The devices that the inventory names as sources of changes. */
   SortedSet<String> listed() {
     SortedSet<String> all = new TreeSet<>(repositories);

@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis.read;
 
+import com.google.common.collect.Iterables;
+import java.util.Iterator;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.model.Cause;
@@ -44,9 +46,15 @@ public final class Ancestry {
     record Broken(Missing missing) implements Link {}
   }
 
+  /** Each may return every version of that instant. */
+  private static final int MAX_READS_OF_AN_INSTANT = 64;
+
   private final History history;
   private final Map<RecordId, Link> byId = new HashMap<>();
   private final Map<Citation, Link> byKey = new HashMap<>();
+  private final Map<Cited, Link> earlier = new HashMap<>();
+
+  private record Cited(Cause.ByKey cause, RecordId by) {}
 
   public Ancestry(History history) {
     this.history = history;
@@ -61,7 +69,7 @@ public final class Ancestry {
   public List<Link> records(Collection<RecordId> ids) {
     List<RecordId> unread = ids.stream().filter(id -> !byId.containsKey(id)).distinct().toList();
     if (!unread.isEmpty()) {
-      history.records(unread).forEach((id, lookup) -> byId.putIfAbsent(id, link(id, lookup)));
+      history.records(unread).forEach((id, lookup) -> byId.putIfAbsent(id, link(id.device(), lookup)));
     }
     return ids.stream().map(id -> requireNonNull(byId.get(id))).toList();
   }
@@ -73,11 +81,11 @@ public final class Ancestry {
         .toList();
   }
 
-  private static Link link(RecordId id, Lookup<StateRecord> lookup) {
+  private static Link link(String device, Lookup<StateRecord> lookup) {
     return switch (lookup) {
       case Lookup.Found<StateRecord>(StateRecord record) -> new Link.To(record);
       case Lookup.Missing<StateRecord>(Reason reason) ->
-          new Link.Broken(new Missing(id.device(), reason));
+          new Link.Broken(new Missing(device, reason));
     };
   }
 
@@ -95,9 +103,31 @@ public final class Ancestry {
     }
     records(ids);
     resolve(citations);
+    resolveWithinTheInstant(level);
     return level.stream()
         .map(record -> record.causes().stream().map(cause -> known(cause, record)).toList())
         .toList();
+  }
+
+  /** A time alone cannot tell a cause from what came later in the same instant. */
+  private void resolveWithinTheInstant(List<StateRecord> level) {
+    List<Map.Entry<Citation, StateRecord>> late = new ArrayList<>();
+    for (StateRecord record : level) {
+      for (Cause cause : record.causes()) {
+        if (cause instanceof Cause.ByKey key
+            && known(key, record) instanceof Link.To(StateRecord found)
+            && Citation.comesAfter(found, record)) {
+          late.add(Map.entry(new Citation(key, record), record));
+        }
+      }
+    }
+    for (var batch : Iterables.partition(late, MAX_READS_OF_AN_INSTANT)) {
+      Iterator<Result<StateRecord>> results = history.<StateRecord>read(batch.stream().map(each -> each.getKey().withinTheInstant()).toList()).iterator();
+      for (var each : batch) {
+        Cause.ByKey key = each.getKey().cause();
+        earlier.put(new Cited(key, each.getValue().id()), link(key.device(), each.getKey().among(results.next(), each.getValue())));
+      }
+    }
   }
 
   private Link known(Cause cause, StateRecord by) {
@@ -105,7 +135,7 @@ public final class Ancestry {
         requireNonNull(
             switch (cause) {
               case RecordId id -> byId.get(id);
-              case Cause.ByKey key -> byKey.get(new Citation(key, by));
+              case Cause.ByKey key -> earlier.getOrDefault(new Cited(key, by.id()), byKey.get(new Citation(key, by)));
             });
     // A change that was dropped under overload is cited by the id of its gap.
     return link instanceof Link.To(StateRecord record) && record.op() == Op.GAP

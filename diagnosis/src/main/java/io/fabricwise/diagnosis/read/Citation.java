@@ -1,5 +1,8 @@
 package io.fabricwise.diagnosis.read;
 
+import io.fabricwise.model.history.Lookup;
+import io.fabricwise.model.RecordId;
+import java.util.stream.Stream;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.history.Coverage;
@@ -20,6 +23,31 @@ import java.util.Optional;
 public record Citation(Cause.ByKey cause, long time, boolean own) {
   public Citation(Cause.ByKey cause, StateRecord by) {
     this(cause, by.time(), cause.device().equals(by.device()));
+  }
+
+  /**
+   * Whether a version that is no younger than the citing record comes after it all the same: it is
+   * that record, follows it in its stream, or was caused by one that does.
+   */
+  public static boolean comesAfter(StateRecord version, StateRecord citing) {
+    return version.time() == citing.time()
+        && Stream.concat(Stream.of(version.id()), version.causes().stream())
+            .anyMatch(each -> each instanceof RecordId id && id.stream().equals(citing.id().stream()) && id.seq() >= citing.id().seq());
+  }
+
+  /** Reads the versions of this very instant, and the one before them. */
+  public Read.Select withinTheInstant() {
+    return new Citation(cause, time - 1, own).through(time);
+  }
+
+  /** The version that is cited, of those that {@link #withinTheInstant} found. */
+  public Lookup<StateRecord> among(Result<StateRecord> versions, StateRecord citing) {
+    return versions.items().stream()
+        .filter(each -> each.tuple().key().equals(cause.key()))
+        .takeWhile(each -> !comesAfter(each, citing))
+        .reduce((_, later) -> later)
+        .<Lookup<StateRecord>>map(Lookup.Found::new)
+        .orElseGet(() -> new Lookup.Missing<>(versions.coverage().unknownToCitation(time - 1, false).orElse(Reason.UNRECORDED)));
   }
 
   /** Never within one stream, where the citing record precedes whatever replaced its cause. */

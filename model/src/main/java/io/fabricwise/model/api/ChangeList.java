@@ -12,16 +12,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * The latest changes of a window, oldest first, with none left out between the first and the last.
  *
- * @param next where the older ones go on, or null if there are none
+ * @param truncated whether there are older ones
+ * @param next where they go on; null if there are none, or the node is of release 0.1.0
  * @param allDevices false if the switches' and controllers' own config lines were not looked for
  */
 @JsonIgnoreProperties(
-    value = {"complete", "truncated"},
+    value = "complete",
     allowGetters = true)
 @JsonPropertyOrder({"complete", "missing", "window", "truncated", "next", "all_devices", "records"})
 public record ChangeList(
     List<Missing> missing,
     Window window,
+ boolean truncated,
     @Nullable String next,
     boolean allDevices,
     List<Vertex> records) {
@@ -33,10 +35,5 @@ public record ChangeList(
   @JsonProperty
   public boolean complete() {
     return missing.isEmpty();
-  }
-
-  @JsonProperty
-  public boolean truncated() {
-    return next != null;
   }
 }

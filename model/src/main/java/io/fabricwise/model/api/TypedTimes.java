@@ -31,6 +31,8 @@ public final class TypedTimes {
   /** A window that has not ended may cross midnight if it is this short. Else it is backwards. */
   private static final Duration LONGEST_NIGHT = Duration.ofHours(12);
 
+  private static final int QUARTER_HOUR_SECONDS = 900;
+
   private static final String OF_DAY = "\\d\\d?:\\d\\d(?::\\d\\d(?:\\.\\d+)?)?";
   private static final Pattern CLOCK =
       Pattern.compile(
@@ -38,14 +40,18 @@ public final class TypedTimes {
               + "(?<rest>:\\d\\d(?::\\d\\d(?:\\.\\d{1,9})?)?|(?= ?[ap]m))(?: ?(?<half>[ap])m\\b)?"
               + " ?(?<zone>\\S+)?");
 
-  /** After a time with no date, {@code -10:24} is the window's end, and no offset. */
+  /** Unless a date comes first, {@code -10:24} is the window's end, and no offset. */
   private static final Pattern RANGE =
       Pattern.compile(
-          "(?i)(?:from )?(.+?)(?: to | until | - | ?– ?|\\.\\.)(.+)|("
+          "(?i)(?:from )?(.+?)(?: to | until | - | ?– ?|\\.\\.)(.+)|(?:from )?((?:(?:today|yesterday)(?: at)? )?"
               + OF_DAY
-              + ")-("
+              + "(?: ?[ap]m)?)-("
               + OF_DAY
               + ".*)");
+
+  /** Only after RFC 3339's T or seconds is a hyphen and two numbers surely an offset. */
+  private static final Pattern DOUBTFUL_OFFSET =
+      Pattern.compile("(?i)(?!\\S+\\dT|[-\\d]+ \\d+:\\d+:[\\d.]+-\\d\\d(?::\\d\\d)?$).*[\\dm]-\\d\\d?(?::[\\d:.]+)?");
 
   private static final Pattern UNIT =
       Pattern.compile(
@@ -150,6 +156,10 @@ public final class TypedTimes {
     if (!parts.matches()) {
       return null;
     }
+    require(
+        !DOUBTFUL_OFFSET.matcher(text).matches(),
+        "in '%s', the hyphen may begin a window's end or a zone: write 'A to B', or a space before the offset",
+        text);
     int hour = Integer.parseInt(parts.group("hour"));
     String half = parts.group("half");
     if (half != null && hour <= 12) {
@@ -175,7 +185,12 @@ public final class TypedTimes {
         name.matches("(?i)z|utc|gmt|(utc|gmt)?[-+][\\d:]+|\\w+/\\S+"),
         "'%s' is not a zone: write UTC, an offset such as +02:00, or a place such as Europe/Berlin",
         name);
-    return ZoneId.of(name.contains("/") ? name : name.toUpperCase(Locale.ROOT));
+    ZoneId zone = ZoneId.of(name.contains("/") ? name : name.toUpperCase(Locale.ROOT));
+    require(
+        !(zone.normalized() instanceof ZoneOffset offset) || offset.getTotalSeconds() % QUARTER_HOUR_SECONDS == 0,
+        "'%s' is not a zone: if it is the window's end, write 'A to B'",
+        name);
+    return zone;
   }
 
   private static Instant ageOrExact(String text, long now) {

@@ -26,6 +26,9 @@ final class Connections {
   /** Far more than an agent, a peer or a browser has under way on one connection. */
   private static final int MAX_REQUESTS_FOR_EACH = 1_024;
 
+  /** Any key can be asked about: it may fill a record, and each byte may take three in an address. */
+  private static final int MAX_ADDRESS_BYTES = 1 << 20;
+
   private static final AttributeKey<AtomicInteger> UNDER_WAY = AttributeKey.valueOf(Connections.class, "underWay");
 
   private final Strangers strangers;
@@ -49,7 +52,7 @@ final class Connections {
   void limit(ServerBuilder server) {
     // A connection with a call open is never idle, and a machine that lost power never closes it.
     server.maxNumConnections(most).idleTimeout(IDLE_FOR).pingInterval(pingEvery)
-    .http2MaxStreamsPerConnection(MAX_REQUESTS_FOR_EACH)
+    .http1MaxInitialLineLength(MAX_ADDRESS_BYTES).http2MaxHeaderListSize(MAX_ADDRESS_BYTES).http2MaxStreamsPerConnection(MAX_REQUESTS_FOR_EACH)
     .childChannelPipelineCustomizer(pipeline -> {
        pipeline.channel().attr(UNDER_WAY).set(new AtomicInteger());
        strangers.onAccept(pipeline.channel());

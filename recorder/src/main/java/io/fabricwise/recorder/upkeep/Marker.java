@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.upkeep;
 
+import io.fabricwise.diagnosis.read.Citation;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.client.ClusterApi;
@@ -141,7 +142,7 @@ final class Marker {
               cited.add(id);
             } else if (cause instanceof Cause.ByKey key
                 && (row.time() < risk.cutoff() || mayBeForgotten(key, call.destinations()))) {
-              byKey.add(Ancestry.select(key, row.time()));
+              byKey.add(new Citation(key, row.time(), false).withinTheInstant());
             }
           }
           if (byKey.size() >= SELECTS_AT_ONCE) {

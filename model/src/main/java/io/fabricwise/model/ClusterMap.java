@@ -3,6 +3,8 @@ package io.fabricwise.model;
 import static io.fabricwise.model.Checks.require;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -60,6 +62,24 @@ public record ClusterMap(
       this(name, host, port, "", false, false);
     }
 
+    /** Whether a connection can be opened to it. A stored map may have one to which none can. */
+    public boolean hasUsableAddress() {
+      try {
+        return new URI(null, null, host, port, null, null, null).getHost() != null;
+      } catch (URISyntaxException e) {
+        return false;
+      }
+    }
+
+    /** For a node that is about to become a member. */
+    public Member checked() {
+      require(
+          hasUsableAddress(),
+          "'%s' is not an IP address, or a host name of letters, digits, dots and hyphens",
+          host);
+      return this;
+    }
+
     public Member inZone(String other) {
       return new Member(name, host, port, other, draining, lost);
     }
@@ -104,6 +124,10 @@ public record ClusterMap(
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Move move) {
     public Shard {
       nodes = List.copyOf(nodes);
+      require(
+          !nodes.isEmpty() && Set.copyOf(nodes).size() == nodes.size(),
+          "a shard needs different nodes, not %s",
+          nodes);
     }
 
     /** How many nodes must sync a batch: two, except in a cluster of one. */
@@ -169,6 +193,20 @@ public record ClusterMap(
   /** The version after this one. */
   public ClusterMap next(List<Member> newMembers, List<Shard> newShards) {
     return new ClusterMap(version + 1, replaceAfterSeconds, newMembers, newShards);
+  }
+
+  /** The same map under another number. */
+  public ClusterMap numbered(long other) {
+    return new ClusterMap(other, replaceAfterSeconds, members, shards);
+  }
+
+  /** All that it says but where the nodes are, which may look different from host to host. */
+  public ClusterMap withoutAddresses() {
+    List<Member> nowhere =
+        members.stream()
+            .map(m -> new Member(m.name(), m.name(), 1, m.zone(), m.draining(), m.lost()))
+            .toList();
+    return new ClusterMap(version, replaceAfterSeconds, nowhere, shards);
   }
 
   public List<String> names() {

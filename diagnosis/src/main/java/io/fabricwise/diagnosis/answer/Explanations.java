@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.answer;
 
+import io.fabricwise.model.history.Read;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.read.Ancestry;

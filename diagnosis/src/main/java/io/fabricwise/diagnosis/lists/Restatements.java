@@ -4,7 +4,7 @@ import com.google.common.collect.Lists;
 import io.fabricwise.diagnosis.control.BaseChanges;
 import io.fabricwise.diagnosis.control.BatchedReads;
 import io.fabricwise.model.Op;
-import io.fabricwise.model.Reason;
+import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Source;

@@ -149,7 +149,9 @@ class RevocationsTest {
 
   @Test
   void aStartingNodeAsksItsPeersBeforeItAdmitsOne() throws Exception {
-    start(0).merge(certificateOf(2));
+    CompletableFuture<Void> over = new CompletableFuture<>();
+    stops.add(() -> over.complete(null));
+    start(0, over).merge(certificateOf(2));
     CompletableFuture<Void> mayAsk = new CompletableFuture<>();
     start(1, mayAsk);
     CompletableFuture<byte[]> early = ask(cluster.asNode("recorder-2"), 1, "peer/map");

@@ -11,6 +11,8 @@ export default defineConfig({
   use: {
     // The cluster's authority is made for the run, so no browser knows it.
     ignoreHTTPSErrors: true,
+    // In UTC a time that is read in the browser's zone would pass.
+    timezoneId: "Asia/Kathmandu",
     viewport: { width: 1280, height: 900 },
     launchOptions: {
       executablePath: process.env.CHROMIUM ?? execSync("command -v chromium").toString().trim(),

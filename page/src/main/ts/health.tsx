@@ -46,7 +46,7 @@ function Report({ status, stale }: { status: Status; stale: boolean }) {
     gaps.map((gap) => ({ device, ...gap })),
   );
   gaps.sort((one, other) => other.from.localeCompare(one.from));
-  const well = up === status.nodes.length && lagging.length === 0 && gaps.every((gap) => gap.to);
+  const well = status.complete && up === status.nodes.length && lagging.length === 0 && gaps.every((gap) => gap.to);
   const more = (all: unknown[]) =>
     all.length > LISTED && <p class="quiet">and {count(all.length - LISTED)} more</p>;
   return (
@@ -65,7 +65,11 @@ function Report({ status, stale }: { status: Status; stale: boolean }) {
           <dt>Recording</dt>
           <dd>{rate === null ? "measuring…" : `${count(rate)} state records a second`}</dd>
           <dt>Copies</dt>
-          <dd>{status.copies} of each record</dd>
+          <dd>
+            {up === status.nodes.length
+              ? `${status.copies} of each record`
+              : `as few as ${Math.max(0, status.copies - (status.nodes.length - up))} of a record's ${status.copies} are on nodes that are up`}
+          </dd>
           <dt>As of</dt>
           <dd>{time(status.time)}</dd>
         </dl>

@@ -10,8 +10,11 @@ import { count, counted, list, outcomes, time } from "./words";
 
 function headline(losses: LossList): string {
   const idle = losses.pairs.filter(({ lost }) => lost === 0).length;
-  const more = idle > 0 ? ` and ${count(idle)} more would have` : "";
-  const losing = counted(losses, "The worst", losses.pairs.length - idle, "rack pair");
+  const part = losses.truncated || losses.missing.length > 0 ? "at least " : "";
+  const more = idle > 0 ? ` and ${part}${count(idle)} more would have` : "";
+  // Idle pairs come last, so a list that reaches them has all the others.
+  const cut = { ...losses, truncated: losses.truncated && idle === 0 };
+  const losing = counted(cut, "The worst", losses.pairs.length - idle, "rack pair");
   return `${losing} lost packets${more}`;
 }
 

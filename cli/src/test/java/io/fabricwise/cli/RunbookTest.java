@@ -152,6 +152,9 @@ class RunbookTest {
     Path renewed =
         Path.of(
             shell.run("credential", "rotate", "c", "--json").exits(0).json().path("file").asText());
+    String held = serialOf(hosts.folder("c"), "c");
+    assertThat(shell.run("credential", "rotate", "c").exits(1).err()).contains("has been revoked");
+    assertThat(serialOf(hosts.folder("c"), "c")).isEqualTo(held);
     Credential.read(renewed).write(hosts.folder("c").resolve("c/credential.pem"));
   }
 

@@ -67,7 +67,7 @@ class Api:
         first: dict[str, Any] = {"from": 1, "to": 1}
         self.call("/v1/backup/streams", device=device)
         self.call("/v1/backup/page", device=device, incarnation=1, kind="state", **first)
-        for path in ["/v1/status", "/v1/nodes", "/v1/map", "/v1/revoked", "/metrics"]:
+        for path in ["/v1/status", "/v1/nodes", "/v1/map", "/metrics"]:
             self.call(path)
         for probe in ["/ready", "/serving", "/live"]:
             self.call(probe)

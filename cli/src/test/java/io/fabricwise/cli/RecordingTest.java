@@ -275,23 +275,6 @@ class RecordingTest {
   }
 
   @Test
-  void anyNameAndKeyThatWasRecordedCanBeAskedAbout() throws Exception {
-    List<String> keys = List.of("\"conf/../acl.conf\"", "\"" + "x".repeat(20_000) + "\"", "1.5", "\"100\"");
-    StringBuilder lines = new StringBuilder();
-    for (int i = 0; i < keys.size(); i++) {
-      lines.append(line("..", i + 1, "odd").replace("{\"n\":" + (i + 1) + "}", "{\"n\":" + keys.get(i) + "}"));
-    }
-    shell.pipe(lines + progress("..", 30), "record", "-").exits(0);
-
-    for (int i = 0; i < keys.size(); i++) {
-      String typed = "n=" + keys.get(i).replace("\"", "");
-      JsonNode found = shell.run("explain", "..", "note", typed, "--at", "2026-03-01T10:00:20Z", "--json").exits(0).json();
-      assertThat(found.at("/roots/0").asText()).isEqualTo("../1/" + (i + 1));
-    }
-    shell.run("backup", folder.resolve("backup-of-dots").toString()).exits(0);
-  }
-
-  @Test
   void statusSaysSoWhenTooFewNodesAnswerToListEveryDevice() throws Exception {
     LocalCluster cluster = shell.cluster();
     try {

@@ -21,7 +21,7 @@ public record LossList(
     boolean truncated,
     boolean idleIncluded,
     List<Pair> pairs) {
-  /** The counts are the pair's in the whole window. */
+  /** {@code sent} is of the whole window. In a change's impact, the loss is that change's part. */
   public record Pair(RackPair racks, long sent, long lost, List<Drop> drops) {
     public static Pair of(RackPair racks, long sent, List<Drop> drops) {
       return new Pair(racks, sent, drops.stream().mapToLong(Drop::packets).sum(), drops);

@@ -20,7 +20,7 @@ final class RevocationsApi {
   /** They need different threads, because an admin's request waits for the peers'. */
   void addTo(Routes admins, Routes peers) {
     admins.post("revocations", (_, body) -> revoke(Json.read(body, Revoked.class)));
-    peers.serve("revoked", Set.of(), _ -> json(HttpStatus.OK, revocations.all()));
+    peers.serve("revocations", Set.of(), _ -> json(HttpStatus.OK, revocations.all()));
     peers.post(
         "peer/revocations",
         (_, body) -> json(HttpStatus.OK, revocations.merge(Json.read(body, Revoked.class))));

@@ -1,0 +1,15 @@
+# `packets` left packets out
+
+**Found by** a model reviewing release 0.1.0.
+
+**How it showed.** With `--port`, only a switch's latest 100,000 packets were sifted, and older ones passed for the latest. Packets that ended off the
+tables' way gave a complete 0.
+
+**Cause.** `PacketSearch` made one read of each switch that the tables named.
+
+**Fix.** It reads each device backwards in pages until it has enough, and says `too_large` after 5 million. Unless the counts show that every packet
+ended on the tables' way, it asks every device.
+
+**Tests.** `ExplainTest.aPortsLatestPacketsAreFoundBehindManyOthers` and `packetsThatEndedOffTheTablesWayAreListed`.
+
+**Cost.** A pair with silent loss, or with no counts, costs one read of every device (not measured).

@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis;
 
+import io.fabricwise.model.answer.Loss;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static io.fabricwise.diagnosis.TinyFabric.micros;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
@@ -238,5 +240,28 @@ class ExplainTest {
 
     assertThat(list.complete()).isTrue();
     assertThat(list.packets()).hasSize(3);
+  }
+
+  @Test
+  @ExpectedToFail(value = "W21", withExceptions = AssertionError.class)
+  void anEntryThatAnotherLineKeepsIsExplainedByThatLine() {
+    RecordId wanted = fabric.derive("app", fact("wanted"), fabric.at(1).addLine(50));
+    fabric.derive("tor-0", fact("entry"), wanted);
+    RecordId keeper = fabric.at(2).addLine(51);
+    fabric.at(3).removeLine(50);
+    fabric.derive("app", fact("wanted"), keeper);
+
+    assertThat(diagnoser.explain(fabric.through(10), "tor-0", fact("entry").key(), null).vertices()).extracting(Vertex::id).contains(keeper);
+  }
+
+  @Test
+  @ExpectedToFail(value = "W23", withExceptions = AssertionError.class)
+  void whyNamesASwitchOffTheTablesWayThatReportedTheDrops() {
+    for (int second = 2; second < 8; second++) {
+      fabric.traffic(second, 1_000, 0);
+      fabric.count("tor-3", second, Outcome.NO_ROUTE, 1_000);
+    }
+
+    assertThat(diagnoser.why(fabric.through(12), Question.of("0", "2")).loss()).extracting(Loss::symptom).isEqualTo(Outcome.NO_ROUTE);
   }
 }

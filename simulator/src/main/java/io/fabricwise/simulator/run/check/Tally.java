@@ -1,5 +1,7 @@
 package io.fabricwise.simulator.run.check;
 
+import io.fabricwise.simulator.scenario.Change;
+import io.fabricwise.model.Times;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fabricwise.simulator.run.plan.Asking;
 import io.fabricwise.simulator.run.plan.Plan;
@@ -116,9 +118,23 @@ public final class Tally {
     Score score = scoreFor(windows.stated(answer), asking, answer);
     return windows
         .mistake(asking, answer)
+        .or(() -> wrongEdge(answer))
         .filter(_ -> score.right())
         .map(why -> new Score(Score.Grade.WRONG, why))
         .orElse(score);
+  }
+
+  /** A loss that has a cause begins and ends while some change is on its way, or in a gap. */
+  private Optional<String> wrongEdge(JsonNode answer) {
+    List<String> changes = scenario.changes().stream().map(Change::id).toList();
+    return Stream.of("began", "ended")
+        .filter(edge -> answer.path("verdict").asText().equals("cause") && answer.path("loss").hasNonNull(edge))
+        .filter(edge -> {
+  double seconds = windows.run().seconds(Times.parse(answer.path("loss").get(edge).asText()));
+  return !truths.isDuringAStep(changes, seconds) && !excuses.wasLost(seconds);
+})
+        .findFirst()
+        .map(edge -> "says that the loss %s at %s, when nothing changed".formatted(edge, answer.path("loss").get(edge)));
   }
 
   private Score scoreFor(Span window, Asking asking, JsonNode answer) {

@@ -1,5 +1,6 @@
 package io.fabricwise.simulator.run.check;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -111,7 +112,7 @@ class TallyTest implements Happenings {
                 .formatted(
                     cause,
                     says.equals("half") ? 0.5 : 1,
-                    says.equals("over") ? "'" + Times.format(time(until - 1)) + "'" : null);
+                    says.equals("over") ? "'" + Times.format(time(Math.min(until - 1, 54))) + "'" : null);
     return json(
         "{'complete': true, 'window': {'since': '%s', 'until': '%s'}, %s}"
             .formatted(Times.format(time(since)), Times.format(time(until)), finding));
@@ -274,5 +275,24 @@ class TallyTest implements Happenings {
 
     assertThat(tally.waitMillis(tally.firstOfItsPair()))
         .containsExactly(70, Double.POSITIVE_INFINITY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12, 53, RIGHT", "5, 53, WRONG", "20, 53, WRONG", "12, 58, WRONG", "12, 40, WRONG"})
+  void aLossBeginsAndEndsWhileAChangeIsOnItsWay(double began, double ended, Grade grade) {
+    deny.add(arrival(Part.MAKING, 10, 10, 14));
+    deny.add(arrival(Part.UNDOING, 50, 50, 54));
+    JsonNode answer = answer("over", -1, 60);
+    answer.withObject("/loss").put("began", Times.format(time(began))).put("ended", Times.format(time(ended)));
+
+    assertThat(grade(load(60, 3, Optional.empty()), answer)).isEqualTo(grade);
+  }
+
+  @Test
+  @ExpectedToFail(value = "T07", withExceptions = AssertionError.class)
+  void oneDevicesOutageExcusesNoOther() {
+    JsonNode answer = json("{'complete': false, 'missing': [{'device': 'agg-0-0'}, {'device': 'agg-1-0'}]}");
+
+    assertThat(grade(load(205, 2, Optional.of(new Span(195, 205))), answer)).isEqualTo(Grade.INCOMPLETE);
   }
 }

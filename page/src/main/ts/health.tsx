@@ -46,7 +46,11 @@ function Report({ status, stale }: { status: Status; stale: boolean }) {
     gaps.map((gap) => ({ device, ...gap })),
   );
   gaps.sort((one, other) => other.from.localeCompare(one.from));
-  const well = status.complete && up === status.nodes.length && lagging.length === 0 && gaps.every((gap) => gap.to);
+  const well =
+    status.complete &&
+    up === status.nodes.length &&
+    lagging.length === 0 &&
+    gaps.every((gap) => gap.to);
   const more = (all: unknown[]) =>
     all.length > LISTED && <p class="quiet">and {count(all.length - LISTED)} more</p>;
   return (

@@ -25,3 +25,6 @@ each silent peer. A client reads one small file at each handshake.
 
 **Not done.** A lease, by which a node stops serving when it has not heard its peers lately, would end the reads that a node serves while the others
 are down.
+
+**Still open.** An agent refuses a revoked node only if its folder has learned of that, and does not ask. `GateTest.anAgentLearnsOfRevocations` is
+expected to fail.

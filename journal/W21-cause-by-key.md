@@ -14,3 +14,6 @@ second read is made only then, so that other saved evidence still repeats.
 **Tests.** `ExplainTest.aCauseCitedByKeyIsNeverTheRecordItselfOrALaterOne`.
 
 **Cost.** A sweep may keep one more version for a citation by key.
+
+**Still open.** An output is not recorded again when only its reason changes, so `explain` still shows the line that first made it, even once that is
+deleted and another keeps it. `ExplainTest.anEntryThatAnotherLineKeepsIsExplainedByThatLine` is expected to fail.

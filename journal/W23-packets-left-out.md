@@ -13,3 +13,6 @@ ended on the tables' way, it asks every device.
 **Tests.** `ExplainTest.aPortsLatestPacketsAreFoundBehindManyOthers` and `packetsThatEndedOffTheTablesWayAreListed`.
 
 **Cost.** A pair with silent loss, or with no counts, costs one read of every device (not measured).
+
+**Still open.** `why` reads counts only where the tables send packets, and so says that no drop was reported.
+`ExplainTest.whyNamesASwitchOffTheTablesWayThatReportedTheDrops` is expected to fail.

@@ -30,6 +30,11 @@ public final class Tally {
   /** The longest that restarted nodes may take to serve again, and still be excused. */
   private static final double RESTART_SECONDS = 60;
 
+  /** How far a record's stamp may lie from its step, and the same where real clocks may be set. */
+  private static final double STAMPS_OFF_SECONDS = 0.5;
+
+  private static final double LIVE_STAMPS_OFF_SECONDS = 5;
+
   private static final int LOAD_ANSWERS_KEPT = 50;
 
   private final Scenario scenario;
@@ -44,6 +49,7 @@ public final class Tally {
   private final Map<RecorderFault, Double> servingAt = new ConcurrentHashMap<>();
   private final Map<RecorderFault, Span> observed = new ConcurrentHashMap<>();
   private final Map<String, Integer> keptMisses = new HashMap<>();
+  private volatile double stampsOffSeconds = STAMPS_OFF_SECONDS;
 
   public Tally(Plan plan, Happenings run) {
     scenario = plan.scenario();
@@ -51,6 +57,12 @@ public final class Tally {
     scorer = new Scorer(scenario, run::blame, truths::undoneAt);
     windows = new Windows(scenario, run);
     excuses = new Excuses(plan);
+  }
+
+  /** For a run against real recorders, whose time each agent follows by itself. */
+  public Tally live() {
+    stampsOffSeconds = LIVE_STAMPS_OFF_SECONDS;
+    return this;
   }
 
   public Scorer scorer() {
@@ -131,7 +143,7 @@ public final class Tally {
         .filter(edge -> answer.path("verdict").asText().equals("cause") && answer.path("loss").hasNonNull(edge))
         .filter(edge -> {
   double seconds = windows.run().seconds(Times.parse(answer.path("loss").get(edge).asText()));
-  return !truths.isDuringAStep(changes, seconds) && !excuses.wasLost(seconds);
+  return !truths.isDuringAStep(changes, seconds, stampsOffSeconds) && !excuses.wasLost(seconds);
 })
         .findFirst()
         .map(edge -> "says that the loss %s at %s, when nothing changed".formatted(edge, answer.path("loss").get(edge)));

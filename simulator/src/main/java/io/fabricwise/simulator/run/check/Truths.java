@@ -29,9 +29,6 @@ final class Truths {
   /** A failure that routing takes longer than this to avoid is a spell of loss. */
   private static final double TRANSIENT_SECONDS = 5;
 
-  /** In a live run the devices' clocks are not quite the scenario's. */
-  private static final double STAMPS_OFF = 0.5;
-
   /** {@code goesOn} says that the loss must not be reported as over. */
   record Expected(Optional<Truth> truth, boolean goesOn) {
     static final Expected ANYTHING = new Expected(Optional.empty(), false);
@@ -71,9 +68,9 @@ final class Truths {
    * Whether a second lies between the making of one of these changes, or its undoing, and its
    * arrival at the last switch. Only then can the tables' loss begin or end.
    */
-  boolean isDuringAStep(Collection<String> ids, double seconds) {
+  boolean isDuringAStep(Collection<String> ids, double seconds, double off) {
     return steps(ids.stream().map(changes::get).toList())
-        .anyMatch(step -> step.began() - STAMPS_OFF <= seconds && seconds <= step.applied() + STAMPS_OFF);
+        .anyMatch(step -> step.began() - off <= seconds && seconds <= step.applied() + off);
   }
 
   /** An answer is right if it meets any of these. */

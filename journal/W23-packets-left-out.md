@@ -8,7 +8,7 @@ tables' way gave a complete 0.
 **Cause.** `PacketSearch` made one read of each switch that the tables named.
 
 **Fix.** It reads each device backwards in pages until it has enough, and says `too_large` after 5 million. Unless the counts show that every packet
-ended on the tables' way, it asks every device.
+ended on the tables' way, it asks every device whose own counts do not rule them out. Asking all for their packets was the first try, and reads every block of the fabric.
 
 **Tests.** `ExplainTest.aPortsLatestPacketsAreFoundBehindManyOthers` and `packetsThatEndedOffTheTablesWayAreListed`.
 

@@ -235,6 +235,7 @@ class ExplainTest {
   void packetsThatEndedOffTheTablesWayAreListed() {
     addPackets("tor-3", 443, Outcome.NO_ROUTE, 2, 3);
     fabric.traffic(2, 3, 0);
+    fabric.count("tor-3", 2, Outcome.NO_ROUTE, 3);
 
     PacketList list = diagnoser.packets(fabric.through(10), fabric.history.devices(), Question.of("0", "2"), 10);
 

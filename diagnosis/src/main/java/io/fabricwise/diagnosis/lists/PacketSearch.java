@@ -1,5 +1,9 @@
 package io.fabricwise.diagnosis.lists;
 
+import io.fabricwise.diagnosis.loss.counts.PairCounts;
+import io.fabricwise.model.packet.Counts;
+import java.util.TreeMap;
+import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.SortedSet;
 import java.util.Optional;
@@ -79,14 +83,33 @@ public final class PacketSearch {
         && scope.counts().spans(span.since(), span.until(), 0).stream().allMatch(each -> each.sent() == each.delivered() + each.dropped());
   }
 
+  /**
+   * From when on each device may have ended some of the pair's packets. Blocks of packets have no
+   * index by pair, so the counts, which do, rule out what they can.
+   */
+  private static SortedMap<String, Long> mayHaveSome(Scope scope, List<String> devices, Scope.Span span) {
+    Iterator<Result<Counts.PairRow>> results =
+        scope.history().<Counts.PairRow>read(devices.stream().map(device -> new Read.Traffic(device, scope.pair(), span.since() - Durations.PULL_BACK, span.until())).toList()).iterator();
+    SortedMap<String, Long> since = new TreeMap<>();
+    for (String device : devices) {
+      Result<Counts.PairRow> counts = results.next();
+      long closed = Math.min(span.until() + 1, PairCounts.closedBy(counts.coverage().completeThrough()));
+      boolean noneSoFar = counts.items().isEmpty() && closed > span.since() && counts.coverage().unknownDuring(span.since(), closed - 1).isEmpty();
+      if (!noneSoFar || closed <= span.until()) {
+        since.put(device, noneSoFar ? closed : span.since());
+      }
+    }
+    return since;
+  }
+
   /** The store cannot narrow to a port or host, so each device is read backwards, page by page. */
-  private static List<Found> find(Scope scope, Collection<String> devices, Scope.Span span, int limit) {
+  private static List<Found> find(Scope scope, SortedMap<String, Long> since, Scope.Span span, int limit) {
     int each = scope.isWholePair() ? limit + 1 : MAX_PACKETS;
-    List<Read.Packets> reads = devices.stream().map(device -> new Read.Packets(device, scope.pair(), span.since(), span.until(), each)).toList();
+    List<Read.Packets> reads = since.entrySet().stream().map(from -> new Read.Packets(from.getKey(), scope.pair(), from.getValue(), span.until(), each)).toList();
     Iterator<Result<Packet>> firstPages = scope.history().<Packet>read(reads).iterator();
     List<Found> found = new ArrayList<>();
     long sifted = 0;
-    for (String device : devices) {
+    for (String device : since.keySet()) {
       Result<Packet> page = firstPages.next();
       Coverage coverage = page.coverage();
       SortedSet<Packet> wanted = new TreeSet<>(ORDER);
@@ -117,10 +140,8 @@ public final class PacketSearch {
   private static Known<PacketList> list(Scope scope, List<String> devices, Scope.Span span, int limit) {
     // A packet can end some time after the tables chose its way.
     Set<String> switches = scope.paths().switches(span.since() - Durations.PULL_BACK, span.until());
-    SortedSet<String> asked = new TreeSet<>(switches);
-    if (!areAllAccountedFor(scope, span)) {
-      asked.addAll(devices);
-    }
+    SortedMap<String, Long> asked = areAllAccountedFor(scope, span) ? new TreeMap<>() : mayHaveSome(scope, devices, span);
+    switches.forEach(device -> asked.put(device, span.since()));
     List<Found> found = find(scope, asked, span, limit);
     List<Packet> packets = found.stream().flatMap(each -> each.packets().stream()).sorted(ORDER).toList();
     List<Packet> listed = packets.subList(Math.max(0, packets.size() - limit), packets.size());

@@ -1,7 +1,5 @@
 package io.fabricwise.diagnosis;
 
-import io.fabricwise.model.answer.Loss;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static io.fabricwise.diagnosis.TinyFabric.micros;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
@@ -14,6 +12,7 @@ import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Explanation;
 import io.fabricwise.model.answer.Lagging;
+import io.fabricwise.model.answer.Loss;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.PacketList;
 import io.fabricwise.model.answer.Question;
@@ -29,6 +28,7 @@ import io.fabricwise.model.packet.PacketId;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExplainTest {
   private final TinyFabric fabric = new TinyFabric();
@@ -115,7 +115,11 @@ class ExplainTest {
 
     assertThat(
             diagnoser
-                .packets(fabric.through(10), fabric.history.devices(), Question.of("0", "2").during(instant(5.2), null), 10)
+                .packets(
+                    fabric.through(10),
+                    fabric.history.devices(),
+                    Question.of("0", "2").during(instant(5.2), null),
+                    10)
                 .packets())
         .hasSize(1);
   }
@@ -138,7 +142,8 @@ class ExplainTest {
     fabric.traffic(2, 0, 0);
     History history = fabric.through(10);
 
-    PacketList list = diagnoser.packets(history, fabric.history.devices(), Question.of("0", "2"), 2);
+    PacketList list =
+        diagnoser.packets(history, fabric.history.devices(), Question.of("0", "2"), 2);
     Explanation explanation = diagnoser.explain(history, list.packets().getFirst().id().toString());
 
     assertThat(list.complete() && list.truncated()).isTrue();
@@ -147,7 +152,13 @@ class ExplainTest {
         .extracting(Vertex::id)
         .containsExactly(line, choice, template);
     assertThat(
-            diagnoser.packets(history, fabric.history.devices(), Question.of("0", "2").narrowed(53, null, null), 2).packets())
+            diagnoser
+                .packets(
+                    history,
+                    fabric.history.devices(),
+                    Question.of("0", "2").narrowed(53, null, null),
+                    2)
+                .packets())
         .isEmpty();
   }
 
@@ -158,7 +169,11 @@ class ExplainTest {
   private List<RecordId> causesOf(RecordId id) {
     Explanation explanation = diagnoser.explain(fabric.through(10), id.toString());
     assertThat(explanation.complete()).isTrue();
-    return explanation.vertices().stream().filter(each -> each.id().equals(id)).findFirst().orElseThrow().causes();
+    return explanation.vertices().stream()
+        .filter(each -> each.id().equals(id))
+        .findFirst()
+        .orElseThrow()
+        .causes();
   }
 
   @Test
@@ -182,7 +197,8 @@ class ExplainTest {
     fabric.at(9).silence("app");
     RecordId fresh = fabric.at(10).insert("app", valued("new"), null);
 
-    Explanation explanation = diagnoser.explain(fabric.through(11), "app", valued("").key(), instant(10));
+    Explanation explanation =
+        diagnoser.explain(fabric.through(11), "app", valued("").key(), instant(10));
 
     assertThat(explanation.roots()).containsExactly(fresh);
     assertThat(explanation.missing()).containsExactly(new Missing("app", Reason.LAGGING));
@@ -214,7 +230,8 @@ class ExplainTest {
             List.of(new Hop(new RecordId(device, 1, 1), List.of())),
             outcome);
     for (int i = 0; i < count; i++) {
-      fabric.history.addPacket(new Packet(new PacketId(device, 1, (long) second, i), micros(second) + i, 66, 1, flow));
+      fabric.history.addPacket(
+          new Packet(new PacketId(device, 1, (long) second, i), micros(second) + i, 66, 1, flow));
     }
   }
 
@@ -225,10 +242,17 @@ class ExplainTest {
     addPackets("tor-2", 443, Outcome.DELIVERED, 3, 100_001);
     fabric.traffic(2, 0, 0);
 
-    PacketList list = diagnoser.packets(fabric.through(10), fabric.history.devices(), Question.of("0", "2").narrowed(22, null, null), 3);
+    PacketList list =
+        diagnoser.packets(
+            fabric.through(10),
+            fabric.history.devices(),
+            Question.of("0", "2").narrowed(22, null, null),
+            3);
 
     assertThat(list.complete()).isTrue();
-    assertThat(list.packets()).extracting(each -> each.id().device()).containsExactly("tor-2", "tor-2", "tor-2");
+    assertThat(list.packets())
+        .extracting(each -> each.id().device())
+        .containsExactly("tor-2", "tor-2", "tor-2");
   }
 
   @Test
@@ -237,7 +261,8 @@ class ExplainTest {
     fabric.traffic(2, 3, 0);
     fabric.count("tor-3", 2, Outcome.NO_ROUTE, 3);
 
-    PacketList list = diagnoser.packets(fabric.through(10), fabric.history.devices(), Question.of("0", "2"), 10);
+    PacketList list =
+        diagnoser.packets(fabric.through(10), fabric.history.devices(), Question.of("0", "2"), 10);
 
     assertThat(list.complete()).isTrue();
     assertThat(list.packets()).hasSize(3);
@@ -252,7 +277,9 @@ class ExplainTest {
     fabric.at(3).removeLine(50);
     fabric.derive("app", fact("wanted"), keeper);
 
-    assertThat(diagnoser.explain(fabric.through(10), "tor-0", fact("entry").key(), null).vertices()).extracting(Vertex::id).contains(keeper);
+    assertThat(diagnoser.explain(fabric.through(10), "tor-0", fact("entry").key(), null).vertices())
+        .extracting(Vertex::id)
+        .contains(keeper);
   }
 
   @Test
@@ -263,6 +290,8 @@ class ExplainTest {
       fabric.count("tor-3", second, Outcome.NO_ROUTE, 1_000);
     }
 
-    assertThat(diagnoser.why(fabric.through(12), Question.of("0", "2")).loss()).extracting(Loss::symptom).isEqualTo(Outcome.NO_ROUTE);
+    assertThat(diagnoser.why(fabric.through(12), Question.of("0", "2")).loss())
+        .extracting(Loss::symptom)
+        .isEqualTo(Outcome.NO_ROUTE);
   }
 }

@@ -118,8 +118,13 @@ class WhyTest {
 
     byte[] evidence = Evidence.gather(fabric.through(10), WHY);
 
-    assertThat(Evidence.repeat(evidence)).isEqualTo(new Evidence.Outcome(WHY, answer, true, answer));
-    Evidence.Outcome altered = Evidence.repeat(new String(evidence, UTF_8).replace("\"author\":\"ops\"", "\"author\":\"eve\"").getBytes(UTF_8));
+    assertThat(Evidence.repeat(evidence))
+        .isEqualTo(new Evidence.Outcome(WHY, answer, true, answer));
+    Evidence.Outcome altered =
+        Evidence.repeat(
+            new String(evidence, UTF_8)
+                .replace("\"author\":\"ops\"", "\"author\":\"eve\"")
+                .getBytes(UTF_8));
     assertThat(altered.saved()).isEqualTo(answer).isNotEqualTo(altered.answer());
     // As if an earlier release had saved it, whose diagnosis made other reads.
     ObjectNode earlier = (ObjectNode) Json.tree(evidence);

@@ -1,9 +1,5 @@
 package io.fabricwise.client.access;
 
-import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
-import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
-import java.security.cert.CertificateNotYetValidException;
-import java.security.cert.CertificateExpiredException;
 import static io.fabricwise.model.Checks.require;
 
 import com.google.common.net.InetAddresses;
@@ -17,6 +13,8 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
@@ -26,6 +24,7 @@ import java.util.Comparator;
 import java.util.Date;
 import java.util.List;
 import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -33,6 +32,7 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
@@ -161,16 +161,15 @@ public final class Authority {
                   new ExtendedKeyUsage(purposes.toArray(KeyPurposeId[]::new)));
               certificate.addExtension(
                   Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature));
-              certificate.addExtension(
-                  Extension.authorityKeyIdentifier,
-                  false,
-                  ownKeyId());
+              certificate.addExtension(Extension.authorityKeyIdentifier, false, ownKeyId());
             });
     int size = Credential.pem(credential.certificate()).length();
     require(
         size <= MAX_PEM_BYTES,
         "a certificate that names these %s devices takes %s bytes, and only %s fit in a handshake: use patterns such as 'tor-*', or several credentials",
-        grant.devices().size(), size, MAX_PEM_BYTES);
+        grant.devices().size(),
+        size,
+        MAX_PEM_BYTES);
     PrivateFiles.replace(
         folder.resolve(Credential.serial(credential.certificate()) + ".crt"),
         Credential.pem(credential.certificate()));
@@ -183,7 +182,8 @@ public final class Authority {
     return stated == null
         ? new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(own.certificate().getPublicKey())
         : new AuthorityKeyIdentifier(
-            SubjectKeyIdentifier.getInstance(JcaX509ExtensionUtils.parseExtensionValue(stated)).getKeyIdentifier());
+            SubjectKeyIdentifier.getInstance(JcaX509ExtensionUtils.parseExtensionValue(stated))
+                .getKeyIdentifier());
   }
 
   /** Every certificate that was issued, by name and then expiry. */

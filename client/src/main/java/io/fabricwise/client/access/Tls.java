@@ -1,6 +1,5 @@
 package io.fabricwise.client.access;
 
-import javax.net.ssl.X509ExtendedTrustManager;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -20,6 +19,7 @@ import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedKeyManager;
+import javax.net.ssl.X509ExtendedTrustManager;
 import org.jspecify.annotations.Nullable;
 
 /** One end of a connection: the only authority that it trusts, and the credential that it shows. */
@@ -33,8 +33,10 @@ public record Tls(TrustManager trust, KeyManager identity) {
           TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       trust.init(anchors);
       return new Tls(
- new UnlessRevoked((X509ExtendedTrustManager) trust.getTrustManagers()[0], KnownRevocations.in(authorityFile.resolveSibling("."))),
- new FromFile(credentialFile));
+          new UnlessRevoked(
+              (X509ExtendedTrustManager) trust.getTrustManagers()[0],
+              KnownRevocations.in(authorityFile.resolveSibling("."))),
+          new FromFile(credentialFile));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (GeneralSecurityException e) {

@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.answer;
 
-import io.fabricwise.model.history.Read;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.read.Ancestry;
@@ -21,6 +20,7 @@ import io.fabricwise.model.answer.Vertex;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Lookup;
+import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
 import io.fabricwise.model.packet.Flow;
@@ -83,14 +83,22 @@ public final class Explanations {
       Result<StateRecord> ever = marks.read(Read.Select.versions(device, key, time));
       version = last(ever, key);
       boolean wentUnseen = version.filter(each -> each.op().adds()).isPresent();
-      unknown = unknown.or(() -> Optional.of(Reason.GAP).filter(_ -> wentUnseen))
-          .or(() -> Optional.of(Reason.UNREACHABLE).filter(_ -> !ever.coverage().reachable()));
+      unknown =
+          unknown
+              .or(() -> Optional.of(Reason.GAP).filter(_ -> wentUnseen))
+              .or(() -> Optional.of(Reason.UNREACHABLE).filter(_ -> !ever.coverage().reachable()));
     }
-    return explanation(marks, null, version.map(StateRecord::id).stream().toList(), unknown.map(reason -> new Missing(device, reason)).stream().toList());
+    return explanation(
+        marks,
+        null,
+        version.map(StateRecord::id).stream().toList(),
+        unknown.map(reason -> new Missing(device, reason)).stream().toList());
   }
 
   private static Optional<StateRecord> last(Result<StateRecord> versions, Tuple.Key key) {
-    return versions.items().reversed().stream().filter(record -> record.tuple().key().equals(key)).findFirst();
+    return versions.items().reversed().stream()
+        .filter(record -> record.tuple().key().equals(key))
+        .findFirst();
   }
 
   private static Explanation explanation(

@@ -1,11 +1,10 @@
 package io.fabricwise.diagnosis.lists;
 
-import com.google.common.collect.Streams;
-import java.util.HashSet;
 import static io.fabricwise.model.Checks.require;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Streams;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.read.Lack;
@@ -27,9 +26,9 @@ import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -125,12 +124,14 @@ public final class ChangeSearch {
       requireALine(
           new ChangeFilter("", "", filter.author(), ""), "by an author '" + filter.author() + "'");
     }
-    return new ChangeList(missing, list.window(), list.truncated(), list.next(), list.allDevices(), list.records());
+    return new ChangeList(
+        missing, list.window(), list.truncated(), list.next(), list.allDevices(), list.records());
   }
 
   private void requireALine(ChangeFilter filter, String what) {
     Writers writers = requireNonNull(searched);
-    Known<Boolean> found = RecordedLines.any(history, writers, writers.readWhole(), filter::matches, maxRecords);
+    Known<Boolean> found =
+        RecordedLines.any(history, writers, writers.readWhole(), filter::matches, maxRecords);
     missing.addAll(Lack.missing(found.lacks()));
     require(
         found.value() || !found.lacks().isEmpty(),
@@ -181,18 +182,27 @@ public final class ChangeSearch {
     return list;
   }
 
-  private ChangeList page(Writers writers, Window window, Iterator<StateRecord> records, ChangeFilter filter, int limit) {
+  private ChangeList page(
+      Writers writers,
+      Window window,
+      Iterator<StateRecord> records,
+      ChangeFilter filter,
+      int limit) {
     long start = Times.of(window.since());
     Predicate<StateRecord> matches = record -> isChange(record) && filter.matches(record);
     Iterator<List<StateRecord>> batches =
         Iterators.partition(
-            Streams.stream(records).takeWhile(record -> record.time() >= start).iterator(), Math.clamp(limit + 1L, 128, 4_096));
+            Streams.stream(records).takeWhile(record -> record.time() >= start).iterator(),
+            Math.clamp(limit + 1L, 128, 4_096));
     List<Vertex> found = new ArrayList<>();
     Cursor last = null;
     Cursor next = null;
     for (int read = 0; next == null && batches.hasNext(); ) {
       List<StateRecord> batch = batches.next();
-      Set<RecordId> restated = listsRestatements ? Set.of() : restatements.among(batch.stream().filter(matches).toList());
+      Set<RecordId> restated =
+          listsRestatements
+              ? Set.of()
+              : restatements.among(batch.stream().filter(matches).toList());
       for (int i = 0; next == null && i < batch.size(); i++) {
         StateRecord record = batch.get(i);
         boolean wanted = matches.test(record) && !restated.contains(record.id());
@@ -212,7 +222,12 @@ public final class ChangeSearch {
     }
     noteUnknown(writers, next == null ? start : next.time(), Times.of(window.until()));
     return new ChangeList(
-        missing, window, next != null, next == null ? null : next.toString(), writers.readsAll(), found.reversed());
+        missing,
+        window,
+        next != null,
+        next == null ? null : next.toString(),
+        writers.readsAll(),
+        found.reversed());
   }
 
   /** The devices that are read, and in a large history the inventory, which says who they are. */
@@ -240,7 +255,9 @@ public final class ChangeSearch {
 
   private void noteUnknown(Writers writers, long from, long to) {
     for (String device : asked(writers)) {
-      writers.coverage(device).unknownDuring(from, to)
+      writers
+          .coverage(device)
+          .unknownDuring(from, to)
           .filter(reason -> mayHideAChange(writers, device, reason, from))
           .ifPresent(reason -> missing.add(new Missing(device, reason)));
     }
@@ -253,10 +270,14 @@ public final class ChangeSearch {
   private boolean mayHideAChange(Writers writers, String device, Reason reason, long from) {
     if (writers.wasGoneAt(device, from)) {
       return false;
-    } else if (reason == Reason.EXPIRED || reason == Reason.UNREACHABLE || writers.listed().contains(device) || !writers.readWhole().contains(device)) {
+    } else if (reason == Reason.EXPIRED
+        || reason == Reason.UNREACHABLE
+        || writers.listed().contains(device)
+        || !writers.readWhole().contains(device)) {
       return true;
     }
-    Known<Boolean> records = RecordedLines.any(history, writers, List.of(device), ChangeSearch::isChange, maxRecords);
+    Known<Boolean> records =
+        RecordedLines.any(history, writers, List.of(device), ChangeSearch::isChange, maxRecords);
     return records.value() || !records.lacks().isEmpty();
   }
 
@@ -268,7 +289,13 @@ public final class ChangeSearch {
     for (String device : writers.readWhole()) {
       for (Coverage.Life life : writers.coverage(device).lives()) {
         if (life.began() <= end) {
-          streams.add(new Rewind(history, device, life, earlyEnough, absent -> goesOnPast(absent, writers, start)));
+          streams.add(
+              new Rewind(
+                  history,
+                  device,
+                  life,
+                  earlyEnough,
+                  absent -> goesOnPast(absent, writers, start)));
         }
       }
     }

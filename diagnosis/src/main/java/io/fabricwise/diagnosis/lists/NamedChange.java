@@ -1,14 +1,14 @@
 package io.fabricwise.diagnosis.lists;
 
-import io.fabricwise.model.Source;
-import com.google.common.collect.Iterables;
 import static io.fabricwise.model.Checks.require;
 
+import com.google.common.collect.Iterables;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.RootCause;
@@ -43,12 +43,18 @@ final class NamedChange {
   boolean is(RootCause cause) {
     if (id != null) {
       return cause.vertex().equals(id)
-          || restatements.sameChange(id).stream().anyMatch(record -> record.id().equals(cause.vertex()) || isByAnotherProcess(record, cause));
+          || restatements.sameChange(id).stream()
+              .anyMatch(
+                  record ->
+                      record.id().equals(cause.vertex()) || isByAnotherProcess(record, cause));
     }
     return cause instanceof RootCause.Config named
         && (isAt(named.file(), named.line())
             || restatements.sameChange(cause.vertex()).stream()
-                .anyMatch(record -> record.source() instanceof Source.Line line && isAt(line.file(), line.line())));
+                .anyMatch(
+                    record ->
+                        record.source() instanceof Source.Line line
+                            && isAt(line.file(), line.line())));
   }
 
   private static boolean isByAnotherProcess(StateRecord record, RootCause cause) {
@@ -73,7 +79,8 @@ final class NamedChange {
     }
     Ancestry.Link link = new Ancestry(history).records(List.of(latest.value().get())).getFirst();
     return switch (link) {
-      case Ancestry.Link.To(StateRecord record) -> life(history, Iterables.getFirst(restatements.sameChange(record.id()), record));
+      case Ancestry.Link.To(StateRecord record) ->
+          life(history, Iterables.getFirst(restatements.sameChange(record.id()), record));
       case Ancestry.Link.Broken(Missing why) -> {
         require(
             why.reason() == Reason.EXPIRED || why.reason() == Reason.UNREACHABLE,
@@ -112,7 +119,8 @@ final class NamedChange {
     String next = null;
     for (int page = 1; ; page++) {
       ChangeList found =
-          new ChangeSearch(history, devices).withRestatements()
+          new ChangeSearch(history, devices)
+              .withRestatements()
               .find(ChangeFilter.file(text), Instant.EPOCH, null, next, 1);
       next = found.next();
       if (!found.records().isEmpty()) {

@@ -1,17 +1,9 @@
 package io.fabricwise.diagnosis.lists;
 
-import io.fabricwise.diagnosis.loss.counts.PairCounts;
-import io.fabricwise.model.packet.Counts;
-import java.util.TreeMap;
-import java.util.SortedMap;
-import java.util.TreeSet;
-import java.util.SortedSet;
-import java.util.Optional;
-import java.util.Iterator;
-import java.util.Collection;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.diagnosis.loss.Scope;
+import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Known;
@@ -25,12 +17,19 @@ import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
+import io.fabricwise.model.packet.Counts;
 import io.fabricwise.model.packet.Packet;
 import io.fabricwise.rules.forwarding.HeaderSpace;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 
 /**
@@ -56,7 +55,8 @@ public final class PacketSearch {
 
   private PacketSearch() {}
 
-  public static PacketList list(History history, List<String> devices, Question question, int limit) {
+  public static PacketList list(
+      History history, List<String> devices, Question question, int limit) {
     require(
         limit >= 1 && limit <= MAX_PACKETS,
         "the limit is 1 to %s packets, not %s",
@@ -65,7 +65,8 @@ public final class PacketSearch {
     return Scope.resolve(
         new Marks(history),
         question,
-        scope -> scope.settle(span -> list(scope, devices, span, limit), Function.identity()).value(),
+        scope ->
+            scope.settle(span -> list(scope, devices, span, limit), Function.identity()).value(),
         unplaced ->
             new PacketList(
                 List.of(unplaced.missing()),
@@ -80,21 +81,39 @@ public final class PacketSearch {
     return scope.counts().areKept()
         && !scope.counts().areProbes()
         && scope.counts().lacks(span.since(), span.until()).isEmpty()
-        && scope.counts().spans(span.since(), span.until(), 0).stream().allMatch(each -> each.sent() == each.delivered() + each.dropped());
+        && scope.counts().spans(span.since(), span.until(), 0).stream()
+            .allMatch(each -> each.sent() == each.delivered() + each.dropped());
   }
 
   /**
    * From when on each device may have ended some of the pair's packets. Blocks of packets have no
    * index by pair, so the counts, which do, rule out what they can.
    */
-  private static SortedMap<String, Long> mayHaveSome(Scope scope, List<String> devices, Scope.Span span) {
+  private static SortedMap<String, Long> mayHaveSome(
+      Scope scope, List<String> devices, Scope.Span span) {
     Iterator<Result<Counts.PairRow>> results =
-        scope.history().<Counts.PairRow>read(devices.stream().map(device -> new Read.Traffic(device, scope.pair(), span.since() - Durations.PULL_BACK, span.until())).toList()).iterator();
+        scope
+            .history()
+            .<Counts.PairRow>read(
+                devices.stream()
+                    .map(
+                        device ->
+                            new Read.Traffic(
+                                device,
+                                scope.pair(),
+                                span.since() - Durations.PULL_BACK,
+                                span.until()))
+                    .toList())
+            .iterator();
     SortedMap<String, Long> since = new TreeMap<>();
     for (String device : devices) {
       Result<Counts.PairRow> counts = results.next();
-      long closed = Math.min(span.until() + 1, PairCounts.closedBy(counts.coverage().completeThrough()));
-      boolean noneSoFar = counts.items().isEmpty() && closed > span.since() && counts.coverage().unknownDuring(span.since(), closed - 1).isEmpty();
+      long closed =
+          Math.min(span.until() + 1, PairCounts.closedBy(counts.coverage().completeThrough()));
+      boolean noneSoFar =
+          counts.items().isEmpty()
+              && closed > span.since()
+              && counts.coverage().unknownDuring(span.since(), closed - 1).isEmpty();
       if (!noneSoFar || closed <= span.until()) {
         since.put(device, noneSoFar ? closed : span.since());
       }
@@ -103,9 +122,16 @@ public final class PacketSearch {
   }
 
   /** The store cannot narrow to a port or host, so each device is read backwards, page by page. */
-  private static List<Found> find(Scope scope, SortedMap<String, Long> since, Scope.Span span, int limit) {
+  private static List<Found> find(
+      Scope scope, SortedMap<String, Long> since, Scope.Span span, int limit) {
     int each = scope.isWholePair() ? limit + 1 : MAX_PACKETS;
-    List<Read.Packets> reads = since.entrySet().stream().map(from -> new Read.Packets(from.getKey(), scope.pair(), from.getValue(), span.until(), each)).toList();
+    List<Read.Packets> reads =
+        since.entrySet().stream()
+            .map(
+                from ->
+                    new Read.Packets(
+                        from.getKey(), scope.pair(), from.getValue(), span.until(), each))
+            .toList();
     Iterator<Result<Packet>> firstPages = scope.history().<Packet>read(reads).iterator();
     List<Found> found = new ArrayList<>();
     long sifted = 0;
@@ -116,7 +142,13 @@ public final class PacketSearch {
       long siftedFrom = span.since();
       for (long until = span.until(); ; ) {
         page.items().stream()
-            .filter(packet -> scope.isWholePair() || scope.latest().headers().overlaps(HeaderSpace.of(packet.flow().header())))
+            .filter(
+                packet ->
+                    scope.isWholePair()
+                        || scope
+                            .latest()
+                            .headers()
+                            .overlaps(HeaderSpace.of(packet.flow().header())))
             .forEach(wanted::add);
         sifted += page.items().size();
         if (page.items().size() < each || wanted.size() > limit) {
@@ -129,7 +161,8 @@ public final class PacketSearch {
           break;
         }
         until = oldest;
-        page = scope.history().read(new Read.Packets(device, scope.pair(), span.since(), until, each));
+        page =
+            scope.history().read(new Read.Packets(device, scope.pair(), span.since(), until, each));
         coverage = coverage.lesser(page.coverage());
       }
       found.add(new Found(device, List.copyOf(wanted), coverage, siftedFrom));
@@ -137,13 +170,16 @@ public final class PacketSearch {
     return found;
   }
 
-  private static Known<PacketList> list(Scope scope, List<String> devices, Scope.Span span, int limit) {
+  private static Known<PacketList> list(
+      Scope scope, List<String> devices, Scope.Span span, int limit) {
     // A packet can end some time after the tables chose its way.
     Set<String> switches = scope.paths().switches(span.since() - Durations.PULL_BACK, span.until());
-    SortedMap<String, Long> asked = areAllAccountedFor(scope, span) ? new TreeMap<>() : mayHaveSome(scope, devices, span);
+    SortedMap<String, Long> asked =
+        areAllAccountedFor(scope, span) ? new TreeMap<>() : mayHaveSome(scope, devices, span);
     switches.forEach(device -> asked.put(device, span.since()));
     List<Found> found = find(scope, asked, span, limit);
-    List<Packet> packets = found.stream().flatMap(each -> each.packets().stream()).sorted(ORDER).toList();
+    List<Packet> packets =
+        found.stream().flatMap(each -> each.packets().stream()).sorted(ORDER).toList();
     List<Packet> listed = packets.subList(Math.max(0, packets.size() - limit), packets.size());
 
     long from = listed.size() < packets.size() ? listed.getFirst().time() : span.since();
@@ -161,8 +197,12 @@ public final class PacketSearch {
       }
       Optional<Reason> unknown =
           switches.contains(device)
-              ? scope.paths().unknown(device, coverage, PathHistory.Phase::switches, from, span.until())
-              : coverage.unknownDuring(from, span.until()).filter(_ -> !coverage.reachable() || !each.packets().isEmpty());
+              ? scope
+                  .paths()
+                  .unknown(device, coverage, PathHistory.Phase::switches, from, span.until())
+              : coverage
+                  .unknownDuring(from, span.until())
+                  .filter(_ -> !coverage.reachable() || !each.packets().isEmpty());
       unknown.ifPresent(reason -> lacks.add(Lack.of(device, reason, coverage.completeThrough())));
     }
     List<Missing> missing = Lack.missing(lacks);

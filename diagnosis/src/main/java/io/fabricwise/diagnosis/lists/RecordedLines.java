@@ -1,7 +1,5 @@
 package io.fabricwise.diagnosis.lists;
 
-import java.util.function.Predicate;
-import java.util.Collection;
 import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.model.RecordId;
@@ -12,15 +10,17 @@ import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Lookup;
 import io.fabricwise.model.history.Reason;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Looks for a line at any time: to tell a mistyped name from a quiet window, or a device that
- * records changes from one that does not. Devices are read
- * from both ends, since most files are in the first load and most authors in the latest edits.
+ * records changes from one that does not. Devices are read from both ends, since most files are in
+ * the first load and most authors in the latest edits.
  */
 final class RecordedLines {
   private static final int MAX_BATCH = 4_096;
@@ -30,7 +30,12 @@ final class RecordedLines {
   private RecordedLines() {}
 
   /** Whether a record that has not expired is wanted. Only a no can lack anything. */
-  static Known<Boolean> any(History history, Writers writers, Collection<String> devices, Predicate<StateRecord> wanted, int maxRecords) {
+  static Known<Boolean> any(
+      History history,
+      Writers writers,
+      Collection<String> devices,
+      Predicate<StateRecord> wanted,
+      int maxRecords) {
     Deque<Unread> spans = new ArrayDeque<>();
     for (String device : devices) {
       for (Coverage.Life life : writers.coverage(device).lives()) {
@@ -46,8 +51,7 @@ final class RecordedLines {
       long rest = span.count() - count;
       for (Lookup<StateRecord> each :
           history.range(span.oldestNext() ? first : first.withSeq(first.seq() + rest), count)) {
-        if (each instanceof Lookup.Found<StateRecord>(StateRecord record)
-            && wanted.test(record)) {
+        if (each instanceof Lookup.Found<StateRecord>(StateRecord record) && wanted.test(record)) {
           return Known.fully(true);
         } else if (each instanceof Lookup.Missing<StateRecord>(Reason reason)
             && reason != Reason.EXPIRED) {

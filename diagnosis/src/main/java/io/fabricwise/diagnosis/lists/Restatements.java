@@ -4,7 +4,6 @@ import com.google.common.collect.Lists;
 import io.fabricwise.diagnosis.control.BaseChanges;
 import io.fabricwise.diagnosis.control.BatchedReads;
 import io.fabricwise.model.Op;
-import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Source;
@@ -15,6 +14,7 @@ import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Lookup;
 import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -54,22 +54,35 @@ final class Restatements {
     List<StateRecord> doubtful = new ArrayList<>();
     records.stream()
         .filter(record -> record.op().adds())
-        .collect(Collectors.groupingBy(record -> new Read.Select(record.device(), record.tuple().relation(), KeyFilter.ALL, 0, now)))
+        .collect(
+            Collectors.groupingBy(
+                record ->
+                    new Read.Select(
+                        record.device(), record.tuple().relation(), KeyFilter.ALL, 0, now)))
         .forEach(
             (relation, group) -> {
-              Optional<Set<Tuple.Key>> keys = group.size() < MANY ? Optional.empty() : repeated.computeIfAbsent(relation, this::repeatedKeys);
-              group.stream().filter(each -> keys.isEmpty() || keys.get().contains(each.tuple().key())).forEach(doubtful::add);
+              Optional<Set<Tuple.Key>> keys =
+                  group.size() < MANY
+                      ? Optional.empty()
+                      : repeated.computeIfAbsent(relation, this::repeatedKeys);
+              group.stream()
+                  .filter(each -> keys.isEmpty() || keys.get().contains(each.tuple().key()))
+                  .forEach(doubtful::add);
             });
     Set<RecordId> restated = new HashSet<>();
     for (List<StateRecord> batch : Lists.partition(doubtful, MANY)) {
-      read(batch.getFirst().device(), reads -> {
-        reads.<StateRecord>each(batch, record -> {
-          if (!run(reads, record).getFirst().equals(record)) {
-            restated.add(record.id());
-          }
-        });
-        return List.of();
-      });
+      read(
+          batch.getFirst().device(),
+          reads -> {
+            reads.<StateRecord>each(
+                batch,
+                record -> {
+                  if (!run(reads, record).getFirst().equals(record)) {
+                    restated.add(record.id());
+                  }
+                });
+            return List.of();
+          });
     }
     return restated;
   }
@@ -77,43 +90,56 @@ final class Restatements {
   private Optional<Set<Tuple.Key>> repeatedKeys(Read.Select relation) {
     Result<StateRecord> all = history.read(relation);
     Set<Tuple.Key> seen = new HashSet<>();
-    return Optional.of(all).filter(found -> !found.items().isEmpty())
-        .map(found -> found.items().stream().map(each -> each.tuple().key()).filter(key -> !seen.add(key)).collect(Collectors.toSet()));
+    return Optional.of(all)
+        .filter(found -> !found.items().isEmpty())
+        .map(
+            found ->
+                found.items().stream()
+                    .map(each -> each.tuple().key())
+                    .filter(key -> !seen.add(key))
+                    .collect(Collectors.toSet()));
   }
 
   /** The versions of a record's key, oldest first, less those that say nothing new. */
   List<StateRecord> changesOfKey(StateRecord record) {
-    return read(record.device(), reads -> {
-      List<StateRecord> all = versions(reads, record);
-      List<StateRecord> news = new ArrayList<>();
-      for (int i = 0; i < all.size(); i++) {
-        if (i == 0 || !restates(reads, all.get(i - 1), all.get(i))) {
-          news.add(all.get(i));
-        }
-      }
-      return news;
-    });
+    return read(
+        record.device(),
+        reads -> {
+          List<StateRecord> all = versions(reads, record);
+          List<StateRecord> news = new ArrayList<>();
+          for (int i = 0; i < all.size(); i++) {
+            if (i == 0 || !restates(reads, all.get(i - 1), all.get(i))) {
+              news.add(all.get(i));
+            }
+          }
+          return news;
+        });
   }
 
   /** Every record of the change that this one belongs to, those that say the same first. */
   List<StateRecord> sameChange(RecordId id) {
-    return changes.computeIfAbsent(id, _ -> read(id.device(), reads -> {
-      Set<StateRecord> all = new LinkedHashSet<>();
-      if (reads.lookup(id) instanceof Lookup.Found<StateRecord>(StateRecord record)) {
-        all.addAll(run(reads, record));
-        StateRecord first = all.iterator().next();
-        for (int step : List.of(-1, 1)) {
-          for (long seq = first.id().seq() + step; seq > 0; seq += step) {
-            StateRecord other = reads.record(first.id().withSeq(seq));
-            if (other == null || !isOneEdit(first, other)) {
-              break;
-            }
-            all.addAll(run(reads, other));
-          }
-        }
-      }
-      return List.copyOf(all);
-    }));
+    return changes.computeIfAbsent(
+        id,
+        _ ->
+            read(
+                id.device(),
+                reads -> {
+                  Set<StateRecord> all = new LinkedHashSet<>();
+                  if (reads.lookup(id) instanceof Lookup.Found<StateRecord>(StateRecord record)) {
+                    all.addAll(run(reads, record));
+                    StateRecord first = all.iterator().next();
+                    for (int step : List.of(-1, 1)) {
+                      for (long seq = first.id().seq() + step; seq > 0; seq += step) {
+                        StateRecord other = reads.record(first.id().withSeq(seq));
+                        if (other == null || !isOneEdit(first, other)) {
+                          break;
+                        }
+                        all.addAll(run(reads, other));
+                      }
+                    }
+                  }
+                  return List.copyOf(all);
+                }));
   }
 
   private static boolean isOneEdit(StateRecord a, StateRecord b) {
@@ -124,7 +150,9 @@ final class Restatements {
         && first.line() == second.line()
         // A line that is put back as it was is a second change.
         && !a.tuple().equals(b.tuple())
-        && (a.op() == b.op() ? first.text().equals(second.text()) : (a.id().seq() < b.id().seq() ? a : b).op() == Op.DELETE);
+        && (a.op() == b.op()
+            ? first.text().equals(second.text())
+            : (a.id().seq() < b.id().seq() ? a : b).op() == Op.DELETE);
   }
 
   private List<StateRecord> read(String device, Function<BatchedReads, List<StateRecord>> work) {
@@ -172,7 +200,16 @@ final class Restatements {
   /** A build may keep the version of the one before. */
   private boolean bringsOtherRules(BatchedReads reads, StateRecord before, StateRecord deploy) {
     Map<Tuple.Key, Tuple> held = new HashMap<>();
-    for (StateRecord rule : reads.select(new Read.Select(deploy.device(), Relations.RULE, KeyFilter.ALL, before.time(), Math.max(now, deploy.time()))).items()) {
+    for (StateRecord rule :
+        reads
+            .select(
+                new Read.Select(
+                    deploy.device(),
+                    Relations.RULE,
+                    KeyFilter.ALL,
+                    before.time(),
+                    Math.max(now, deploy.time())))
+            .items()) {
       if (rule.causes().contains(deploy.id())) {
         if (rule.op().removes() || !rule.tuple().equals(held.get(rule.tuple().key()))) {
           return true;

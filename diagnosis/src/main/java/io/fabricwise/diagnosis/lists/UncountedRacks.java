@@ -24,7 +24,12 @@ final class UncountedRacks {
       return new TreeSet<>(switches);
     }
     Iterator<Result<Counts.PairRow>> results =
-        history.<Counts.PairRow>read(switches.stream().map(name -> new Read.Traffic(name, new RackPair(0, 0), to, to)).toList()).iterator();
+        history
+            .<Counts.PairRow>read(
+                switches.stream()
+                    .map(name -> new Read.Traffic(name, new RackPair(0, 0), to, to))
+                    .toList())
+            .iterator();
     Set<String> uncounted = new TreeSet<>();
     for (String name : switches) {
       var coverage = results.next().coverage();
@@ -35,9 +40,12 @@ final class UncountedRacks {
     return uncounted;
   }
 
-  private static boolean anyCounted(History history, Collection<String> switches, long from, long to) {
+  private static boolean anyCounted(
+      History history, Collection<String> switches, long from, long to) {
     for (List<String> batch : Iterables.partition(switches, SWITCHES_AT_ONCE)) {
-      List<Result<Counts.PairRow>> results = history.read(batch.stream().map(name -> new Read.Traffic(name, RackPair.ANY, from, to)).toList());
+      List<Result<Counts.PairRow>> results =
+          history.read(
+              batch.stream().map(name -> new Read.Traffic(name, RackPair.ANY, from, to)).toList());
       if (results.stream().anyMatch(result -> !result.items().isEmpty())) {
         return true;
       }

@@ -98,7 +98,8 @@ final class Writers {
   }
 
   void readCoverageAgain(String device) {
-    Result<StateRecord> again = history.read(Read.Select.at(device, Relations.RETIRED, KeyFilter.ALL, until));
+    Result<StateRecord> again =
+        history.read(Read.Select.at(device, Relations.RETIRED, KeyFilter.ALL, until));
     coverage.merge(device, again.coverage(), Coverage::lesser);
   }
 

@@ -1,9 +1,8 @@
 package io.fabricwise.diagnosis.read;
 
-import com.google.common.collect.Iterables;
-import java.util.Iterator;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
@@ -22,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -69,7 +69,9 @@ public final class Ancestry {
   public List<Link> records(Collection<RecordId> ids) {
     List<RecordId> unread = ids.stream().filter(id -> !byId.containsKey(id)).distinct().toList();
     if (!unread.isEmpty()) {
-      history.records(unread).forEach((id, lookup) -> byId.putIfAbsent(id, link(id.device(), lookup)));
+      history
+          .records(unread)
+          .forEach((id, lookup) -> byId.putIfAbsent(id, link(id.device(), lookup)));
     }
     return ids.stream().map(id -> requireNonNull(byId.get(id))).toList();
   }
@@ -122,10 +124,16 @@ public final class Ancestry {
       }
     }
     for (var batch : Iterables.partition(late, MAX_READS_OF_AN_INSTANT)) {
-      Iterator<Result<StateRecord>> results = history.<StateRecord>read(batch.stream().map(each -> each.getKey().withinTheInstant()).toList()).iterator();
+      Iterator<Result<StateRecord>> results =
+          history
+              .<StateRecord>read(
+                  batch.stream().map(each -> each.getKey().withinTheInstant()).toList())
+              .iterator();
       for (var each : batch) {
         Cause.ByKey key = each.getKey().cause();
-        earlier.put(new Cited(key, each.getValue().id()), link(key.device(), each.getKey().among(results.next(), each.getValue())));
+        earlier.put(
+            new Cited(key, each.getValue().id()),
+            link(key.device(), each.getKey().among(results.next(), each.getValue())));
       }
     }
   }
@@ -135,7 +143,8 @@ public final class Ancestry {
         requireNonNull(
             switch (cause) {
               case RecordId id -> byId.get(id);
-              case Cause.ByKey key -> earlier.getOrDefault(new Cited(key, by.id()), byKey.get(new Citation(key, by)));
+              case Cause.ByKey key ->
+                  earlier.getOrDefault(new Cited(key, by.id()), byKey.get(new Citation(key, by)));
             });
     // A change that was dropped under overload is cited by the id of its gap.
     return link instanceof Link.To(StateRecord record) && record.op() == Op.GAP

@@ -1,17 +1,17 @@
 package io.fabricwise.diagnosis.read;
 
-import io.fabricwise.model.history.Lookup;
-import io.fabricwise.model.RecordId;
-import java.util.stream.Stream;
 import io.fabricwise.model.Cause;
+import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.KeyFilter;
+import io.fabricwise.model.history.Lookup;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A cause cited by key at a time. A recorder gives the version that was current then, or none. But
@@ -32,7 +32,11 @@ public record Citation(Cause.ByKey cause, long time, boolean own) {
   public static boolean comesAfter(StateRecord version, StateRecord citing) {
     return version.time() == citing.time()
         && Stream.concat(Stream.of(version.id()), version.causes().stream())
-            .anyMatch(each -> each instanceof RecordId id && id.stream().equals(citing.id().stream()) && id.seq() >= citing.id().seq());
+            .anyMatch(
+                each ->
+                    each instanceof RecordId id
+                        && id.stream().equals(citing.id().stream())
+                        && id.seq() >= citing.id().seq());
   }
 
   /** Reads the versions of this very instant, and the one before them. */
@@ -47,7 +51,13 @@ public record Citation(Cause.ByKey cause, long time, boolean own) {
         .takeWhile(each -> !comesAfter(each, citing))
         .reduce((_, later) -> later)
         .<Lookup<StateRecord>>map(Lookup.Found::new)
-        .orElseGet(() -> new Lookup.Missing<>(versions.coverage().unknownToCitation(time - 1, false).orElse(Reason.UNRECORDED)));
+        .orElseGet(
+            () ->
+                new Lookup.Missing<>(
+                    versions
+                        .coverage()
+                        .unknownToCitation(time - 1, false)
+                        .orElse(Reason.UNRECORDED)));
   }
 
   /** Never within one stream, where the citing record precedes whatever replaced its cause. */

@@ -16,14 +16,12 @@ import org.jspecify.annotations.Nullable;
  * @param next where they go on; null if there are none, or the node is of release 0.1.0
  * @param allDevices false if the switches' and controllers' own config lines were not looked for
  */
-@JsonIgnoreProperties(
-    value = "complete",
-    allowGetters = true)
+@JsonIgnoreProperties(value = "complete", allowGetters = true)
 @JsonPropertyOrder({"complete", "missing", "window", "truncated", "next", "all_devices", "records"})
 public record ChangeList(
     List<Missing> missing,
     Window window,
- boolean truncated,
+    boolean truncated,
     @Nullable String next,
     boolean allDevices,
     List<Vertex> records) {

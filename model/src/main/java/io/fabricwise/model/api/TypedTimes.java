@@ -51,7 +51,8 @@ public final class TypedTimes {
 
   /** Only after RFC 3339's T or seconds is a hyphen and two numbers surely an offset. */
   private static final Pattern DOUBTFUL_OFFSET =
-      Pattern.compile("(?i)(?!\\S+\\dT|[-\\d]+ \\d+:\\d+:[\\d.]+-\\d\\d(?::\\d\\d)?$).*[\\dm]-\\d\\d?(?::[\\d:.]+)?");
+      Pattern.compile(
+          "(?i)(?!\\S+\\dT|[-\\d]+ \\d+:\\d+:[\\d.]+-\\d\\d(?::\\d\\d)?$).*[\\dm]-\\d\\d?(?::[\\d:.]+)?");
 
   private static final Pattern UNIT =
       Pattern.compile(
@@ -187,7 +188,8 @@ public final class TypedTimes {
         name);
     ZoneId zone = ZoneId.of(name.contains("/") ? name : name.toUpperCase(Locale.ROOT));
     require(
-        !(zone.normalized() instanceof ZoneOffset offset) || offset.getTotalSeconds() % QUARTER_HOUR_SECONDS == 0,
+        !(zone.normalized() instanceof ZoneOffset offset)
+            || offset.getTotalSeconds() % QUARTER_HOUR_SECONDS == 0,
         "'%s' is not a zone: if it is the window's end, write 'A to B'",
         name);
     return zone;

@@ -55,7 +55,7 @@ public final class Listings {
     lines.add(
         Words.counted(list.complete(), list.truncated() ? "The worst " : "", losing, "rack pair")
             + " lost packets"
-            + (idle == 0 ? "" : " and " + idle + " more would have")
+            + (idle == 0 ? "" : " and " + (list.truncated() || !list.complete() ? "at least " : "") + idle + " more would have")
             + ", "
             + Words.window(list.window())
             + (list.truncated() ? " (--limit shows more)" : ""));
@@ -104,7 +104,17 @@ public final class Listings {
     if (!status.complete()) {
       lines.add("INCOMPLETE: too few nodes answer, so some devices may not be listed.");
     }
-    status.nodes().forEach(node -> lines.add(node.name() + "  " + node.state()));
+    status
+        .nodes()
+        .forEach(
+            node ->
+                lines.add(
+                    node.name()
+                        + "  "
+                        + node.state()
+                        + (node.damagedBlocks() > 0
+                            ? ", with " + node.damagedBlocks() + " damaged blocks: see its log"
+                            : "")));
     if (status.copies() < Placement.COPIES) {
       lines.add(
           "This cluster keeps only "

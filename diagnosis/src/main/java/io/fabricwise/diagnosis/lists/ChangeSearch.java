@@ -271,7 +271,7 @@ public final class ChangeSearch {
     if (writers.wasGoneAt(device, from)) {
       return false;
     } else if (reason == Reason.EXPIRED
-        || reason == Reason.UNREACHABLE
+        || !writers.coverage(device).reachable()
         || writers.listed().contains(device)
         || !writers.readWhole().contains(device)) {
       return true;

@@ -15,7 +15,9 @@ import io.fabricwise.recorder.query.ClusterHistory;
 import io.fabricwise.recorder.streams.Streams;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +27,8 @@ final class StatusReport {
   private StatusReport() {}
 
   static Status of(Streams streams, ClusterHistory history) {
-    ClusterHistory.Devices devices = history.devices();
+    Map<String, Integer> damage = new HashMap<>();
+    ClusterHistory.Devices devices = history.devices(damage::put);
     List<String> names = devices.names();
     long now = history.now();
     List<Result<Object>> state =
@@ -41,7 +44,11 @@ final class StatusReport {
         devices.complete(),
         Times.instant(now),
         streams.placement().shards().getFirst().size(),
-        streams.nodes().stream().map(node -> new Status.Node(node.name(), state(node))).toList(),
+        streams.nodes().stream()
+            .map(
+                node ->
+                    new Status.Node(node.name(), state(node), damage.getOrDefault(node.name(), 0)))
+            .toList(),
         IntStream.range(0, names.size())
             .mapToObj(i -> device(names.get(i), state.get(i), now))
             .toList(),

@@ -3,6 +3,7 @@ package io.fabricwise.recorder.store;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One node's disk, as the replication protocol sees it. The protocol validates everything before it
@@ -58,6 +59,11 @@ public interface StreamStore {
    * if there is none. Calls share syncs. After a failed sync it never runs.
    */
   void sync(Lane lane, Runnable synced);
+
+  /** What the cluster was restored from, if it was. From any thread. */
+  default Optional<Origin> origin() {
+    return Optional.empty();
+  }
 
   /** The last note that was synced, or no bytes on a new disk. Called once, at start. */
   byte[] note();

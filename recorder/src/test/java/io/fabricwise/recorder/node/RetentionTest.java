@@ -54,6 +54,7 @@ class RetentionTest {
   private final long now = Times.of(Instant.now());
   private final Lines lines = new Lines(now - 400 * DAY);
 
+  private long afterTheSweep;
   private RecordId guiltyLine;
   private RecordId citedByKey;
   private RecordId guiltyRoute;
@@ -81,6 +82,20 @@ class RetentionTest {
               () ->
                   cluster.status(A).retention().counts() != null
                       && cluster.status(A).retention().packets() != null);
+      for (String node : List.of(A, B)) {
+        eventually()
+            .until(
+                () ->
+                    cluster
+                            .store(node)
+                            .history(() -> 0)
+                            .coverage("tor-0", StreamKind.STATE)
+                            .expiredBefore()
+                        > now - 31 * DAY);
+      }
+      afterTheSweep = Math.max(cluster.streams(A).now(), cluster.streams(B).now());
+      lines.time = afterTheSweep;
+      cluster.record(A, lines.take());
       assertSwept(cluster, A);
 
       // One replica was away and one is emptied; then only they are left to acknowledge.
@@ -178,6 +193,8 @@ class RetentionTest {
       recordAndAwaitForgetting(cluster, firstState);
       listRack(2, far);
       listRack(3, fresh);
+      // A window that ended before the sweep may have been answered differently then.
+      lines.time = Times.of(Instant.now());
       cluster.record(A, lines.take());
 
       cluster.stop(B);
@@ -402,7 +419,14 @@ class RetentionTest {
   }
 
   private void assertSwept(SupervisedCluster cluster, String node) {
-    JsonNode recent = why(cluster, node, now - 2 * HOUR, now - HOUR);
+    // Before the sweep, this window was answered with the flow as it had worked a year ago.
+    JsonNode changed = why(cluster, node, now - 2 * HOUR, now - HOUR);
+    assertThat(changed.path("missing").findValuesAsText("reason"))
+        .as("%s", changed)
+        .containsOnly("expired");
+    assertThat(changed.path("causes").findValuesAsText("line")).containsExactly("7");
+
+    JsonNode recent = why(cluster, node, afterTheSweep - HOUR, afterTheSweep);
     assertThat(recent.path("complete").asBoolean()).as("%s", recent).isTrue();
     assertThat(recent.path("verdict").asText()).isEqualTo("cause");
     assertThat(recent.path("causes").findValuesAsText("line")).containsExactly("7");
@@ -465,8 +489,9 @@ class RetentionTest {
     lines.time = now - 365 * DAY;
     guiltyLine = line(7);
     citedByKey = lines.derive("app", note("policy", -1), guiltyLine);
+    // Not the key that is decided again below: the route would then have had to follow.
     RecordId decision =
-        lines.derive("app", note("decision", -1), new Cause.ByKey("app", note("policy", 0).key()));
+        lines.derive("app", note("verdict", -1), new Cause.ByKey("app", note("policy", 0).key()));
     guiltyRoute = lines.derive("tor-0", route(1, "discard", ""), decision);
     Tuple hop = Tuple.of("hop", Map.of(), Map.of("outcome", "discard"));
     liveTemplate = lines.add("tor-0", Op.TEMPLATE, hop, null, guiltyRoute);

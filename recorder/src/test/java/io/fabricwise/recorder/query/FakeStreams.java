@@ -2,12 +2,14 @@ package io.fabricwise.recorder.query;
 
 import io.fabricwise.model.Placement;
 import io.fabricwise.model.StreamKind;
+import io.fabricwise.recorder.store.Origin;
 import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.streams.Streams;
 import io.fabricwise.wire.Frame;
 import io.fabricwise.wire.FrameReply;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -44,6 +46,11 @@ public record FakeStreams(
   public CompletableFuture<Witness> witness() {
     return CompletableFuture.completedFuture(
         new Witness(placement(), List.of(names), refreshable.isEmpty() ? Set.of() : Set.of(0)));
+  }
+
+  @Override
+  public Optional<Origin> origin() {
+    return Optional.empty();
   }
 
   @Override

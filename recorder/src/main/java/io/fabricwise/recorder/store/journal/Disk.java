@@ -6,9 +6,9 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** The steps on which durability rests, so that tests can fail them and cut the power. */
@@ -17,6 +17,14 @@ public interface Disk {
 
   /** Opens a file for writing, creating it if need be and keeping what it holds. */
   WritableFile open(Path file) throws IOException;
+
+  /** Reads the bytes {@code [from, to)} of a file into the same places of an array. */
+  default void read(Path file, byte[] into, int from, int to) throws IOException {
+    try (RandomAccessFile in = new RandomAccessFile(file.toFile(), "r")) {
+      in.seek(from);
+      in.readFully(into, from, to - from);
+    }
+  }
 
   void syncDirectory(Path directory) throws IOException;
 
@@ -77,7 +85,8 @@ public interface Disk {
 
     @Override
     public long freeBytes(Path directory) throws IOException {
-      return Files.getFileStore(directory).getUsableSpace();
+      // Unlike a FileStore, this needs no file descriptor.
+      return directory.toFile().getUsableSpace();
     }
   }
 }

@@ -1,0 +1,77 @@
+package io.fabricwise.recorder.store;
+
+import io.fabricwise.client.access.PrivateFiles;
+import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.StreamId;
+import io.fabricwise.model.codec.Json;
+import io.fabricwise.model.history.Coverage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The backup that a cluster was restored from. Its source went on recording, and handed out ids
+ * that are not in it. Every node keeps this in its data folder.
+ *
+ * @param backup tells one backup from another
+ * @param takenAt it holds all that was acknowledged before this
+ * @param leastIncarnation above every number that the source can have given to an agent
+ * @param lengths for each device and incarnation, how many state records it holds
+ * @param agreed the nodes have seen that they have one backup between them, and all of it. Until
+ *     then this one takes no writes and gives no answers
+ */
+public record Origin(
+    String backup,
+    long takenAt,
+    long restoredAt,
+    long leastIncarnation,
+    Map<String, Map<Long, Long>> lengths,
+    boolean agreed) {
+  private static final String FILE = "restored.json";
+
+  /** Null unless the folder is of a restored cluster. */
+  static @Nullable Origin read(Path data) throws IOException {
+    Path file = data.resolve(FILE);
+    try {
+      return Files.notExists(file) ? null : Json.read(Files.readAllBytes(file), Origin.class);
+    } catch (BadInputException e) {
+      throw new DamagedStoreException(file + " cannot be read: " + e.getMessage());
+    }
+  }
+
+  static Path file(Path data) {
+    return data.resolve(FILE);
+  }
+
+  public void write(Path data) throws IOException {
+    PrivateFiles.replace(file(data), Json.write(this) + "\n");
+  }
+
+  public Origin asAgreed() {
+    return new Origin(backup, takenAt, restoredAt, leastIncarnation, lengths, true);
+  }
+
+  /** -1 if the backup lacks the stream. */
+  private long lengthOf(StreamId stream) {
+    return lengths.getOrDefault(stream.device(), Map.of()).getOrDefault(stream.incarnation(), -1L);
+  }
+
+  /**
+   * The record that follows the backup's last can only be a lost one, sent again, if it is as old.
+   */
+  public boolean mayReuse(StateRecord record) {
+    return record.time() >= restoredAt && record.id().seq() == lengthOf(record.id().stream()) + 1;
+  }
+
+  /** Whether a mark that names no seq could vouch for records that were lost with the source. */
+  public boolean mayVouchForLost(StreamId stream, Coverage held, long time) {
+    return held.lives().stream()
+        .filter(life -> life.incarnation() == stream.incarnation())
+        .findFirst()
+        .map(life -> time > life.completeThrough() && life.lastSeq() <= lengthOf(stream))
+        .orElse(time >= takenAt);
+  }
+}

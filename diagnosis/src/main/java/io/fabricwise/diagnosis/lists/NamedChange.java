@@ -80,7 +80,7 @@ final class NamedChange {
     Ancestry.Link link = new Ancestry(history).records(List.of(latest.value().get())).getFirst();
     return switch (link) {
       case Ancestry.Link.To(StateRecord record) ->
-          life(history, Iterables.getFirst(restatements.sameChange(record.id()), record));
+          life(history, restatements.sameChange(record.id()).stream().findFirst().orElse(record));
       case Ancestry.Link.Broken(Missing why) -> {
         require(
             why.reason() == Reason.EXPIRED || why.reason() == Reason.UNREACHABLE,

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.lists;
 
+import java.util.NavigableSet;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.diagnosis.loss.Scope;
@@ -138,7 +139,7 @@ public final class PacketSearch {
     for (String device : since.keySet()) {
       Result<Packet> page = firstPages.next();
       Coverage coverage = page.coverage();
-      SortedSet<Packet> wanted = new TreeSet<>(ORDER);
+      NavigableSet<Packet> wanted = new TreeSet<>(ORDER);
       long siftedFrom = span.since();
       for (long until = span.until(); ; ) {
         page.items().stream()

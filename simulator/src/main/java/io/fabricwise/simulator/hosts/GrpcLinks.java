@@ -129,7 +129,7 @@ final class GrpcLinks implements Hosts.Links {
 
   /** Any reply makes the folder learn the revocations. With none, it goes by those that it knows. */
   private void askForRevoked() {
-    recorders.get("revocations", Map.of()).exceptionally(_ -> null).completeOnTimeout(null, REPLY_SECONDS, TimeUnit.SECONDS).join();
+    recorders.get("revocations", Map.of()).handle((_, _) -> true).completeOnTimeout(false, REPLY_SECONDS, TimeUnit.SECONDS).join();
     revoked = KnownRevocations.in(cluster.path()).serials();
     asked.complete(null);
   }

@@ -16,6 +16,9 @@ final class Messages {
   static final int VERSION = 5;
   static final int HEADER_BYTES = 8;
 
+  /** What a length field of 16 bits wraps around at. */
+  static final int LENGTH_RANGE = 1 << 16;
+
   static final int HELLO = 0;
   static final int ERROR = 1;
   static final int ECHO_REQUEST = 2;
@@ -58,6 +61,25 @@ final class Messages {
 
   static int type(byte[] message) {
     return message[1] & 0xff;
+  }
+
+  /** Whether a message of this type may hold a whole group, of any size. */
+  static boolean mayOverflow(byte[] header) {
+    return type(header) == MULTIPART_REPLY || type(header) == REQUEST_FORWARD;
+  }
+
+  static boolean holdsGroups(byte[] message) {
+    return type(message) == REQUEST_FORWARD
+        || (type(message) == MULTIPART_REPLY
+            && ByteBuffer.wrap(message).getShort(HEADER_BYTES) == GROUP_DESC);
+  }
+
+  /** Whether these bytes can begin a message to this adapter, whose requests all have the id 0. */
+  static boolean isHeader(byte[] bytes) {
+    return bytes[0] == VERSION
+        && type(bytes) <= REQUEST_FORWARD
+        && ByteBuffer.wrap(bytes).getShort(2) != 0
+        && ByteBuffer.wrap(bytes).getInt(4) == 0;
   }
 
   static byte[] bare(int type) {
@@ -147,7 +169,12 @@ final class Messages {
           news.ports.add(deleted ? port.gone() : port);
         }
         case GET_CONFIG_REPLY -> news.dropsFragments = (NetworkBytes.u16(in) & 3) == FRAG_DROP;
-        case REQUEST_FORWARD -> news.groupsChanged = true;
+        case REQUEST_FORWARD -> {
+          news.groupsChanged = true;
+          // The request's own header, its command and the group's type come first.
+          int at = 2 * HEADER_BYTES + 4;
+          news.groupsWritten.add(message.length >= at + 4 ? in.getInt(at) : News.ALL_GROUPS);
+        }
         default -> {}
       }
     } catch (BufferUnderflowException e) {
@@ -165,7 +192,10 @@ final class Messages {
       case GROUP_DESC -> {
         List<Group> groups = news.groups == null ? new ArrayList<>() : news.groups;
         while (in.hasRemaining()) {
-          groups.add(group(NetworkBytes.take(in, NetworkBytes.u16(in) - 2)));
+          int length = NetworkBytes.u16(in) - 2;
+          // A group that is too large for its length field is alone in its message.
+          groups.add(
+              group(NetworkBytes.take(in, in.limit() >= LENGTH_RANGE ? in.remaining() : length)));
         }
         news.groups = groups;
       }
@@ -223,16 +253,18 @@ final class Messages {
     List<Group.Bucket> buckets = new ArrayList<>();
     while (in.hasRemaining()) {
       ByteBuffer bucket = NetworkBytes.take(in, NetworkBytes.u16(in) - 2);
-      int weight = NetworkBytes.u16(bucket);
+      int given = NetworkBytes.u16(bucket);
+      int weight = type == Group.Type.SELECT ? given : 0;
       int watched = bucket.getInt();
       // Whether a group or the controller is live is not followed, so the bucket may be in use.
       boolean opaque = NetworkBytes.take(bucket, 8).getInt() != ANY || watched == CONTROLLER;
       if (weight > 0 || type != Group.Type.SELECT) {
         buckets.add(
             opaque
-                ? new Group.Bucket("", Effect.unmodelled("what the bucket watches"))
+                ? new Group.Bucket("", weight, Effect.unmodelled("what the bucket watches"))
                 : new Group.Bucket(
                     watched == ANY ? "" : Integer.toUnsignedString(watched),
+                    weight,
                     FlowWire.actions(bucket)));
       }
     }

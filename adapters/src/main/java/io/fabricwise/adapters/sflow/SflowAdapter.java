@@ -11,6 +11,7 @@ import io.fabricwise.model.Prefix;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
@@ -29,7 +30,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /** Adds up samples for each switch and rack pair, and records them every two seconds. */
-public final class SflowAdapter implements AutoCloseable {
+public final class SflowAdapter implements Closeable {
   private static final Duration INTERVAL = Duration.ofSeconds(2);
   private static final int POLL_MILLIS = 100;
   private static final int MAX_ROWS = 100_000;

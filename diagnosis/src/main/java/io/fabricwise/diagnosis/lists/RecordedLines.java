@@ -10,14 +10,17 @@ import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Lookup;
 import io.fabricwise.model.history.Reason;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
- * Tells a mistyped name from a quiet window, by looking for a line at any time. Devices are read
- * from both ends, since most files are in the first load and most authors in the latest edits.
+ * Looks for a line at any time: to tell a mistyped name from a quiet window, or a device that
+ * records changes from one that does not. Devices are read from both ends, since most files are in
+ * the first load and most authors in the latest edits.
  */
 final class RecordedLines {
   private static final int MAX_BATCH = 4_096;
@@ -26,10 +29,15 @@ final class RecordedLines {
 
   private RecordedLines() {}
 
-  /** Whether a record that has not expired passes the filter. Only a no can lack anything. */
-  static Known<Boolean> any(History history, Writers writers, ChangeFilter filter, int maxRecords) {
+  /** Whether a record that has not expired is wanted. Only a no can lack anything. */
+  static Known<Boolean> any(
+      History history,
+      Writers writers,
+      Collection<String> devices,
+      Predicate<StateRecord> wanted,
+      int maxRecords) {
     Deque<Unread> spans = new ArrayDeque<>();
-    for (String device : writers.readWhole()) {
+    for (String device : devices) {
       for (Coverage.Life life : writers.coverage(device).lives()) {
         spans.add(new Unread(new RecordId(device, life.incarnation(), 1), life.lastSeq(), true));
       }
@@ -43,8 +51,7 @@ final class RecordedLines {
       long rest = span.count() - count;
       for (Lookup<StateRecord> each :
           history.range(span.oldestNext() ? first : first.withSeq(first.seq() + rest), count)) {
-        if (each instanceof Lookup.Found<StateRecord>(StateRecord record)
-            && filter.matches(record)) {
+        if (each instanceof Lookup.Found<StateRecord>(StateRecord record) && wanted.test(record)) {
           return Known.fully(true);
         } else if (each instanceof Lookup.Missing<StateRecord>(Reason reason)
             && reason != Reason.EXPIRED) {

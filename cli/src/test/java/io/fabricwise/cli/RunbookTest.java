@@ -204,7 +204,7 @@ class RunbookTest {
       assertThat(ask(name).post("nodes/stop", new byte[0]))
           .failsWithin(LIMIT)
           .withThrowableThat()
-          .withMessageContaining("c is down");
+          .withMessageContaining(" is down or catching up");
     }
 
     hosts.start("c");

@@ -111,7 +111,11 @@ public final class Config {
     PrivateFiles.replace(folder.resolve(FILE), text.toString());
   }
 
-  /** Lets a node serve where its address in the map is not its machine's own. It is off so that a node opens no other interface. Set it behind NAT or in a container. The gain was not measured. No journal entry covers it. */
+  /**
+   * Lets a node serve where its address in the map is not its machine's own. It is off so that a
+   * node opens no other interface. Set it behind NAT or in a container. The gain was not measured.
+   * No journal entry covers it.
+   */
   public Optional<String> listen() {
     return Optional.of(setting("listen")).filter(address -> !address.isEmpty());
   }

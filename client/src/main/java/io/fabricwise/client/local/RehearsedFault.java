@@ -15,7 +15,11 @@ import java.util.stream.Stream;
  * @param oneWay for a cut: the node still hears
  */
 public record RehearsedFault(int id, String node, Kind kind, double mibPerSecond, boolean oneWay) {
-  /** Lets a scenario cut a node off, or slow or fill its disk, without root. It is off because whoever can write that folder can stop the node. Set it only for rehearsals and tests. The gain was not measured. See journal/outside-check.md. */
+  /**
+   * Lets a scenario cut a node off, or slow or fill its disk, without root. It is off because
+   * whoever can write that folder can stop the node. Set it only for rehearsals and tests. The gain
+   * was not measured. See journal/outside-check.md.
+   */
   public static final String PROPERTY = "fabricwise.rehearsal";
 
   public enum Kind {

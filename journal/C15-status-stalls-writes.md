@@ -11,3 +11,5 @@
 **Tests.** `BulkCheckTest`.
 
 **Cost.** At most 100,000 devices are checked a second.
+
+**Still open in part.** On six cores that other work overloaded, the worst wait fell from 58 s to 13 and 17 s, against a limit of 3. A profile then showed little of `Refresher`, and mostly surveys after peers had dropped out, which have since been paced: see [C30](C30-restart-beside-a-cut-off-node.md). It has not been measured again, nor on idle cores.

@@ -11,3 +11,5 @@
 **Tests.** `NodeFilesTest`, `WrongMapTest.aMapAloneDeletesNothing` and `aShardThatHasLeftLosesItsUnconfirmedTail`.
 
 **Cost.** A shard that has moved keeps its space while one of its three nodes is down. A folder of 0.1.0 from another cluster, under the same node name, cannot be told apart at its first start.
+
+The one run of the original script after the fix did not set up: on an overloaded machine, one of its six nodes was not ready within 90 s.

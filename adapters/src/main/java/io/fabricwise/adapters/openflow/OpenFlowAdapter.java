@@ -12,6 +12,7 @@ import io.fabricwise.agent.Device;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.SocketAddress;
 import java.nio.file.Path;
@@ -24,7 +25,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Records the inventory, its OpenFlow switches, their links and their flow files, until closed. */
-public final class OpenFlowAdapter implements AutoCloseable {
+public final class OpenFlowAdapter implements Closeable {
   /** The inventory's setting that makes a switch this adapter's. */
   static final String ADDRESS = "openflow";
 
@@ -104,11 +105,11 @@ public final class OpenFlowAdapter implements AutoCloseable {
     AdapterLoop.Session session =
         device -> {
           try (ConfigSource source = ConfigSource.open(path)) {
-            files.follow(new ConfigWatcher(device.get(), source, FlowFiles::read));
+            files.follow(ConfigWatcher.begin(device, source, FlowFiles::read, agent::now));
             tried.countDown();
             while (true) {
-              Thread.sleep(ConfigWatcher.POLL);
               files.refresh();
+              Thread.sleep(ConfigWatcher.POLL);
             }
           } finally {
             files.forget();

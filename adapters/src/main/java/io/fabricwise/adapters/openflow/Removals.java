@@ -1,7 +1,6 @@
 package io.fabricwise.adapters.openflow;
 
 import io.fabricwise.adapters.Caveats;
-import io.fabricwise.agent.Device;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Tuple;
 import java.time.Duration;
@@ -52,13 +51,13 @@ final class Removals {
   }
 
   /** Called for each round of changes, once the switch's table is up to date. */
-  void record(Device device, List<Removal> removals) {
+  void record(Entries entries, List<Removal> removals) {
     Map<Long, Save> saves = new LinkedHashMap<>();
     List<Flow> stillAsked = new ArrayList<>();
     for (Removal removal : removals) {
       FlowFiles.Line edit = origins.withdrawal(removal.flow()).orElse(null);
       if (edit == null) {
-        remove(device, removal.tuples(), origins.ofControllersRemoving(removal.flow()));
+        remove(entries, removal.tuples(), origins.ofControllersRemoving(removal.flow()));
         if (origins.isAskedFor(removal.flow())) {
           stillAsked.add(removal.flow());
         }
@@ -75,28 +74,28 @@ final class Removals {
       save.awaited.addAll(stillAsked);
       waiting.add(save);
     }
-    waiting.removeIf(save -> creditIfApplied(device, save));
+    waiting.removeIf(save -> creditIfApplied(entries, save));
     int waitingFlows = waiting.stream().mapToInt(Removals::size).sum();
     while (waitingFlows > MAX_WAITING) {
       Save oldest = waiting.remove();
       waitingFlows -= size(oldest);
-      stopHolding(device, oldest);
+      stopHolding(entries, oldest);
     }
   }
 
   /** Records what has been held for long enough, and says whether anything is still held. */
-  boolean release(Device device) {
+  boolean release(Entries entries) {
     for (Save save : waiting) {
       if (System.nanoTime() - save.heardNanos > LONGEST_HOLD.toNanos()) {
-        stopHolding(device, save);
+        stopHolding(entries, save);
       }
     }
     return waiting.stream().anyMatch(save -> !save.recorded);
   }
 
-  private void stopHolding(Device device, Save save) {
+  private void stopHolding(Entries entries, Save save) {
     if (!save.recorded) {
-      stillGone(save).forEach(each -> remove(device, each.removal().tuples(), List.of()));
+      stillGone(save).forEach(each -> remove(entries, each.removal().tuples(), List.of()));
       save.recorded = true;
     }
   }
@@ -111,7 +110,7 @@ final class Removals {
     return save.awaited.size() + save.removals.size();
   }
 
-  private boolean creditIfApplied(Device device, Save save) {
+  private boolean creditIfApplied(Entries entries, Save save) {
     while (!save.awaited.isEmpty()) {
       Flow flow = save.awaited.peek();
       if (held.apply(flow.key()).filter(flow::isLike).isEmpty() && origins.isAskedFor(flow)) {
@@ -121,7 +120,7 @@ final class Removals {
     }
     for (Withdrawn each : stillGone(save)) {
       remove(
-          device,
+          entries,
           each.removal().tuples().stream()
               .map(tuple -> Caveats.removedAfter(each.delay(), tuple))
               .toList(),
@@ -130,7 +129,7 @@ final class Removals {
     return true;
   }
 
-  private static void remove(Device device, List<Tuple> tuples, List<Cause> origin) {
-    Bridge.replace(device, tuples, List.of(), Bridge.INSTALL, origin);
+  private static void remove(Entries entries, List<Tuple> tuples, List<Cause> origin) {
+    entries.replace(tuples, List.of(), Bridge.INSTALL, origin);
   }
 }

@@ -6,6 +6,7 @@ import io.fabricwise.adapters.inventory.Inventory;
 import io.fabricwise.adapters.sflow.SflowAdapter;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.cli.common.Output;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -17,7 +18,7 @@ import picocli.CommandLine.Parameters;
     name = "sflow",
     description = "Records sFlow samples, which answers show beside the predicted loss.",
     footer = "%nExample: fabricwise adapter sflow inventory.txt --listen 192.0.2.10")
-final class SflowAdapterCommand extends AdapterCommand.Run {
+final class SflowAdapterCommand extends AdapterCommand.RunOnInventory {
   @Parameters(paramLabel = "INVENTORY", description = "The file of racks, links and switches.")
   Path inventory;
 
@@ -31,9 +32,13 @@ final class SflowAdapterCommand extends AdapterCommand.Run {
   int port = 6343;
 
   @Override
-  AutoCloseable start(Agent agent) throws IOException {
+  Path inventory() {
+    return inventory;
+  }
+
+  @Override
+  Closeable start(Agent agent, Inventory fabric) throws IOException {
     require(port >= 0 && port <= 65_535, "a port is 0 to 65535, not %d", port);
-    return new SflowAdapter(
-        agent, Inventory.read(inventory), new InetSocketAddress(listen, port), Output::note);
+    return new SflowAdapter(agent, fabric, new InetSocketAddress(listen, port), Output::note);
   }
 }

@@ -91,8 +91,8 @@ final class Shortfall {
       // An adapter may date a change late, and hosts take a moment to find each other again.
       long from = interval.from - Durations.PULL_BACK;
       long to = interval.to + Durations.PULL_BACK;
-      double share = leaks.stream().mapToDouble(leak -> probes.mostLostTo(leak, from, to)).sum();
-      return (long) Math.ceil(interval.sent * Math.min(1, share));
+      return probes.mostLostTo(leaks, from, to, interval.sent, interval.delivered > 0);
+
     } else if (isSteady(interval)) {
       return interval.dropped(drop -> isPredicted(drop, interval) || isOutside(drop, interval));
     }

@@ -51,11 +51,18 @@ class CredentialsTest {
   void certificatesThatHaveAllExpiredAreRenewed() throws Exception {
     Path node = cluster.asNode("recorder-0").credential();
     Duration past = Duration.ofHours(-1);
-    cluster.authority().issue(new Grant("admin", Role.ADMIN, List.of()), null, past).write(cluster.credential());
-    cluster.authority().issue(new Grant("recorder-0", Role.NODE, List.of()), LocalCluster.HOST, past).write(node);
+    cluster
+        .authority()
+        .issue(new Grant("admin", Role.ADMIN, List.of()), null, past)
+        .write(cluster.credential());
+    cluster
+        .authority()
+        .issue(new Grant("recorder-0", Role.NODE, List.of()), LocalCluster.HOST, past)
+        .write(node);
 
     shell.run("credential", "rotate", "admin").exits(0);
-    assertThat(shell.run("credential", "rotate", "recorder-0").exits(1).err()).contains("Copy " + node);
+    assertThat(shell.run("credential", "rotate", "recorder-0").exits(1).err())
+        .contains("Copy " + node);
 
     Credential.readCertificate(cluster.credential()).checkValidity();
     Credential.readCertificate(node).checkValidity();
@@ -63,11 +70,15 @@ class CredentialsTest {
 
   @Test
   void theFolderKeepsARevocationThatNoNodeTook() throws Exception {
-    Credential leaver = cluster.authority().issue(new Grant("leaver", Role.ADMIN, List.of()), null, Duration.ofDays(1));
+    Credential leaver =
+        cluster
+            .authority()
+            .issue(new Grant("leaver", Role.ADMIN, List.of()), null, Duration.ofDays(1));
 
     shell.run("credential", "revoke", "leaver", "--force").exits(1);
 
-    assertThat(KnownRevocations.in(cluster.path()).serials()).containsExactly(Credential.serial(leaver.certificate()));
+    assertThat(KnownRevocations.in(cluster.path()).serials())
+        .containsExactly(Credential.serial(leaver.certificate()));
   }
 
   private static Credential ownAuthority() throws Exception {
@@ -75,25 +86,38 @@ class CredentialsTest {
     X500Principal name = new X500Principal("CN=ops");
     Instant now = Instant.now();
     var certificate =
-        new JcaX509v3CertificateBuilder(name, BigInteger.ONE, Date.from(now.minusSeconds(60)), Date.from(now.plusSeconds(3_600)), name, keys.getPublic())
+        new JcaX509v3CertificateBuilder(
+                name,
+                BigInteger.ONE,
+                Date.from(now.minusSeconds(60)),
+                Date.from(now.plusSeconds(3_600)),
+                name,
+                keys.getPublic())
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(true))
-            .addExtension(Extension.subjectKeyIdentifier, false, new SubjectKeyIdentifier(new byte[] {1, 2, 3}))
+            .addExtension(
+                Extension.subjectKeyIdentifier,
+                false,
+                new SubjectKeyIdentifier(new byte[] {1, 2, 3}))
             .build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate()));
-    return new Credential(new JcaX509CertificateConverter().getCertificate(certificate), keys.getPrivate());
+    return new Credential(
+        new JcaX509CertificateConverter().getCertificate(certificate), keys.getPrivate());
   }
 
   @Test
   void anOperatorsAuthorityMayNameItsKeyAsItLikes() throws Exception {
     ClusterFolder own = ClusterFolder.create(folder.resolve("own"), cluster.map(), ownAuthority());
 
-    ((X509TrustManager) own.tls().trust()).checkClientTrusted(new X509Certificate[] {Credential.readCertificate(own.credential())}, "EC");
+    ((X509TrustManager) own.tls().trust())
+        .checkClientTrusted(
+            new X509Certificate[] {Credential.readCertificate(own.credential())}, "EC");
   }
 
   @Test
   void anAuthorityWithAnothersKeyIsRefused() throws Exception {
     Credential mixed = new Credential(ownAuthority().certificate(), ownAuthority().key());
 
-    assertThatThrownBy(() -> Authority.create(folder.resolve("mixed"), "id", mixed)).hasMessageContaining("does not go with");
+    assertThatThrownBy(() -> Authority.create(folder.resolve("mixed"), "id", mixed))
+        .hasMessageContaining("does not go with");
   }
 
   @Test
@@ -110,6 +134,9 @@ class CredentialsTest {
   void savedEvidenceIsPrivate() throws Exception {
     PrivateFiles.write(folder.resolve("evidence"), new byte[1]);
 
-    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(folder.resolve("evidence")))).isEqualTo("rw-------");
+    assertThat(
+            PosixFilePermissions.toString(
+                Files.getPosixFilePermissions(folder.resolve("evidence"))))
+        .isEqualTo("rw-------");
   }
 }

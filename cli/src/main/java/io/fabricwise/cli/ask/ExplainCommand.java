@@ -1,25 +1,25 @@
 package io.fabricwise.cli.ask;
 
-import io.fabricwise.model.BadInputException;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.collect.Lists;
-import java.util.stream.Stream;
-import java.util.Iterator;
 import static io.fabricwise.model.Checks.require;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
 import io.fabricwise.cli.common.Output;
 import io.fabricwise.cli.common.Target;
 import io.fabricwise.cli.text.Listings;
+import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.answer.Explanation;
 import io.fabricwise.model.codec.Json;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -59,11 +59,14 @@ public final class ExplainCommand implements Callable<Integer> {
     Iterator<Map<String, String>> readings =
         (what.size() == 1
                 ? Stream.of(Map.of("id", what.getFirst()))
-                : keys(what.subList(2, what.size())).map(key -> Map.of("device", what.get(0), "relation", what.get(1), "key", key)))
+                : keys(what.subList(2, what.size()))
+                    .map(key -> Map.of("device", what.get(0), "relation", what.get(1), "key", key)))
             .iterator();
     Explanation found = ask(readings.next());
     for (int tried = 1; found.roots().isEmpty() && readings.hasNext(); tried++) {
-      require(tried < MAX_READINGS, "many of these fields could be a number or text: give the key as one JSON object");
+      require(
+          tried < MAX_READINGS,
+          "many of these fields could be a number or text: give the key as one JSON object");
       found = ask(readings.next());
     }
     Explanation explanation = found;
@@ -102,7 +105,10 @@ public final class ExplainCommand implements Callable<Integer> {
   private static List<JsonNode> values(String typed) {
     JsonNode text = JsonNodeFactory.instance.textNode(typed);
     try {
-      return typed.matches("-?(0|[1-9]\\d*)(\\.\\d+)?([eE][-+]?\\d+)?|true|false|null|\".*\"|\\[.*]|\\{.*}") ? List.of(Json.parse(typed), text) : List.of(text);
+      return typed.matches(
+              "-?(0|[1-9]\\d*)(\\.\\d+)?([eE][-+]?\\d+)?|true|false|null|\".*\"|\\[.*]|\\{.*}")
+          ? List.of(Json.parse(typed), text)
+          : List.of(text);
     } catch (BadInputException noJson) {
       return List.of(text);
     }

@@ -1,12 +1,12 @@
 package io.fabricwise.cli.ask;
 
-import io.fabricwise.cli.text.AnswerText;
-import io.fabricwise.client.access.PrivateFiles;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.cli.common.Output;
 import io.fabricwise.cli.common.Target;
+import io.fabricwise.cli.text.AnswerText;
 import io.fabricwise.client.ClusterApi;
+import io.fabricwise.client.access.PrivateFiles;
 import io.fabricwise.diagnosis.Evidence;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Question;

@@ -1,8 +1,5 @@
 package io.fabricwise.cli.operate;
 
-import io.fabricwise.client.access.KnownRevocations;
-import java.util.SortedSet;
-import java.time.Instant;
 import static io.fabricwise.model.Checks.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -14,6 +11,7 @@ import io.fabricwise.client.Members;
 import io.fabricwise.client.access.Authority;
 import io.fabricwise.client.access.Credential;
 import io.fabricwise.client.access.Grant;
+import io.fabricwise.client.access.KnownRevocations;
 import io.fabricwise.client.access.Role;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.api.Revoked;
@@ -22,11 +20,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -135,7 +134,11 @@ public final class CredentialCommand {
     }
     output.print(
         Map.of("file", file.toString()),
-        () -> List.of("Wrote " + file + (expired ? ". What it held had expired." : ", and revoked what it held.")));
+        () ->
+            List.of(
+                "Wrote "
+                    + file
+                    + (expired ? ". What it held had expired." : ", and revoked what it held.")));
     return Output.DONE;
   }
 
@@ -184,9 +187,9 @@ public final class CredentialCommand {
 
   private static IOException notTaken(String name, String byHand, IOException failure) {
     return new IOException(
-          "%s did not take its new certificate, so nothing was revoked: %s. Start it, and repeat this. If its certificate has expired or been revoked, do this first: %s"
-              .formatted(name, failure.getMessage(), byHand),
-          failure);
+        "%s did not take its new certificate, so nothing was revoked: %s. Start it, and repeat this. If its certificate has expired or been revoked, do this first: %s"
+            .formatted(name, failure.getMessage(), byHand),
+        failure);
   }
 
   @Command(
@@ -251,7 +254,9 @@ public final class CredentialCommand {
     all.addAll(serials);
     byte[] request = Json.write(new Revoked(all)).getBytes(UTF_8);
     try {
-      Revoked reply = Json.readReply(ClusterApi.await(ClusterApi.to(cluster).post("revocations", request)), Revoked.class);
+      Revoked reply =
+          Json.readReply(
+              ClusterApi.await(ClusterApi.to(cluster).post("revocations", request)), Revoked.class);
       all.addAll(reply.serials());
       return reply;
     } finally {

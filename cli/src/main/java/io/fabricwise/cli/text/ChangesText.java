@@ -21,7 +21,10 @@ public final class ChangesText {
       lines.add(Words.time(change.time()) + "  " + Words.vertex(change) + author(change));
     }
     if (changes.truncated()) {
-      lines.add(changes.next() == null ? "For the older ones, raise --limit." : "For the older ones, add: --before " + changes.next());
+      lines.add(
+          changes.next() == null
+              ? "For the older ones, raise --limit."
+              : "For the older ones, add: --before " + changes.next());
     }
     if (!changes.allDevices()) {
       lines.add("Config lines that a switch or controller records itself need --device NAME.");

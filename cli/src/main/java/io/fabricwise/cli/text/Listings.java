@@ -55,7 +55,12 @@ public final class Listings {
     lines.add(
         Words.counted(list.complete(), list.truncated() ? "The worst " : "", losing, "rack pair")
             + " lost packets"
-            + (idle == 0 ? "" : " and " + (list.truncated() || !list.complete() ? "at least " : "") + idle + " more would have")
+            + (idle == 0
+                ? ""
+                : " and "
+                    + (list.truncated() || !list.complete() ? "at least " : "")
+                    + idle
+                    + " more would have")
             + ", "
             + Words.window(list.window())
             + (list.truncated() ? " (--limit shows more)" : ""));

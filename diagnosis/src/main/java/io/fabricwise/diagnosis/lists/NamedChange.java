@@ -2,7 +2,6 @@ package io.fabricwise.diagnosis.lists;
 
 import static io.fabricwise.model.Checks.require;
 
-import com.google.common.collect.Iterables;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Known;

@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.lists;
 
-import java.util.NavigableSet;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.diagnosis.loss.Scope;
@@ -25,10 +24,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;

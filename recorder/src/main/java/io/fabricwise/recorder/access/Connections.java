@@ -1,16 +1,17 @@
 package io.fabricwise.recorder.access;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import io.netty.util.AttributeKey;
-import io.netty.channel.ChannelHandlerContext;
-import com.linecorp.armeria.server.ServiceRequestContext;
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.ServiceRequestContext;
 import io.fabricwise.recorder.store.shelf.OpenFiles;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.util.AttributeKey;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Bounds a node's connections. A program that leaks them would otherwise take the files and the
@@ -26,10 +27,13 @@ final class Connections {
   /** Far more than an agent, a peer or a browser has under way on one connection. */
   private static final int MAX_REQUESTS_FOR_EACH = 1_024;
 
-  /** Any key can be asked about: it may fill a record, and each byte may take three in an address. */
+  /**
+   * Any key can be asked about: it may fill a record, and each byte may take three in an address.
+   */
   private static final int MAX_ADDRESS_BYTES = 1 << 20;
 
-  private static final AttributeKey<AtomicInteger> UNDER_WAY = AttributeKey.valueOf(Connections.class, "underWay");
+  private static final AttributeKey<AtomicInteger> UNDER_WAY =
+      AttributeKey.valueOf(Connections.class, "underWay");
 
   private final Strangers strangers;
   private final int most;
@@ -51,12 +55,18 @@ final class Connections {
 
   void limit(ServerBuilder server) {
     // A connection with a call open is never idle, and a machine that lost power never closes it.
-    server.maxNumConnections(most).idleTimeout(IDLE_FOR).pingInterval(pingEvery)
-    .http1MaxInitialLineLength(MAX_ADDRESS_BYTES).http2MaxHeaderListSize(MAX_ADDRESS_BYTES).http2MaxStreamsPerConnection(MAX_REQUESTS_FOR_EACH)
-    .childChannelPipelineCustomizer(pipeline -> {
-       pipeline.channel().attr(UNDER_WAY).set(new AtomicInteger());
-       strangers.onAccept(pipeline.channel());
-    });
+    server
+        .maxNumConnections(most)
+        .idleTimeout(IDLE_FOR)
+        .pingInterval(pingEvery)
+        .http1MaxInitialLineLength(MAX_ADDRESS_BYTES)
+        .http2MaxHeaderListSize(MAX_ADDRESS_BYTES)
+        .http2MaxStreamsPerConnection(MAX_REQUESTS_FOR_EACH)
+        .childChannelPipelineCustomizer(
+            pipeline -> {
+              pipeline.channel().attr(UNDER_WAY).set(new AtomicInteger());
+              strangers.onAccept(pipeline.channel());
+            });
   }
 
   /**
@@ -71,10 +81,15 @@ final class Connections {
       close(connection);
     }
     strangers.onRequest(connection);
-    var _ = context.log().whenComplete().thenRun(() -> {
-      underWay.decrementAndGet();
-      strangers.onReplySent(connection);
-    });
+    var _ =
+        context
+            .log()
+            .whenComplete()
+            .thenRun(
+                () -> {
+                  underWay.decrementAndGet();
+                  strangers.onReplySent(connection);
+                });
     return connection.isActive();
   }
 

@@ -1,40 +1,39 @@
 package io.fabricwise.recorder.access;
 
-import java.util.function.Predicate;
-import java.util.concurrent.CompletableFuture;
-import io.fabricwise.client.access.KnownRevocations;
-import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.util.concurrent.RateLimiter;
 import io.fabricwise.client.ClusterApi;
+import io.fabricwise.client.access.KnownRevocations;
 import io.fabricwise.client.access.PrivateFiles;
 import io.fabricwise.model.api.Revoked;
 import io.fabricwise.model.codec.Json;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The revoked credentials. The set only grows, so nodes need no agreement: each keeps the union of
- * what it hears, and believes it whether or not it can save it. A revocation is done once most nodes
- * have it on disk. A node lets nobody but its peers in until it has heard from most of them, after
- * its start and whenever they turn it away, since it would then hear of no more revocations.
+ * what it hears, and believes it whether or not it can save it. A revocation is done once most
+ * nodes have it on disk. A node lets nobody but its peers in until it has heard from most of them,
+ * after its start and whenever they turn it away, since it would then hear of no more revocations.
  */
 public final class Revocations implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Revocations.class);
@@ -43,7 +42,9 @@ public final class Revocations implements AutoCloseable {
   private static final long REPLY_SECONDS = 3;
 
   /** A node's reply to a peer. {@code unsaved}: some of these are not on its disk. */
-  public record Held(SortedSet<String> serials, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean unsaved) {}
+  public record Held(
+      SortedSet<String> serials,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean unsaved) {}
 
   /** What one round of asking peers brought. */
   private static final class Round {
@@ -66,7 +67,8 @@ public final class Revocations implements AutoCloseable {
   private volatile boolean shutOut;
 
   /** {@code spare} is the cluster folder's copy, which outlives the disk of {@code file}. */
-  public Revocations(Path file, KnownRevocations spare, Supplier<List<ClusterApi>> peers) throws IOException {
+  public Revocations(Path file, KnownRevocations spare, Supplier<List<ClusterApi>> peers)
+      throws IOException {
     this.file = file;
     this.spare = spare;
     this.peers = peers;
@@ -151,7 +153,11 @@ public final class Revocations implements AutoCloseable {
       }
     } finally {
       firstRound.complete(null);
-      var _ = timer.schedule(this::gossip, current || shutOut ? GOSSIP_MILLIS : STARTING_GOSSIP_MILLIS, TimeUnit.MILLISECONDS);
+      var _ =
+          timer.schedule(
+              this::gossip,
+              current || shutOut ? GOSSIP_MILLIS : STARTING_GOSSIP_MILLIS,
+              TimeUnit.MILLISECONDS);
     }
   }
 

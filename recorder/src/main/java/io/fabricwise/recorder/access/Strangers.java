@@ -53,7 +53,12 @@ final class Strangers {
     if (stranger != null) {
       stranger.underWay++;
       if (++requests > MAX_REQUESTS) {
-        evict(oldestFirst.entrySet().stream().filter(each -> each.getValue().underWay > 0).findFirst().orElseThrow().getKey());
+        evict(
+            oldestFirst.entrySet().stream()
+                .filter(each -> each.getValue().underWay > 0)
+                .findFirst()
+                .orElseThrow()
+                .getKey());
       }
     }
   }
@@ -98,7 +103,9 @@ final class Strangers {
     private static boolean hasCertificate(ChannelHandlerContext context) {
       SslHandler tls = context.pipeline().get(SslHandler.class);
       try {
-        return tls != null && tls.handshakeFuture().isSuccess() && tls.engine().getSession().getPeerCertificates().length > 0;
+        return tls != null
+            && tls.handshakeFuture().isSuccess()
+            && tls.engine().getSession().getPeerCertificates().length > 0;
       } catch (SSLPeerUnverifiedException none) {
         return false;
       }

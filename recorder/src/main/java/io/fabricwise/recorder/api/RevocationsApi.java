@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.api;
 
-import java.util.Set;
 import static io.fabricwise.recorder.access.Replies.json;
 
 import com.linecorp.armeria.common.HttpResponse;
@@ -8,6 +7,7 @@ import com.linecorp.armeria.common.HttpStatus;
 import io.fabricwise.model.api.Revoked;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.recorder.access.Revocations;
+import java.util.Set;
 
 /** The routes by which an admin revokes credentials, and nodes tell each other. */
 final class RevocationsApi {

@@ -1,10 +1,9 @@
 package io.fabricwise.recorder.upkeep;
 
-import io.fabricwise.diagnosis.read.Citation;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.client.ClusterApi;
-import io.fabricwise.diagnosis.read.Ancestry;
+import io.fabricwise.diagnosis.read.Citation;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;

@@ -1,36 +1,30 @@
 package io.fabricwise.recorder.access;
 
-import com.linecorp.armeria.server.ServiceRequestContext;
-import com.linecorp.armeria.server.RoutingContext;
-import com.linecorp.armeria.server.HttpService;
-import com.linecorp.armeria.common.ExchangeType;
-import com.linecorp.armeria.common.MediaType;
-import com.linecorp.armeria.common.HttpStatus;
-import javax.net.ssl.TrustManager;
-import javax.net.ssl.KeyManager;
-import javax.net.ssl.SSLSocket;
-import javax.net.ssl.SSLContext;
-import java.util.concurrent.atomic.AtomicInteger;
-import io.fabricwise.client.access.KnownRevocations;
-import io.fabricwise.client.access.Credential;
-import java.util.stream.IntStream;
-import io.fabricwise.model.BadInputException;
-import com.google.common.io.Closer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.Closer;
+import com.linecorp.armeria.common.ExchangeType;
 import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.SessionProtocol;
+import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.server.RoutingContext;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.ServiceRequestContext;
 import io.fabricwise.client.Channels;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.access.Authority;
+import io.fabricwise.client.access.Credential;
 import io.fabricwise.client.access.Grant;
+import io.fabricwise.client.access.KnownRevocations;
 import io.fabricwise.client.access.Role;
 import io.fabricwise.client.local.LocalCluster;
+import io.fabricwise.model.BadInputException;
 import io.fabricwise.wire.Frame;
 import io.fabricwise.wire.IngestGrpc;
 import io.grpc.CallOptions;
@@ -49,6 +43,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -71,30 +71,37 @@ class ConnectionsTest {
   @BeforeEach
   void start(@TempDir Path folder) throws IOException {
     cluster = LocalCluster.create(folder, 1);
-    revocations = new Revocations(folder.resolve("data.json"), KnownRevocations.in(folder), List::of);
+    revocations =
+        new Revocations(folder.resolve("data.json"), KnownRevocations.in(folder), List::of);
     ServerBuilder builder =
         Server.builder()
             .port(
                 new InetSocketAddress(LocalCluster.HOST, cluster.node(NODE).port()),
                 SessionProtocol.HTTPS)
             .requestTimeout(Duration.ZERO)
-            .service("/page.js", (_, _) -> {
-   pagesAsked.incrementAndGet();
-   return HttpResponse.of(HttpStatus.OK, MediaType.JAVASCRIPT_UTF_8, PAGE);
- })
- .service("/live", (_, _) -> HttpResponse.of("alive"))
- .service(UNARY, new HttpService() {
-   @Override
-   public HttpResponse serve(ServiceRequestContext context, com.linecorp.armeria.common.HttpRequest request) {
-     return HttpResponse.of("read");
-   }
+            .service(
+                "/page.js",
+                (_, _) -> {
+                  pagesAsked.incrementAndGet();
+                  return HttpResponse.of(HttpStatus.OK, MediaType.JAVASCRIPT_UTF_8, PAGE);
+                })
+            .service("/live", (_, _) -> HttpResponse.of("alive"))
+            .service(
+                UNARY,
+                new HttpService() {
+                  @Override
+                  public HttpResponse serve(
+                      ServiceRequestContext context,
+                      com.linecorp.armeria.common.HttpRequest request) {
+                    return HttpResponse.of("read");
+                  }
 
-   @Override
-   public ExchangeType exchangeType(RoutingContext routing) {
-     return ExchangeType.UNARY;
-   }
- })
- .service("/v1/status", (_, _) -> HttpResponse.of("well"))
+                  @Override
+                  public ExchangeType exchangeType(RoutingContext routing) {
+                    return ExchangeType.UNARY;
+                  }
+                })
+            .service("/v1/status", (_, _) -> HttpResponse.of("well"))
             .service(
                 "/fabricwise.v1.Ingest/Append",
                 (_, _) -> {
@@ -199,7 +206,9 @@ class ConnectionsTest {
 
   /** Sends the text and reads nothing, until the node closes the connection. */
   private void sendUntilClosed(SSLContext tls, String text) throws Exception {
-    try (var socket = (SSLSocket) tls.getSocketFactory().createSocket(LocalCluster.HOST, cluster.node(NODE).port())) {
+    try (var socket =
+        (SSLSocket)
+            tls.getSocketFactory().createSocket(LocalCluster.HOST, cluster.node(NODE).port())) {
       socket.startHandshake();
       try {
         socket.getOutputStream().write(text.getBytes(UTF_8));
@@ -226,7 +235,8 @@ class ConnectionsTest {
   void aStrangersUnfinishedBodyIsNotKept() throws Exception {
     sendUntilClosed(
         anonymous(),
-        "POST %s HTTP/1.1\r\nHost: node\r\nContent-Length: 9000000\r\n\r\n".formatted(UNARY) + "x".repeat(1 << 20));
+        "POST %s HTTP/1.1\r\nHost: node\r\nContent-Length: 9000000\r\n\r\n".formatted(UNARY)
+            + "x".repeat(1 << 20));
   }
 
   @Test
@@ -246,8 +256,16 @@ class ConnectionsTest {
 
   @Test
   void aHealthCheckMayAskForEver() throws Exception {
-    try (HttpClient check = HttpClient.newBuilder().sslContext(anonymous()).version(HttpClient.Version.HTTP_1_1).build()) {
-      var live = HttpRequest.newBuilder(cluster.node(NODE).url().resolve("/live")).header("x-padding", "x".repeat(4_000)).POST(HttpRequest.BodyPublishers.noBody()).build();
+    try (HttpClient check =
+        HttpClient.newBuilder()
+            .sslContext(anonymous())
+            .version(HttpClient.Version.HTTP_1_1)
+            .build()) {
+      var live =
+          HttpRequest.newBuilder(cluster.node(NODE).url().resolve("/live"))
+              .header("x-padding", "x".repeat(4_000))
+              .POST(HttpRequest.BodyPublishers.noBody())
+              .build();
       for (int i = 0; i < 40; i++) {
         assertThat(check.send(live, BodyHandlers.ofString()).body()).isEqualTo("alive");
       }
@@ -260,7 +278,10 @@ class ConnectionsTest {
     try {
       for (int count = 500; ; count += 10) {
         List<String> devices = IntStream.range(0, count).mapToObj(i -> "tor-" + i).toList();
-        largest = cluster.authority().issue(new Grant("pod", Role.DEVICE, devices), null, Duration.ofDays(1));
+        largest =
+            cluster
+                .authority()
+                .issue(new Grant("pod", Role.DEVICE, devices), null, Duration.ofDays(1));
       }
     } catch (BadInputException tooLarge) {
       assertThat(tooLarge).hasMessageContaining("use patterns");

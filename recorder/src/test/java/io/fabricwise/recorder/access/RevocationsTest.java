@@ -71,26 +71,38 @@ class RevocationsTest {
             KnownRevocations.in(host.path()),
             () -> {
               mayAsk.join();
-              return host.nodes().stream().filter(peer -> !peer.name().equals(name)).map(anyone::only).toList();
+              return host.nodes().stream()
+                  .filter(peer -> !peer.name().equals(name))
+                  .map(anyone::only)
+                  .toList();
             });
     ServerBuilder builder =
         Server.builder()
-            .port(new InetSocketAddress(LocalCluster.HOST, host.node(name).port()), SessionProtocol.HTTPS)
+            .port(
+                new InetSocketAddress(LocalCluster.HOST, host.node(name).port()),
+                SessionProtocol.HTTPS)
             .service("/v1/status", (_, _) -> Replies.json(HttpStatus.OK, Map.of()))
             .service("/v1/peer/map", (_, _) -> Replies.json(HttpStatus.OK, Map.of()))
             .service(
                 "/v1/peer/revocations",
                 (_, request) ->
                     HttpResponse.of(
-                        request.aggregate().thenApply(
-                            whole -> Replies.json(HttpStatus.OK, revocations.merge(Json.read(whole.content().array(), Revoked.class))))));
+                        request
+                            .aggregate()
+                            .thenApply(
+                                whole ->
+                                    Replies.json(
+                                        HttpStatus.OK,
+                                        revocations.merge(
+                                            Json.read(whole.content().array(), Revoked.class))))));
     new Gate(host, revocations).guard(builder);
     Server server = builder.build();
     server.start().join();
-    stops.add(() -> {
-      revocations.close();
-      var _ = server.stop();
-    });
+    stops.add(
+        () -> {
+          revocations.close();
+          var _ = server.stop();
+        });
     return revocations;
   }
 
@@ -140,7 +152,8 @@ class RevocationsTest {
     staying.merge(certificateOf(1));
 
     await().atMost(PATIENCE).until(removed::isShutOut);
-    assertThatThrownBy(() -> ask(cluster, 1, "status").join()).hasMessageContaining("has been removed");
+    assertThatThrownBy(() -> ask(cluster, 1, "status").join())
+        .hasMessageContaining("has been removed");
 
     cluster.issueTo(cluster.map().members().get(1));
     cluster.writeHostFolder("recorder-1");
@@ -167,6 +180,7 @@ class RevocationsTest {
     start(0);
     KnownRevocations.in(cluster.path()).add(certificateOf(0).serials());
 
-    assertThatThrownBy(() -> ask(cluster, 0, "status").join()).hasMessageContaining("its certificate has been revoked");
+    assertThatThrownBy(() -> ask(cluster, 0, "status").join())
+        .hasMessageContaining("its certificate has been revoked");
   }
 }

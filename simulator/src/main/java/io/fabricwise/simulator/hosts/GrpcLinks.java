@@ -1,9 +1,5 @@
 package io.fabricwise.simulator.hosts;
 
-import io.fabricwise.client.access.KnownRevocations;
-import io.fabricwise.client.ClusterApi;
-import java.util.concurrent.ScheduledExecutorService;
-import java.time.Instant;
 import static io.fabricwise.model.Checks.require;
 import static java.util.Objects.requireNonNull;
 
@@ -12,10 +8,12 @@ import com.google.common.net.HostAndPort;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.UnsafeByteOperations;
 import io.fabricwise.client.Channels;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.access.Authority;
 import io.fabricwise.client.access.Credential;
 import io.fabricwise.client.access.Grant;
+import io.fabricwise.client.access.KnownRevocations;
 import io.fabricwise.client.access.Tls;
 import io.fabricwise.model.BadInputException;
 import io.grpc.CallOptions;
@@ -39,6 +37,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,6 +45,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -77,7 +77,9 @@ final class GrpcLinks implements Hosts.Links {
   private final Map<Integer, ManagedChannel> channels = new ConcurrentHashMap<>();
   private final Set<X509Certificate> admitted = ConcurrentHashMap.newKeySet();
   private final ClusterApi recorders;
-  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().name("sim-revoked").factory());
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("sim-revoked").factory());
   private final CompletableFuture<Void> asked = new CompletableFuture<>();
   private volatile Set<String> revoked = Set.of();
 
@@ -91,7 +93,7 @@ final class GrpcLinks implements Hosts.Links {
     this.cluster = cluster;
     this.tls = cluster.tls();
     this.addresses = addresses;
- recorders = ClusterApi.to(cluster);
+    recorders = ClusterApi.to(cluster);
     HostAndPort own = addresses.get(here);
     var credentials =
         TlsServerCredentials.newBuilder()
@@ -127,9 +129,15 @@ final class GrpcLinks implements Hosts.Links {
     return Grant.of(certificate, cluster.id()).filter(Grant::mayWriteAll).isPresent();
   }
 
-  /** Any reply makes the folder learn the revocations. With none, it goes by those that it knows. */
+  /**
+   * Any reply makes the folder learn the revocations. With none, it goes by those that it knows.
+   */
   private void askForRevoked() {
-    recorders.get("revocations", Map.of()).handle((_, _) -> true).completeOnTimeout(false, REPLY_SECONDS, TimeUnit.SECONDS).join();
+    recorders
+        .get("revocations", Map.of())
+        .handle((_, _) -> true)
+        .completeOnTimeout(false, REPLY_SECONDS, TimeUnit.SECONDS)
+        .join();
     revoked = KnownRevocations.in(cluster.path()).serials();
     asked.complete(null);
   }
@@ -142,7 +150,8 @@ final class GrpcLinks implements Hosts.Links {
         return next.startCall(call, headers);
       }
       call.close(
-          Status.PERMISSION_DENIED.withDescription("this credential has ended, or may not write every device"),
+          Status.PERMISSION_DENIED.withDescription(
+              "this credential has ended, or may not write every device"),
           new Metadata());
       return new ServerCall.Listener<>() {};
     }
@@ -150,13 +159,13 @@ final class GrpcLinks implements Hosts.Links {
     private boolean admits(SSLSession session) {
       try {
         asked.join();
- var certificate = (X509Certificate) session.getPeerCertificates()[0];
+        var certificate = (X509Certificate) session.getPeerCertificates()[0];
         if (!admitted.contains(certificate) && isShare(certificate, cluster)) {
           admitted.add(certificate);
         }
         return admitted.contains(certificate)
-  && Instant.now().isBefore(certificate.getNotAfter().toInstant())
-  && !revoked.contains(Credential.serial(certificate));
+            && Instant.now().isBefore(certificate.getNotAfter().toInstant())
+            && !revoked.contains(Credential.serial(certificate));
       } catch (SSLPeerUnverifiedException e) {
         return false;
       }
@@ -233,7 +242,7 @@ final class GrpcLinks implements Hosts.Links {
   @Override
   public void close() {
     timer.shutdownNow();
- channels.values().forEach(ManagedChannel::shutdownNow);
+    channels.values().forEach(ManagedChannel::shutdownNow);
     try {
       // Lets the reply to the last call leave.
       server.shutdown().awaitTermination(2, TimeUnit.SECONDS);

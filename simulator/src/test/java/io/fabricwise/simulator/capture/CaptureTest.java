@@ -118,7 +118,9 @@ class CaptureTest {
     VirtualRun run = replay(Captures.pcapng(LITTLE_ENDIAN, 6, FRAMES));
 
     List<Item> packets =
-        new Diagnoser().packets(run.history(), run.history().devices(), run.question(1, 6, new Span(0, 5)), 10).packets();
+        new Diagnoser()
+            .packets(run.history(), run.history().devices(), run.question(1, 6, new Span(0, 5)), 10)
+            .packets();
 
     assertThat(packets)
         .extracting(

@@ -42,7 +42,13 @@ final class Excuses {
 
   /** Whether some device lost its records of this moment, or was still restating. */
   boolean wasLost(double seconds) {
-    return outages.stream().anyMatch(outage -> outage.lostData() && outage.span().overlaps(new Span(seconds - Tally.RECOVERY_SECONDS, seconds + 1e-6)));
+    return outages.stream()
+        .anyMatch(
+            outage ->
+                outage.lostData()
+                    && outage
+                        .span()
+                        .overlaps(new Span(seconds - Tally.RECOVERY_SECONDS, seconds + 1e-6)));
   }
 
   /** Whether the answer misses a device that it needs and that had an outage. */

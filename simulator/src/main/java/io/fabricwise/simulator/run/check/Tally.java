@@ -1,10 +1,10 @@
 package io.fabricwise.simulator.run.check;
 
-import io.fabricwise.simulator.scenario.Change;
-import io.fabricwise.model.Times;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.fabricwise.model.Times;
 import io.fabricwise.simulator.run.plan.Asking;
 import io.fabricwise.simulator.run.plan.Plan;
+import io.fabricwise.simulator.scenario.Change;
 import io.fabricwise.simulator.scenario.Question;
 import io.fabricwise.simulator.scenario.Question.Truth;
 import io.fabricwise.simulator.scenario.RecorderFault;
@@ -140,13 +140,22 @@ public final class Tally {
   private Optional<String> wrongEdge(JsonNode answer) {
     List<String> changes = scenario.changes().stream().map(Change::id).toList();
     return Stream.of("began", "ended")
-        .filter(edge -> answer.path("verdict").asText().equals("cause") && answer.path("loss").hasNonNull(edge))
-        .filter(edge -> {
-  double seconds = windows.run().seconds(Times.parse(answer.path("loss").get(edge).asText()));
-  return !truths.isDuringAStep(changes, seconds, stampsOffSeconds) && !excuses.wasLost(seconds);
-})
+        .filter(
+            edge ->
+                answer.path("verdict").asText().equals("cause")
+                    && answer.path("loss").hasNonNull(edge))
+        .filter(
+            edge -> {
+              double seconds =
+                  windows.run().seconds(Times.parse(answer.path("loss").get(edge).asText()));
+              return !truths.isDuringAStep(changes, seconds, stampsOffSeconds)
+                  && !excuses.wasLost(seconds);
+            })
         .findFirst()
-        .map(edge -> "says that the loss %s at %s, when nothing changed".formatted(edge, answer.path("loss").get(edge)));
+        .map(
+            edge ->
+                "says that the loss %s at %s, when nothing changed"
+                    .formatted(edge, answer.path("loss").get(edge)));
   }
 
   private Score scoreFor(Span window, Asking asking, JsonNode answer) {

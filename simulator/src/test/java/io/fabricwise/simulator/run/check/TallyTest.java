@@ -1,6 +1,5 @@
 package io.fabricwise.simulator.run.check;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -24,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scoring by what really happened in a run. */
 class TallyTest implements Happenings {
@@ -112,7 +112,9 @@ class TallyTest implements Happenings {
                 .formatted(
                     cause,
                     says.equals("half") ? 0.5 : 1,
-                    says.equals("over") ? "'" + Times.format(time(Math.min(until - 1, 54))) + "'" : null);
+                    says.equals("over")
+                        ? "'" + Times.format(time(Math.min(until - 1, 54))) + "'"
+                        : null);
     return json(
         "{'complete': true, 'window': {'since': '%s', 'until': '%s'}, %s}"
             .formatted(Times.format(time(since)), Times.format(time(until)), finding));
@@ -283,7 +285,10 @@ class TallyTest implements Happenings {
     deny.add(arrival(Part.MAKING, 10, 10, 14));
     deny.add(arrival(Part.UNDOING, 50, 50, 54));
     JsonNode answer = answer("over", -1, 60);
-    answer.withObject("/loss").put("began", Times.format(time(began))).put("ended", Times.format(time(ended)));
+    answer
+        .withObject("/loss")
+        .put("began", Times.format(time(began)))
+        .put("ended", Times.format(time(ended)));
 
     assertThat(grade(load(60, 3, Optional.empty()), answer)).isEqualTo(grade);
   }
@@ -291,8 +296,10 @@ class TallyTest implements Happenings {
   @Test
   @ExpectedToFail(value = "T07", withExceptions = AssertionError.class)
   void oneDevicesOutageExcusesNoOther() {
-    JsonNode answer = json("{'complete': false, 'missing': [{'device': 'agg-0-0'}, {'device': 'agg-1-0'}]}");
+    JsonNode answer =
+        json("{'complete': false, 'missing': [{'device': 'agg-0-0'}, {'device': 'agg-1-0'}]}");
 
-    assertThat(grade(load(205, 2, Optional.of(new Span(195, 205))), answer)).isEqualTo(Grade.INCOMPLETE);
+    assertThat(grade(load(205, 2, Optional.of(new Span(195, 205))), answer))
+        .isEqualTo(Grade.INCOMPLETE);
   }
 }

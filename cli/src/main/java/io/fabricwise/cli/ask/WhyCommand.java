@@ -4,7 +4,9 @@ import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.cli.common.Output;
 import io.fabricwise.cli.common.Target;
+import io.fabricwise.cli.text.AnswerText;
 import io.fabricwise.client.ClusterApi;
+import io.fabricwise.client.access.PrivateFiles;
 import io.fabricwise.diagnosis.Evidence;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Question;
@@ -69,7 +71,7 @@ public final class WhyCommand implements Callable<Integer> {
       return output.answer(diagnose(Files.readAllBytes(from)), proof);
     } else if (save != null) {
       byte[] evidence = target.talk(any -> ClusterApi.await(any.get("evidence", pair.checked())));
-      Files.write(save, evidence);
+      PrivateFiles.write(save, evidence);
       return output.answer(diagnose(evidence), proof);
     }
     return output.answer(target.get("why", pair.checked(), Answer.class), proof);
@@ -92,6 +94,10 @@ public final class WhyCommand implements Callable<Integer> {
         question.dst());
     if (!saved.repeated()) {
       Output.note("This is the answer as it was saved: this release needs more to repeat it.");
+    } else if (!saved.saved().equals(saved.answer())) {
+      Output.note(
+          "This answer differs from the saved one: another release gave that, or the file has been changed. It began: "
+              + AnswerText.of(saved.saved(), false).getFirst());
     }
     return saved.answer();
   }

@@ -3,7 +3,7 @@ package io.fabricwise.recorder.upkeep;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.client.ClusterApi;
-import io.fabricwise.diagnosis.read.Ancestry;
+import io.fabricwise.diagnosis.read.Citation;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
@@ -141,7 +141,7 @@ final class Marker {
               cited.add(id);
             } else if (cause instanceof Cause.ByKey key
                 && (row.time() < risk.cutoff() || mayBeForgotten(key, call.destinations()))) {
-              byKey.add(Ancestry.select(key, row.time()));
+              byKey.add(new Citation(key, row.time(), false).withinTheInstant());
             }
           }
           if (byKey.size() >= SELECTS_AT_ONCE) {

@@ -8,10 +8,12 @@ import com.google.common.net.HostAndPort;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.UnsafeByteOperations;
 import io.fabricwise.client.Channels;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.access.Authority;
 import io.fabricwise.client.access.Credential;
 import io.fabricwise.client.access.Grant;
+import io.fabricwise.client.access.KnownRevocations;
 import io.fabricwise.client.access.Tls;
 import io.fabricwise.model.BadInputException;
 import io.grpc.CallOptions;
@@ -35,6 +37,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,6 +45,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -62,6 +66,8 @@ final class GrpcLinks implements Hosts.Links {
   /** A machine that is gone closes no connection, so silence for twice this long ends its calls. */
   private static final long KEEP_ALIVE_SECONDS = 60;
 
+  private static final long REPLY_SECONDS = 10;
+
   private final ClusterFolder cluster;
   private final Tls tls;
   private final List<HostAndPort> addresses;
@@ -70,6 +76,12 @@ final class GrpcLinks implements Hosts.Links {
   private final Server server;
   private final Map<Integer, ManagedChannel> channels = new ConcurrentHashMap<>();
   private final Set<X509Certificate> admitted = ConcurrentHashMap.newKeySet();
+  private final ClusterApi recorders;
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("sim-revoked").factory());
+  private final CompletableFuture<Void> asked = new CompletableFuture<>();
+  private volatile Set<String> revoked = Set.of();
 
   GrpcLinks(
       ClusterFolder cluster, List<HostAndPort> addresses, int here, UnaryOperator<byte[]> answer)
@@ -81,6 +93,7 @@ final class GrpcLinks implements Hosts.Links {
     this.cluster = cluster;
     this.tls = cluster.tls();
     this.addresses = addresses;
+    recorders = ClusterApi.to(cluster);
     HostAndPort own = addresses.get(here);
     var credentials =
         TlsServerCredentials.newBuilder()
@@ -109,10 +122,24 @@ final class GrpcLinks implements Hosts.Links {
       throw new IOException(
           "share " + here + " cannot listen on " + own + ": " + Throwables.getRootCause(e), e);
     }
+    var _ = timer.scheduleWithFixedDelay(this::askForRevoked, 0, 1, TimeUnit.SECONDS);
   }
 
   private static boolean isShare(X509Certificate certificate, ClusterFolder cluster) {
     return Grant.of(certificate, cluster.id()).filter(Grant::mayWriteAll).isPresent();
+  }
+
+  /**
+   * Any reply makes the folder learn the revocations. With none, it goes by those that it knows.
+   */
+  private void askForRevoked() {
+    recorders
+        .get("revocations", Map.of())
+        .handle((_, _) -> true)
+        .completeOnTimeout(false, REPLY_SECONDS, TimeUnit.SECONDS)
+        .join();
+    revoked = KnownRevocations.in(cluster.path()).serials();
+    asked.complete(null);
   }
 
   private final class Admission implements ServerInterceptor {
@@ -123,18 +150,22 @@ final class GrpcLinks implements Hosts.Links {
         return next.startCall(call, headers);
       }
       call.close(
-          Status.PERMISSION_DENIED.withDescription("this credential may not write every device"),
+          Status.PERMISSION_DENIED.withDescription(
+              "this credential has ended, or may not write every device"),
           new Metadata());
       return new ServerCall.Listener<>() {};
     }
 
     private boolean admits(SSLSession session) {
       try {
+        asked.join();
         var certificate = (X509Certificate) session.getPeerCertificates()[0];
         if (!admitted.contains(certificate) && isShare(certificate, cluster)) {
           admitted.add(certificate);
         }
-        return admitted.contains(certificate);
+        return admitted.contains(certificate)
+            && Instant.now().isBefore(certificate.getNotAfter().toInstant())
+            && !revoked.contains(Credential.serial(certificate));
       } catch (SSLPeerUnverifiedException e) {
         return false;
       }
@@ -210,6 +241,7 @@ final class GrpcLinks implements Hosts.Links {
 
   @Override
   public void close() {
+    timer.shutdownNow();
     channels.values().forEach(ManagedChannel::shutdownNow);
     try {
       // Lets the reply to the last call leave.

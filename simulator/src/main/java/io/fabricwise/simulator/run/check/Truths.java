@@ -64,6 +64,15 @@ final class Truths {
     return undoing(plan.scenario().change(changeId)).applied();
   }
 
+  /**
+   * Whether a second lies between the making of one of these changes, or its undoing, and its
+   * arrival at the last switch. Only then can the tables' loss begin or end.
+   */
+  boolean isDuringAStep(Collection<String> ids, double seconds, double off) {
+    return steps(ids.stream().map(changes::get).toList())
+        .anyMatch(step -> step.began() - off <= seconds && seconds <= step.applied() + off);
+  }
+
   /** An answer is right if it meets any of these. */
   List<Expected> of(Asking asking, Span window) {
     Question question = asking.question();

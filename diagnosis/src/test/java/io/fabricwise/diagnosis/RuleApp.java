@@ -7,6 +7,7 @@ import io.fabricwise.model.Gaps;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Source;
+import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.rules.engine.Engine;
 import io.fabricwise.rules.engine.Listener;
@@ -30,6 +31,8 @@ final class RuleApp implements Listener<RecordId> {
   private record Held(Tuple tuple, String rule, RecordId id) {}
 
   private final TinyFabric fabric;
+  private final boolean makesStatements;
+  private final boolean citesByKey;
   private final Map<Tuple.Key, Held> lines = new LinkedHashMap<>();
   private final Map<Tuple.Key, Integer> numbers = new HashMap<>();
   private final Map<DeviceKey, Held> held = new TreeMap<>();
@@ -38,6 +41,12 @@ final class RuleApp implements Listener<RecordId> {
 
   /** The program is that of version 1.0. */
   RuleApp(TinyFabric fabric, String program) {
+    this(fabric, program, true, false);
+  }
+
+  RuleApp(TinyFabric fabric, String program, boolean makesStatements, boolean citesByKey) {
+    this.makesStatements = makesStatements;
+    this.citesByKey = citesByKey;
     this.fabric = fabric.at(0);
     // The routes that no rule accounts for become part of the fabric.
     for (String device : List.copyOf(fabric.history.devices())) {
@@ -144,7 +153,22 @@ final class RuleApp implements Listener<RecordId> {
   }
 
   private void settle() {
-    fabric.settle("tor-0", "tor-2", "agg-0-0", "agg-0-1");
+    if (makesStatements) {
+      fabric.settle("tor-0", "tor-2", "agg-0-0", "agg-0-1");
+    }
+  }
+
+  private Cause[] cited(List<RecordId> causes) {
+    return causes.stream().map(id -> citesByKey ? byKey(id) : id).toArray(Cause[]::new);
+  }
+
+  private Cause byKey(RecordId id) {
+    StateRecord record =
+        fabric.history.export(id.device()).stream()
+            .filter(each -> each.id().equals(id))
+            .findFirst()
+            .orElseThrow();
+    return new Cause.ByKey(id.device(), record.tuple().key());
   }
 
   @Override
@@ -152,10 +176,7 @@ final class RuleApp implements Listener<RecordId> {
       String owner, String rule, String device, Tuple tuple, List<RecordId> causes) {
     DeviceKey place = new DeviceKey(device, tuple.key());
     if (!outdated.remove(place) || !held.get(place).tuple().equals(tuple)) {
-      held.put(
-          place,
-          new Held(
-              tuple, rule, fabric.by(rule).derive(device, tuple, causes.toArray(Cause[]::new))));
+      held.put(place, new Held(tuple, rule, fabric.by(rule).derive(device, tuple, cited(causes))));
     }
     return held.get(place).id();
   }
@@ -164,6 +185,6 @@ final class RuleApp implements Listener<RecordId> {
   public RecordId underived(
       String owner, String rule, String device, Tuple tuple, List<RecordId> causes) {
     held.remove(new DeviceKey(device, tuple.key()));
-    return fabric.by(rule).add(device, Op.UNDERIVE, tuple, null, causes.toArray(Cause[]::new));
+    return fabric.by(rule).add(device, Op.UNDERIVE, tuple, null, cited(causes));
   }
 }

@@ -238,17 +238,21 @@ public final class SeenInputs {
     return Stream.of(last, before).filter(Objects::nonNull).toList();
   }
 
-  /** A cause that is cited by key stands for the newest version, which need not have been seen. */
+  /**
+   * A cause that is cited by key stands for the newest version. Only the first is sure to have been
+   * seen.
+   */
   private void noteCited(StateRecord version, Map<InputView.Channel, Long> cited) {
     Rulebook.Named maker = past.rulebook().makerOf(version, place);
     for (StateRecord cause : maker == null ? List.<StateRecord>of() : reads.causes(version)) {
-      if (version.causes().contains(cause.id())) {
-        InputView.Channel channel =
-            InputView.Channel.of(requireNonNull(maker).app().device(), cause);
-        // Where clocks differ, a cause may be dated before what set it off.
-        long time = past.triggers(cause).stream().mapToLong(StateRecord::time).max().orElseThrow();
-        cited.merge(channel, Math.max(cause.time(), Math.min(time, past.time())), Math::max);
-      }
+      StateRecord seen =
+          version.causes().contains(cause.id())
+              ? cause
+              : reads.versions(cause, past.time()).stream().findFirst().orElse(cause);
+      InputView.Channel channel = InputView.Channel.of(requireNonNull(maker).app().device(), cause);
+      // Where clocks differ, a cause may be dated before what set it off.
+      long time = past.triggers(seen).stream().mapToLong(StateRecord::time).max().orElseThrow();
+      cited.merge(channel, Math.max(seen.time(), Math.min(time, past.time())), Math::max);
     }
   }
 

@@ -42,7 +42,8 @@ class RetirementTest {
       fabric.insert(
           "inventory", Tuple.of("rack", key, Map.of("switch", "tor-" + rack)), Source.INVENTORY);
     }
-    fabric.traffic(1, 100, 100);
+    // Where no packet was counted in the window, every pair is traced instead.
+    fabric.traffic(25, 100, 100);
     fabric.insert("spare", Tuple.of("note", Map.of(), Map.of()), Source.INVENTORY);
     fabric.at(3).silence("spare");
     fabric.at(10).restart("spare", 10);

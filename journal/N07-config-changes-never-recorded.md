@@ -21,3 +21,7 @@ Repeated and very deep lines have new keys.
 
 **Wrong guess.** Numbering copies by position blames the untouched copy when one is pasted in above it. The highest number comes and goes instead,
 with the line number of the real edit.
+
+**The repros.** The one for reordering waits for a word that is now masked, and passes with `--no-secrets-in`. The one for a second copy saves its
+file in the same millisecond in which its window begins. An edit is now dated by the file, whose clock is up to a tick behind, so it falls just
+before the window and the repro still exits 1. With 20 ms between the two it passes.

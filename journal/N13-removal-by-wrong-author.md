@@ -12,3 +12,5 @@ after the old head, nobody is named.
 **Tests.** `GitSourceTest.aRemovalIsPutDownToWhoeverMadeItOrToNobody`.
 
 **Cost.** Up to 1,000 versions of a file are read after a merge (not measured).
+
+**The repro** waits for a word that is now masked. It passes with `--no-secrets-in`.

@@ -14,6 +14,6 @@ store no routes before policy, and the spines never filter anew. With both, 0 of
 
 - real case 25 starts the adapter before the routers, and judges every answer from then on;
 - real case 46 makes an inbound deny on a leaf that has `soft-reconfiguration inbound`;
-- real case 47 holds bgpd up so that it misses a withdrawal. CI runs its twin in virtual time, `BeyondTheRulesTest.aRouterThatMissesAWithdrawalGetsNoOtherLineBlamed`.
+- real case 47 holds bgpd up so that it misses a withdrawal. It has not been run yet. CI runs its twin in virtual time, `BeyondTheRulesTest.aRouterThatMissesAWithdrawalGetsNoOtherLineBlamed`.
 
 **Cost.** None in the product, and about half a minute of CI for case 46.

@@ -152,6 +152,9 @@ class RunbookTest {
     Path renewed =
         Path.of(
             shell.run("credential", "rotate", "c", "--json").exits(0).json().path("file").asText());
+    String held = serialOf(hosts.folder("c"), "c");
+    assertThat(shell.run("credential", "rotate", "c").exits(1).err()).contains("has been revoked");
+    assertThat(serialOf(hosts.folder("c"), "c")).isEqualTo(held);
     Credential.read(renewed).write(hosts.folder("c").resolve("c/credential.pem"));
   }
 
@@ -197,7 +200,12 @@ class RunbookTest {
     }
     load.awaitProgress();
     awaitReady("a");
-    assertThat(ask("b").post("nodes/stop", new byte[0])).failsWithin(LIMIT);
+    for (String name : List.of("a", "b")) {
+      assertThat(ask(name).post("nodes/stop", new byte[0]))
+          .failsWithin(LIMIT)
+          .withThrowableThat()
+          .withMessageContaining(" is down or catching up");
+    }
 
     hosts.start("c");
     assertThat(serialOf(hosts.folder("c"), "c")).isEqualTo(serial);

@@ -7,6 +7,7 @@ import com.linecorp.armeria.common.HttpStatus;
 import io.fabricwise.model.api.Revoked;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.recorder.access.Revocations;
+import java.util.Set;
 
 /** The routes by which an admin revokes credentials, and nodes tell each other. */
 final class RevocationsApi {
@@ -19,6 +20,7 @@ final class RevocationsApi {
   /** They need different threads, because an admin's request waits for the peers'. */
   void addTo(Routes admins, Routes peers) {
     admins.post("revocations", (_, body) -> revoke(Json.read(body, Revoked.class)));
+    peers.serve("revocations", Set.of(), _ -> json(HttpStatus.OK, revocations.all()));
     peers.post(
         "peer/revocations",
         (_, body) -> json(HttpStatus.OK, revocations.merge(Json.read(body, Revoked.class))));
@@ -27,7 +29,7 @@ final class RevocationsApi {
   private HttpResponse revoke(Revoked revoked) {
     if (!revocations.revoke(revoked)) {
       throw new Routes.NotNowException(
-          "too few nodes answer to be sure of the revocation: repeat it");
+          "too few nodes answer, or have room on disk, to be sure of the revocation: repeat it");
     }
     return json(HttpStatus.OK, revocations.all());
   }

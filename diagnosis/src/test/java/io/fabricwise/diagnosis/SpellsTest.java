@@ -106,6 +106,20 @@ class SpellsTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"tor-2, 390, 600, 200", "spine-0-0, 10, 600, 380", "tor-2, 10, 450, 380"})
+  void soIsOneThatASmallerLossOverlaps(String device, int shut, int lifted, int since) {
+    Runnable quarantine = () -> place(shut, 11, device, deny(HOST, 0));
+    Runnable outage = () -> place(300, 12, "tor-0", DISCARD);
+    (shut < 300 ? List.of(quarantine, outage) : List.of(outage, quarantine)).forEach(Runnable::run);
+    lift(420, 12, "tor-0", DISCARD);
+    lift(lifted, 11, device, deny(HOST, 0));
+
+    assertThat(ask(since, 500).context().earlier())
+        .extracting(Loss::began, Loss::ended, Loss::share)
+        .containsExactly(tuple(instant(300), instant(420), 1.0));
+  }
+
+  @ParameterizedTest
   @ValueSource(doubles = {-20, 200})
   void andIsTheAnswerIfThatLossIsAsOldAsTheRecords(double since) {
     fabric.derive("tor-2", deny(HOST, 0), fabric.at(-7).addLine(11));

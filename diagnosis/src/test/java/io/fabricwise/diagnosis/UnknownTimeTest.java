@@ -143,6 +143,51 @@ class UnknownTimeTest {
   }
 
   @Test
+  void norDoesASecondThatComesBeforeTheFirstHadRestated() {
+    RecordId line = fabric.at(10).addLine(12);
+    fabric.derive("tor-2", deny(rack(2), 0), line);
+    Tuple attached = Tuple.of("attached", Map.of("prefix", rack(2)), Map.of());
+    fabric.through(19);
+    fabric.at(20).restartWith("tor-2", attached);
+    fabric.through(29);
+    fabric.at(30).restartWith("tor-2", attached);
+    fabric.install("tor-2", 2, ANNOUNCED);
+    fabric.at(33).derive("tor-2", deny(rack(2), 0), line);
+
+    assertThat(ask(31, 32).missing()).contains(new Missing("tor-2", Reason.GAP));
+    assertThat(ask(40, 50).loss().began()).isEqualTo(instant(10));
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {1, 40})
+  void anOutageThatOutlastsItsControllersListingKeepsItsCause(double since) {
+    RecordId deploy =
+        fabric
+            .at(10)
+            .insert(
+                "app",
+                Tuple.of("deploy", Map.of("app", "routing"), Map.of("version", "2.0")),
+                new Source.Deploy("routing", "2.0"));
+    fabric.underive("tor-0", route("main", rack(2), "group", "to-2"), deploy);
+    Tuple listed = Tuple.of("controller", Map.of("device", "app"), Map.of("app", "routing"));
+    fabric.at(30).add("inventory", Op.DELETE, listed, Source.INVENTORY);
+
+    assertThat(ask(since, 50).causes()).extracting(RootCause::vertex).containsExactly(deploy);
+  }
+
+  @Test
+  void andOneThatOutlastsItsMonitorItsBeginning() {
+    Source down = new Source.Event("switch_down", List.of("spine-1-1"), "");
+    fabric.at(10).insert("monitor", SPINE_DOWN, down);
+    Tuple old = Tuple.of("monitor", Map.of("device", "monitor"), Map.of());
+    fabric.at(30).add("inventory", Op.DELETE, old, Source.INVENTORY);
+    fabric.insert("inventory", Tuple.of("monitor", Map.of("device", "new"), Map.of()), Source.INVENTORY);
+    fabric.insert("new", SPINE_DOWN, down);
+
+    assertThat(ask(40, 50).loss().began()).isEqualTo(instant(10));
+  }
+
+  @Test
   void twoLossesOnEitherSideOfARestartAreNotOne() {
     RecordId first = fabric.at(10).addLine(12);
     fabric.derive("tor-2", deny(rack(2), 0), first);

@@ -347,6 +347,19 @@ public final class Losses {
         new Beginning(again ? null : onset.time(), onset.followsDelivery(), idle), lacks);
   }
 
+  /** When one of a spell's {@link Spell#surges} began, whatever else was lost before it. */
+  public @Nullable Long beginningOfSurge(Spell surge) {
+    Set<Site> own = surge.leaks().stream().map(Leak::site).collect(Collectors.toSet());
+    return onset(
+            surge,
+            stretch ->
+                stretch.leaks().stream()
+                    .map(Leak::site)
+                    .filter(site -> !own.contains(site))
+                    .collect(Collectors.toSet()))
+        .time();
+  }
+
   /**
    * The earliest onset among the flow classes that lose packets as the spell begins.
    *

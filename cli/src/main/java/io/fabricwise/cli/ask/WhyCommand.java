@@ -4,7 +4,9 @@ import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.cli.common.Output;
 import io.fabricwise.cli.common.Target;
+import io.fabricwise.cli.text.AnswerText;
 import io.fabricwise.client.ClusterApi;
+import io.fabricwise.client.access.PrivateFiles;
 import io.fabricwise.diagnosis.Evidence;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Question;
@@ -30,6 +32,8 @@ public final class WhyCommand implements Callable<Integer> {
   @Mixin Target target = new Target();
   @Mixin Output output = new Output();
 
+  // Lets a reader check each step. Off because a proof has dozens of records, which bury the
+  // verdict. Use it to audit an answer. The gain was not measured. No journal entry covers it.
   @Option(names = "--proof", description = "Also print every record of the proof.")
   boolean proof;
 
@@ -46,6 +50,9 @@ public final class WhyCommand implements Callable<Integer> {
       description = "Compare with the flow as it was at this time.")
   @Nullable String workingAt;
 
+  // Lets an answer be repeated after its records have expired. Off because the file holds config
+  // lines, outside the cluster's access control. Use it for a post-mortem. The gain was not
+  // measured. See journal/stored-formats.md.
   @Option(names = "--save", paramLabel = "FILE", description = "Also write the evidence to a file.")
   @Nullable Path save;
 
@@ -69,7 +76,7 @@ public final class WhyCommand implements Callable<Integer> {
       return output.answer(diagnose(Files.readAllBytes(from)), proof);
     } else if (save != null) {
       byte[] evidence = target.talk(any -> ClusterApi.await(any.get("evidence", pair.checked())));
-      Files.write(save, evidence);
+      PrivateFiles.write(save, evidence);
       return output.answer(diagnose(evidence), proof);
     }
     return output.answer(target.get("why", pair.checked(), Answer.class), proof);
@@ -92,6 +99,10 @@ public final class WhyCommand implements Callable<Integer> {
         question.dst());
     if (!saved.repeated()) {
       Output.note("This is the answer as it was saved: this release needs more to repeat it.");
+    } else if (!saved.saved().equals(saved.answer())) {
+      Output.note(
+          "This answer differs from the saved one: another release gave that, or the file has been changed. It began: "
+              + AnswerText.of(saved.saved(), false).getFirst());
     }
     return saved.answer();
   }

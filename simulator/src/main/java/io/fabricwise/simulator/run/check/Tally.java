@@ -1,8 +1,10 @@
 package io.fabricwise.simulator.run.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.fabricwise.model.Times;
 import io.fabricwise.simulator.run.plan.Asking;
 import io.fabricwise.simulator.run.plan.Plan;
+import io.fabricwise.simulator.scenario.Change;
 import io.fabricwise.simulator.scenario.Question;
 import io.fabricwise.simulator.scenario.Question.Truth;
 import io.fabricwise.simulator.scenario.RecorderFault;
@@ -28,6 +30,11 @@ public final class Tally {
   /** The longest that restarted nodes may take to serve again, and still be excused. */
   private static final double RESTART_SECONDS = 60;
 
+  /** How far a record's stamp may lie from its step, and the same where real clocks may be set. */
+  private static final double STAMPS_OFF_SECONDS = 0.5;
+
+  private static final double LIVE_STAMPS_OFF_SECONDS = 5;
+
   private static final int LOAD_ANSWERS_KEPT = 50;
 
   private final Scenario scenario;
@@ -42,6 +49,7 @@ public final class Tally {
   private final Map<RecorderFault, Double> servingAt = new ConcurrentHashMap<>();
   private final Map<RecorderFault, Span> observed = new ConcurrentHashMap<>();
   private final Map<String, Integer> keptMisses = new HashMap<>();
+  private volatile double stampsOffSeconds = STAMPS_OFF_SECONDS;
 
   public Tally(Plan plan, Happenings run) {
     scenario = plan.scenario();
@@ -49,6 +57,12 @@ public final class Tally {
     scorer = new Scorer(scenario, run::blame, truths::undoneAt);
     windows = new Windows(scenario, run);
     excuses = new Excuses(plan);
+  }
+
+  /** For a run against real recorders, whose time each agent follows by itself. */
+  public Tally live() {
+    stampsOffSeconds = LIVE_STAMPS_OFF_SECONDS;
+    return this;
   }
 
   public Scorer scorer() {
@@ -116,9 +130,32 @@ public final class Tally {
     Score score = scoreFor(windows.stated(answer), asking, answer);
     return windows
         .mistake(asking, answer)
+        .or(() -> wrongEdge(answer))
         .filter(_ -> score.right())
         .map(why -> new Score(Score.Grade.WRONG, why))
         .orElse(score);
+  }
+
+  /** A loss that has a cause begins and ends while some change is on its way, or in a gap. */
+  private Optional<String> wrongEdge(JsonNode answer) {
+    List<String> changes = scenario.changes().stream().map(Change::id).toList();
+    return Stream.of("began", "ended")
+        .filter(
+            edge ->
+                answer.path("verdict").asText().equals("cause")
+                    && answer.path("loss").hasNonNull(edge))
+        .filter(
+            edge -> {
+              double seconds =
+                  windows.run().seconds(Times.parse(answer.path("loss").get(edge).asText()));
+              return !truths.isDuringAStep(changes, seconds, stampsOffSeconds)
+                  && !excuses.wasLost(seconds);
+            })
+        .findFirst()
+        .map(
+            edge ->
+                "says that the loss %s at %s, when nothing changed"
+                    .formatted(edge, answer.path("loss").get(edge)));
   }
 
   private Score scoreFor(Span window, Asking asking, JsonNode answer) {

@@ -181,7 +181,8 @@ class UnknownTimeTest {
     fabric.at(10).insert("monitor", SPINE_DOWN, down);
     Tuple old = Tuple.of("monitor", Map.of("device", "monitor"), Map.of());
     fabric.at(30).add("inventory", Op.DELETE, old, Source.INVENTORY);
-    fabric.insert("inventory", Tuple.of("monitor", Map.of("device", "new"), Map.of()), Source.INVENTORY);
+    fabric.insert(
+        "inventory", Tuple.of("monitor", Map.of("device", "new"), Map.of()), Source.INVENTORY);
     fabric.insert("new", SPINE_DOWN, down);
 
     assertThat(ask(40, 50).loss().began()).isEqualTo(instant(10));

@@ -72,6 +72,7 @@ class Api:
         for probe in ["/ready", "/serving", "/live"]:
             self.call(probe)
         self.call("/v1/links", b"")
+        self.call("/v1/revocations")
         self.call("/v1/revocations", b'{"serials": []}')
         self.call("/v1/records", b"{}", status=422)
         self.call("/v1/why", status=400)

@@ -95,6 +95,24 @@ class ReroutingTest {
   }
 
   @Test
+  void aPortThatComesUpLongAfterItsLinkLosesPacketsMeanwhile() {
+    Tuple down = Tuple.of("link_down", Map.of("a", "tor-0", "b", "agg-0-0"), Map.of());
+    List<String> ends = List.of("tor-0", "agg-0-0");
+    RecordId cut = fabric.at(5).insert("monitor", down, new Source.Event("link_down", ends, ""));
+    fabric.derive("tor-0", TinyFabric.portDown("agg-0-0"), cut);
+    fabric.at(5.1).underive("tor-0", member(2, "agg-0-0"), cut);
+    RecordId back =
+        fabric.at(20).add("monitor", Op.DELETE, down, new Source.Event("link_up", ends, ""));
+    fabric.at(20.1).derive("tor-0", member(2, "agg-0-0"), back);
+    fabric.at(40).underive("tor-0", TinyFabric.portDown("agg-0-0"), back);
+
+    assertThat(askUntil(50).loss())
+        .isNotNull()
+        .extracting("began", "ended")
+        .containsExactly(TinyFabric.instant(20.1), TinyFabric.instant(40));
+  }
+
+  @Test
   void aFailureIsUndoneWithThePortsThatWereDatedBeforeIt() {
     RecordId pin = fabric.at(2).addLine(12);
     fabric.derive("tor-0", TinyFabric.route("pinned", rack(2), "next", "agg-0-0"), pin);

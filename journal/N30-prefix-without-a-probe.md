@@ -11,3 +11,5 @@
 **Tests.** `BlindSpotsTest.aPrefixWithoutAProbeIsNotProbed`.
 
 **Cost.** A healthy rack is incomplete until each of its prefixes has a probe address.
+
+**The repro** no longer sets up. It first waits for a complete `no_fault` on the rack with the unprobed prefix, which is now incomplete.

@@ -77,9 +77,16 @@ class LimitsTest {
     return started;
   }
 
+  /** After a full disk or a long collection it is {@code catching_up} for a moment, by design. */
   @AfterEach
   void theNodeStillAnswers() {
-    assertThat(node.status().join().nodes()).extracting(Status.Node::state).containsExactly("up");
+    await()
+        .atMost(Duration.ofSeconds(20))
+        .untilAsserted(
+            () ->
+                assertThat(node.status().join().nodes())
+                    .extracting(Status.Node::state)
+                    .containsExactly("up"));
   }
 
   @AfterAll

@@ -58,7 +58,7 @@ def _parser() -> argparse.ArgumentParser:
 
     local = commands.add_parser("local", help="start clusters here, break them, and judge each")
     local.add_argument("trials", nargs="*", metavar="TRIAL", help="all of them by default")
-    local.add_argument("--quick", action="store_true", help="short trials, with no time limits")
+    local.add_argument("--quick", action="store_true", help="short trials, for any machine")
     drive = command("drive", "load a new cluster until `finish`, while you make the faults")
     drive.add_argument("--cluster", type=Path, required=True, help="with an admin's credential")
     drive.add_argument("--seconds", type=int, default=600, help="of each run of the simulator")

@@ -24,6 +24,15 @@ EVERY_RUN = {
     _OVERWRITE,
 }
 
+# What the other nodes must give while one is away.
+_SERVICES = {"write": "an acknowledgement", "question": "a complete answer", "race": "a winner"}
+SERVICES = set(_SERVICES.values())
+
+
+def service_of(attempt: Attempt) -> str | None:
+    served = attempt.status == 200 and (attempt.lines or attempt.reply.get("complete"))
+    return _SERVICES.get(attempt.purpose) if served else None
+
 
 def covered_by(attempt: Attempt) -> Iterator[str]:
     reply = attempt.reply

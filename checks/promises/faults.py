@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import signal
+import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -16,6 +17,13 @@ from .load import await_room
 from .local import Failure, LocalCluster
 from .record import COMMAND_S, RECOVERY_S, Fault, add_fault, now
 from .workload import Workload
+
+
+def _pin(pids: list[int], cores: set[int]) -> None:
+    for pid in pids:
+        for thread in Path(f"/proc/{pid}/task").glob("*"):
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread.name), cores)
 
 
 class Faults:
@@ -33,14 +41,32 @@ class Faults:
     def await_sweep(self) -> None:
         self._workload.await_coverage(coverage.EXPIRY)
 
-    def pause(self, name: str) -> None:
+    def pause(self, name: str, until_served: bool = False) -> None:
         seconds = 6  # Longer than a change may stay invisible.
-        with self._fault("pause", [name], seconds):
+        with self._fault("pause", [name], seconds) as fault:
             os.kill(self._nodes[name].pid, signal.SIGSTOP)
             try:
+                since = now()
                 time.sleep(seconds)
+                if until_served:
+                    fault.withheld = self._workload.await_services(since)
             finally:
                 os.kill(self._nodes[name].pid, signal.SIGCONT)
+
+    def starve(self, seconds: float) -> None:
+        """All nodes share one core with four programs that never sleep."""
+        names, cores = list(self._nodes), os.sched_getaffinity(0)
+        with self._fault("starve", names, seconds), contextlib.ExitStack() as undo:
+            pids = [node.pid for node in self._nodes.values()]
+            undo.callback(_pin, pids, cores)
+            hogs = []
+            for _ in range(4):
+                hogs.append(
+                    undo.enter_context(subprocess.Popen(["sh", "-c", "while :; do :; done"]))
+                )
+                undo.callback(hogs[-1].kill)
+            _pin([*pids, *(hog.pid for hog in hogs)], {max(cores)})
+            time.sleep(seconds)
 
     def kill(self, name: str) -> None:
         """Also keeps a copy of its disk, for `old_disk`."""
@@ -159,13 +185,13 @@ class Faults:
     @contextlib.contextmanager
     def _fault(
         self, kind: str, names: list[str], longest_s: float, calm: bool = True
-    ) -> Iterator[None]:
+    ) -> Iterator[Fault]:
         if self._workload.run.loaded:
             await_room(self._folder, longest_s + 5)
         fault = Fault(kind, names, now(), 0)
         print(fault, flush=True)
         try:
-            yield
+            yield fault
             self._cluster.up()
             fault.ended = now()
             self._cluster.await_probe(names, self._next_awaits)

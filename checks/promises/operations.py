@@ -15,6 +15,13 @@ def recovers(history: History) -> Iterator[str]:
         yield f"after the faults, {device} could not save all its records"
 
 
+def no_errors(history: History) -> Iterator[str]:
+    """A node may refuse a request, but never fails at one."""
+    for attempt in history.attempts:
+        if attempt.status == 500:
+            yield f"{attempt}: {attempt.reply}"
+
+
 def runbooks(history: History) -> Iterator[str]:
     """Each procedure works, no node stops by itself, and the members end as they were told to."""
     for fault in history.faults:

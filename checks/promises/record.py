@@ -98,6 +98,8 @@ class Fault:
     ended: int
     # A command that failed, or a node that stopped by itself or did not come back.
     failure: str = ""
+    # What clients never got while the fault was held for them, however long they tried.
+    withheld: list[str] = dataclasses.field(default_factory=list)
 
     def __str__(self) -> str:
         return f"{self.kind} {','.join(self.nodes)}"

@@ -10,7 +10,7 @@ from . import coverage, stalls
 from .checkers import CHECKERS
 from .history import History
 from .load import Stretch, read_stretches
-from .operations import recovers, runbooks
+from .operations import no_errors, recovers, runbooks
 from .readers import WHY
 from .record import Fault, Run, read_attempts, read_faults
 from .truth import slow_repairs
@@ -31,10 +31,9 @@ def judge(folder: Path, timed: bool) -> bool:
     rows = stalls.measure(history.attempts, faults)
     _print_coverage(history)
     _print_stalls(rows)
-    checkers = [*CHECKERS, slow_repairs, recovers, runbooks]
+    checkers = [*CHECKERS, slow_repairs, recovers, no_errors, runbooks]
     found = {checker.__name__: list(checker(history)) for checker in checkers}
-    if timed:
-        found["available"] = list(stalls.violations(rows))
+    found["available"] = list(stalls.violations(rows) if timed else stalls.standstills(rows))
     found["exercised"] = list(unexercised(history))
     if run.loaded:
         found["load"] = list(load_violations(folder, run, faults, timed))

@@ -35,6 +35,10 @@ class Stalls:
         fault = self.fault
         return not fault or fault.kind in PLANNED_CHANGES or self.is_one_node(LIMITED_FAULTS)
 
+    @property
+    def rivals_go_on(self) -> bool:
+        return self.is_limited or self.is_one_node(RIVALS_GO_ON)
+
     def is_one_node(self, kinds: tuple[str, ...]) -> bool:
         return self.fault is not None and len(self.fault.nodes) == 1 and self.fault.kind in kinds
 
@@ -100,12 +104,20 @@ def _done(attempt: Attempt) -> int:
     return attempt.done
 
 
+def standstills(rows: list[Stalls]) -> Iterator[str]:
+    """What no machine is slow enough to excuse."""
+    for row in rows:
+        for service in row.fault.withheld if row.fault else []:
+            yield f"{row}: there never was {service}"
+        # A dispute is a write and its repeat, so a slow machine shows in the plain writes too.
+        if row.rivals_go_on and row.longest_dispute >= VISIBLE_AFTER + 2 * row.longest_write:
+            yield f"{row}: the rivals waited {row.longest_dispute // 1000} ms"
+
+
 def violations(rows: list[Stalls]) -> Iterator[str]:
     """Where the limit applies, nothing fails, is partial or takes a second."""
     for row in rows:
-        if (
-            row.is_limited or row.is_one_node(RIVALS_GO_ON)
-        ) and row.longest_dispute >= VISIBLE_AFTER:
+        if row.rivals_go_on and row.longest_dispute >= VISIBLE_AFTER:
             yield f"{row}: the rivals waited {row.longest_dispute // 1000} ms"
         # Too many writes may not starve the questions.
         if row.failed and (row.is_limited or (row.fault and row.fault.kind == "overload")):

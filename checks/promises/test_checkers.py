@@ -212,6 +212,15 @@ class StallsTest(unittest.TestCase):
         self.assertEqual(len(self.under("node_restart", ["a", "b"], *tries)), 1)
         self.assertEqual(self.under("overload", ["a", "b"], *tries), [])
 
+    def test_a_slow_machine_excuses_waits_but_no_standstill(self) -> None:
+        row = stalls.Stalls(Fault("pause", ["a"], 0, SECOND), longest_write=3 * SECOND)
+        row.longest_dispute = 10 * SECOND
+        self.assertEqual([*stalls.standstills([row])], [])
+        row.longest_write = SECOND
+        self.assertEqual([*stalls.standstills([row])], ["pause a: the rivals waited 10000 ms"])
+        stuck = stalls.Stalls(Fault("pause", ["a"], 0, SECOND, withheld=["a winner"]))
+        self.assertEqual([*stalls.standstills([stuck])], ["pause a: there never was a winner"])
+
     def test_too_many_writes_starve_a_question(self) -> None:
         question = why(1, line(1))
         question.purpose, question.status, question.reply = "question", 503, {}

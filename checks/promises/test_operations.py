@@ -10,7 +10,7 @@ from .api import NODES
 from .coverage import BACK_PRESSURE, EXPIRY
 from .history import History
 from .load import Stretch, await_room, read_stretches
-from .operations import recovers, runbooks
+from .operations import no_errors, recovers, runbooks
 from .record import SECOND, Fault, Run, append_row, now
 from .report import load_violations, unexercised
 from .samples import line, read, write
@@ -55,6 +55,13 @@ class RunbooksTest(unittest.TestCase):
     def test_the_new_node_never_answers(self) -> None:
         del self.lists[2]
         self.assertEqual(self.violations(), 1)
+
+
+class ErrorsTest(unittest.TestCase):
+    def test_a_refusal_passes_and_a_failure_does_not(self) -> None:
+        for status, errors in (503, 0), (500, 1):
+            history = History([write(1, [line(1)], status)], RUN, [])
+            self.assertEqual(len(list(no_errors(history))), errors)
 
 
 class OverloadTest(unittest.TestCase):

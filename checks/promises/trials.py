@@ -30,7 +30,9 @@ def _crashes(faults: Faults) -> None:
 
 
 def _quick_crashes(faults: Faults) -> None:
-    faults.pause("a")
+    faults.pause("a", until_served=True)
+    faults.wipe_disk("b")
+    faults.starve(15)
     faults.kill_all()
 
 

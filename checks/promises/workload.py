@@ -58,6 +58,7 @@ class Workload:
     def __init__(self, cluster: Path, log: Log, loaded: bool, retention_s: int | None) -> None:
         self._log = log
         self._covered: set[str] = set()
+        self._last_asked: dict[str, int] = {}
         self._api = api = Api(cluster, self._note)
         retention = retention_s * SECOND if retention_s else None
         # A day-old fabric would expire as soon as it might.
@@ -76,6 +77,17 @@ class Workload:
     def _note(self, attempt: Attempt) -> None:
         self._log.add(attempt)
         self._covered.update(coverage.covered_by(attempt))
+        if service := coverage.service_of(attempt):
+            self._last_asked[service] = attempt.sent
+
+    def await_services(self, since: int) -> list[str]:
+        """Returns those that no request sent since then has got, at the end of a long wait."""
+
+        def withheld() -> list[str]:
+            return sorted(s for s in coverage.SERVICES if self._last_asked.get(s, 0) < since)
+
+        eventually(lambda: not withheld())
+        return withheld()
 
     def await_coverage(self, *wanted: str) -> None:
         """So that a slow machine takes longer, and does not check less."""

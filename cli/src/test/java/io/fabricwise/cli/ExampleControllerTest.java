@@ -118,7 +118,7 @@ class ExampleControllerTest {
             .atMost(Duration.ofSeconds(60))
             .until(
                 () -> shell.run("why", "0", rack, "--json").json(),
-                it -> it.get("complete").asBoolean() && !it.get("loss").isNull());
+                it -> it.path("complete").asBoolean() && !it.get("loss").isNull());
     assertThat(answer.get("causes")).hasSize(1);
     assertThat(answer.get("confirmed").asBoolean()).isFalse();
     List<String> values = new ArrayList<>();

@@ -144,6 +144,15 @@ class WhyTest {
   }
 
   @Test
+  void evidenceThatHoldsAGapRepeats() {
+    fabric.at(3).restart("tor-2", 2);
+    Answer answer = new Diagnoser().why(fabric.through(10), WHY);
+
+    assertThat(Evidence.repeat(Evidence.gather(fabric.through(10), WHY)))
+        .isEqualTo(new Evidence.Outcome(WHY, answer, true, answer));
+  }
+
+  @Test
   void aRepairedFaultIsDescribedAsItWasBeforeTheRepairBegan() {
     RecordId line = fabric.at(2).addLine(12);
     fabric.derive("agg-1-0", deny(rack(2), 0), line);

@@ -8,6 +8,6 @@
 
 **Fix.** `Patience` doubles the timeout of fetches and surveys from the second silence in a row, and whenever a reply comes after it was given up, up to 16 s. Quick replies shrink it again, and one lost message is made up for as soon as before. Raising it only on late replies was tried first: the repeats that were sent until then clogged a link with replies of 6 s. Every gRPC connection has keep-alive pings.
 
-**Tests.** `SlowLinkTest`. The dead connection needs a packet filter, and was checked only on real processes.
+**Tests.** `SlowLinkTest`, and `ChannelsTest` for the dead connection. Connections for packets, from peers and from agents, have the same settings.
 
 **Cost.** One HTTP/2 ping in 10 s on each silent connection.

@@ -1,0 +1,298 @@
+package io.fabricwise.client;
+
+import static io.fabricwise.client.Timers.unlessDoneIn;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fabricwise.client.access.KnownRevocations;
+import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.ClusterMap;
+import io.fabricwise.model.api.Problem;
+import io.fabricwise.model.api.Recorded;
+import io.fabricwise.model.api.Revoked;
+import io.fabricwise.model.codec.Json;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** One request, tried on each node in turn until one answers. */
+final class Attempt {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration FREE_HEDGE_AFTER = Duration.ofSeconds(2);
+
+  /**
+   * How long a node is tried again while connecting times out. The first handshakes of a process
+   * that has just started, on a busy machine, outlast the limit of one.
+   */
+  private static final Duration KEEP_CONNECTING = Duration.ofSeconds(15);
+
+  /** How long the answer of a node that is cut off waits for a better one. */
+  private static final Duration SECOND_OPINION = Duration.ofSeconds(1);
+
+  private final HttpClient http;
+  private final Servers servers;
+
+  /** Is asked first, and is set to the node whose reply counts. */
+  private final AtomicReference<Server> answerer;
+
+  private final CompletableFuture<byte[]> result = new CompletableFuture<>();
+  private final Function<URI, HttpRequest.Builder> request;
+  private final Duration patience;
+  private final long askedAtNanos = System.nanoTime();
+  private final List<Server> candidates;
+  private final Deque<Server> untried = new ArrayDeque<>();
+  private final List<String> failures = new ArrayList<>();
+  private final boolean posts;
+
+  /** Gives the reply that stands if no node has a better one. Guarded by this. */
+  private @Nullable Runnable secondBest;
+
+  private long mostAcknowledged = -1;
+
+  Attempt(
+      HttpClient http,
+      Servers servers,
+      AtomicReference<Server> answerer,
+      Function<URI, HttpRequest.Builder> request,
+      Duration patience,
+      boolean posts) {
+    this.http = http;
+    this.servers = servers;
+    this.answerer = answerer;
+    this.posts = posts;
+    this.request = request;
+    this.patience = patience;
+    servers.hedges.earn();
+    candidates = servers.inOrder(patience, answerer.get());
+    untried.addAll(candidates);
+  }
+
+  CompletableFuture<byte[]> start() {
+    tryNext();
+    return result;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Every outcome lands in the result.
+  private void tryNext() {
+    Server server;
+    synchronized (this) {
+      server = result.isDone() ? null : untried.poll();
+    }
+    if (server == null) {
+      return;
+    }
+    CompletableFuture<?> call =
+        server
+            .connections
+            .pass(() -> send(server))
+            .whenComplete(
+                (unused, error) -> {
+                  if (error != null) {
+                    onFailure(server, Objects.requireNonNullElse(error.getCause(), error));
+                  }
+                });
+    unlessDoneIn(
+        patience,
+        call,
+        () -> {
+          if (posts) {
+            checkOn(server, call, System.nanoTime());
+          } else {
+            countOverdue(server, call);
+            hedge(server, call, patience);
+          }
+        });
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void countOverdue(Server server, CompletableFuture<?> call) {
+    server.overdue.incrementAndGet();
+    call.whenComplete((unused, error) -> server.overdue.decrementAndGet());
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void checkOn(Server server, CompletableFuture<?> call, long sinceNanos) {
+    if (result.isDone() || candidates.size() == 1) {
+      return;
+    }
+    http.sendAsync(
+            request(server.url, "map", Map.of()).timeout(patience).build(),
+            HttpResponse.BodyHandlers.discarding())
+        .handle((reply, error) -> error == null && !isCutOff(reply))
+        .completeOnTimeout(false, patience.toNanos(), TimeUnit.NANOSECONDS)
+        .thenAccept(
+            well -> {
+              if (well && System.nanoTime() - sinceNanos < ClusterApi.POST_PATIENCE.toNanos()) {
+                unlessDoneIn(patience, call, () -> checkOn(server, call, sinceNanos));
+              } else if (!call.isDone()) {
+                countOverdue(server, call);
+                tryNext();
+              }
+            });
+  }
+
+  private CompletableFuture<Void> send(Server server) {
+    if (result.isDone()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    server.underWay.incrementAndGet();
+    long held = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - askedAtNanos);
+    return http.sendAsync(
+            request.apply(server.url).header(ClusterApi.HELD_HEADER, Long.toString(held)).build(),
+            headers -> new WatchedBody(ClusterApi.MOST_SILENCE))
+        .whenComplete((reply, error) -> server.underWay.decrementAndGet())
+        .thenCompose(
+            reply -> {
+              server.repliedAtNanos = System.nanoTime();
+              if (reply.statusCode() == 401
+                  && servers.hasReplaced(reply)
+                  && System.nanoTime() - askedAtNanos < KEEP_CONNECTING.toNanos()) {
+                // The node closes that connection, and the next one shows the new credential.
+                return send(server);
+              }
+              return CompletableFuture.allOf(
+                      followMap(server, reply), followRevocations(server, reply))
+                  .thenRun(() -> onReply(server, reply));
+            });
+  }
+
+  private void hedge(Server server, CompletableFuture<?> call, Duration waited) {
+    if (result.isDone()) {
+      return;
+    }
+    // A node that is answering others will probably answer this before a second one could.
+    boolean worthIt = server.seemsFrozen(patience) || waited.compareTo(patience) > 0;
+    if (waited.compareTo(FREE_HEDGE_AFTER) >= 0 || (worthIt && servers.hedges.pay())) {
+      tryNext();
+    } else {
+      Duration more = waited.plusMillis(1);
+      unlessDoneIn(more, call, () -> hedge(server, call, waited.plus(more)));
+    }
+  }
+
+  /** Before the reply is passed on, since a command may exit as soon as it has that. */
+  private CompletableFuture<?> followMap(Server server, HttpResponse<byte[]> reply) {
+    if (!servers.isBehind(reply.headers().firstValueAsLong(ClusterApi.MAP_HEADER).orElse(0))) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return http.sendAsync(
+            request(server.url, "map", Map.of()).timeout(Server.AVOID_FOR).build(),
+            headers -> new WatchedBody(Server.AVOID_FOR))
+        .thenAccept(map -> servers.follow(Json.readReply(map.body(), ClusterMap.class)))
+        // The next reply will bring it up again.
+        .exceptionally(failure -> null);
+  }
+
+  private CompletableFuture<?> followRevocations(Server server, HttpResponse<byte[]> reply) {
+    ClusterFolder folder = servers.source;
+    long count = reply.headers().firstValueAsLong(ClusterApi.REVOKED_HEADER).orElse(0);
+    if (folder == null || count <= servers.revokedCount) {
+      return CompletableFuture.completedFuture(null);
+    }
+    KnownRevocations known = KnownRevocations.in(folder.path());
+    servers.revokedCount = known.serials().size();
+    return count <= servers.revokedCount
+        ? CompletableFuture.completedFuture(null)
+        : http.sendAsync(
+                request(server.url, "revocations", Map.of()).timeout(Server.AVOID_FOR).build(),
+                headers -> new WatchedBody(Server.AVOID_FOR))
+            .thenAccept(list -> known.add(Json.readReply(list.body(), Revoked.class).serials()))
+            // The next reply will bring it up again.
+            .exceptionally(failure -> null);
+  }
+
+  private void onReply(Server server, HttpResponse<byte[]> reply) {
+    int status = reply.statusCode();
+    String type = reply.headers().firstValue("content-type").orElse("");
+    boolean json = type.startsWith("application/json");
+    boolean ours = json || type.equals("application/octet-stream");
+    Runnable give;
+    if (ours && (status == 200 || status == 422)) {
+      give =
+          () -> {
+            if (!result.isDone()) {
+              answerer.set(server);
+            }
+            result.complete(reply.body());
+          };
+    } else {
+      String problem =
+          json ? Json.readReply(reply.body(), Problem.class).error() : "HTTP status " + status;
+      if (status != 400) {
+        throw new CompletionException(new IOException(problem));
+      }
+      give = () -> result.completeExceptionally(new BadInputException(problem));
+    }
+    Recorded recorded = status == 422 ? Json.readReply(reply.body(), Recorded.class) : null;
+    Recorded.Refusal refusal = recorded == null ? null : recorded.refusal();
+    if (recorded != null && refusal != null && !refusal.bad()) {
+      // This node could not save the lines just now, and another may.
+      keepAsSecondBest(give, recorded.acknowledged());
+      throw new CompletionException(new IOException(refusal.reason()));
+    } else if (isCutOff(reply) && !(posts && status == 200)) {
+      keepAsSecondBest(give, 0);
+      if (status == 200) {
+        unlessDoneIn(SECOND_OPINION, result, give);
+      }
+      throw new CompletionException(new IOException("it is cut off from its cluster"));
+    }
+    give.run();
+  }
+
+  private synchronized void keepAsSecondBest(Runnable give, long acknowledged) {
+    if (acknowledged >= mostAcknowledged) {
+      mostAcknowledged = acknowledged;
+      secondBest = give;
+    }
+  }
+
+  private void onFailure(Server server, Throwable error) {
+    server.failedAtNanos = System.nanoTime();
+    synchronized (this) {
+      if (error instanceof HttpConnectTimeoutException
+          && System.nanoTime() - askedAtNanos < KEEP_CONNECTING.toNanos()) {
+        untried.add(server);
+      } else {
+        failures.add(
+            server.url + ": " + Objects.requireNonNullElse(error.getMessage(), "cannot connect"));
+      }
+      if (failures.size() == candidates.size()) {
+        Optional.ofNullable(secondBest).ifPresent(Runnable::run);
+        result.completeExceptionally(
+            new IOException("no node answered (" + String.join("; ", failures) + ")"));
+      }
+    }
+    tryNext();
+  }
+
+  static HttpRequest.Builder request(URI url, String path, Map<String, String> parameters) {
+    String query =
+        parameters.entrySet().stream()
+            .map(each -> each.getKey() + "=" + URLEncoder.encode(each.getValue(), UTF_8))
+            .collect(Collectors.joining("&"));
+    return HttpRequest.newBuilder(url.resolve("/v1/" + path + (query.isEmpty() ? "" : "?" + query)))
+        .timeout(TIMEOUT);
+  }
+
+  private static boolean isCutOff(HttpResponse<?> reply) {
+    return reply.headers().firstValue(ClusterApi.CUT_OFF_HEADER).isPresent();
+  }
+}

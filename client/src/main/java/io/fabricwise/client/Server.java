@@ -1,0 +1,39 @@
+package io.fabricwise.client;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** One node, as a caller of the HTTP API finds it. */
+final class Server {
+  static final Duration AVOID_FOR = Duration.ofSeconds(1);
+
+  /**
+   * Twice what a node works on. Each request takes a connection, so without a bound a slow node
+   * would be made slower by a handshake for every request that waits.
+   */
+  final Turnstile connections = new Turnstile(32);
+
+  final URI url;
+  final AtomicInteger underWay = new AtomicInteger();
+  final AtomicInteger overdue = new AtomicInteger();
+  volatile long failedAtNanos = System.nanoTime() - AVOID_FOR.toNanos();
+  volatile long repliedAtNanos = System.nanoTime();
+
+  Server(URI url) {
+    this.url = url;
+  }
+
+  /** One that is merely busy goes on replying. */
+  boolean seemsFrozen(Duration patience) {
+    return overdue.get() > 0 && System.nanoTime() - repliedAtNanos >= patience.toNanos();
+  }
+
+  /** The lowest is asked first: the least busy, and last the one that has been silent longest. */
+  long rank(Duration patience) {
+    long now = System.nanoTime();
+    return seemsFrozen(patience) || now - failedAtNanos < AVOID_FOR.toNanos()
+        ? Integer.MAX_VALUE + (now - repliedAtNanos)
+        : underWay.get();
+  }
+}

@@ -1,0 +1,78 @@
+package io.fabricwise.client;
+
+import com.google.common.collect.Maps;
+import io.fabricwise.client.access.Credential;
+import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.ClusterMap;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpResponse;
+import java.security.cert.Certificate;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes to ask. Those that came from a folder follow the cluster's map. */
+final class Servers {
+  final HedgeBudget hedges = new HedgeBudget();
+  volatile List<Server> all;
+  volatile int revokedCount;
+  volatile @Nullable ClusterFolder source;
+  private final AtomicInteger turn =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(1 << 20));
+
+  Servers(List<URI> urls, @Nullable ClusterFolder source) {
+    this.all = urls.stream().map(Server::new).toList();
+    this.source = source;
+  }
+
+  boolean isBehind(long mapVersion) {
+    ClusterFolder known = source;
+    return known != null && known.map().version() < mapVersion;
+  }
+
+  /** Whether the reply's connection showed a credential that the folder no longer holds. */
+  boolean hasReplaced(HttpResponse<?> reply) {
+    ClusterFolder folder = source;
+    Certificate[] shown = reply.sslSession().map(SSLSession::getLocalCertificates).orElse(null);
+    try {
+      return folder != null
+          && shown != null
+          && !shown[0].equals(Credential.readCertificate(folder.credential()));
+    } catch (IOException | BadInputException unreadable) {
+      return false;
+    }
+  }
+
+  synchronized void follow(ClusterMap map) {
+    ClusterFolder before = source;
+    if (before != null && isBehind(map.version())) {
+      ClusterFolder after = before.remember(map);
+      source = after;
+      if (!urls(after).equals(urls(before))) {
+        all = urls(after).stream().map(Server::new).toList();
+      }
+    }
+  }
+
+  static List<URI> urls(ClusterFolder cluster) {
+    return cluster.nodes().stream().map(ClusterFolder.Node::url).toList();
+  }
+
+  /** In the order in which to ask them. Equals take turns. */
+  List<Server> inOrder(Duration patience, @Nullable Server favourite) {
+    List<Server> inTurn = new ArrayList<>(all);
+    Collections.rotate(inTurn, turn.getAndIncrement());
+    Map<Server, Long> ranks =
+        Maps.toMap(inTurn, server -> server.equals(favourite) ? -1 : server.rank(patience));
+    inTurn.sort(Comparator.comparing(ranks::get));
+    return inTurn;
+  }
+}

@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.hash.HashingOutputStream;
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.access.PrivateFiles;
@@ -14,7 +13,6 @@ import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.api.Status;
 import io.fabricwise.model.codec.Json;
-import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -48,6 +46,7 @@ public final class Backup {
   static final String LOST_AND_FOUND = "lost+found";
 
   private static final int THREADS = 4;
+  private static final int MOST_ATTEMPTS = 20;
   private static final Duration HEDGE_AFTER = Duration.ofSeconds(3);
 
   /** Outlasts a node's restart, so that one does not undo hours of copying. */
@@ -65,6 +64,15 @@ public final class Backup {
   private final Set<StreamKind> kinds;
   private final Progress progress;
   private final AtomicLong entriesCopied = new AtomicLong();
+
+  /** A device's nodes are asked first, and then any, since its shard may have moved. */
+  private record Sources(ClusterApi holders, ClusterApi any) {
+    Sources keepingToOneNode() {
+      return new Sources(
+          holders.hedgingAfter(SECOND_OPINION).keepingToOneNode(),
+          any.hedgingAfter(SECOND_OPINION).keepingToOneNode());
+    }
+  }
 
   private interface DeviceTask<T> {
     T run(int number) throws IOException, InterruptedException;
@@ -131,7 +139,9 @@ public final class Backup {
   }
 
   private List<Head> heads(String device) throws IOException, InterruptedException {
-    return Json.read(get(device, "streams", Map.of("device", device)), BackupApi.Heads.class)
+    return Json.read(
+            get(sourcesOf(device), device, "streams", Map.of("device", device)),
+            BackupApi.Heads.class)
         .streams();
   }
 
@@ -142,27 +152,47 @@ public final class Backup {
             Manifest.Device.file(folder, number),
             Set.of(CREATE_NEW, WRITE),
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
-      HashingOutputStream hashed =
-          new HashingOutputStream(Manifest.CHECKSUM, Channels.newOutputStream(file));
-      DataOutputStream out = new DataOutputStream(new BufferedOutputStream(hashed));
       for (Head head : heads) {
-        for (long seq = 1; kinds.contains(head.kind()) && seq <= head.length(); ) {
-          byte[] page = page(device, head, seq);
-          out.writeInt(page.length);
-          out.write(page);
-          long next = Math.min(Page.decode(page).nextSeq(), head.length() + 1);
-          progress.update(entriesCopied.addAndGet(next - seq), allEntries);
-          seq = next;
+        if (kinds.contains(head.kind())) {
+          copy(device, head, file, allEntries);
         }
       }
-      out.flush();
       file.force(true);
-      return new Manifest.Device(device, number, file.size(), hashed.hash().toString(), heads);
+      String sha256 = Manifest.Device.checksumOf(Manifest.Device.file(folder, number));
+      return new Manifest.Device(device, number, file.size(), sha256, heads);
+    }
+  }
+
+  /** Replicas are swept at different times, so a stream's pages must all be of one edition. */
+  private void copy(String device, Head head, FileChannel file, long allEntries)
+      throws IOException, InterruptedException {
+    Sources sources = sourcesOf(device);
+    sources = head.kind() == StreamKind.STATE ? sources.keepingToOneNode() : sources;
+    DataOutputStream out = new DataOutputStream(Channels.newOutputStream(file));
+    long start = file.position();
+    long edition = 0;
+    for (long seq = 1, attempt = 1; seq <= head.length(); ) {
+      byte[] bytes = page(sources, device, head, seq);
+      Page page = Page.decode(bytes);
+      long next = Math.min(page.nextSeq(), head.length() + 1);
+      if (seq == 1 || page.edition() == edition) {
+        edition = page.edition();
+        out.writeInt(bytes.length);
+        out.write(bytes);
+      } else if (attempt++ < MOST_ATTEMPTS) {
+        file.truncate(start);
+        next = 1;
+      } else {
+        throw new IOException(
+            "cannot copy " + device + ": no node stays up for all of its changes");
+      }
+      progress.update(entriesCopied.addAndGet(next - seq), allEntries);
+      seq = next;
     }
   }
 
   /** Replicas let counts and packets go at different times, so one's lack is not the last word. */
-  private byte[] page(String device, Head head, long from)
+  private byte[] page(Sources sources, String device, Head head, long from)
       throws IOException, InterruptedException {
     Map<String, String> parameters =
         Map.of(
@@ -176,7 +206,7 @@ public final class Backup {
             Long.toString(from),
             "to",
             Long.toString(head.length()));
-    byte[] best = get(device, "page", parameters);
+    byte[] best = get(sources, device, "page", parameters);
     long first = Page.decode(best).firstSeq();
     for (String node : cluster.map().shardOf(device).holders()) {
       if (first == from) {
@@ -215,18 +245,22 @@ public final class Backup {
         nodes, names -> anyNode.only(names.stream().map(cluster::node).toList()));
   }
 
-  /** Asks the device's nodes, and then any, since its shard may have moved. */
-  private byte[] get(String device, String path, Map<String, String> parameters)
+  private Sources sourcesOf(String device) {
+    return new Sources(only(cluster.map().shardOf(device).nodes()), anyNode);
+  }
+
+  private static byte[] get(
+      Sources sources, String device, String path, Map<String, String> parameters)
       throws IOException, InterruptedException {
-    ClusterApi nodes = only(cluster.map().shardOf(device).nodes());
-    for (long deadline = System.nanoTime() + PATIENCE.toNanos(); ; nodes = anyNode) {
+    ClusterApi nodes = sources.holders();
+    for (long deadline = System.nanoTime() + PATIENCE.toNanos(); ; nodes = sources.any()) {
       try {
         return ClusterApi.await(nodes.get("backup/" + path, parameters));
       } catch (IOException failure) {
         if (System.nanoTime() > deadline) {
           throw new IOException("cannot copy " + device + ": " + failure.getMessage(), failure);
         }
-        Thread.sleep(nodes.equals(anyNode) ? PAUSE : Duration.ZERO);
+        Thread.sleep(nodes.equals(sources.any()) ? PAUSE : Duration.ZERO);
       }
     }
   }

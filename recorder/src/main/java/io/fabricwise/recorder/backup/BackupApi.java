@@ -16,6 +16,7 @@ import io.fabricwise.recorder.api.Routes.NotNowException;
 import io.fabricwise.recorder.query.Workers;
 import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.store.StreamLog;
+import io.fabricwise.recorder.store.SweptCopies;
 import io.fabricwise.recorder.streams.Streams;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -66,10 +67,20 @@ public final class BackupApi implements AutoCloseable {
             .filter(each -> each.id().equals(id) && each.confirmed().length() >= to)
             .findFirst()
             .orElseThrow(() -> new NotNowException("this node lacks entry " + to + " of " + id));
-    if (id.kind() == StreamKind.STATE && store.sweptCopies().isMixed(id.device())) {
-      throw new NotNowException("this node is still catching up on " + id.device());
+    StreamLog.Suffix suffix;
+    long edition = 0;
+    if (id.kind() == StreamKind.STATE) {
+      SweptCopies.StatePage page =
+          store
+              .sweptCopies()
+              .readForBackup(id, from, to, PAGE_BYTES)
+              .orElseThrow(
+                  () -> new NotNowException("this node is still catching up on " + id.device()));
+      suffix = page.suffix();
+      edition = page.edition();
+    } else {
+      suffix = log.read(from, to, PAGE_BYTES);
     }
-    StreamLog.Suffix suffix = log.read(from, to, PAGE_BYTES);
     checkHeld(id.device());
     return HttpResponse.of(
         HttpStatus.OK,
@@ -79,7 +90,8 @@ public final class BackupApi implements AutoCloseable {
                 id.kind(),
                 suffix.firstSeq(),
                 suffix.expiredBefore(),
-                suffix.entries())
+                suffix.entries(),
+                edition)
             .encode());
   }
 

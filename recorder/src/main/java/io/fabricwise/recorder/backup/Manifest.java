@@ -31,7 +31,7 @@ import java.util.TreeMap;
  */
 record Manifest(String cluster, Instant takenAt, List<Device> devices) {
   static final String FILE = "backup.json";
-  static final HashFunction CHECKSUM = Hashing.sha256();
+  private static final HashFunction CHECKSUM = Hashing.sha256();
 
   /** The folder's layout, and the entries' encoding. */
   private static final String FORMAT = "1." + RecordCodec.VERSION;
@@ -47,11 +47,15 @@ record Manifest(String cluster, Instant takenAt, List<Device> devices) {
       return folder.resolve(number + ".pages");
     }
 
+    static String checksumOf(Path file) throws IOException {
+      return MoreFiles.asByteSource(file).hash(CHECKSUM).toString();
+    }
+
     /** The device's file, once it has been checked. */
     Path intactFile(Path folder) throws IOException {
       Path file = file(folder, number);
       require(
-          MoreFiles.asByteSource(file).hash(CHECKSUM).toString().equals(sha256),
+          checksumOf(file).equals(sha256),
           "%s is damaged: copy the backup again, or use another on every host",
           file);
       return file;
@@ -89,6 +93,7 @@ record Manifest(String cluster, Instant takenAt, List<Device> devices) {
   /** For a cluster that is restored from it now. */
   Origin origin(long now) {
     Map<String, Map<Long, Long>> lengths = new TreeMap<>();
+    Map<String, Map<Long, Long>> marks = new TreeMap<>();
     // An agent counts up from the highest number that its device has had, at less than one a
     // second.
     long leastIncarnation = now / Times.SECOND;
@@ -98,13 +103,16 @@ record Manifest(String cluster, Instant takenAt, List<Device> devices) {
           lengths
               .computeIfAbsent(device.name(), _ -> new TreeMap<>())
               .put(head.incarnation(), head.length());
+          marks
+              .computeIfAbsent(device.name(), _ -> new TreeMap<>())
+              .put(head.incarnation(), head.mark().time());
         }
         if (head.incarnation() < HIGHEST_COUNTED) {
           leastIncarnation = Math.max(leastIncarnation, head.incarnation() + MOST_RESTARTS);
         }
       }
     }
-    return new Origin(checksum(), Times.of(takenAt), now, leastIncarnation, lengths, false);
+    return new Origin(checksum(), Times.of(takenAt), now, leastIncarnation, lengths, marks, false);
   }
 
   private String checksum() {

@@ -16,15 +16,26 @@ import java.util.List;
  * Consecutive entries of one stream. They travel and are saved as a compressed {@link Batch}.
  *
  * @param expiredBefore the entries that have expired lie before this time; 0 if it is not known
+ * @param edition pages of state belong together only if it is the same
  */
 record Page(
     long incarnation,
     StreamKind kind,
     long firstSeq,
     long expiredBefore,
-    List<ByteString> entries) {
+    List<ByteString> entries,
+    long edition) {
   /** One entry may take 16 MiB. */
   private static final int MAX_BYTES = 64 << 20;
+
+  Page(
+      long incarnation,
+      StreamKind kind,
+      long firstSeq,
+      long expiredBefore,
+      List<ByteString> entries) {
+    this(incarnation, kind, firstSeq, expiredBefore, entries, 0);
+  }
 
   static Page decode(byte[] bytes) {
     Batch batch;
@@ -40,7 +51,8 @@ record Page(
         StreamKind.values()[batch.getKindValue()],
         batch.getFirstSeq(),
         batch.getCompleteThrough(),
-        batch.getEntriesList());
+        batch.getEntriesList(),
+        batch.getClaimToken());
   }
 
   byte[] encode() {
@@ -51,6 +63,7 @@ record Page(
             .setFirstSeq(firstSeq)
             .setCompleteThrough(expiredBefore)
             .addAllEntries(entries)
+            .setClaimToken(edition)
             .build()
             .toByteArray());
   }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param takenAt it holds all that was acknowledged before this
  * @param leastIncarnation above every number that the source can have given to an agent
  * @param lengths for each device and incarnation, how many state records it holds
+ * @param marks the same for the time through which it holds them
  * @param agreed the nodes have seen that they have one backup between them, and all of it. Until
  *     then this one takes no writes and gives no answers
  */
@@ -29,8 +31,14 @@ public record Origin(
     long restoredAt,
     long leastIncarnation,
     Map<String, Map<Long, Long>> lengths,
+    Map<String, Map<Long, Long>> marks,
     boolean agreed) {
   private static final String FILE = "restored.json";
+
+  public Origin {
+    // The first files had none.
+    marks = Objects.requireNonNullElse(marks, Map.of());
+  }
 
   /** Null unless the folder is of a restored cluster. */
   static @Nullable Origin read(Path data) throws IOException {
@@ -51,11 +59,11 @@ public record Origin(
   }
 
   public Origin asAgreed() {
-    return new Origin(backup, takenAt, restoredAt, leastIncarnation, lengths, true);
+    return new Origin(backup, takenAt, restoredAt, leastIncarnation, lengths, marks, true);
   }
 
   /** -1 if the backup lacks the stream. */
-  private long lengthOf(StreamId stream) {
+  public long lengthOf(StreamId stream) {
     return lengths.getOrDefault(stream.device(), Map.of()).getOrDefault(stream.incarnation(), -1L);
   }
 
@@ -66,12 +74,11 @@ public record Origin(
     return record.time() >= restoredAt && record.id().seq() == lengthOf(record.id().stream()) + 1;
   }
 
-  /** Whether a mark that names no seq could vouch for records that were lost with the source. */
-  public boolean mayVouchForLost(StreamId stream, Coverage held, long time) {
-    return held.lives().stream()
-        .filter(life -> life.incarnation() == stream.incarnation())
-        .findFirst()
-        .map(life -> time > life.completeThrough() && life.lastSeq() <= lengthOf(stream))
-        .orElse(time >= takenAt);
+  /**
+   * Whether the stream has gone beyond the backup, which only a writer that knew its end can do.
+   */
+  public boolean hasResumed(StreamId stream, Coverage.Life held) {
+    Long mark = marks.getOrDefault(stream.device(), Map.of()).get(stream.incarnation());
+    return held.lastSeq() > lengthOf(stream) || (mark != null && held.completeThrough() > mark);
   }
 }

@@ -22,6 +22,7 @@ final class StreamSweep {
   private final Forgotten forgotten;
   private final Sealer sealer;
   private final Registry registry;
+  private final long waitsUntilNanos = System.nanoTime() + Edition.MOST_DELAY.toNanos();
   private final Roaring64NavigableMap kept = new Roaring64NavigableMap();
 
   /** For each doomed version that directly follows a kept one of its key, that one. */
@@ -74,7 +75,7 @@ final class StreamSweep {
     kept.addRange(last + 1, view.catalog().length() + 2);
   }
 
-  private void sweep(long ordinal, StateBlock block, LongPredicate doomed) {
+  private void sweep(long ordinal, StateBlock block, LongPredicate doomed) throws IOException {
     Extent extent = view.catalog().get(ordinal);
     long first = extent.firstSeq();
     byte[][] entries = new byte[(int) (extent.lastSeq() - first) + 1][];
@@ -129,7 +130,10 @@ final class StreamSweep {
       }
       entries[i] = run;
     }
-    sealer.rewrite(view.stream(), extent, Arrays.asList(entries));
+    view.stream()
+        .edition
+        .rewriteWhenFree(
+            waitsUntilNanos, () -> sealer.rewrite(view.stream(), extent, Arrays.asList(entries)));
     registry.obsolete.addAll(Set.copyOf(needless));
     for (long seq = first; seq <= extent.lastSeq(); seq++) {
       if (doomed.test(seq)) {

@@ -6,6 +6,7 @@ import io.fabricwise.model.history.Forgotten;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
@@ -19,6 +20,11 @@ public final class SweptCopies {
       return new Taken(Math.max(floor, other.floor), forgotten.plus(other.forgotten));
     }
   }
+
+  /**
+   * @param edition the same for all pages that belong together, and 0 if nothing has been swept
+   */
+  public record StatePage(StreamLog.Suffix suffix, long edition) {}
 
   private final Registry registry;
   private final Housekeeper housekeeper;
@@ -44,6 +50,26 @@ public final class SweptCopies {
   /** Whether it may show a removed entry as live, as {@link SweptFloor} explains. */
   public boolean isMixed(String device) {
     return stateOf(device).stream().anyMatch(stream -> stream.swept().isMixed());
+  }
+
+  /**
+   * Reads on for a backup, and holds sweeps off until that has reached {@code toSeq}. Empty if this
+   * copy could give a false picture.
+   */
+  public Optional<StatePage> readForBackup(StreamId id, long fromSeq, long toSeq, int maxBytes) {
+    StoredStream stream = registry.find(id);
+    if (stream == null || isMixed(id.device())) {
+      return Optional.empty();
+    }
+    stream.edition.hold();
+    long edition = stream.edition.number();
+    StreamLog.Suffix suffix = stream.read(fromSeq, toSeq, maxBytes);
+    StatePage page = new StatePage(suffix, stream.swept().level().time() == 0 ? 0 : edition);
+    boolean isWhole = edition == stream.edition.number() && !isMixed(id.device());
+    if (suffix.firstSeq() + suffix.entries().size() > toSeq) {
+      stream.edition.release();
+    }
+    return isWhole ? Optional.of(page) : Optional.empty();
   }
 
   public List<String> toCompare() {

@@ -7,8 +7,8 @@
 **Cause.** Limits were on bytes, and a parsed token or batch takes fifty times its bytes. Each key field of a stream's newest 2,048 records is indexed on the heap.
 
 **Fix.** A line's bytes and tokens, and a frame's batches and fields (`FrameLimits`), are counted before anything is built. No valid record reaches the line's limits. A call's unread replies are bounded by their batches, where it was by frames.
-A new record's key may have 64 fields; the widest standard table has 7.
+Keys of over 64 fields were refused at first, and are now [not indexed](L41-wide-keys-of-0.1.0.md).
 
 **Test.** `FrameLimitsTest`, `NodeTest#aLineThatIsRefusedIsNamedAndCostsNoneBeforeIt` and `AcceptanceTest#whatTheRecordersWouldRefuseThrowsAtTheCall`.
 
-**Cost.** One pass over each frame's tags; not measured. Wider keys are refused, and those that 0.1.0 stored still take their heap.
+**Cost.** One pass over each frame's tags; not measured.

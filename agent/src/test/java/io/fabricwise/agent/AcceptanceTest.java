@@ -2,7 +2,6 @@ package io.fabricwise.agent;
 
 import static io.fabricwise.agent.Samples.entry;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -121,8 +120,6 @@ class AcceptanceTest {
 
   @Test
   void whatTheRecordersWouldRefuseThrowsAtTheCall() {
-    Map<String, Integer> wide = IntStream.range(0, 65).boxed().collect(toMap(i -> "f" + i, i -> i));
-    assertRefused(() -> device.insert(Tuple.of("r", wide, Map.of()), null));
     assertRefused(() -> device.insert(Tuple.of("r", Map.of("half", "\uD83D"), Map.of()), null));
     assertRefused(() -> agent.device("half\uD83D"));
     assertRefused(

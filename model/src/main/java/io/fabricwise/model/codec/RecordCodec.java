@@ -28,9 +28,6 @@ public final class RecordCodec {
   /** In the changes of one incarnation. Each takes a recorder's heap while the stream is kept. */
   public static final int MAX_RELATIONS = 1024;
 
-  /** Each is indexed, and the index of a stream's newest records is on the heap. */
-  public static final int MAX_KEY_FIELDS = 64;
-
   private static final Op[] OPS = Op.values();
   private static final RecordId ANY_ID = new RecordId("any", 1, 1);
 
@@ -106,12 +103,7 @@ public final class RecordCodec {
 
   /** All that is asked of a record on its way in, by the agent and by the recorders alike. */
   public static void checkNew(byte[] entry) {
-    Shape shape = check(entry);
-    TableKeys.check(shape);
-    if (shape.keySize() > MAX_KEY_FIELDS) {
-      throw new BadInputException(
-          "a key may have " + MAX_KEY_FIELDS + " fields, and this one has " + shape.keySize());
-    }
+    TableKeys.check(check(entry));
     require(op(entry) != Op.EXPIRED, "malformed entry: unknown op");
   }
 

@@ -47,26 +47,35 @@ final class OpenRun implements Terms.Sink {
       int relation = Terms.relationOf(shape.relation());
       timeOfRelation.mergeLong(relation, time, Math::max);
       rowsOfRelation.addTo(relation, 1);
-      if (shape.keySize() == 0) {
-        add(Terms.column(shape.relation(), Terms.NO_FIELD), 0);
-      }
-      boolean hasSrc =
-          !shape.relation().equals(Relations.ACL) && !shape.relation().equals(Relations.FLOW);
-      boolean hasDst = false;
-      for (int i = 0; i < shape.keySize(); i++) {
-        Terms.ofValue(in, bytes, Terms.column(shape.relation(), shape.name(i)), this);
-        hasSrc |= Terms.isPrefix(lastCode) && shape.name(i).equals("src");
-        hasDst |= Terms.isPrefix(lastCode) && shape.name(i).equals("dst");
-      }
-      // An entry whose address cannot be read may match any: see KeyFilter.
-      if (!hasSrc && Relations.isMatchEntry(shape)) {
-        Terms.ofEveryAddress(Terms.column(shape.relation(), "src"), this);
-      }
-      if (!hasDst && Relations.isMatchEntry(shape)) {
-        Terms.ofEveryAddress(Terms.column(shape.relation(), "dst"), this);
+      if (shape.keySize() > Terms.MOST_FIELDS) {
+        Probe wide = Terms.wideKeys(shape.relation());
+        add(wide.column(), wide.code());
+      } else {
+        addKey(shape, in, bytes);
       }
     }
     rows++;
+  }
+
+  private void addKey(Shape shape, Wire.In in, byte[] bytes) {
+    if (shape.keySize() == 0) {
+      add(Terms.column(shape.relation(), Terms.NO_FIELD), 0);
+    }
+    boolean hasSrc =
+        !shape.relation().equals(Relations.ACL) && !shape.relation().equals(Relations.FLOW);
+    boolean hasDst = false;
+    for (int i = 0; i < shape.keySize(); i++) {
+      Terms.ofValue(in, bytes, Terms.column(shape.relation(), shape.name(i)), this);
+      hasSrc |= Terms.isPrefix(lastCode) && shape.name(i).equals("src");
+      hasDst |= Terms.isPrefix(lastCode) && shape.name(i).equals("dst");
+    }
+    // An entry whose address cannot be read may match any: see KeyFilter.
+    if (!hasSrc && Relations.isMatchEntry(shape)) {
+      Terms.ofEveryAddress(Terms.column(shape.relation(), "src"), this);
+    }
+    if (!hasDst && Relations.isMatchEntry(shape)) {
+      Terms.ofEveryAddress(Terms.column(shape.relation(), "dst"), this);
+    }
   }
 
   @Override

@@ -34,6 +34,17 @@ final class Terms {
   /** Stands in for the key of a relation that has no key fields. */
   static final String NO_FIELD = "";
 
+  /**
+   * A wider key gets the one posting of {@link #wideKeys}, since the postings of a stream's newest
+   * rows are on the heap.
+   */
+  static final int MOST_FIELDS = 64;
+
+  /** Finds the rows that may match any filter. No value has this code: a hash has no length. */
+  static Probe wideKeys(String relation) {
+    return new Probe(column(relation, NO_FIELD), 1, false);
+  }
+
   /** A relation's columns are neighbours, so that all its rows can be found without a column. */
   static int column(String relation, String field) {
     int fieldBits = (field.hashCode() * 0x85EBCA6B) >>> (33 - FIELD_BITS) << 1;

@@ -12,6 +12,7 @@ import io.fabricwise.model.api.Recorded;
 import io.fabricwise.recorder.api.bulk.Exporter;
 import io.fabricwise.recorder.api.bulk.RecordLoader;
 import io.fabricwise.recorder.query.ClusterHistory;
+import io.fabricwise.recorder.store.ResentFeeds;
 import io.fabricwise.recorder.streams.Streams;
 import java.io.Flushable;
 import java.io.IOException;
@@ -24,8 +25,10 @@ final class RecordsApi {
   private final Streams streams;
   private final ClusterHistory history;
   private final Flushable store;
+  private final ResentFeeds resentFeeds;
 
-  RecordsApi(Streams streams, ClusterHistory history, Flushable store) {
+  RecordsApi(Streams streams, ClusterHistory history, Flushable store, ResentFeeds resentFeeds) {
+    this.resentFeeds = resentFeeds;
     this.streams = streams;
     this.history = history;
     this.store = store;
@@ -38,7 +41,7 @@ final class RecordsApi {
   }
 
   private HttpResponse record(Grant grant, byte[] lines) {
-    Recorded recorded = RecordLoader.load(streams, history, grant, lines);
+    Recorded recorded = RecordLoader.load(streams, history, resentFeeds, grant, lines);
     return json(
         recorded.refusal() == null ? HttpStatus.OK : HttpStatus.UNPROCESSABLE_ENTITY, recorded);
   }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Call.Sweep.class),
   @JsonSubTypes.Type(Call.Stubs.class),
   @JsonSubTypes.Type(Call.Restored.class),
+  @JsonSubTypes.Type(Call.Resent.class),
   @JsonSubTypes.Type(Call.Swept.class)
 })
 sealed interface Call<T> {
@@ -130,6 +131,14 @@ sealed interface Call<T> {
     @Override
     public Class<Restored.Reply> replyType() {
       return Restored.Reply.class;
+    }
+  }
+
+  /** Tells of feeds that have been sent again since a restore, and replies with all that have. */
+  record Resent(Set<StreamId> streams) implements Call<Resent> {
+    @Override
+    public Class<Resent> replyType() {
+      return Resent.class;
     }
   }
 }

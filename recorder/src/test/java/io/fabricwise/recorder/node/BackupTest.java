@@ -18,6 +18,7 @@ import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.codec.Json;
+import io.fabricwise.model.codec.RecordJson;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.recorder.backup.Backup;
 import io.fabricwise.recorder.backup.Restore;
@@ -50,6 +51,8 @@ class BackupTest {
   @TempDir static Path shared;
   @TempDir Path directory;
   private static ClusterFolder source;
+  private static String feed;
+  private static String idle;
   private static RecordId last;
   private static ByteString packets;
   private static byte[] explained;
@@ -70,7 +73,9 @@ class BackupTest {
         lines.derive("busy", Tuple.of("note", Map.of("n", i), Map.of("text", "x".repeat(900))));
       }
       last = lines.derive("busy", note(-1), last);
-      cluster.record(A, lines.take());
+      feed = lines.take();
+      idle = Json.write(RecordJson.toJson(new RecordJson.Progress("idle", 1, began)));
+      cluster.record(A, feed + idle);
       packets = Batches.packetBlock(began, 100);
       var batch = Batches.batch("probe", 1, packets).setKind(Kind.KIND_PACKETS).setBegan(began);
       cluster.streams(A).append(Batches.frame(List.of(batch.build()))).join();
@@ -207,6 +212,32 @@ class BackupTest {
           line.formatted(
               1, new Restore(shared.resolve("all"), (_, _) -> {}).summary().takenAt(), second));
       cluster.record(A, line.formatted(1, now, progress));
+    }
+  }
+
+  @Test
+  void aFeedThatIsSentAgainGoesOnInLaterRequestsAndOnOtherNodes() throws Exception {
+    ClusterFolder target = LocalCluster.create(directory, 3);
+    restore(shared.resolve("all"), target);
+    List<String> ofTwoApps =
+        feed.lines().filter(line -> line.matches(".*\"device\":\"app-[12]\".*")).toList();
+    String line = "{\"device\":\"%s\",\"incarnation\":1,\"time\":\"%s\",\"op\":%s}";
+    String progress = "\"progress\"";
+    try (SupervisedCluster cluster = new SupervisedCluster(target)) {
+      cluster.record(A, String.join("\n", ofTwoApps) + "\n" + idle);
+      cluster.stop(A);
+
+      cluster.record("recorder-1", line.formatted("app-1", Instant.now(), progress));
+      cluster.record("recorder-1", line.formatted("idle", Instant.now(), progress));
+      cluster.record(
+          "recorder-2", line.formatted("app-2", Instant.now(), "\"restated\",\"seq\":2"));
+      cluster.stopAll();
+      cluster.startAll();
+
+      cluster.record(A, line.formatted("app-1", Instant.now(), progress));
+      byte[] notSentAgain = line.formatted("app-3", Instant.now(), progress).getBytes(UTF_8);
+      assertThat(cluster.ask(A).record(notSentAgain).join().refusal().reason())
+          .contains("restored");
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /**
@@ -19,8 +20,23 @@ import java.util.function.LongSupplier;
  * brought up to date, and only by a caller that would wait {@code refreshMicros}.
  */
 public record FakeStreams(
-    List<String> names, LongSupplier clock, Set<StreamKind> refreshable, long refreshMicros)
+    List<String> names,
+    LongSupplier clock,
+    Set<StreamKind> refreshable,
+    long refreshMicros,
+    Function<Frame, FrameReply> voters)
     implements Streams {
+  public FakeStreams(
+      List<String> names, LongSupplier clock, Set<StreamKind> refreshable, long refreshMicros) {
+    this(
+        names,
+        clock,
+        refreshable,
+        refreshMicros,
+        _ -> {
+          throw new UnsupportedOperationException();
+        });
+  }
 
   public FakeStreams(List<String> names, LongSupplier clock, Set<StreamKind> refreshable) {
     this(names, clock, refreshable, 0);
@@ -80,7 +96,7 @@ public record FakeStreams(
 
   @Override
   public CompletableFuture<FrameReply> append(Frame frame) {
-    throw new UnsupportedOperationException();
+    return CompletableFuture.completedFuture(voters.apply(frame));
   }
 
   @Override

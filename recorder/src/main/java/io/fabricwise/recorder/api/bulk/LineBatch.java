@@ -40,6 +40,10 @@ final class LineBatch {
     firstSeq = entries.isEmpty() ? nextSeq : firstSeq;
   }
 
+  boolean hasOnlyMarks() {
+    return entries.isEmpty();
+  }
+
   int lines() {
     return linesWithEntries + marks.size();
   }

@@ -15,7 +15,7 @@ import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Result;
 import io.fabricwise.recorder.api.bulk.BodyLines.Line;
 import io.fabricwise.recorder.query.ClusterHistory;
-import io.fabricwise.recorder.store.Origin;
+import io.fabricwise.recorder.store.ResentFeeds;
 import io.fabricwise.recorder.streams.Streams;
 import io.fabricwise.wire.Frame;
 import io.fabricwise.wire.FrameReply;
@@ -40,11 +40,9 @@ import org.jspecify.annotations.Nullable;
 public final class RecordLoader {
   private static final int FRAME_BYTES = 2 << 20;
 
-  private static final String RESTORED =
-      "this cluster was restored from a backup that may lack records of this incarnation: begin a new one with a record, or send the feed again from the backup's last record";
-
   private final Streams streams;
   private final ClusterHistory history;
+  private final RestoreGuard guard;
   private final Map<String, LineBatch> byDevice = new LinkedHashMap<>();
   private final Map<StreamId, Long> nextSeqs = new HashMap<>();
   private final Set<StreamId> openedByProgress = new HashSet<>();
@@ -52,22 +50,26 @@ public final class RecordLoader {
   /** The streams whose end was read from replicas that may be behind. */
   private final Set<StreamId> guessed = new HashSet<>();
 
-  private final Set<StreamId> withRecords = new HashSet<>();
+  /** Those whose end could not be checked with the peers when the guess was refused. */
+  private final Set<StreamId> stillGuessed = new HashSet<>();
 
   private long lines;
   private int bytes;
   private long acknowledged;
   private Recorded.@Nullable Refusal refusal;
 
-  private RecordLoader(Streams streams, ClusterHistory history) {
+  private RecordLoader(Streams streams, ClusterHistory history, ResentFeeds resent) {
     this.streams = streams;
     this.history = history;
+    guard = new RestoreGuard(streams.origin().orElse(null), history, resent);
   }
 
-  public static Recorded load(Streams streams, ClusterHistory history, Grant grant, byte[] body) {
-    RecordLoader loader = new RecordLoader(streams, history);
+  public static Recorded load(
+      Streams streams, ClusterHistory history, ResentFeeds resent, Grant grant, byte[] body) {
+    RecordLoader loader = new RecordLoader(streams, history, resent);
     var _ = BodyLines.slicesOf(body, grant).allMatch(loader::addAll);
     loader.flush();
+    loader.guard.savedBefore(loader.refusal == null ? Long.MAX_VALUE : loader.refusal.line());
     return new Recorded(loader.acknowledged, loader.refusal);
   }
 
@@ -83,8 +85,9 @@ public final class RecordLoader {
       case Line.Blank _ -> {}
       case Line.Bad(String reason) -> refuse(number, reason, true);
       case Line.Entry(StateRecord record, byte[] _)
-          when streams.origin().filter(origin -> origin.mayReuse(record)).isPresent() ->
-          refuse(number, RESTORED, true);
+          when !passes(guard.check(record, number), number) -> {}
+      case Line.Absent(Expired run)
+          when !passes(guard.check(run.records().getLast(), number), number) -> {}
       case Line.Absent(Expired run) -> {
         List<StateRecord> records = run.records();
         LineBatch batch =
@@ -92,7 +95,6 @@ public final class RecordLoader {
         // They differ only in their ids, which are not stored.
         byte[] entry = RecordCodec.encode(records.getFirst());
         records.forEach(_ -> batch.add(number, run.time(), entry));
-        withRecords.add(batch.stream());
         nextSeqs.put(batch.stream(), batch.nextSeq());
         bytes += entry.length * records.size();
       }
@@ -100,13 +102,12 @@ public final class RecordLoader {
         LineBatch batch =
             batch(record.id().stream(), record.id().seq(), open -> open.takes(record));
         batch.add(number, record.time(), entry);
-        withRecords.add(batch.stream());
         nextSeqs.put(batch.stream(), batch.nextSeq());
         bytes += entry.length + record.device().length();
       }
       case Line.Mark(RecordJson.Progress progress) -> {
         StreamId stream = streamOf(progress);
-        if (mayFollow(stream, progress.time(), number)) {
+        if (passes(guard.check(stream, progress.time(), number), number)) {
           batch(stream, requireNonNull(nextSeqs.get(stream)), _ -> true)
               .mark(number, progress.time());
         }
@@ -115,21 +116,11 @@ public final class RecordLoader {
     return refusal == null;
   }
 
-  /** Refuses a progress line that could vouch for records which a restore has lost. */
-  private boolean mayFollow(StreamId stream, long time, long line) {
-    Optional<Origin> origin = streams.origin();
-    if (origin.isEmpty() || withRecords.contains(stream)) {
-      return true;
+  private boolean passes(RestoreGuard.Verdict verdict, long line) {
+    if (verdict != RestoreGuard.Verdict.PASSES) {
+      refuse(line, RestoreGuard.REASON, verdict == RestoreGuard.Verdict.REFUSED);
     }
-    Coverage coverage = history.read(toTheEnd(stream)).coverage();
-    if (!origin.get().mayVouchForLost(stream, coverage, time)) {
-      return true;
-    }
-    ClusterHistory.Extent extent = history.extent(stream.device());
-    if (origin.get().mayVouchForLost(stream, extent.coverage(), time)) {
-      refuse(line, RESTORED, extent.certain());
-    }
-    return refusal == null;
+    return verdict == RestoreGuard.Verdict.PASSES;
   }
 
   private static StreamId streamOf(RecordJson.Progress progress) {
@@ -156,21 +147,19 @@ public final class RecordLoader {
       }
     }
     guessed.addAll(unknown);
-    List<Result<StateRecord>> ends = history.read(unknown.stream().map(this::toTheEnd).toList());
+    List<Result<StateRecord>> ends =
+        history.read(unknown.stream().map(stream -> toTheEnd(history, stream)).toList());
     for (int i = 0; i < unknown.size(); i++) {
       noteEnd(unknown.get(i), ends.get(i).coverage());
     }
   }
 
-  private Read.Select toTheEnd(StreamId stream) {
+  static Read.Select toTheEnd(ClusterHistory history, StreamId stream) {
     return ClusterHistory.coverageOf(stream.device(), 0).during(history.now(), Long.MAX_VALUE);
   }
 
   private void noteEnd(StreamId stream, Coverage coverage) {
-    Optional<Coverage.Life> life =
-        coverage.lives().stream()
-            .filter(each -> each.incarnation() == stream.incarnation())
-            .findFirst();
+    Optional<Coverage.Life> life = RestoreGuard.lifeOf(stream, coverage);
     var _ = life.isEmpty() ? openedByProgress.add(stream) : openedByProgress.remove(stream);
     nextSeqs.merge(stream, life.map(Coverage.Life::lastSeq).orElse(0L) + 1, Math::max);
   }
@@ -218,12 +207,25 @@ public final class RecordLoader {
       acknowledged -= batch.lines();
       refused.add(batch);
       if (why.getWhy() == Refusal.Why.WHY_INVALID && guessed.remove(batch.stream())) {
-        noteEnd(batch.stream(), history.extent(batch.stream().device()).coverage());
+        ClusterHistory.Extent extent = history.extent(batch.stream().device());
+        if (!extent.certain()) {
+          stillGuessed.add(batch.stream());
+        }
+        noteEnd(batch.stream(), extent.coverage());
         batch.followOn(requireNonNull(nextSeqs.get(batch.stream())));
         continue;
       }
       switch (why.getWhy()) {
-        case WHY_INVALID -> refuse(batch.lineOf(why.getNextSeq()), why.getMessage(), true);
+        case WHY_INVALID -> {
+          if (batch.hasOnlyMarks() && stillGuessed.contains(batch.stream())) {
+            refuse(
+                batch.firstLine(),
+                "too few replicas answer to tell where " + batch.stream().device() + " ends",
+                false);
+          } else {
+            refuse(batch.lineOf(why.getNextSeq()), why.getMessage(), true);
+          }
+        }
         case WHY_HOLE ->
             refuse(
                 batch.firstLine(),

@@ -1,0 +1,108 @@
+package io.fabricwise.recorder.api.bulk;
+
+import com.google.common.collect.Maps;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.StreamId;
+import io.fabricwise.model.history.Coverage;
+import io.fabricwise.recorder.query.ClusterHistory;
+import io.fabricwise.recorder.store.Origin;
+import io.fabricwise.recorder.store.ResentFeeds;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one request's lines from passing over records that a restore has lost. A writer that simply
+ * carries on would do so; one that has gone back to the backup's end does not.
+ */
+final class RestoreGuard {
+  static final String REASON =
+      "this cluster was restored from a backup that may lack records of this incarnation: begin a new one with a record, or send the feed again, starting no later than the backup's last record";
+
+  enum Verdict {
+    PASSES,
+    REFUSED,
+    /** Too few replicas answer to tell. */
+    PUT_OFF
+  }
+
+  private final @Nullable Origin origin;
+  private final ClusterHistory history;
+  private final ResentFeeds resent;
+  private final Set<StreamId> withRecords = new HashSet<>();
+
+  /** The line at which each stream of this request repeats the backup's end. */
+  private final Map<StreamId, Long> resentAt = new HashMap<>();
+
+  RestoreGuard(@Nullable Origin origin, ClusterHistory history, ResentFeeds resent) {
+    this.origin = origin;
+    this.history = history;
+    this.resent = resent;
+  }
+
+  Verdict check(StateRecord record, long line) {
+    if (origin == null) {
+      return Verdict.PASSES;
+    }
+    StreamId stream = record.id().stream();
+    withRecords.add(stream);
+    if (record.id().seq() == origin.lengthOf(stream)) {
+      resentAt.putIfAbsent(stream, line);
+    }
+    return origin.mayReuse(record) && !resentAt.containsKey(stream)
+        ? unlessResumed(origin, stream, life -> origin.hasResumed(stream, life), false)
+        : Verdict.PASSES;
+  }
+
+  /** A progress line after a record names that record's seq, which the voters check. */
+  Verdict check(StreamId stream, long time, long line) {
+    if (origin == null || withRecords.contains(stream) || resentAt.containsKey(stream)) {
+      return Verdict.PASSES;
+    }
+    // A feed without records can go back only to its first line.
+    if (origin.lengthOf(stream) == 0
+        && lifeOf(stream, atHand(stream)).filter(life -> time <= life.began()).isPresent()) {
+      resentAt.put(stream, line);
+      return Verdict.PASSES;
+    }
+    return unlessResumed(
+        origin,
+        stream,
+        life -> time <= life.completeThrough() || origin.hasResumed(stream, life),
+        time < origin.takenAt());
+  }
+
+  private Verdict unlessResumed(
+      Origin origin, StreamId stream, Predicate<Coverage.Life> isSafe, boolean isSafeIfNew) {
+    if (lifeOf(stream, atHand(stream)).map(isSafe::test).orElse(isSafeIfNew)
+        || (origin.lengthOf(stream) >= 0 && resent.contains(stream))) {
+      return Verdict.PASSES;
+    }
+    ClusterHistory.Extent extent = history.extent(stream.device());
+    if (lifeOf(stream, extent.coverage()).map(isSafe::test).orElse(isSafeIfNew)) {
+      return Verdict.PASSES;
+    }
+    return extent.certain() ? Verdict.REFUSED : Verdict.PUT_OFF;
+  }
+
+  private Coverage atHand(StreamId stream) {
+    return history.read(RecordLoader.toTheEnd(history, stream)).coverage();
+  }
+
+  static Optional<Coverage.Life> lifeOf(StreamId stream, Coverage coverage) {
+    return coverage.lives().stream()
+        .filter(life -> life.incarnation() == stream.incarnation())
+        .findFirst();
+  }
+
+  /** Only a line that was saved has been compared with the backup's. */
+  void savedBefore(long line) {
+    if (!resentAt.isEmpty()) {
+      resent.addAll(Set.copyOf(Maps.filterValues(resentAt, at -> at < line).keySet()));
+    }
+  }
+}

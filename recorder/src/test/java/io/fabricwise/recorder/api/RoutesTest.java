@@ -1,0 +1,59 @@
+package io.fabricwise.recorder.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.linecorp.armeria.client.WebClient;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.server.Server;
+import com.linecorp.armeria.server.ServerBuilder;
+import io.fabricwise.recorder.query.FakeStreams;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class RoutesTest {
+  private static final byte[] LOAD = new byte[15 << 20];
+
+  @Test
+  void loadsThatWereStillQueuedWhenTheStoreWasClosedTakeNoRoomOnceItIsOpenAgain() {
+    int atFirst = loadsThatFit();
+
+    assertThat(loadsThatFit()).isEqualTo(atFirst).isPositive();
+  }
+
+  /** The workers drop what they are given, as a pool does with its queue when it is shut down. */
+  private static int loadsThatFit() {
+    AtomicInteger queued = new AtomicInteger();
+    ServerBuilder builder = Server.builder().http(new InetSocketAddress("127.0.0.1", 0));
+    new Routes(
+            builder,
+            new FakeStreams(List.of("a"), () -> 1, Set.of()),
+            task -> {
+              queued.incrementAndGet();
+            })
+        .heavy()
+        .post("records", (_, _) -> HttpResponse.of(HttpStatus.OK));
+    try (Server server = builder.build()) {
+      server.start().join();
+      WebClient client =
+          WebClient.builder("http://127.0.0.1:" + server.activeLocalPort())
+              .responseTimeoutMillis(0)
+              .writeTimeoutMillis(0)
+              .build();
+      while (true) {
+        int before = queued.get();
+        var reply = client.post("/v1/records", LOAD).aggregate();
+        await().atMost(Duration.ofMinutes(1)).until(() -> reply.isDone() || queued.get() > before);
+        if (queued.get() == before) {
+          assertThat(reply.join().status()).isEqualTo(HttpStatus.SERVICE_UNAVAILABLE);
+          return before;
+        }
+      }
+    }
+  }
+}

@@ -1,18 +1,26 @@
 package io.fabricwise.adapters.lab;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.answer.Verdict;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.history.Reason;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
 /** A small fabric of real programs, with a seeded fault. It needs a public, empty constructor. */
 public interface Lab {
+  /** For how long probes must have arrived before a fabric counts as healthy. */
+  Duration PROBED = Duration.ofSeconds(2);
+
   /** A program, by name on the path or by absolute path, and the Debian package that has it. */
   record Need(String program, String debianPackage) {}
 
@@ -43,6 +51,36 @@ public interface Lab {
 
   static Answer ask(ClusterApi api, Question question) throws IOException, InterruptedException {
     return Json.read(ClusterApi.await(api.why(question)), Answer.class);
+  }
+
+  /** What answers questions. */
+  interface Asked {
+    Answer why(Question question) throws IOException, InterruptedException;
+  }
+
+  /**
+   * Waits for a complete {@code no_fault}, and returns the question that got it. Its window begins
+   * after the probes did. Of the time before, the tables must show that they delivered.
+   */
+  static Question awaitNoFault(Asked recorders, Question question)
+      throws IOException, InterruptedException {
+    AtomicReference<Question> probed = new AtomicReference<>();
+    Bench.await(
+        "the tables and the probes to be recorded",
+        () -> {
+          Answer whole = recorders.why(question);
+          Question recent = question.during(whole.window().until().minus(PROBED), null);
+          probed.set(recent);
+          return showsNoLoss(whole) && recorders.why(recent).verdict() == Verdict.NO_FAULT;
+        });
+    return requireNonNull(probed.get());
+  }
+
+  /** Whether the tables are known to have delivered throughout the window. */
+  static boolean showsNoLoss(Answer answer) {
+    return answer.loss() == null
+        && answer.context().unmodelled().isEmpty()
+        && answer.missing().stream().allMatch(missing -> missing.reason() == Reason.UNMODELLED);
   }
 
   /** Whether the loss has ended in the tables, and probes have arrived since. */

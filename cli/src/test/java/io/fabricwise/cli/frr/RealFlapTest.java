@@ -31,7 +31,7 @@ class RealFlapTest extends RealFabric {
     routers.rollOut("rollout", List.of(blackhole("spine-2")));
     assertThat(routers.unanswered(SOURCE, TARGET)).isZero();
     Instant harmless = now().plusSeconds(3);
-    Answer answer = askUntil(each -> each.window().until().isAfter(harmless));
+    Answer answer = askUntil(probed, each -> each.window().until().isAfter(harmless));
     assertThat(answer.causes()).noneMatch(RootCause.Config.class::isInstance);
     assertThat(answer.missing()).isEmpty();
     assertKernelsAgree();

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.google.common.io.Resources;
 import io.fabricwise.adapters.lab.Bench;
+import io.fabricwise.adapters.lab.Lab;
 import io.fabricwise.cli.real.RealCase.Flag;
 import io.fabricwise.cli.real.RealCase.Lost;
 import io.fabricwise.model.answer.Answer;
@@ -27,7 +28,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 
@@ -85,7 +85,10 @@ class RealCasesTest {
     String outcome = "";
     try (Bench bench = new Bench()) {
       CaseFabric fabric = new CaseFabric(bench, spec, log::add);
-      Instant since = spec.is(Flag.FROM_START_UP) ? null : awaitQuiet(fabric);
+      Instant since = PROBES ? awaitProbes(fabric, spec) : awaitQuiet(fabric);
+      if (spec.is(Flag.FROM_START_UP)) {
+        assertStartUpIsNoLoss(fabric);
+      }
       try {
         outcome = "passed: " + breakAndAsk(fabric, spec, since, log);
       } finally {
@@ -127,20 +130,33 @@ class RealCasesTest {
     return requireNonNull(since.get());
   }
 
+  /** The same, from which the probes and the kernels are too, and show a healthy fabric. */
+  private static Instant awaitProbes(CaseFabric fabric, RealCase spec) throws Exception {
+    awaitQuiet(fabric);
+    fabric.probe();
+    AtomicReference<Instant> since = new AtomicReference<>();
+    Bench.await(
+        "a complete no_fault before the fault",
+        () -> {
+          since.set(fabric.now());
+          Thread.sleep(NOTICED);
+          Answer answer = fabric.why(since.get());
+          return spec.is(Flag.FAULTY_BEFORE)
+              ? answer.complete() && answer.context().traffic() != null
+              : answer.verdict() == Verdict.NO_FAULT;
+        });
+    return requireNonNull(since.get());
+  }
+
+  /** No probe ran then, and that must be all that the answer lacks. */
+  private static void assertStartUpIsNoLoss(CaseFabric fabric) throws Exception {
+    Answer answer = fabric.why(null);
+    assertThat(answer.complete()).as("complete: %s", summary(answer)).isFalse();
+    assertThat(Lab.showsNoLoss(answer)).as("the tables deliver: %s", summary(answer)).isTrue();
+  }
+
   private static String breakAndAsk(
-      CaseFabric fabric, RealCase spec, @Nullable Instant since, List<String> log)
-      throws Exception {
-    if (PROBES) {
-      fabric.probe();
-      Instant probed = fabric.now().plus(NOTICED);
-      Bench.await(
-          "a complete no_fault before the fault",
-          () -> {
-            Answer answer = fabric.why(since);
-            return answer.window().until().isAfter(probed)
-                && (spec.is(Flag.FAULTY_BEFORE) || answer.verdict() == Verdict.NO_FAULT);
-          });
-    }
+      CaseFabric fabric, RealCase spec, Instant since, List<String> log) throws Exception {
     log.add("fault at " + fabric.now());
     log.add(fabric.run(spec.fault()));
     AtomicInteger lost = new AtomicInteger();
@@ -177,7 +193,7 @@ class RealCasesTest {
 
   /** Judges every answer on the way, so that no wrong one is waited out, and returns the last. */
   private static Answer watch(
-      CaseFabric fabric, RealCase spec, @Nullable Instant since, Instant broken) throws Exception {
+      CaseFabric fabric, RealCase spec, Instant since, Instant broken) throws Exception {
     while (true) {
       Answer answer = fabric.why(since);
       Instant until = answer.window().until();

@@ -154,10 +154,11 @@ record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled
     }
     if (openFault == null
         || !caveats.changes(Times.of(openFault) + Durations.PULL_BACK, span.until()).isEmpty()) {
+      long from = openFault == null ? span.since() : Math.max(span.since(), Times.of(openFault));
       List<Answer.Unseen> unprobed =
           Stream.of(
                   ProbeReach.unprobed(scope, probes, span),
-                  ProbeReach.pause(scope, probes, span),
+                  ProbeReach.pause(scope, probes, new Scope.Span(from, span.until())),
                   ProbeReach.outdated(scope, probes, span))
               .flatMap(List::stream)
               .toList();

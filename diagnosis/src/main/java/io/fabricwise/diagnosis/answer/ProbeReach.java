@@ -146,15 +146,12 @@ final class ProbeReach {
         "give the probes addresses among these packets'");
   }
 
-  /** The first stretch of a span in which the probes, having begun, stood still. */
+  /** The first stretch of a span in which the probes had not begun, or stood still. */
   static List<Answer.Unseen> pause(Scope scope, Probes probes, Scope.Span span) {
-    long sentThrough = Long.MAX_VALUE;
-    boolean begun = false;
+    long sentThrough = span.since();
     for (TrafficChart.Span each : scope.counts().spans(span.since(), span.until(), 1)) {
       if (each.sent() == 0) {
         continue;
-      } else if (!begun && ranBefore(scope, probes, span.since())) {
-        sentThrough = span.since();
       }
       // At the lowest rate, jitter alone can leave one interval empty.
       if (Times.of(each.from()) - sentThrough > Counts.INTERVAL_MICROS) {
@@ -165,19 +162,9 @@ final class ProbeReach {
                     .formatted(Times.format(sentThrough), Times.format(Times.of(each.from()))),
                 "ask about the time after it"));
       }
-      begun = true;
       sentThrough = Times.of(each.to());
     }
     return List.of();
-  }
-
-  private static boolean ranBefore(Scope scope, Probes probes, long time) {
-    return scope
-        .history()
-        .including(List.of(probes.sender(), probes.receiver()), time)
-        .values()
-        .stream()
-        .allMatch(coverage -> coverage.began() < time - Durations.PULL_BACK);
   }
 
   /**

@@ -9,7 +9,6 @@ import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Question;
-import io.fabricwise.model.answer.Verdict;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -34,9 +33,7 @@ public final class OvsLab implements Lab {
     fabric.probe(options -> Agent.connect(cluster, options));
     Question question = Question.of("17", "903");
     ClusterApi api = ClusterApi.to(cluster);
-    Bench.await(
-        "the tables and the probes to be recorded",
-        () -> Lab.ask(api, question).verdict() == Verdict.NO_FAULT);
+    Lab.awaitNoFault(asked -> Lab.ask(api, asked), question);
     progress.accept(
         "rack 17 pings rack 903: all " + OvsFabric.SENDERS + " answered, and its probes arrive");
     fabric.setLink(18, 1, false);

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.fabricwise.adapters.LiveHistory;
 import io.fabricwise.adapters.lab.Bench;
+import io.fabricwise.adapters.lab.Lab;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.Verdict;
@@ -33,9 +34,7 @@ class OvsLabTest {
         new OvsFabric(
             bench, bench.keep(LIVE.newAgent()), new SplittableRandom(Long.getLong("seed", 1)));
     fabric.probe(LIVE::newAgent);
-    Bench.await(
-        "a complete no_fault",
-        () -> LIVE.why(Question.of("17", "903")).verdict() == Verdict.NO_FAULT);
+    Lab.awaitNoFault(LIVE::why, Question.of("17", "903"));
     fabric.setLink(18, 1, false);
   }
 

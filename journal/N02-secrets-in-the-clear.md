@@ -12,5 +12,8 @@ and a comment does not end the block.
 
 **Tests.** `MaskingTest`, `SecretsTest`, and real case 24.
 
+**Too much was masked.** `permit gre any any` lost its protocol, and `announce PREFIX` its verb, so a controller could not cite it. The repros of N13 and N16 showed that, by no longer
+setting up. The word after `permit` or `deny` now counts as a name, and `announce` and `withdraw` as network words.
+
 **Cost.** Unknown lines show less, and are told apart by a keyed fingerprint. What 0.1.0 stored cannot be taken back: the changelog says which secrets
 to change.

@@ -76,6 +76,8 @@ class MaskingTest {
         "set as-path prepend 65001 | set as-path prepend 65001",
         "neighbor SPINES password 7 hunter2 | neighbor SPINES password <masked>",
         "description to the old lab | description to <masked>",
+        "permit gre any host 192.0.2.9 | permit gre any host 192.0.2.9",
+        "announce route 10.0.4.0/24 next-hop 10.1.1.1 | announce route 10.0.4.0/24 next-hop 10.1.1.1",
         "ntp server 192.0.2.9 | ntp <masked> 192.0.2.9",
         "frobnicate 192.0.2.9 | <masked> 192.0.2.9",
         "bindpw network | bindpw <masked>",

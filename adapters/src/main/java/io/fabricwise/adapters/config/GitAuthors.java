@@ -34,6 +34,7 @@ final class GitAuthors {
   private final @Nullable ObjectId before;
   private final RevCommit after;
   private final Supplier<Optional<BlameResult>> blame = Suppliers.memoize(this::blame);
+  private final Map<ObjectId, Boolean> ofThisStep = new HashMap<>();
   private final Map<ObjectId, List<String>> versions = new HashMap<>();
   private final Map<ObjectId, Multiset<String>> copies = new HashMap<>();
 
@@ -45,13 +46,30 @@ final class GitAuthors {
     this.after = after;
   }
 
-  /** Git ends lines only at line feeds, so it may count fewer. */
+  /**
+   * Git ends lines only at line feeds, so it may count fewer. A line that is older than the step is
+   * new only in what it means, as under another heading, and that is the step's doing.
+   */
   Revision writer(int line) {
     return blame
         .get()
         .filter(all -> line <= all.getResultContents().size() && all.hasSourceData(line - 1))
-        .map(all -> revision(all.getSourceCommit(line - 1)))
+        .map(all -> all.getSourceCommit(line - 1))
+        .filter(commit -> ofThisStep.computeIfAbsent(commit.copy(), this::isOfThisStep))
+        .map(GitAuthors::revision)
         .orElseGet(this::ofStep);
+  }
+
+  private boolean isOfThisStep(ObjectId commit) {
+    if (before == null || isOneCommit()) {
+      return before == null || commit.equals(after);
+    }
+    try (RevWalk walk = new RevWalk(repository.get())) {
+      return !walk.isMergedInto(walk.parseCommit(commit), walk.parseCommit(before));
+    } catch (IOException _) {
+      // The old head may have been pruned.
+      return true;
+    }
   }
 
   private Optional<BlameResult> blame() {

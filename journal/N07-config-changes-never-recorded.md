@@ -22,6 +22,13 @@ Repeated and very deep lines have new keys.
 **Wrong guess.** Numbering copies by position blames the untouched copy when one is pasted in above it. The highest number comes and goes instead,
 with the line number of the real edit.
 
-**The repros.** The one for reordering waits for a word that is now masked, and passes with `--no-secrets-in`. The one for a second copy saves its
-file in the same millisecond in which its window begins. An edit is now dated by the file, whose clock is up to a tick behind, so it falls just
-before the window and the repro still exits 1. With 20 ms between the two it passes.
+**Two files in one `ROUTER/` folder** still hid each other's edits, since the last by name decided. Now `ROUTER.conf` or `ROUTER/frr.conf` is the whole
+configuration, as it is to FRR, and what lies beside it is plain text. Among pieces such as `bgpd.conf` and `zebra.conf`, an edit that the other overrules is recorded as a plain line
+(`aCopyOfARoutersFileDoesNotHideItsEdits`, `norDoesASecondFileWithTheSameLineHideItsRemovalOrReturn`). Pieces beside a whole file no longer count, which the manual never offered.
+
+**An edit was dated before it was made.** The repro for a second copy saves its file just after its window begins, and went on failing. The first guess was the file system's coarse
+clock, and was wrong: the file's time was exact, and the record's 1.7 to 4.5 ms earlier. An agent's clock trails the cluster's by the delay of a reply. Where the host's clock is ahead of it by
+10 ms or less, the file's own time is now kept (`anEditKeepsItsOwnTimeWhereTheAgentsClockOnlyTrailsTheHostsALittle`, written with the fix; the repro is what was seen to fail). The cost: a controller that links the agent, and cites a line
+within those few milliseconds of its saving, now always seems to come first, where it did so about half of the time.
+
+**The repro for reordering** waits for a line that is the one word `sentinel`. A lone unknown word may be a password, so it is masked, and the repro does not set up. It passes with `--no-secrets-in`.

@@ -20,5 +20,7 @@ is a gap.
 **Not taken.** A gap at every pause would make a busy host's quiet files unknown for nothing. A gap for the 100 ms before each edit would make every
 list of changes incomplete.
 
-**The repros.** The one with a controller cites lines that are now masked, and passes with `--no-secrets-in`. The one with a group waits for
+**The files of the FRR and OpenFlow adapters** were suspected of the same. They are read by the same watcher, so the fix covers them.
+
+**The repros.** The one with a group waits for
 `no_fault` without probes, and passes with that check relaxed to "no loss".

@@ -14,7 +14,11 @@ an answer that needs the path back is incomplete and not confirmed. A second cho
 **Tests.** `BeyondTheRulesTest`.
 
 **Cost.** One more record for each foreign next hop. When such a path goes, an old static route that would have covered for it is still listed beside
-it, in an answer that is incomplete and unconfirmed.
+it, in an answer that is incomplete and unconfirmed. That is the manual's rule for any fabric: a removal that would have covered the fault on the same switch is a joint cause.
+
+**Other routes that the rules lack.** A later test showed the complete `unexplained` again with iBGP, with `redistribute kernel`, and with a `network` line of another address family: the rules knew
+the session, so the route was not taken for foreign. Now any BGP path that cites nothing becomes foreign at the moment when a route of another kind hides it, which is when replay needs it
+(`norIsItUnexplainedWhereTheRulesKnowTheSessionsButNotTheRoute`). No list of features is involved.
 
 **Not taken.** Calling every underived BGP route foreign would catch routes that merely arrive before their line, and leave their removals as rivals
 to later causes. **The repros** begin by waiting for `no_fault` on a fabric without probes, which is now rightly incomplete (N03), so they no longer

@@ -11,5 +11,7 @@ recorded.
 
 **Tests.** `BeyondTheRulesTest.inAListWithoutNumbersOnlyTheRemovedEntryIsBlamed` and `inSuchAListAWideDenyThatMovesUpOverrulesThePermits`.
 
-**Cost.** The recorded `seq` of such entries is not FRR's. Lists that mix numbered and unnumbered entries keep FRR's numbers, which there do decide
-the order.
+**Cost.** The recorded `seq` of such entries is not FRR's.
+
+**Mixed lists** at first kept FRR's numbers, and so the bug: a list often ends in `seq 100 deny any`. Now the entries are put in FRR's order, the numbered ones keep their
+numbers, and the rest are numbered as above. None gets less than FRR's number, so each stays after the numbered entries that it follows. The first test has such lists too.

@@ -11,7 +11,6 @@ import io.fabricwise.model.Tuple;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +29,8 @@ public final class ConfigWatcher {
 
   /** If anything was written in a longer time without a look, more may have come and gone. */
   private static final long LONGEST_PAUSE_MICROS = 2 * Times.SECOND;
+
+  private static final long REPLY_DELAY_MICROS = 10 * Times.MILLISECOND;
 
   /** A statement that came or went, and the record that says so. */
   public record Change(Tuple tuple, RecordId id, boolean removed) {
@@ -115,7 +116,8 @@ public final class ConfigWatcher {
         throw new IOException("files were written while they were not watched, which leaves a gap");
       }
       // A controller may have acted on the edit, and cited it, before it was seen here.
-      time = Math.max(lookedAt, time - ChronoUnit.MICROS.between(look.written(), Instant.now()));
+      long lead = time - Times.of(Instant.now());
+      time = Math.max(lookedAt, inClusterTime(Times.of(look.written()), lead));
     }
     List<Change> changes = new ArrayList<>();
     Map<String, Edit> together = new LinkedHashMap<>();
@@ -134,6 +136,16 @@ public final class ConfigWatcher {
     }
     AdapterLoop.vouch(device, lookedAt);
     return changes;
+  }
+
+  /**
+   * An agent's clock trails the cluster's by the delay of a reply. Where the host's is ahead of it
+   * by no more than that, the host's is the truer, and an edit is not dated before it was made.
+   *
+   * @param lead how far the agent's clock is ahead of the host's
+   */
+  static long inClusterTime(long hostTime, long lead) {
+    return lead < 0 && -lead <= REPLY_DELAY_MICROS ? hostTime : hostTime + lead;
   }
 
   /** The time through which every edit has been recorded. */

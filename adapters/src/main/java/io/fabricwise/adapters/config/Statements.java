@@ -17,6 +17,7 @@ import java.nio.charset.CharsetDecoder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,7 +39,17 @@ final class Statements {
   /** A statement that comes or goes. */
   record Step(Tuple tuple, Source.Line line, boolean removed) {}
 
-  private record Said(String file, Shown shown) {}
+  private record Said(String file, Shown shown) {
+    Tuple.Key key() {
+      return shown.tuple().key();
+    }
+
+    /** What it states serves as its heading, since one text may stand in several sections. */
+    Shown asPlain() {
+      Outline.Line line = new Outline.Line(shown.line(), List.of(key().toString()), shown.text());
+      return new Shown(line.statement(file).tuple(), shown.line(), shown.text());
+    }
+  }
 
   private final Masking masking;
   private final Dialect dialect;
@@ -50,6 +62,9 @@ final class Statements {
   private final Map<Tuple.Key, SortedMap<String, Shown>> claims = new HashMap<>();
 
   private final Map<Tuple.Key, Tuple> inForce = new HashMap<>();
+
+  /** The plain lines that stand for statements which another file overruled. */
+  private final Set<Tuple> overruled = new HashSet<>();
 
   Statements(Masking masking, Dialect dialect) {
     this.masking = masking;
@@ -70,6 +85,8 @@ final class Statements {
     findStrays(edits);
     List<List<Step>> steps = new ArrayList<>();
     Map<Tuple.Key, Said> touched = new LinkedHashMap<>();
+    List<Said> gone = new ArrayList<>();
+    List<Said> come = new ArrayList<>();
     for (Edit edit : edits.values()) {
       String file = edit.file();
       List<Shown> now =
@@ -93,8 +110,13 @@ final class Statements {
         claimsOf(each.tuple().key()).put(file, each);
         touched.putIfAbsent(each.tuple().key(), new Said(file, each));
       }
+      gone.addAll(lacking(file, before, now));
+      come.addAll(lacking(file, now, before));
     }
-    touched.forEach((key, old) -> settle(key, old, edits).map(List::of).ifPresent(steps::add));
+    Map<Tuple.Key, Step> changed = new LinkedHashMap<>();
+    touched.forEach((key, old) -> settle(key, old, edits).ifPresent(step -> changed.put(key, step)));
+    changed.values().forEach(step -> steps.add(List.of(step)));
+    overruled(gone, come, changed.keySet(), edits).forEach(step -> steps.add(List.of(step)));
     // A removal next to an insertion of the same line is how diagnosis knows one edit of it.
     steps.sort(
         Comparator.comparing(
@@ -104,6 +126,44 @@ final class Statements {
                 .thenComparingInt(step -> step.line().line())
                 .thenComparing(step -> !step.removed())));
     return steps.stream().flatMap(List::stream).toList();
+  }
+
+  /** The statements that one version of a file makes, and another does not. */
+  private static List<Said> lacking(String file, List<Shown> one, List<Shown> other) {
+    Set<Tuple> others = other.stream().map(Shown::tuple).collect(Collectors.toSet());
+    return only(false, one).stream()
+        .filter(each -> !others.contains(each.tuple()))
+        .map(each -> new Said(file, each))
+        .toList();
+  }
+
+  /**
+   * A router may read either of two files that state one thing. So an edit that the other file
+   * leaves without effect here is recorded all the same, as that of a plain line.
+   */
+  private List<Step> overruled(
+      List<Said> gone, List<Said> come, Set<Tuple.Key> changed, Map<String, Edit> edits) {
+    Set<Tuple.Key> stated = come.stream().map(Said::key).collect(Collectors.toSet());
+    List<Step> steps = new ArrayList<>();
+    for (Said said : gone) {
+      boolean unrecorded =
+          !changed.contains(said.key())
+              && !stated.contains(said.key())
+              && !claimsOf(said.key()).containsKey(said.file());
+      if (overruled.remove(said.asPlain().tuple()) || unrecorded) {
+        Edit edit = requireNonNull(edits.get(said.file()));
+        steps.add(step(said.file(), said.asPlain(), true, edit.removal()));
+      }
+    }
+    for (Said said : come) {
+      SortedMap<String, Shown> rivals = claimsOf(said.key());
+      boolean counts = changed.contains(said.key()) && rivals.lastKey().equals(said.file());
+      if (rivals.size() > 1 && !counts && overruled.add(said.asPlain().tuple())) {
+        Edit edit = requireNonNull(edits.get(said.file()));
+        steps.add(step(said.file(), said.asPlain(), false, edit.lineRevision()));
+      }
+    }
+    return steps;
   }
 
   private void findStrays(Map<String, Edit> edits) throws IOException {

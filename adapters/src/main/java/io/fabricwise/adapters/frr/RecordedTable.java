@@ -8,6 +8,7 @@ import io.fabricwise.agent.Device;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.model.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -79,6 +80,20 @@ final class RecordedTable {
       }
     }
     return due;
+  }
+
+  /** The next hops of the recorded route, if that is BGP's, which cite nothing. */
+  List<String> underivedBgpPeers(Prefix prefix) {
+    List<Written> held =
+        written.getOrDefault(prefix, Map.of()).values().stream().filter(Written::adds).toList();
+    return held.stream().noneMatch(each -> Value.of("bgp").equals(each.tuple().find("protocol")))
+        ? List.of()
+        : held.stream()
+            .filter(each -> each.firing() == null)
+            .filter(each -> each.tuple().relation().equals(Relations.MEMBER))
+            .map(each -> each.tuple().text("next"))
+            .sorted()
+            .toList();
   }
 
   /** Notes a state that waits for an explanation, unless it only lacks some of the next hops. */

@@ -189,7 +189,9 @@ class ConfigWatcherTest {
   @CsvSource({
     "leaf.conf, old/leaf.conf",
     "leaf/frr.conf, old/leaf/frr.conf",
-    "live/leaf.conf, z/old/leaf.conf"
+    "live/leaf.conf, z/old/leaf.conf",
+    "leaf/frr.conf, leaf/frr.old.conf",
+    "leaf.conf, leaf/old.conf"
   })
   void aCopyOfARoutersFileDoesNotHideItsEdits(String real, String copy) throws IOException {
     for (String file : List.of(real, copy)) {
@@ -208,6 +210,57 @@ class ConfigWatcherTest {
 
     assertThat(news(watcher).stream().map(ConfigWatcherTest::brief))
         .containsExactly("+" + real + ":1 ip prefix-list R seq 5 deny any");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"frr.conf, old.conf", "bgpd.conf, zebra.conf", "zebra.conf, bgpd.conf"})
+  void norDoesASecondFileWithTheSameLineHideItsRemovalOrReturn(String edited, String other)
+      throws IOException {
+    String line = "ip prefix-list R seq 5 permit any";
+    Path router = Files.createDirectory(folder.resolve("leaf"));
+    Files.writeString(router.resolve(edited), line);
+    Files.writeString(router.resolve(other), line);
+    ConfigWatcher watcher =
+        ConfigWatcher.begin(
+            () -> agent.device("config"),
+            ConfigSource.open(folder),
+            new FrrDialect(Set.of("leaf")),
+            agent::now);
+    news(watcher);
+
+    for (String sign : List.of("-", "+", "-")) {
+      Files.writeString(router.resolve(edited), sign.equals("+") ? line : "!");
+
+      assertThat(news(watcher).stream().map(ConfigWatcherTest::brief))
+          .containsExactly(sign + "leaf/" + edited + ":1 " + line);
+    }
+  }
+
+  @Test
+  void aLineThatComesUnderANewHeadingIsPutDownToWhoeverWroteThat() throws Exception {
+    try (Git git = Git.init().setDirectory(folder.toFile()).call()) {
+      write("interface a\n shutdown\n");
+      commit(git, "ann");
+      ConfigWatcher watcher = watch();
+      news(watcher);
+
+      write("interface b\n shutdown\n");
+      commit(git, "bob");
+
+      assertThat(news(watcher))
+          .hasSize(4)
+          .extracting("source.author")
+          .containsOnly("bob");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-4, 0", "4, 4", "-500, -500", "500, 500"})
+  void anEditKeepsItsOwnTimeWhereTheAgentsClockOnlyTrailsTheHostsALittle(long lead, long shift) {
+    long written = agent.now();
+
+    assertThat(ConfigWatcher.inClusterTime(written, lead * Times.MILLISECOND))
+        .isEqualTo(written + shift * Times.MILLISECOND);
   }
 
   @Test

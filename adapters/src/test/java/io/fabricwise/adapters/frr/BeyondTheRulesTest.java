@@ -20,6 +20,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -39,6 +40,11 @@ class BeyondTheRulesTest {
         fabric.spines.stream().map(spine -> fabric.address(spine, "leaf-0")).toList());
   }
 
+  private void replaceEverywhere(String pattern, String with) {
+    Stream.concat(fabric.leaves.stream(), fabric.spines.stream())
+        .forEach(router -> fabric.edit(router, text -> text.replaceAll(pattern, with)));
+  }
+
   private void discardOn(String router) {
     fabric.add(router, BLACKHOLE);
     fabric.set(router, RACK, Frames.blackhole(RACK, Frames.STATIC));
@@ -56,11 +62,35 @@ class BeyondTheRulesTest {
     assertCertain(fabric.why(), "added " + BLACKHOLE);
   }
 
-  @Test
-  void anOldHarmlessRemovalIsNotConfirmedWhenSuchARouteGoes() throws IOException {
+  @ParameterizedTest
+  @CsvSource({
+    "'remote-as external', 'remote-as internal'",
+    "'router bgp \\d+', 'router bgp 65000'",
+    "' network .*', ' redistribute kernel'",
+    "' network ', ' address-family ipv6 unicast\n network '"
+  })
+  void norIsItUnexplainedWhereTheRulesKnowTheSessionsButNotTheRoute(String known, String unknown)
+      throws IOException {
+    replaceEverywhere(known, unknown);
+    fabric.start().pass(MINUTE);
+
+    discardOn("leaf-0");
+
+    assertCertain(fabric.why(), "added " + BLACKHOLE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "' neighbor .* peer-group PEERS', ''",
+    "'router bgp \\d+', 'router bgp 65000'",
+    "' network .*', ' redistribute kernel'"
+  })
+  void anOldHarmlessRemovalIsNotConfirmedWhenSuchARouteGoes(String known, String unknown)
+      throws IOException {
+    replaceEverywhere(known, unknown);
     Prefix gateway = fabric.address("spine-0", "leaf-0");
     String line = "ip route " + RACK + " " + gateway.addressText();
-    fabric.withDynamicNeighbours().start().add("leaf-0", line);
+    fabric.start().add("leaf-0", line);
     fabric.set("leaf-0", RACK, Frames.route(RACK, Frames.STATIC, List.of(gateway)));
     fabric.pass(Duration.ofSeconds(4)).remove("leaf-0", line);
     fabric.learn("leaf-0", RACK, fabric.spines);
@@ -201,12 +231,13 @@ class BeyondTheRulesTest {
     fabric.edit("leaf-0", text -> text.replaceAll("ip prefix-list RACKS .*\n", "") + list);
   }
 
-  @Test
-  void inAListWithoutNumbersOnlyTheRemovedEntryIsBlamed() throws IOException {
-    useUnnumberedList("permit 10.0.5.0/24", "permit 10.0.1.0/24", "permit 10.0.2.0/24", "deny any");
+  @ParameterizedTest
+  @ValueSource(strings = {"deny any", "seq 100 deny any", "seq 4000000000 deny any"})
+  void inAListWithoutNumbersOnlyTheRemovedEntryIsBlamed(String last) throws IOException {
+    useUnnumberedList("permit 10.0.5.0/24", "permit 10.0.1.0/24", "permit 10.0.2.0/24", last);
     fabric.start();
 
-    useUnnumberedList("permit 10.0.5.0/24", "permit 10.0.2.0/24", "deny any");
+    useUnnumberedList("permit 10.0.5.0/24", "permit 10.0.2.0/24", last);
     fabric.drop("leaf-0", RACK);
 
     assertThat(causes(fabric.why()))

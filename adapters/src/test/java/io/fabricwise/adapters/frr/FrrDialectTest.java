@@ -23,8 +23,9 @@ class FrrDialectTest {
           ip route 10.1.0.0 255.255.0.0 Null0 200 | prefix=10.1.0.0/16, router=r1, via=blackhole, distance=200
           ip route 10.1.0.0/16 10.9.0.1 eth0 tag 7 | via=10.9.0.1, distance=1
           vrf red; exit-vrf; ipv6 route fd00::/64 fd01:0::1 | via=fd01::1
-          ip prefix-list A seq 7 deny any; ip prefix-list A permit 10.0.0.0/8 ge 24 | longest=32, plumbing=true, prefix=10.0.0.0/8, seq=10, shortest=24
+          ip prefix-list A seq 7 deny any; ip prefix-list A permit 10.0.0.0/8 ge 24 | longest=32, plumbing=true, prefix=10.0.0.0/8, seq=1001601, shortest=24
           ip prefix-list A seq 5 deny 10.0.0.0/8 le 24 | longest=24, prefix=10.0.0.0/8, seq=5, shortest=8
+          ip prefix-list A seq 3 permit 10.1.0.0/16; ip prefix-list A seq 3 deny any | action=deny
           route-map M deny 5; match ip address prefix-list A | kind=ip address prefix-list, name=M
           route-map M deny 5; match ip address prefix-len 24 | kind=ip address, name=M
           router bgp 1.10 | asn=65546

@@ -114,7 +114,8 @@ final class Statements {
       come.addAll(lacking(file, now, before));
     }
     Map<Tuple.Key, Step> changed = new LinkedHashMap<>();
-    touched.forEach((key, old) -> settle(key, old, edits).ifPresent(step -> changed.put(key, step)));
+    touched.forEach(
+        (key, old) -> settle(key, old, edits).ifPresent(step -> changed.put(key, step)));
     changed.values().forEach(step -> steps.add(List.of(step)));
     overruled(gone, come, changed.keySet(), edits).forEach(step -> steps.add(List.of(step)));
     // A removal next to an insertion of the same line is how diagnosis knows one edit of it.

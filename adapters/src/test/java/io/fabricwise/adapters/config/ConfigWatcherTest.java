@@ -247,10 +247,7 @@ class ConfigWatcherTest {
       write("interface b\n shutdown\n");
       commit(git, "bob");
 
-      assertThat(news(watcher))
-          .hasSize(4)
-          .extracting("source.author")
-          .containsOnly("bob");
+      assertThat(news(watcher)).hasSize(4).extracting("source.author").containsOnly("bob");
     }
   }
 

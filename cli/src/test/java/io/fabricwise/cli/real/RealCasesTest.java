@@ -192,8 +192,8 @@ class RealCasesTest {
   }
 
   /** Judges every answer on the way, so that no wrong one is waited out, and returns the last. */
-  private static Answer watch(
-      CaseFabric fabric, RealCase spec, Instant since, Instant broken) throws Exception {
+  private static Answer watch(CaseFabric fabric, RealCase spec, Instant since, Instant broken)
+      throws Exception {
     while (true) {
       Answer answer = fabric.why(since);
       Instant until = answer.window().until();

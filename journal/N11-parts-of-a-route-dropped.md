@@ -12,10 +12,22 @@ weights, on FRR or Open vSwitch, is recorded as `uneven`, and a loss by only som
 was unmodelled.
 
 **Tests.** `BeyondTheRulesTest` and `OriginsTest.aGroupOfOver64KibIsRecordedWithItsWeights`.
-`OriginsTest.aTableMissIsNoDropWhereTheTableIsSetToContinue` is expected to fail.
 
 **Cost.** Those answers are incomplete, though they still name their cause.
 
-**Still open.** OpenFlow 1.4 does not report a table's miss setting, so a miss still counts as a drop. A drop of one protocol's port still counts for
-the port, since a traced packet has no protocol. **The repros** begin by waiting for `no_fault` on a fabric without probes, which is now rightly
-incomplete (N03), so they no longer set up. They were run with that one check relaxed to "no loss".
+## A table miss was always a drop
+
+OpenFlow 1.4 does not report a table's miss setting, which at first seemed the end of it. Open vSwitch does give it in the table statistics of OpenFlow 1.2, so `TableMisses` reads those over a second connection.
+That connection could have changed the switch: while any of so old a version has the controller id 0, misses are sent to the controllers. So it takes another id at once.
+Table 0 that continues is a jump to table 1. A later table is unmodelled, since it honours the setting after `goto_table` and not after `resubmit`.
+
+Tests: `OriginsTest.aTableMissIsNoDropWhereTheTableIsSetToContinue` and `aLaterTableThatContinuesIsUnmodelledSinceAResubmitWouldNot`. Cost: 32 kB from each bridge twice a second (the switch's CPU was not measured).
+Calling every miss doubtful instead would have made every removed route incomplete.
+
+## A drop of one protocol counted for all
+
+A drop of all TCP was "all of the packets", and was even taken to explain lost probes, which are UDP. Now the entry says `only_protocol`. The loss names it, counts as partial, and explains lost probes only if it is UDP.
+A UDP drop behind a flow for the same TCP port, which no trace meets, is a selective entry.
+
+Tests: `OriginsTest.aDropOfOneProtocolIsSaidToLoseOnlyThat`, `aDropOfAUdpPortIsNotHiddenByAFlowForTheSameTcpPort`, and `BlindSpotsTest.aDenyOfTcpNeitherNeedsNorExplainsLostProbes`.
+Cost: without probes, an old drop of all TCP is incomplete. A protocol in the traced header would be exact, and would change every rule and stored template.

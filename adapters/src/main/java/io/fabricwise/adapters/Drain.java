@@ -11,6 +11,7 @@ import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,8 @@ public final class Drain extends InputStream {
   /** A reader that can do without the next byte calls {@link #await} first. */
   private static final Duration LONGEST_READ = Duration.ofSeconds(60);
 
+  private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
+
   private final SocketChannel channel;
   private final Selector selector;
   private final Semaphore room;
@@ -33,6 +36,7 @@ public final class Drain extends InputStream {
   private final Deque<ByteBuffer> backlog = new ArrayDeque<>();
   private boolean ended;
   private @Nullable String failure;
+  private @Nullable TcpInfo tcp;
 
   private Drain(SocketChannel channel, Semaphore room) throws IOException {
     this.channel = channel;
@@ -87,6 +91,19 @@ public final class Drain extends InputStream {
    */
   public synchronized boolean isCaughtUp() {
     return backlog.isEmpty() && pull() && backlog.isEmpty();
+  }
+
+  /**
+   * For how long the far end of a TCP socket has given no sign of life. Only Linux says, and
+   * elsewhere this is zero. Empty once the socket has ended.
+   */
+  public synchronized Optional<Duration> silence() throws IOException {
+    if (ended) {
+      return Optional.empty();
+    } else if (LINUX && tcp == null) {
+      tcp = TcpInfo.of(channel);
+    }
+    return Optional.of(tcp == null ? Duration.ZERO : tcp.silence());
   }
 
   /** Waits until a read would return at once, and says whether it would. */

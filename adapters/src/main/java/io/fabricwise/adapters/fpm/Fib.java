@@ -125,6 +125,12 @@ public final class Fib {
     return route != null && (route.uneven() || route.hops().stream().anyMatch(nextHops::isUneven));
   }
 
+  /** Whether the kernel may have lost some of the route's next hops before the first table. */
+  public boolean isUnchecked(Prefix prefix) {
+    Told route = told.get(prefix);
+    return route != null && route.hops().stream().anyMatch(nextHops::isUnchecked);
+  }
+
   /**
    * Says that the first table has come, and that further frames are changes.
    *

@@ -18,12 +18,20 @@ import org.jspecify.annotations.Nullable;
  * a next hop that comes twice is in no group that came in between.
  */
 final class NextHops {
+  /** Zebra gives an IPv6 next hop of an IPv4 route that one address, where the kernel needs it. */
+  private static final List<Prefix> LINK_LOCAL =
+      List.of(Prefix.parse("fe80::/10"), Prefix.parse("169.254.0.1"));
+
   sealed interface Hop {}
 
   /** The port is null where it does not matter. */
   record Direct(Kind kind, @Nullable Prefix gateway, @Nullable Port port) implements Hop {
     static Direct of(Kind kind) {
       return new Direct(kind, null, null);
+    }
+
+    boolean isUnnumbered() {
+      return gateway != null && LINK_LOCAL.stream().anyMatch(range -> range.contains(gateway));
     }
   }
 
@@ -38,6 +46,9 @@ final class NextHops {
   /** What is left of the groups that are not whole. Nothing, if that is not known. */
   private final Map<Integer, Ids> remains = new HashMap<>();
 
+  /** The groups of the first table in which a missing member would not have shown. */
+  private final Set<Integer> unchecked = new HashSet<>();
+
   private boolean following;
 
   int size() {
@@ -47,12 +58,14 @@ final class NextHops {
   void remove(int id) {
     sent.remove(id);
     remains.remove(id);
+    unchecked.remove(id);
   }
 
   /** Returns the ids that stood for something else until now. */
   Set<Integer> define(int id, Hop hop) {
     Hop before = sent.put(id, hop);
-    boolean mended = remains.remove(id) != null;
+    boolean wasUnchecked = unchecked.remove(id);
+    boolean mended = remains.remove(id) != null || wasUnchecked;
     if (before == null) {
       return Set.of();
     } else if (hop instanceof Ids) {
@@ -74,7 +87,8 @@ final class NextHops {
 
   /**
    * Ends the first table, which shows every group as whole. A group is doubted if it is older than
-   * the subnet of one of its links, or was not whole on the connection before.
+   * the subnet of one of its links, or was not whole on the connection before. An unnumbered link
+   * has no subnet, so its groups are unchecked.
    *
    * @return the groups that are doubted
    */
@@ -95,6 +109,10 @@ final class NextHops {
                       .anyMatch(member -> cameUp.getOrDefault(member.port(), id) > id)
                   || (earlier.remains.containsKey(id) && group.equals(earlier.sent.get(id))))) {
             remains.put(id, new Ids(List.of(), false));
+          } else if (hop instanceof Ids group
+              && group.ids().size() > 1
+              && flatten(List.of(group)).stream().anyMatch(Direct::isUnnumbered)) {
+            unchecked.add(id);
           }
         });
     return Set.copyOf(remains.keySet());
@@ -108,6 +126,10 @@ final class NextHops {
   boolean isUneven(Hop hop) {
     return hop instanceof Ids named
         && named.ids().stream().anyMatch(id -> held(id) instanceof Ids group && group.uneven());
+  }
+
+  boolean isUnchecked(Hop hop) {
+    return hop instanceof Ids named && named.ids().stream().anyMatch(unchecked::contains);
   }
 
   Set<Direct> flatten(List<Hop> hops) {

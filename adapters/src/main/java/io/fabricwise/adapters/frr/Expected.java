@@ -21,11 +21,7 @@ final class Expected {
   /** Why a table entry should be there, or should have gone. */
   record Firing(Tuple tuple, boolean adds, String rule, List<RecordId> causes, long atNanos) {
     RecordId recordOn(Device device) {
-      return recordOn(device, tuple);
-    }
-
-    RecordId recordOn(Device device, Tuple shown) {
-      return adds ? device.derive(shown, rule, causes) : device.underive(shown, rule, causes);
+      return adds ? device.derive(tuple, rule, causes) : device.underive(tuple, rule, causes);
     }
   }
 

@@ -1,31 +1,64 @@
 package io.fabricwise.adapters.frr;
 
-import java.util.Collection;
-import java.util.HashMap;
+import io.fabricwise.adapters.fpm.FibRoute;
+import io.fabricwise.model.Prefix;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** The changes that routers have reported, and that wait for an explanation to be recorded with. */
+/**
+ * The changes that a router has reported, and that wait for an explanation to be recorded with. A
+ * device's records are in order of time, so all that comes after the oldest of them waits too.
+ */
 final class HeldChanges {
-  /** For each router, when each was first heard, oldest first. */
-  private final Map<String, SequencedMap<Spot, Long>> heard = new HashMap<>();
+  /**
+   * @param first when the prefix began to differ from its records
+   * @param last when it got this route, and likewise {@code lastNanos}
+   */
+  record Heard(long first, long last, long lastNanos, @Nullable FibRoute route) {}
 
-  void heard(Spot spot, long time) {
-    of(spot.router()).putIfAbsent(spot, time);
+  /** Oldest first. */
+  private final SequencedMap<Prefix, Heard> heard = new LinkedHashMap<>();
+
+  private final NavigableMap<Long, List<LongConsumer>> waiting = new TreeMap<>();
+
+  void heard(Prefix prefix, @Nullable FibRoute route, long time, long nanos) {
+    Heard before = heard.get(prefix);
+    if (before == null || !Objects.equals(before.route(), route)) {
+      heard.put(prefix, new Heard(before == null ? time : before.first(), time, nanos, route));
+    }
   }
 
-  void recorded(Collection<Spot> spots) {
-    spots.forEach(spot -> of(spot.router()).remove(spot));
+  @Nullable Heard of(Prefix prefix) {
+    return heard.get(prefix);
   }
 
-  /** The time up to which the records have all that was heard from a router by now. */
-  long recordedThrough(String router, long now) {
-    Map.Entry<Spot, Long> oldest = of(router).firstEntry();
-    return oldest == null ? now : Math.min(now, oldest.getValue() - 1);
+  /** Has a record written with its time, once nothing earlier can follow. */
+  void write(long time, LongConsumer record) {
+    if (heard.isEmpty()) {
+      record.accept(time);
+    } else {
+      waiting.computeIfAbsent(time, _ -> new ArrayList<>()).add(record);
+    }
   }
 
-  private SequencedMap<Spot, Long> of(String router) {
-    return heard.computeIfAbsent(router, _ -> new LinkedHashMap<>());
+  void recorded(Prefix prefix) {
+    heard.remove(prefix);
+    Map<Long, List<LongConsumer>> due = waiting.headMap(recordedThrough(Long.MAX_VALUE), true);
+    due.forEach((time, records) -> records.forEach(record -> record.accept(time)));
+    due.clear();
+  }
+
+  /** The time up to which the records have all that was heard by now. */
+  long recordedThrough(long now) {
+    Map.Entry<Prefix, Heard> oldest = heard.firstEntry();
+    return oldest == null ? now : Math.min(now, oldest.getValue().first() - 1);
   }
 }

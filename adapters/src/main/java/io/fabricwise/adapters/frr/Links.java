@@ -221,7 +221,7 @@ final class Links {
 
   private static void recordSight(Router router, Router peer, boolean unseen) {
     if (router.recorded != null) {
-      router.recorded.device.insert(
+      router.recorded.state(
           Tuple.of(Relations.LINK, Map.of("peer", peer.name), Map.of(Relations.UNSEEN, unseen)),
           Source.INVENTORY);
     }
@@ -230,7 +230,7 @@ final class Links {
   private static void recordPort(Router router, Router peer, boolean down, RecordId event) {
     if (router.recorded != null) {
       Tuple port = Tuple.of(Relations.PORT_DOWN, Map.of("peer", peer.name), Map.of());
-      new Expected.Firing(port, down, RULE, List.of(event), 0).recordOn(router.recorded.device);
+      router.recorded.derive(new Expected.Firing(port, down, RULE, List.of(event), 0));
     }
   }
 }

@@ -60,7 +60,7 @@ final class Progress {
       long through = unsettledSince.getOrDefault(router.name, lastRoundAt + 1) - 1;
       if (table != null && table.appliedThrough < Math.min(sentAt, through)) {
         table.appliedThrough = through;
-        table.device.insert(statement(Relations.APPLIED, "app", through), Source.CLOCK);
+        table.state(statement(Relations.APPLIED, "app", through), Source.CLOCK);
       }
     }
   }

@@ -4,9 +4,11 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.fabricwise.adapters.Caveats;
 import io.fabricwise.adapters.frr.Expected.Firing;
+import io.fabricwise.adapters.frr.HeldChanges.Heard;
 import io.fabricwise.agent.Device;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.Relations;
+import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.Value;
 import java.util.ArrayList;
@@ -15,6 +17,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,25 +32,72 @@ final class RecordedTable {
   /** A removal that nothing explains is remembered, in case an explanation follows. */
   private record Written(Tuple tuple, boolean adds, @Nullable Firing firing) {}
 
-  final Device device;
+  final HeldChanges held = new HeldChanges();
 
   /** The time of its last {@code applied} statement. */
   long appliedThrough;
 
+  private final Device device;
+  private final LongSupplier clock;
   private final Map<Prefix, Map<Tuple.Key, Written>> written = new HashMap<>();
   private final ListMultimap<Prefix, Tuple> diversions = ArrayListMultimap.create();
 
   /** What a route was for a while, as long as no record has followed that. */
   private final Map<Prefix, String> skipped = new HashMap<>();
 
-  RecordedTable(Device device) {
+  RecordedTable(Device device, LongSupplier clock) {
     this.device = device;
+    this.clock = clock;
+  }
+
+  /** Records a base tuple as of now. */
+  void state(Tuple tuple, Source source) {
+    held.write(clock.getAsLong(), time -> device.insertAt(time, tuple, source));
+  }
+
+  /** Records a firing as of now. */
+  void derive(Firing firing) {
+    derive(clock.getAsLong(), firing, firing.tuple());
+  }
+
+  private void derive(long at, Firing firing, Tuple shown) {
+    held.write(
+        at,
+        time -> {
+          if (firing.adds()) {
+            device.deriveAt(time, shown, firing.rule(), firing.causes());
+          } else {
+            device.underiveAt(time, shown, firing.rule(), firing.causes());
+          }
+        });
+  }
+
+  private void withoutOrigin(long at, Tuple tuple, boolean adds) {
+    held.write(
+        at,
+        time -> {
+          if (adds) {
+            device.insertAt(time, tuple, null);
+          } else {
+            device.deleteAt(time, tuple, null);
+          }
+        });
+  }
+
+  private long timeOf(Prefix prefix, ToLongFunction<Heard> which) {
+    Heard heard = held.of(prefix);
+    return heard == null ? clock.getAsLong() : which.applyAsLong(heard);
   }
 
   void divert(Prefix prefix, List<Tuple> now) {
     List<Tuple> before = diversions.replaceValues(prefix, now);
-    now.stream().filter(each -> !before.contains(each)).forEach(each -> device.insert(each, null));
-    before.stream().filter(each -> !now.contains(each)).forEach(each -> device.delete(each, null));
+    now.stream()
+        .filter(each -> !before.contains(each))
+        .forEach(each -> withoutOrigin(timeOf(prefix, Heard::first), each, true));
+    before.stream()
+        .filter(each -> !now.contains(each))
+        .filter(each -> now.stream().noneMatch(other -> other.key().equals(each.key())))
+        .forEach(each -> withoutOrigin(clock.getAsLong(), each, false));
   }
 
   /** Additions come first, so that no moment without a route is recorded that never was. */
@@ -130,19 +181,29 @@ final class RecordedTable {
           selective
               ? Caveats.selective(text, text, Map.of("prefix", prefix))
               : Caveats.unmodelled(text, text);
-      device.insert(caveat, null);
-      device.delete(caveat, null);
+      withoutOrigin(timeOf(prefix, Heard::first), caveat, true);
+      withoutOrigin(timeOf(prefix, Heard::last), caveat, false);
     }
   }
 
-  /** Records the write as {@code shown}, which may have remarks that the entry has not. */
-  void record(Prefix prefix, Write write, Tuple shown) {
-    if (write.firing() != null) {
-      write.firing().recordOn(device, shown);
-    } else if (write.adds()) {
-      device.insert(shown, null);
+  /**
+   * Records the write as {@code shown}, which may have remarks that the entry has not.
+   *
+   * @param waited whether it was held for want of an explanation. It is then dated when it was
+   *     heard. No record may come before its causes, so an explanation that came later is a second
+   *     record.
+   */
+  void record(Prefix prefix, Write write, Tuple shown, boolean waited) {
+    Heard heard = waited && write.changesTable() ? held.of(prefix) : null;
+    long time = heard == null ? clock.getAsLong() : heard.last();
+    Firing firing = write.firing();
+    if (firing == null) {
+      withoutOrigin(time, shown, write.adds());
+    } else if (heard != null && firing.atNanos() - heard.lastNanos() > 0) {
+      withoutOrigin(time, shown, write.adds());
+      derive(clock.getAsLong(), firing, shown);
     } else {
-      device.delete(shown, null);
+      derive(time, firing, shown);
     }
     if (write.changesTable()) {
       skipped.remove(prefix);

@@ -139,7 +139,7 @@ final class Messages {
     return out.putShort((short) 1).putShort((short) 4).array();
   }
 
-  private static ByteBuffer message(int type, int bodyBytes) {
+  static ByteBuffer message(int type, int bodyBytes) {
     int length = HEADER_BYTES + bodyBytes;
     return ByteBuffer.allocate(length)
         .put((byte) VERSION)

@@ -31,6 +31,9 @@ final class News {
   /** Whether the switch is set to drop every fragment of an IP packet. */
   boolean dropsFragments;
 
+  /** The tables that pass on the packets that they miss, if that is new. */
+  @Nullable Set<Integer> continuing;
+
   /** Tables that have evicted a flow. The monitor does not report the flow that took its place. */
   final SortedSet<Integer> evicting = new TreeSet<>();
 
@@ -38,7 +41,7 @@ final class News {
   boolean paused;
 
   boolean isEmpty() {
-    return flows.isEmpty() && ports.isEmpty() && groups == null && !groupsChanged;
+    return flows.isEmpty() && ports.isEmpty() && groups == null && !groupsChanged && continuing == null;
   }
 
   /** Whether an entry was in a state that the records will not show, since it changed again. */

@@ -54,9 +54,12 @@ final class SwitchSession implements AdapterLoop.Session {
 
   @Override
   public void run(Supplier<Device> opener) throws IOException, InterruptedException {
-    try (Connection connection = Connection.open(address)) {
-      News whole = new News();
-      subscribe(connection, whole);
+    News whole = new News();
+    try (Connection connection = Connection.open(address);
+        TableMisses misses =
+            new TableMisses(address, subscribe(connection, whole), SILENCE_LIMIT)) {
+      Set<Integer> continuing = misses.continuing();
+      whole.continuing = continuing;
       finishRound(connection, whole);
       refreshFiles();
       long opening = agent.now();
@@ -74,6 +77,8 @@ final class SwitchSession implements AdapterLoop.Session {
       log.accept(device.name() + ": recording, from " + flows + " flows");
       boolean groupsChanged = whole.groupsChanged;
       Set<Integer> evicting = whole.evicting;
+      long missesRead = 0;
+      boolean busy = false;
       for (boolean first = true; ; first = false) {
         News news = new News();
         news.groupsChanged = groupsChanged;
@@ -87,6 +92,14 @@ final class SwitchSession implements AdapterLoop.Session {
         long asked = agent.now();
         boolean listed = finishRound(connection, news);
         evicting = news.evicting;
+        // A table's setting is changed ahead of the flows that rely on it.
+        if ((!news.flows.isEmpty() && !busy) || asked - missesRead > BRIEF_MICROS) {
+          missesRead = asked;
+          Set<Integer> now = misses.continuing();
+          news.continuing = now.equals(continuing) ? null : now;
+          continuing = now;
+        }
+        busy = !news.flows.isEmpty();
         if (news.hidesAState() && agent.now() - heard > BRIEF_MICROS) {
           throw new IOException(
               "an entry came and went while it was not watched, which leaves a gap");
@@ -108,7 +121,8 @@ final class SwitchSession implements AdapterLoop.Session {
     }
   }
 
-  private void subscribe(Connection connection, News news)
+  /** Returns the switch's greeting. */
+  private byte[] subscribe(Connection connection, News news)
       throws IOException, InterruptedException {
     connection.send(Messages.bare(Messages.HELLO));
     byte[] hello = await(connection, Messages.HELLO, news);
@@ -122,6 +136,7 @@ final class SwitchSession implements AdapterLoop.Session {
     connection.send(Messages.listPorts());
     connection.send(Messages.monitorFlows());
     news.groupsChanged = true;
+    return hello;
   }
 
   /**

@@ -6,12 +6,14 @@ import static io.fabricwise.adapters.frr.FabricTest.assertCertain;
 import static io.fabricwise.adapters.frr.FabricTest.causes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fabricwise.diagnosis.Diagnoser;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.history.Reason;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Routers that do what the rules do not know, and files that say it in unusual ways. */
 class BeyondTheRulesTest {
@@ -197,18 +198,45 @@ class BeyondTheRulesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "N09", withExceptions = AssertionError.class)
   void aChangeThatNothingExplainsIsDatedWhenItWasHeard() throws IOException {
     fabric.start();
     long heard = fabric.history.coverage("leaf-0", StreamKind.STATE).completeThrough();
 
     fabric.drop("leaf-0", RACK);
 
-    fabric.pass(MINUTE);
+    // What is recorded of the router meanwhile must not push it back.
+    fabric.blink().add("leaf-0", "hostname leaf");
+    fabric.readEdits().pass(MINUTE);
     assertThat(fabric.history.export("leaf-0"))
-        .filteredOn(record -> record.op().removes())
-        .isNotEmpty()
-        .allMatch(record -> record.time() < heard + 100 * Times.MILLISECOND);
+        .filteredOn(record -> record.op().removes() && record.tuple().relation().equals("route"))
+        .first()
+        .matches(record -> record.time() < heard + 100 * Times.MILLISECOND);
+    Question meanwhile =
+        Question.of("0", "1").during(null, Times.instant(heard + 200 * Times.MILLISECOND));
+    Answer answer = new Diagnoser().why(fabric.history, meanwhile);
+    assertThat(answer.loss()).isNotNull();
+    assertThat(answer.complete()).isFalse();
+  }
+
+  @Test
+  void aLossByOneMemberOfAnUnnumberedGroupThatIsOlderThanTheRecordsIsNotVouchedFor()
+      throws IOException {
+    for (int i = 0; i < 2; i++) {
+      Prefix gateway = Prefix.parse("fe80::" + (i + 1));
+      fabric.add("spine-" + i, "interface leaf-0\n ipv6 address " + gateway.addressText() + "/64");
+      fabric.set("leaf-0", gateway, Frames.nextHop(11 + i, 2 + i, gateway));
+    }
+    fabric.set("leaf-0", Prefix.ANY_V6, Frames.group(10, 11, 12));
+    fabric.set("leaf-0", RACK, Frames.route(RACK, 10));
+    fabric.start();
+
+    discardOn("spine-0");
+
+    Answer half = fabric.why();
+    assertThat(causes(half)).containsExactly("added " + BLACKHOLE);
+    assertThat(half.missing()).containsExactly(new Missing("leaf-0", Reason.UNMODELLED));
+    fabric.set("leaf-0", Prefix.ANY_V6, Frames.group(10, 11, 12));
+    assertThat(fabric.why().missing()).isEmpty();
   }
 
   /** FRR before 10.5 does so with an update that it reads while soft reconfiguration is pending. */

@@ -45,7 +45,7 @@ final class Frames {
 
   /** With no gateway it is that of the interface's own subnets. */
   static byte[] nextHop(int id, int port, @Nullable Prefix gateway) {
-    ByteBuffer out = number(nextHopHeader(id, gateway == null ? 8 : 16), 5, port);
+    ByteBuffer out = number(nextHopHeader(id, gateway == null ? 8 : gateway.v6() ? 28 : 16), 5, port);
     if (gateway != null) {
       address(out, 6, gateway);
     }
@@ -95,6 +95,11 @@ final class Frames {
   }
 
   private static void address(ByteBuffer out, int type, Prefix address) {
-    number(out, type, Integer.reverseBytes(address.v4Address()));
+    if (address.v6()) {
+      out.putShort((short) 20).putShort((short) type);
+      out.putLong(Long.reverseBytes(address.high())).putLong(Long.reverseBytes(address.low()));
+    } else {
+      number(out, type, Integer.reverseBytes(address.v4Address()));
+    }
   }
 }

@@ -2,10 +2,14 @@ package io.fabricwise.adapters.frr;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.fabricwise.adapters.LiveHistory;
 import io.fabricwise.adapters.config.ConfigSource;
 import io.fabricwise.adapters.inventory.Inventory;
+import io.fabricwise.adapters.lab.Bench;
+import io.fabricwise.adapters.lab.Namespaces;
+import io.fabricwise.model.Times;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.AgentOptions;
 import io.fabricwise.agent.Transport;
@@ -23,6 +27,7 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,16 +49,16 @@ class FrrAdapterTest {
     };
   }
 
+  private static ByteBuffer table() {
+    byte[] route = Frames.blackhole(Prefix.parse("10.0.4.0/24"), Frames.STATIC);
+    return ByteBuffer.allocate(4 + route.length).putInt(0x0101_0004 + route.length).put(route).flip();
+  }
+
   /** Sends its table on each new connection, as zebra does. */
   private static void actAsRouter(SocketAddress adapter) {
-    byte[] route = Frames.blackhole(Prefix.parse("10.0.4.0/24"), Frames.STATIC);
     while (true) {
       try (SocketChannel fpm = SocketChannel.open(adapter)) {
-        fpm.write(
-            ByteBuffer.allocate(4 + route.length)
-                .putInt(0x0101_0004 + route.length)
-                .put(route)
-                .flip());
+        fpm.write(table());
         fpm.read(ByteBuffer.allocate(1));
       } catch (IOException _) {
         return;
@@ -67,12 +72,48 @@ class FrrAdapterTest {
     assertThat(cluster.history.export("leaf")).anyMatch(record -> record.rule().equals("install"));
   }
 
+  private static Inventory inventory() {
+    return Inventory.parse(
+        "inventory", "rack 1 10.0.1.0/24 leaf\nswitch leaf address=127.0.0.1".getBytes(UTF_8));
+  }
+
+  @Test
+  void aRouterThatIsCutOffIsNotVouchedForUntilTcpNotices() throws Exception {
+    Bench.obstacle(List.of()).ifPresent(why -> abort(why));
+    Files.writeString(files.resolve("leaf.conf"), "ip route 10.0.4.0/24 blackhole\n");
+    List<String> log = new CopyOnWriteArrayList<>();
+    try (Bench bench = new Bench();
+        Agent agent = cluster.newAgent()) {
+      String network = bench.namespace("net");
+      bench.keep(
+          FrrAdapter.start(
+              agent,
+              inventory(),
+              () -> ConfigSource.open(files),
+              Namespaces.listen(network, FrrAdapter.FPM_PORT),
+              Namespaces.listen(network, FrrAdapter.BMP_PORT),
+              log::add));
+      Path table = Files.write(bench.folder().resolve("table"), table().array());
+      String router = "exec 3<>/dev/tcp/127.0.0.1/%d; cat %s >&3; exec cat <&3";
+      bench.start(
+          "router.log",
+          Bench.inside(network, "bash", "-c", router.formatted(FrrAdapter.FPM_PORT, table)));
+      awaitAllKnown();
+      log.clear();
+
+      bench.runIn(network, "ip", "link", "set", "lo", "down");
+      long cut = LiveHistory.now();
+
+      Bench.await("TCP to notice", () -> log.stream().anyMatch(line -> line.startsWith("leaf:")));
+      assertThat(cluster.history.coverage("leaf", StreamKind.STATE).completeThrough())
+          .isLessThan(cut + 100 * Times.MILLISECOND);
+    }
+  }
+
   @Test
   void afterTheClusterHasLostItsRecordsEveryDeviceIsRestated() throws Exception {
     Files.writeString(files.resolve("leaf.conf"), "ip route 10.0.4.0/24 blackhole\n");
-    Inventory inventory =
-        Inventory.parse(
-            "inventory", "rack 1 10.0.1.0/24 leaf\nswitch leaf address=127.0.0.1".getBytes(UTF_8));
+    Inventory inventory = inventory();
     ServerSocketChannel fpm = ServerSocketChannel.open().bind(new InetSocketAddress(LOOPBACK, 0));
     ServerSocketChannel bmp = ServerSocketChannel.open().bind(new InetSocketAddress(LOOPBACK, 0));
     SocketAddress address = fpm.getLocalAddress();

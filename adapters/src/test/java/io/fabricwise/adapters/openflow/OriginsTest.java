@@ -33,8 +33,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Who is blamed for an entry, on two real bridges: rack 1, a, b, rack 2. */
 class OriginsTest {
@@ -469,12 +469,53 @@ class OriginsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "N11", withExceptions = AssertionError.class)
   void aTableMissIsNoDropWhereTheTableIsSetToContinue() throws Exception {
     startHealthy();
     rig.ovs.ofctl("-O", "OpenFlow12", "mod-table", "a", "0", "continue");
     rig.program("a", List.of("table=1," + TO_B));
 
-    assertThat(answerThrough(PAIR, rig.awaitRecorded()).loss()).isNull();
+    assertTablesDeliver(answerThrough(PAIR, rig.awaitRecorded()));
+
+    rig.ovs.ofctl("-O", "OpenFlow12", "mod-table", "a", "0", "drop");
+
+    Answer dropped = why();
+    assertThat(culprits(dropped)).containsExactly("a.flows:1", "entry on a");
+    assertThat(dropped.complete()).isFalse();
+  }
+
+  @Test
+  void aLaterTableThatContinuesIsUnmodelledSinceAResubmitWouldNot() throws Exception {
+    rig.ovs.ofctl("-O", "OpenFlow12", "mod-table", "a", "1", "continue");
+    startHealthy();
+
+    rig.program("a", List.of("ip,actions=goto_table:1", "table=2," + TO_B));
+
+    assertMeetsUnmodelled(answerThrough(PAIR, rig.awaitRecorded()), "a");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"tcp, ', TCP'", "'udp,tp_dst=53', ', port 53, UDP'"})
+  void aDropOfOneProtocolIsSaidToLoseOnlyThat(String match, String only) throws Exception {
+    startHealthy();
+
+    rig.program("a", List.of(TO_B, "priority=20," + match + ",actions=drop"));
+
+    Answer answer = why();
+    assertThat(culprits(answer)).containsExactly("a.flows:2");
+    assertThat(answer.complete()).isTrue();
+    assertThat(answer.loss().headers()).containsExactly("10.0.1.0/24 to 10.0.2.0/24" + only);
+  }
+
+  @Test
+  void aDropOfAUdpPortIsNotHiddenByAFlowForTheSameTcpPort() throws Exception {
+    startHealthy();
+    String tcp = "priority=30,tcp,tp_dst=53,actions=output:a-b";
+
+    rig.program("a", List.of(TO_B, tcp, "priority=20,udp,tp_dst=53,actions=drop"));
+    rig.awaitRecorded();
+
+    assertThat(rig.live.history.export("a"))
+        .map(StateRecord::tuple)
+        .anyMatch(entry -> entry.find("selective") != null && entry.text("text").contains("udp"));
   }
 }

@@ -61,7 +61,7 @@ record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled
               .changes(worked, Math.min(until, run.began() + Durations.PULL_BACK)));
     }
     Instant ended = loss == null ? null : loss.ended();
-    if (loss == null || ended != null || (run == null && loss.share() < 1)) {
+    if (loss == null || ended != null || (run == null && isPartial(loss))) {
       long good = ended == null ? 0 : Times.of(ended);
       Probes probes = scope.counts().probes();
       if (!scope.counts().showArrival(good, losses.countedUntil())) {
@@ -103,6 +103,10 @@ record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled
                 .toList(),
             listed.stream().distinct().limit(LISTED).toList()),
         lacks);
+  }
+
+  private static boolean isPartial(Loss loss) {
+    return loss.share() < 1 || !loss.headers().isEmpty();
   }
 
   private static boolean isRecent(Scope scope, @Nullable Instant time) {

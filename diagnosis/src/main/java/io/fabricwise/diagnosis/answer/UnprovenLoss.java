@@ -43,12 +43,13 @@ final class UnprovenLoss {
                 "see whether probes are lost, and whether both ends monitor the link"));
       }
     }
-    doubts.addAll(unevenShares(scope, spell.at(moment), moment));
+    boolean observed = scope.counts().lostTo(spell.at(moment), losses.countedUntil()) > 0;
+    doubts.addAll(unevenShares(scope, spell.at(moment), moment, observed));
     return doubts.stream().distinct().toList();
   }
 
   /** A trace gives each member of a group the same share, which matters if only some lose. */
-  private static List<Answer.Unseen> unevenShares(Scope scope, List<Leak> leaks, long moment) {
+  private static List<Answer.Unseen> unevenShares(Scope scope, List<Leak> leaks, long moment, boolean observed) {
     List<Entry> members =
         leaks.stream()
             .filter(leak -> leak.path().at(moment).lostShare(_ -> true) < 1 - 1e-9)
@@ -70,14 +71,24 @@ final class UnprovenLoss {
             .toList();
     return scope.history().<StateRecord>read(reads).stream()
         .flatMap(result -> result.items().stream())
-        .map(
-            uneven ->
-                new Answer.Unseen(
-                    List.of(uneven.device()),
-                    "the share that is lost, since the next hops of group %s have different weights"
-                        .formatted(uneven.tuple().get("group")),
-                    "go by the probes' counts"))
+        .filter(uneven -> !(observed && isUnchecked(uneven)))
+        .map(UnprovenLoss::describe)
         .toList();
+  }
+
+  private static boolean isUnchecked(StateRecord uneven) {
+    return uneven.tuple().find(Relations.UNCHECKED) != null;
+  }
+
+  private static Answer.Unseen describe(StateRecord uneven) {
+    String part =
+        isUnchecked(uneven)
+            ? "whether it uses every next hop of group %s, which is older than its records"
+            : "the share that is lost, since the next hops of group %s have different weights";
+    return new Answer.Unseen(
+        List.of(uneven.device()),
+        part.formatted(uneven.tuple().get("group")),
+        "go by the probes' counts");
   }
 
   /** A monitor such as BFD also finds a sound link dead, if the far end does not run it. */

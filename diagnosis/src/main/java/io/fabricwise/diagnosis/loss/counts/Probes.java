@@ -28,6 +28,8 @@ import java.util.TreeMap;
 public record Probes(
     String sender, String receiver, List<HeaderSpace> headers, SortedMap<Integer, String> setups) {
 
+  private static final String PROTOCOL = "UDP";
+
   /** Real switches spread a few dozen flows unevenly, so a path may take this much more. */
   private static final double UNEVEN = 0.3;
 
@@ -96,7 +98,8 @@ public record Probes(
       for (PathHistory.Phase phase :
           leak.path().during(Math.max(from, leak.from()), Math.min(to, leak.to() - 1))) {
         for (Branch branch : phase.failing()) {
-          if (!branch.site().equals(leak.site())) {
+          if (!branch.site().equals(leak.site())
+              || !branch.onlyProtocol().orElse(PROTOCOL).equals(PROTOCOL)) {
             continue;
           }
           List<HeaderSpace> met = headers.stream().filter(branch.headers()::overlaps).toList();

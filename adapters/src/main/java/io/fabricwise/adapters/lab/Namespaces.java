@@ -3,6 +3,7 @@ package io.fabricwise.adapters.lab;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import io.fabricwise.adapters.Libc;
 import io.fabricwise.adapters.inventory.Inventory;
 import io.fabricwise.adapters.kernel.KernelAdapter;
 import io.fabricwise.adapters.probe.ProbeSockets;
@@ -11,10 +12,6 @@ import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.AgentOptions;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
-import java.lang.invoke.MethodHandle;
 import java.net.InetSocketAddress;
 import java.net.StandardProtocolFamily;
 import java.nio.channels.ServerSocketChannel;
@@ -66,7 +63,7 @@ public final class Namespaces {
   }
 
   /** A socket stays in the namespace that it was made in, so a short-lived thread makes it. */
-  private static <T> T open(String namespace, Callable<T> sockets)
+  public static <T> T open(String namespace, Callable<T> sockets)
       throws IOException, InterruptedException {
     CompletableFuture<T> made = new CompletableFuture<>();
     Thread.ofPlatform()
@@ -88,19 +85,12 @@ public final class Namespaces {
 
   private static void enter(String path) throws Throwable {
     try (Arena arena = Arena.ofConfined()) {
-      int file = (int) libc("open", ADDRESS, JAVA_INT).invokeExact(arena.allocateFrom(path), 0);
-      int entered = (int) libc("setns", JAVA_INT, JAVA_INT).invokeExact(file, CLONE_NEWNET);
-      int _ = (int) libc("close", JAVA_INT).invokeExact(file);
+      int file = (int) Libc.function("open", ADDRESS, JAVA_INT).invokeExact(arena.allocateFrom(path), 0);
+      int entered = (int) Libc.function("setns", JAVA_INT, JAVA_INT).invokeExact(file, CLONE_NEWNET);
+      int _ = (int) Libc.function("close", JAVA_INT).invokeExact(file);
       if (entered != 0) {
         throw new IOException("setns failed");
       }
     }
-  }
-
-  @SuppressWarnings("restricted")
-  private static MethodHandle libc(String name, MemoryLayout... arguments) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(
-        linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, arguments));
   }
 }

@@ -2,11 +2,13 @@ package io.fabricwise.adapters.kernel;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
 import io.fabricwise.adapters.LiveHistory;
 import io.fabricwise.adapters.inventory.Inventory;
 import io.fabricwise.agent.Agent;
+import io.fabricwise.model.Prefix;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
@@ -62,6 +64,7 @@ class KernelListingTest {
     "ROUTE, 10.1.2.0/24 tos 0x10 via 10.255.0.0 dev up",
     "ROUTE, local 10.1.1.9 dev hosts table local proto kernel scope host",
     "ROUTE, local 10.1.2.9 dev lo table local proto kernel scope host",
+    "ROUTE, broadcast 10.1.1.127 dev hosts table local proto kernel scope link",
     "NEIGHBOUR, 10.1.1.9 dev hosts lladdr 02:00:00:00:00:99 PERMANENT",
     "QDISC, qdisc clsact ffff: dev up parent ffff:fff1",
     "XDP, '4: up: <UP> mtu 1500 xdpgeneric qdisc noqueue'",
@@ -81,6 +84,62 @@ class KernelListingTest {
 
     assertThat(selective(USUAL + silent + "== ROUTE\n10.1.2.96/27 via 10.255.0.0 dev up"))
         .contains("neighbour 10.255.0.0, a next hop, does not answer");
+  }
+
+  private static final String BRIDGE =
+      """
+      == BRIDGE_PORT
+      4: swp1@h1: <UP,LOWER_UP> mtu 1500 master br0 state forwarding priority 32 cost 2 \\    flood on isolated off
+      5: swp2: <UP,LOWER_UP> mtu 1500 master br0 state forwarding priority 32 cost 4 \\    flood on isolated off
+      6: swp3: <UP,LOWER_UP> mtu 1500 master br0 state forwarding priority 32 cost 2 \\    flood on isolated off
+      7: only: <BROADCAST> mtu 9000 master br1 state disabled priority 32 cost 2 \\    flood off isolated off
+      == BRIDGE_VLAN
+      port              vlan-id
+      swp1              7 PVID Egress Untagged
+      swp2              7 PVID Egress Untagged
+      swp3              7 PVID Egress Untagged
+      br0               1 PVID Egress Untagged
+      """;
+
+  @ParameterizedTest
+  @CsvSource({
+    "state forwarding, state disabled, is disabled",
+    "mtu 1500, mtu 1400, differs from the others: mtu 1400",
+    "isolated off, isolated on, differs from the others: isolated on",
+    "7 PVID, 8 PVID, differs from the others: vlans 8 PVID Egress Untagged",
+    "Untagged, 'Untagged\n  9', differs from the others: vlans 7 PVID Egress Untagged 9"
+  })
+  void aBridgesPortIsSelectiveUnlessItForwardsLikeTheOthers(String was, String is, String text) {
+    assertThat(selective(BRIDGE)).isEmpty();
+
+    assertThat(selective(BRIDGE.replaceFirst(was, is)))
+        .containsExactly("bridge port swp1 of br0 " + text);
+  }
+
+  @Test
+  void theSwitchsOwnChainsCountWhereTheyCouldStopTheNeighbourDiscoveryOfItsRacks() {
+    KernelListing listing =
+        new KernelListing(
+            """
+            == NFTABLES
+            table inet f {
+            \tchain own {
+            \t\ttype filter hook input priority filter; policy accept;
+            \t\ttcp dport 23 drop
+            \t\tip saddr 10.1.1.9 drop
+            \t\tjump bans
+            \t}
+            \tchain bans {
+            \t\tip6 saddr fd00::100/124 drop
+            \t}
+            }
+            """);
+    Inventory v6 = Inventory.parse("fabric.txt", "rack 1 fd00::/64 leaf".getBytes(UTF_8));
+
+    assertThat(listing.selective("leaf", INVENTORY)).isEmpty();
+    assertThat(listing.selective("leaf", v6))
+        .extracting(entry -> entry.text("text"), entry -> entry.find("prefix"))
+        .containsExactly(tuple("nftables inet f bans: ip6 saddr fd00::100/124 drop", Prefix.ANY_V6));
   }
 
   @Test

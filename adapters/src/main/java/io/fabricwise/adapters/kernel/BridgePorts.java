@@ -1,0 +1,87 @@
+package io.fabricwise.adapters.kernel;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Multisets;
+import com.google.common.collect.Sets;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** A probe passes one port of a bridge, and speaks only for those that forward as it does. */
+final class BridgePorts {
+  private static final Pattern PORT =
+      Pattern.compile("\\d+: ([^\\s:@]+).* (mtu \\d+) master (\\S+) state (\\S+)[^\\\\]*(.*)");
+  private static final Pattern SETTING = Pattern.compile("\\w+ (on|off)\\b");
+
+  private record Port(String name, String bridge, String state, Set<String> settings) {}
+
+  private BridgePorts() {}
+
+  /**
+   * @param links the lines of {@code bridge -details -oneline link show}
+   * @param vlans the lines of {@code bridge vlan show}
+   */
+  static Stream<String> odd(List<String> links, List<String> vlans) {
+    Map<String, String> vlansByPort = vlansByPort(vlans);
+    return links.stream()
+        .flatMap(line -> PORT.matcher(line).results())
+        .map(match -> port(match, vlansByPort))
+        .collect(groupingBy(Port::bridge, TreeMap::new, toList()))
+        .values()
+        .stream()
+        .filter(ports -> ports.size() > 1)
+        .flatMap(BridgePorts::oddAmong);
+  }
+
+  private static Stream<String> oddAmong(List<Port> ports) {
+    Set<String> commonest =
+        Multisets.copyHighestCountFirst(
+                ImmutableMultiset.copyOf(ports.stream().map(Port::settings).iterator()))
+            .iterator()
+            .next();
+    return ports.stream()
+        .filter(port -> !port.state().equals("forwarding") || !port.settings().equals(commonest))
+        .map(
+            port ->
+                "%s of %s %s"
+                    .formatted(
+                        port.name(),
+                        port.bridge(),
+                        port.state().equals("forwarding")
+                            ? "differs from the others: "
+                                + String.join(", ", Sets.difference(port.settings(), commonest))
+                            : "is " + port.state()));
+  }
+
+  private static Port port(MatchResult match, Map<String, String> vlansByPort) {
+    Set<String> settings = new LinkedHashSet<>();
+    settings.add(match.group(2));
+    SETTING.matcher(match.group(5)).results().forEach(setting -> settings.add(setting.group()));
+    settings.add("vlans " + vlansByPort.getOrDefault(match.group(1), "none"));
+    return new Port(match.group(1), match.group(3), match.group(4), settings);
+  }
+
+  /** A port's further VLANs are on indented lines. */
+  private static Map<String, String> vlansByPort(List<String> listing) {
+    Map<String, String> vlans = new HashMap<>();
+    String port = "";
+    for (String line : listing) {
+      List<String> words = Splitter.onPattern("\\s+").limit(2).splitToList(line.stripTrailing());
+      port = words.getFirst().isEmpty() ? port : words.getFirst();
+      if (words.size() > 1) {
+        vlans.merge(port, words.getLast(), (earlier, more) -> earlier + " " + more);
+      }
+    }
+    return vlans;
+  }
+}

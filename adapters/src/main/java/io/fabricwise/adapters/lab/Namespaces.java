@@ -85,8 +85,10 @@ public final class Namespaces {
 
   private static void enter(String path) throws Throwable {
     try (Arena arena = Arena.ofConfined()) {
-      int file = (int) Libc.function("open", ADDRESS, JAVA_INT).invokeExact(arena.allocateFrom(path), 0);
-      int entered = (int) Libc.function("setns", JAVA_INT, JAVA_INT).invokeExact(file, CLONE_NEWNET);
+      int file =
+          (int) Libc.function("open", ADDRESS, JAVA_INT).invokeExact(arena.allocateFrom(path), 0);
+      int entered =
+          (int) Libc.function("setns", JAVA_INT, JAVA_INT).invokeExact(file, CLONE_NEWNET);
       int _ = (int) Libc.function("close", JAVA_INT).invokeExact(file);
       if (entered != 0) {
         throw new IOException("setns failed");

@@ -139,7 +139,8 @@ class KernelListingTest {
     assertThat(listing.selective("leaf", INVENTORY)).isEmpty();
     assertThat(listing.selective("leaf", v6))
         .extracting(entry -> entry.text("text"), entry -> entry.find("prefix"))
-        .containsExactly(tuple("nftables inet f bans: ip6 saddr fd00::100/124 drop", Prefix.ANY_V6));
+        .containsExactly(
+            tuple("nftables inet f bans: ip6 saddr fd00::100/124 drop", Prefix.ANY_V6));
   }
 
   @Test

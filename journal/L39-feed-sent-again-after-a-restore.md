@@ -1,6 +1,6 @@
 # L39: after a restore, a feed that was sent again was refused
 
-**Found by** a model testing the operator's tools.
+**Found by** a model testing the operator's tools, and one checking the promises.
 
 **How it showed.** For a device with no change since the backup, `record` of its whole feed exited 2, and advised sending the feed again. It stopped at the first change after the restore, or at the first progress line that began a request.
 

@@ -1,8 +1,8 @@
 # L40: a backup mixed swept and unswept pages
 
-**Found by** a model reading the backup's code.
+**Found by** a model reading the backup's code, and one checking the promises.
 
-**How it showed.** A restored cluster gave a removed route as live, in a complete read. The entry was on a page from before a sweep, or from a replica that had missed it, and the removal's stub on a page from after.
+**How it showed.** A restored cluster gave a removed route as live, in a complete read. The entry was on a page from before a sweep, or from a replica that had missed it, and the removal's stub on a page from after. In the same way `explain` named an older version of a key as a cause.
 
 **Cause.** Pages of one stream came from any replica, at any time, on the ground that what is confirmed never changes. A sweep does change it. A node that copies stubs knows that it is then [mixed](L17-replica-that-missed-a-sweep.md), but a restore has no peer to compare with.
 

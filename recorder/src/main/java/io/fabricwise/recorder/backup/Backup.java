@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a running cluster into a folder. It first notes where every stream ends, and then copies
- * up to there: what is confirmed never changes, so recording can go on.
+ * up to there, so recording can go on. So can retention: what it changes meanwhile is copied again.
  */
 public final class Backup {
   /** All that the root of a new file system holds. */
@@ -71,6 +71,20 @@ public final class Backup {
       return new Sources(
           holders.hedgingAfter(SECOND_OPINION).keepingToOneNode(),
           any.hedgingAfter(SECOND_OPINION).keepingToOneNode());
+    }
+  }
+
+  private interface Check {
+    void run() throws IOException, InterruptedException;
+  }
+
+  /** Retention has left nothing of a stream since its end was noted. */
+  private static final class StreamFreed extends IOException {
+    private static final long serialVersionUID = 1;
+    private final transient List<Head> headsNow;
+
+    StreamFreed(List<Head> headsNow) {
+      this.headsNow = headsNow;
     }
   }
 
@@ -139,9 +153,8 @@ public final class Backup {
   }
 
   private List<Head> heads(String device) throws IOException, InterruptedException {
-    return Json.read(
-            get(sourcesOf(device), device, "streams", Map.of("device", device)),
-            BackupApi.Heads.class)
+    Map<String, String> parameters = Map.of("device", device);
+    return Json.read(get(sourcesOf(device), "streams", parameters, () -> {}), BackupApi.Heads.class)
         .streams();
   }
 
@@ -152,9 +165,18 @@ public final class Backup {
             Manifest.Device.file(folder, number),
             Set.of(CREATE_NEW, WRITE),
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
-      for (Head head : heads) {
-        if (kinds.contains(head.kind())) {
-          copy(device, head, file, allEntries);
+      while (true) {
+        try {
+          for (Head head : heads) {
+            if (kinds.contains(head.kind())) {
+              copy(device, head, file, allEntries);
+            }
+          }
+          break;
+        } catch (StreamFreed freed) {
+          // All of them again: counts must not be saved without the state that has their gaps.
+          heads = freed.headsNow;
+          file.truncate(0);
         }
       }
       file.force(true);
@@ -186,7 +208,7 @@ public final class Backup {
         throw new IOException(
             "cannot copy " + device + ": no node stays up for all of its changes");
       }
-      progress.update(entriesCopied.addAndGet(next - seq), allEntries);
+      progress.update(Math.min(entriesCopied.addAndGet(next - seq), allEntries), allEntries);
       seq = next;
     }
   }
@@ -206,7 +228,7 @@ public final class Backup {
             Long.toString(from),
             "to",
             Long.toString(head.length()));
-    byte[] best = get(sources, device, "page", parameters);
+    byte[] best = get(sources, "page", parameters, () -> checkNotFreed(device, head));
     long first = Page.decode(best).firstSeq();
     for (String node : cluster.map().shardOf(device).holders()) {
       if (first == from) {
@@ -220,6 +242,15 @@ public final class Backup {
       }
     }
     return best;
+  }
+
+  private void checkNotFreed(String device, Head wanted) throws IOException, InterruptedException {
+    List<Head> now = heads(device);
+    // Only a stream that has a successor is ever freed.
+    if (now.stream().noneMatch(wanted::isOfSameStream)
+        && now.stream().anyMatch(head -> head.incarnation() > wanted.incarnation())) {
+      throw new StreamFreed(now);
+    }
   }
 
   /** Null if the node does not give it. One that is silent is not waited for again and again. */
@@ -250,7 +281,7 @@ public final class Backup {
   }
 
   private static byte[] get(
-      Sources sources, String device, String path, Map<String, String> parameters)
+      Sources sources, String path, Map<String, String> parameters, Check beforeRetry)
       throws IOException, InterruptedException {
     ClusterApi nodes = sources.holders();
     for (long deadline = System.nanoTime() + PATIENCE.toNanos(); ; nodes = sources.any()) {
@@ -258,8 +289,10 @@ public final class Backup {
         return ClusterApi.await(nodes.get("backup/" + path, parameters));
       } catch (IOException failure) {
         if (System.nanoTime() > deadline) {
-          throw new IOException("cannot copy " + device + ": " + failure.getMessage(), failure);
+          throw new IOException(
+              "cannot copy " + parameters.get("device") + ": " + failure.getMessage(), failure);
         }
+        beforeRetry.run();
         Thread.sleep(nodes.equals(sources.any()) ? PAUSE : Duration.ZERO);
       }
     }

@@ -11,4 +11,8 @@ record Head(long incarnation, StreamKind kind, long began, long length, Mark mar
     return new Head(
         log.id().incarnation(), log.id().kind(), log.began(), confirmed.length(), confirmed.mark());
   }
+
+  boolean isOfSameStream(Head other) {
+    return incarnation == other.incarnation && kind == other.kind;
+  }
 }

@@ -7,11 +7,14 @@ import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.Prefix;
+import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.model.codec.Json;
+import io.fabricwise.model.codec.RecordJson;
 import io.fabricwise.model.history.Forgotten;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
@@ -100,6 +103,38 @@ class BackupDuringSweepsTest {
     assertRemovedInTheBackup(List.of("tor"));
   }
 
+  @Test
+  void anIncarnationThatIsFreedMeanwhileIsLeftOut() throws Exception {
+    try (SupervisedCluster cluster =
+        new SupervisedCluster(LocalCluster.create(directory.resolve("source"), 1))) {
+      for (int incarnation = 1; incarnation <= 3; incarnation++) {
+        StateRecord only =
+            new StateRecord(
+                new RecordId("tor", incarnation, 1),
+                ++lines.time,
+                Op.INSERT,
+                ROUTE,
+                "",
+                List.of(),
+                null);
+        cluster.record(A, Json.write(RecordJson.toJson(only)));
+      }
+
+      take(
+          cluster,
+          (_, _) -> {
+            cluster.streams(A).free(Map.of(new StreamId("tor", 2, StreamKind.STATE), 1L));
+            eventually().until(() -> cluster.store(A).streamsOf("tor").size() == 2);
+          });
+    }
+
+    try (Store store = restored()) {
+      assertThat(store.streamsOf("tor"))
+          .extracting(log -> log.id().incarnation())
+          .containsExactly(1L, 3L);
+    }
+  }
+
   private void record(SupervisedCluster cluster, List<String> devices) throws IOException {
     for (String device : devices) {
       lines.derive(device, ROUTE);
@@ -131,10 +166,14 @@ class BackupDuringSweepsTest {
         .take();
   }
 
-  private void assertRemovedInTheBackup(List<String> devices) throws IOException {
+  private Store restored() throws IOException {
     ClusterFolder target = LocalCluster.create(directory.resolve("target"), 1);
     new Restore(directory.resolve("backup"), (_, _) -> {}).into(target, target.names());
-    try (Store store = Store.open(target.dataDir(A), StoreOptions.DEFAULTS, _ -> {})) {
+    return Store.open(target.dataDir(A), StoreOptions.DEFAULTS, _ -> {});
+  }
+
+  private void assertRemovedInTheBackup(List<String> devices) throws IOException {
+    try (Store store = restored()) {
       for (String device : devices) {
         Result<StateRecord> routes =
             store.history(() -> 0).read(Read.Select.at(device, "route", KeyFilter.ALL, lines.time));

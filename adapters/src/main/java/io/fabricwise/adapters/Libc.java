@@ -7,11 +7,11 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.invoke.MethodHandle;
 
-/** The C library, for the system calls that Java does not offer. */
+/** The few calls of the C library that Java lacks. */
 public final class Libc {
   private Libc() {}
 
-  /** A function that returns an {@code int}. */
+  /** One that returns an int. */
   @SuppressWarnings("restricted")
   public static MethodHandle function(String name, MemoryLayout... arguments) {
     Linker linker = Linker.nativeLinker();

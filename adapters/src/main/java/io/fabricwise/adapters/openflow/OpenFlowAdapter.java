@@ -42,10 +42,7 @@ public final class OpenFlowAdapter implements Closeable {
   public static OpenFlowAdapter start(
       Agent agent, Inventory inventory, @Nullable Path flowFiles, Consumer<String> log)
       throws IOException, InterruptedException {
-    List<String> names =
-        inventory.switches().keySet().stream()
-            .filter(name -> inventory.setting(name, ADDRESS).isPresent())
-            .toList();
+    List<String> names = bridges(inventory);
     require(!names.isEmpty(), "the inventory has no line such as: switch NAME openflow=unix:PATH");
     // Opening a device ends its running writer, so bad input must be refused before that.
     Map<String, SocketAddress> addresses = new LinkedHashMap<>();
@@ -80,10 +77,19 @@ public final class OpenFlowAdapter implements Closeable {
     return adapter;
   }
 
+  private static List<String> bridges(Inventory inventory) {
+    return inventory.switches().keySet().stream()
+        .filter(name -> inventory.setting(name, ADDRESS).isPresent())
+        .toList();
+  }
+
   private static void describe(Device device, Inventory inventory, boolean hasFiles) {
     long incarnation = device.incarnation();
     inventory.recordRacks(device);
     Inventory.recordRole(device, Relations.MONITOR, MONITOR_DEVICE);
+    for (String name : bridges(inventory)) {
+      device.insert(Tuple.of(Relations.BRIDGE, Map.of("switch", name), Map.of()), Source.INVENTORY);
+    }
     if (hasFiles) {
       Inventory.recordRole(device, Relations.REPOSITORY, FILES_DEVICE);
     }

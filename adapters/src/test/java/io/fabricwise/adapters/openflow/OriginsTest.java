@@ -506,6 +506,26 @@ class OriginsTest {
     assertThat(answer.loss().headers()).containsExactly("10.0.1.0/24 to 10.0.2.0/24" + only);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, true", "1, false"})
+  void aFlowForSomeHostsArpCountsEverywhereUnlessItIsForARacksOwnPort(int port, boolean everywhere)
+      throws Exception {
+    startHealthy();
+
+    rig.program("a", List.of(TO_B, "arp,in_port=" + port + ",arp_tpa=10.0.2.96/27,actions=drop"));
+    rig.awaitRecorded();
+
+    assertThat(rig.live.history.export("a"))
+        .map(StateRecord::tuple)
+        .filteredOn(entry -> entry.find("selective") != null)
+        .singleElement()
+        .matches(entry -> entry.prefix("prefix").toString().equals("10.0.2.96/27"))
+        .matches(entry -> entry.keyFields().containsKey("discovery") == everywhere);
+    assertThat(rig.live.history.export("inventory"))
+        .filteredOn(record -> record.tuple().relation().equals("bridge"))
+        .hasSize(2);
+  }
+
   @Test
   void aDropOfAUdpPortIsNotHiddenByAFlowForTheSameTcpPort() throws Exception {
     startHealthy();

@@ -19,7 +19,10 @@ change that is undone now leaves a caveat, which is selective if the prefix is a
 
 It is now dated when it was heard. The first attempt stopped at two obstacles. The difference that it cites is found later, so the change is recorded twice: without an origin when it was
 heard, and with one when that is known, as for a line that is committed late. And a device's records are in order of time, so `HeldChanges` keeps back whatever else the router gets meanwhile.
-That delays no answer, since the router's marks were waiting already. Test: `BeyondTheRulesTest.aChangeThatNothingExplainsIsDatedWhenItWasHeard`. Cost: two records for such a change.
+That delays no answer, since the router's marks were waiting already. Test: `BeyondTheRulesTest.aChangeThatNothingExplainsIsDatedWhenItWasHeard`. 
+
+`RealFrrTest` then failed. FRR applies a policy a second late, so its withdrawal is held too, and a live window could now end between the withdrawal and its explanation. The answer named `next_hop_kept`, as if nothing more would come.
+That stretch is now recorded as `unsettled`, which makes such an answer `in_flight`. Cost: up to four records for a held change, and a stated window that ends in that half second stays incomplete, where it had shown no loss.
 
 ## A dead router counted as alive for 4 s
 

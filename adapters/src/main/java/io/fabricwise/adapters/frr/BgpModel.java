@@ -35,14 +35,16 @@ final class BgpModel implements Listener<RecordId> {
   private final Device device;
   private final Observer observer;
   private final LongSupplier nanos;
+  private final LongSupplier clock;
   private final Engine<RecordId> engine = new Engine<>(this);
   private final Map<Spot, Expected> expected = new HashMap<>();
   private long inputs;
 
-  BgpModel(Device device, Inventory inventory, Observer observer, LongSupplier nanos) {
+  BgpModel(Device device, Inventory inventory, Observer observer, LongSupplier nanos, LongSupplier clock) {
     this.device = device;
     this.observer = observer;
     this.nanos = nanos;
+    this.clock = clock;
     Program program = BgpProgram.load();
     // No deploy is recorded, so a router that departs from the rules is never called a buggy app.
     List<RecordId> declarations =
@@ -114,13 +116,13 @@ final class BgpModel implements Listener<RecordId> {
   @Override
   public RecordId derived(
       String owner, String rule, String on, Tuple tuple, List<RecordId> causes) {
-    return fired(on, new Expected.Firing(tuple, true, rule, causes, nanos.getAsLong()));
+    return fired(on, new Expected.Firing(tuple, true, rule, causes, clock.getAsLong()));
   }
 
   @Override
   public RecordId underived(
       String owner, String rule, String on, Tuple tuple, List<RecordId> causes) {
-    return fired(on, new Expected.Firing(tuple, false, rule, causes, nanos.getAsLong()));
+    return fired(on, new Expected.Firing(tuple, false, rule, causes, clock.getAsLong()));
   }
 
   private RecordId fired(String on, Expected.Firing firing) {
@@ -134,7 +136,7 @@ final class BgpModel implements Listener<RecordId> {
       return firing.causes().getFirst();
     }
     RecordId id = firing.recordOn(device);
-    Expected.Held held = firing.adds() ? new Expected.Held(tuple, id, firing.atNanos()) : null;
+    Expected.Held held = firing.adds() ? new Expected.Held(tuple, id, nanos.getAsLong()) : null;
     if (tuple.relation().equals("learned")) {
       at(Spot.of(tuple)).learned.compute(tuple.text("peer"), (_, _) -> held);
       observer.expects(Spot.of(tuple));

@@ -18,8 +18,12 @@ final class Expected {
   /** A tuple of the model, and its record. */
   record Held(Tuple tuple, RecordId id, long sinceNanos) {}
 
-  /** Why a table entry should be there, or should have gone. */
-  record Firing(Tuple tuple, boolean adds, String rule, List<RecordId> causes, long atNanos) {
+  /**
+   * Why a table entry should be there, or should have gone.
+   *
+   * @param time no earlier than its causes
+   */
+  record Firing(Tuple tuple, boolean adds, String rule, List<RecordId> causes, long time) {
     RecordId recordOn(Device device) {
       return adds ? device.derive(tuple, rule, causes) : device.underive(tuple, rule, causes);
     }

@@ -20,19 +20,19 @@ import org.jspecify.annotations.Nullable;
 final class HeldChanges {
   /**
    * @param first when the prefix began to differ from its records
-   * @param last when it got this route, and likewise {@code lastNanos}
+   * @param last when it got this route
    */
-  record Heard(long first, long last, long lastNanos, @Nullable FibRoute route) {}
+  record Heard(long first, long last, @Nullable FibRoute route) {}
 
   /** Oldest first. */
   private final SequencedMap<Prefix, Heard> heard = new LinkedHashMap<>();
 
   private final NavigableMap<Long, List<LongConsumer>> waiting = new TreeMap<>();
 
-  void heard(Prefix prefix, @Nullable FibRoute route, long time, long nanos) {
+  void heard(Prefix prefix, @Nullable FibRoute route, long time) {
     Heard before = heard.get(prefix);
     if (before == null || !Objects.equals(before.route(), route)) {
-      heard.put(prefix, new Heard(before == null ? time : before.first(), time, nanos, route));
+      heard.put(prefix, new Heard(before == null ? time : before.first(), time, route));
     }
   }
 

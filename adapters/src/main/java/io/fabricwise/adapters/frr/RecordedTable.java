@@ -17,8 +17,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * if that says the same, and nothing otherwise. It is recorded again if that comes later.
  */
 final class RecordedTable {
+  private static final long AT_ONCE_MICROS = TimeUnit.MICROSECONDS.convert(Fabric.QUIET) / 2;
+
   /** A record that is due. */
   record Write(Tuple tuple, boolean adds, @Nullable Firing firing, boolean changesTable) {}
 
@@ -187,19 +191,37 @@ final class RecordedTable {
   }
 
   /**
-   * Records the write as {@code shown}, which may have remarks that the entry has not.
-   *
-   * @param waited whether it was held for want of an explanation. It is then dated when it was
-   *     heard. No record may come before its causes, so an explanation that came later is a second
-   *     record.
+   * When a change that has waited is dated: when it was heard, or when it was explained if that was
+   * at about the same time, as with a file that is seen a moment after it was applied.
    */
-  void record(Prefix prefix, Write write, Tuple shown, boolean waited) {
-    Heard heard = waited && write.changesTable() ? held.of(prefix) : null;
-    long time = heard == null ? clock.getAsLong() : heard.last();
+  long timeOfChange(Prefix prefix, List<Write> due) {
+    long heard = timeOf(prefix, Heard::last);
+    return due.stream()
+        .flatMap(write -> Stream.ofNullable(write.firing()))
+        .mapToLong(Firing::time)
+        .filter(time -> time - heard < AT_ONCE_MICROS)
+        .reduce(heard, Math::max);
+  }
+
+  /** Says that what is recorded of the time since a change was heard does not yet explain it. */
+  void admitWait(Prefix prefix) {
+    Heard heard = held.of(prefix);
+    if (heard != null) {
+      Tuple unsettled = Tuple.of(Relations.UNSETTLED, Map.of("dst", prefix), Map.of());
+      held.write(heard.last(), time -> device.insertAt(time, unsettled, Source.CLOCK));
+      held.write(clock.getAsLong(), time -> device.deleteAt(time, unsettled, Source.CLOCK));
+    }
+  }
+
+  /**
+   * Records the write as {@code shown}, which may have remarks that the entry has not. No record may
+   * come before its causes, so an explanation that is later than the time is a second record.
+   */
+  void record(Prefix prefix, Write write, Tuple shown, long time) {
     Firing firing = write.firing();
     if (firing == null) {
       withoutOrigin(time, shown, write.adds());
-    } else if (heard != null && firing.atNanos() - heard.lastNanos() > 0) {
+    } else if (firing.time() > time) {
       withoutOrigin(time, shown, write.adds());
       derive(clock.getAsLong(), firing, shown);
     } else {

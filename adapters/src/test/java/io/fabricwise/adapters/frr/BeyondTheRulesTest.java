@@ -215,7 +215,8 @@ class BeyondTheRulesTest {
         Question.of("0", "1").during(null, Times.instant(heard + 200 * Times.MILLISECOND));
     Answer answer = new Diagnoser().why(fabric.history, meanwhile);
     assertThat(answer.loss()).isNotNull();
-    assertThat(answer.complete()).isFalse();
+    assertThat(answer.missing()).contains(new Missing("leaf-0", Reason.IN_FLIGHT));
+    assertThat(fabric.why().missing()).extracting(Missing::reason).containsOnly(Reason.UNRECORDED);
   }
 
   @Test

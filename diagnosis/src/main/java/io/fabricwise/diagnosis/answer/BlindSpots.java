@@ -82,6 +82,9 @@ record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled
           new CaveatRecords(scope, ancestry, losses.span())
               .changes(
                   losses.span().since(), Math.min(until, Times.of(began) + Durations.PULL_BACK)));
+      if (ended == null) {
+        lacks.addAll(new CaveatRecords(scope, ancestry, until).unsettled(until));
+      }
     }
     lacks.addAll(more.lacks());
     List<Answer.Unseen> unproven = new ArrayList<>();

@@ -9,6 +9,8 @@
 **Fix.** Diagnosis reads through `Spellings`, which gives every prefix its plain form and lets a version in one spelling follow that in another. A `KeyFilter` for a prefix matches every spelling; the index already
 held them. Proofs show records as written. Entries that are not understood make an answer `unmodelled` (`EntryCheck`).
 
+At first only `why` and the lists of pairs did so. `tuples`, `explain`, `packets` and the traffic chart now do too: they had shown a removed entry as live, and missed the switches behind it.
+
 **Test.** `SpellingTest`, `FeedsTest.anEntryThatIsNotUnderstoodIsNotHarmless`.
 
 **Cost.** A select that finds an IPv6 or host entry is followed by one for removals; not measured. No format changed.

@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis.answer;
 
+import io.fabricwise.model.Spelling;
+import io.fabricwise.diagnosis.read.Spellings;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.read.Ancestry;
@@ -36,21 +38,25 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers {@code explain}: one record or packet, with all its ancestors. */
 public final class Explanations {
-  private Explanations() {}
+  private final Spellings spellings;
+  private final Marks marks;
+
+  public Explanations(History history) {
+    spellings = new Spellings(history);
+    marks = new Marks(spellings);
+  }
 
   /** A record, or a packet with its whole tree rebuilt from its hops' templates. */
-  public static Explanation of(History history, String id) {
-    Marks marks = new Marks(history);
+  public Explanation of(String id) {
     Optional<PacketId> packetId = PacketId.tryParse(id);
     if (packetId.isEmpty()) {
-      return explanation(marks, null, List.of(RecordId.parse(id)), List.of());
+      return explanation(null, List.of(RecordId.parse(id)), List.of());
     }
     return switch (marks.packet(packetId.get())) {
       case Lookup.Found<Packet>(Packet packet) ->
-          explanation(marks, PacketList.Item.of(packet), roots(packet.flow()), List.of());
+          explanation(PacketList.Item.of(packet), roots(packet.flow()), List.of());
       case Lookup.Missing<Packet>(Reason reason) ->
-          explanation(
-              marks, null, List.of(), List.of(new Missing(packetId.get().device(), reason)));
+          explanation(null, List.of(), List.of(new Missing(packetId.get().device(), reason)));
     };
   }
 
@@ -67,9 +73,8 @@ public final class Explanations {
    * The version of a key that was current at a time: by default the latest that the device vouches
    * for.
    */
-  public static Explanation of(
-      History history, String device, Tuple.Key key, @Nullable Instant at) {
-    Marks marks = new Marks(history);
+  public Explanation of(String device, Tuple.Key asked, @Nullable Instant at) {
+    Tuple.Key key = Spelling.plain(asked);
     long time = at == null ? marks.now() : Times.of(at);
     Coverage coverage = requireNonNull(marks.including(List.of(device), time).get(device));
     if (at == null && coverage.completeThrough() >= marks.now() - Durations.PULL_BACK) {
@@ -88,9 +93,7 @@ public final class Explanations {
               .or(() -> Optional.of(Reason.GAP).filter(_ -> wentUnseen))
               .or(() -> Optional.of(Reason.UNREACHABLE).filter(_ -> !ever.coverage().reachable()));
     }
-    return explanation(
-        marks,
-        null,
+    return explanation(null,
         version.map(StateRecord::id).stream().toList(),
         unknown.map(reason -> new Missing(device, reason)).stream().toList());
   }
@@ -101,12 +104,11 @@ public final class Explanations {
         .findFirst();
   }
 
-  private static Explanation explanation(
-      Marks history,
+  private Explanation explanation(
       PacketList.@Nullable Item packet,
       List<RecordId> roots,
       List<Missing> lacking) {
-    Proof proof = new Ancestry(history).close(roots);
+    Proof proof = new Ancestry(marks).close(roots);
     List<Missing> missing = new ArrayList<>(lacking);
     missing.addAll(proof.missing());
     if (packet != null) {
@@ -120,9 +122,10 @@ public final class Explanations {
                 proof.vertices().stream().map(Vertex::device),
                 missing.stream().map(Missing::device))
             .toList();
-    List<Lagging> lagging = history.behind(touched, history.now() - Durations.PULL_BACK);
+    List<Lagging> lagging = marks.behind(touched, marks.now() - Durations.PULL_BACK);
+    List<Vertex> vertices = proof.vertices().stream().map(spellings::asStored).toList();
     return packet == null
-        ? Explanation.of(missing, lagging, roots, proof.vertices())
-        : new Explanation(missing, lagging, packet, roots, proof.vertices());
+        ? Explanation.of(missing, lagging, roots, vertices)
+        : new Explanation(missing, lagging, packet, roots, vertices);
   }
 }

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.lists;
 
+import io.fabricwise.diagnosis.read.Spellings;
 import static io.fabricwise.model.Checks.require;
 import static java.util.Objects.requireNonNull;
 
@@ -29,9 +30,11 @@ import org.jspecify.annotations.Nullable;
 /** Lists a device's tuples without diagnosing them. One instance serves one request. */
 public final class Browser {
   private final Marks history;
+  private final Spellings spellings;
 
   public Browser(History history) {
     this.history = new Marks(history);
+    spellings = new Spellings(history);
   }
 
   /**
@@ -62,8 +65,11 @@ public final class Browser {
         history.read(
             new Read.Latest(new Read.Select(device, relation, filter, start, end), limit + 1));
     List<StateRecord> found = latest.items();
+    Result<StateRecord> listed =
+        spellings.withoutOutdated(
+            new Result<>(found.subList(Math.max(0, found.size() - limit), found.size()), latest.coverage()), start);
     Coverage coverage =
-        latest
+        listed
             .coverage()
             .lesser(requireNonNull(history.including(List.of(device), end).get(device)));
     Optional<Reason> unknown =
@@ -79,8 +85,7 @@ public final class Browser {
         unknown.map(reason -> new Missing(device, reason)).stream().toList(),
         Window.of(start, end),
         found.size() > limit,
-        found.stream()
-            .skip(Math.max(0, found.size() - limit))
+        listed.items().stream()
             .map(record -> Vertex.of(record, List.of()))
             .toList());
   }

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.lists;
 
+import io.fabricwise.diagnosis.read.Spellings;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.diagnosis.loss.Scope;
@@ -63,7 +64,7 @@ public final class PacketSearch {
         MAX_PACKETS,
         limit);
     return Scope.resolve(
-        new Marks(history),
+        new Marks(new Spellings(history)),
         question,
         scope ->
             scope.settle(span -> list(scope, devices, span, limit), Function.identity()).value(),

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.lists;
 
+import io.fabricwise.diagnosis.read.Spellings;
 import io.fabricwise.diagnosis.loss.Scope;
 import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.read.Lack;
@@ -24,7 +25,7 @@ public final class TrafficSearch {
   /** The first and last spans may reach beyond the window, since intervals are never split. */
   public static TrafficChart chart(History history, Question question) {
     return Scope.resolve(
-        new Marks(history),
+        new Marks(new Spellings(history)),
         question,
         scope -> scope.settle(span -> lacks(scope, span), found -> chart(scope, found)).value(),
         unplaced ->

@@ -1,5 +1,9 @@
 package io.fabricwise.diagnosis;
 
+import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.history.History;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
 import static io.fabricwise.diagnosis.TinyFabric.route;
@@ -166,5 +170,39 @@ class CausesAcrossRestartsTest extends CauseCase {
     fabric.at(30).derive("tor-2", deny, respelled);
 
     assertComplete(whySince(60), SINGLE, added);
+  }
+
+
+  private Answer whyAfterASweepUpTo(double floor) {
+    History swept = new SweptHistory(fabric.through(110), _ -> true, TinyFabric.micros(floor));
+    return new Diagnoser().why(swept, Question.of("0", "2").during(instant(95), instant(100)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {40, 80})
+  void aLineThatWentWithARestartIsNewWhenItComesAgainAfterASweep(double floor) {
+    Tuple deny = TinyFabric.deny(rack(2), 0);
+    Tuple block = line("block", "b");
+    RecordId old = fabric.at(5).insert("config", block, new Source.Line("a.conf", 12, "r1", "ann", ""));
+    fabric.derive("tor-2", deny, old);
+    restartWithout(30, "config", block);
+    restartWithout(30, "tor-2", deny);
+    RecordId again = fabric.at(60).insert("config", block, new Source.Line("a.conf", 40, "r9", "bob", ""));
+    fabric.derive("tor-2", deny, again);
+
+    assertThat(whyAfterASweepUpTo(floor).causes()).extracting(RootCause::vertex).containsExactly(again);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {40, 80})
+  void soIsAnEntryThatAnotherLineBringsBack(double floor) {
+    Tuple deny = TinyFabric.deny(rack(2), 0);
+    fabric.derive("tor-2", deny, fabric.at(5).addLine(12));
+    restartWithout(30, "tor-2", deny);
+    fabric.at(25).removeLine(12);
+    RecordId again = fabric.at(60).addLine(40);
+    fabric.derive("tor-2", deny, again);
+
+    assertThat(whyAfterASweepUpTo(floor).causes()).extracting(RootCause::vertex).containsExactly(again);
   }
 }

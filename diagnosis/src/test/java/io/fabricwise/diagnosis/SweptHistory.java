@@ -30,13 +30,12 @@ record SweptHistory(History kept, Predicate<String> swept, long floor) implement
 
   @Override
   public <T> List<Result<T>> read(List<? extends Read<? extends T>> reads) {
-    List<Coverage.Hole> expired = List.of(new Coverage.Hole(0, floor, Reason.EXPIRED));
     List<Result<T>> results = new ArrayList<>(kept.<T>read(reads));
     for (int i = 0; i < reads.size(); i++) {
       Result<T> all = results.get(i);
       if (swept.test(reads.get(i).device())) {
         results.set(
-            i, new Result<>(all.items(), new Coverage(all.coverage().lives(), expired, true)));
+            i, new Result<>(all.items(), all.coverage().withFloor(floor)));
       }
     }
     return results;

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.control;
 
+import io.fabricwise.model.history.Forgotten;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.model.Cause;
@@ -49,8 +50,9 @@ public final class Continuity {
    * @param lastSeen when it was last known to be there
    * @param began when the state first lacked it
    * @param restated when it was known to be gone
+   * @param certain false if a sweep may have dropped the version that restated it
    */
-  private record Restart(long lastSeen, long began, long restated) {}
+  private record Restart(long lastSeen, long began, long restated, boolean certain) {}
 
   Continuity(BatchedReads reads) {
     this.reads = reads;
@@ -159,14 +161,16 @@ public final class Continuity {
         restated = Math.max(restated, hole.to());
       }
     }
-    boolean kept =
-        next != null
-            && (next.time() <= restated
-                // A sweep drops the versions that only say the same again.
-                || restated < coverage.expiredBefore());
-    return kept || restated > until
-        ? Optional.empty()
-        : Optional.of(new Restart(Math.max(lastSeen, held.time()), successor.began(), restated));
+    if (restated > until || (next != null && next.time() <= restated)) {
+      return Optional.empty();
+    }
+    // Of the versions that say the same again, a sweep keeps only the last one below its floor.
+    boolean certain =
+        next == null
+            || next.time() > coverage.expiredBefore()
+            || Forgotten.sparesEveryVersion(held.tuple().relation(), held.source());
+    return Optional.of(
+        new Restart(Math.max(lastSeen, held.time()), successor.began(), restated, certain));
   }
 
   private Optional<StateRecord> removal(StateRecord held, Restart restart) {
@@ -192,6 +196,10 @@ public final class Continuity {
   private Optional<StateRecord> explained(StateRecord held, Restart restart) {
     List<StateRecord> cited = reads.causes(held);
     List<StateRecord> reasons = reasons(held, cited, restart);
+    if (!restart.certain() && reasons.stream().noneMatch(each -> each.op().removes())) {
+      // All that it rested on was still there.
+      return Optional.empty();
+    }
     List<Cause> causes = new ArrayList<>(reasons.stream().map(StateRecord::id).toList());
     if (!cited.isEmpty() && cited.getLast().tuple().relation().equals(Relations.RULE)) {
       if (reasons.isEmpty()) {

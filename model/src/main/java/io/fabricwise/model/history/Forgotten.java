@@ -1,5 +1,8 @@
 package io.fabricwise.model.history;
 
+import java.util.Set;
+import io.fabricwise.model.Source;
+import io.fabricwise.model.Relations;
 import static io.fabricwise.model.Checks.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -41,6 +44,9 @@ public record Forgotten(List<Range> ranges, boolean unlisted, boolean dated, Lis
   public static final Forgotten UNLISTED = new Forgotten(List.of(), true);
 
   public static final Forgotten DATED = new Forgotten(List.of(), false, true, List.of());
+
+  private static final Set<String> DESCRIBE_APPS =
+      Set.of(Relations.DEPLOY, Relations.RULE, Relations.DECLARATION);
 
   private static final int BLOCK_BITS_V4 = 8;
   private static final int BLOCK_BITS_V6 = 16;
@@ -129,6 +135,12 @@ public record Forgotten(List<Range> ranges, boolean unlisted, boolean dated, Lis
     return dst != null
         && (unlisted
             || ranges.stream().anyMatch(range -> range.contains(new Range(entry.relation(), dst))));
+  }
+
+  /** Whether a sweep keeps every version of such a key, since each can be named as a cause. */
+  public static boolean sparesEveryVersion(String relation, @Nullable Source source) {
+    return (source != null && !(source instanceof Source.Clock))
+        || DESCRIBE_APPS.contains(relation);
   }
 
   /** The unit in which addresses are spared or forgotten. A sweep spares every rack's block. */

@@ -36,9 +36,6 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
  * </ul>
  */
 final class Roots {
-  private static final Set<String> DESCRIBE_APPS =
-      Set.of(Relations.DEPLOY, Relations.RULE, Relations.DECLARATION);
-
   // A controller has millions of keys, so each is a few slots in one array. A place is an index of
   // `streams` and a seq.
   private static final int KEY_CHECK = 0;
@@ -79,16 +76,10 @@ final class Roots {
         }
       } else if (!row.op().changesState()
           || !addVersion(firstPlace | seq, row)
-          || mayBeCause(row)) {
+          || Forgotten.sparesEveryVersion(row.relation(), row.source())) {
         keptHere.addLong(seq);
       }
     };
-  }
-
-  private static boolean mayBeCause(Row row) {
-    Source source = row.source();
-    return (source != null && !(source instanceof Source.Clock))
-        || DESCRIBE_APPS.contains(row.relation());
   }
 
   /** False if another key has this one's slots, so that it must keep every version. */

@@ -10,4 +10,4 @@
 
 **Test.** `SpellsTest.bothAddressFamiliesAreTracedAndEachKeepsItsCause`, `FeedsTest.aFaultOnARacksSecondPrefixIsFound`.
 
-**Cost.** A dual-stack pair takes two traces; not measured. IPv6 prefixes that are listed and not routed now show as loss.
+**Cost.** A dual-stack pair takes two traces; not measured. IPv6 prefixes that were listed and not routed then showed as loss: see [W63](W63-unrouted-ipv6-is-unexplained.md).

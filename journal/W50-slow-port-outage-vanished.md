@@ -6,10 +6,14 @@
 
 **Cause.** `Transients.isAfterRecovery` took any such leak for the order in which one recovery was recorded, however long it lasted.
 
-**Fix.** It holds only for a leak that is no longer than a transient may be.
+**Fix.** The first fix bounded the rule at 5 s, which still dropped a port that was up to 5 s late. `Recoveries` now goes by what is known of the order:
 
-**Test.** `ReroutingTest.aPortThatComesUpLongAfterItsLinkLosesPacketsMeanwhile`.
+| The leak | It is |
+|---|---|
+| Began with a record that cites the one which ended it | No loss: the citation proves that only the clocks differ |
+| Began and ended on one switch, so by one clock | A spell, however short |
+| Began and ended on two | A spell if packets were seen lost, or after 5 s in all. Else a listed transient. While it is young and open, the answer is `in_flight` |
 
-**Cost.** None.
+**Test.** `ReroutingTest.aPortThatComesUpLongAfterItsLinkLosesPacketsMeanwhile` and the three after it.
 
-**Left.** A port that is up to 5 s late is still not listed, even as a transient.
+**Cost.** For up to 5 s after such a leak begins, an answer is incomplete where it named a cause that it later took back.

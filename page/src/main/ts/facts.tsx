@@ -115,7 +115,9 @@ export function Facts({ answer }: { answer: Answer }) {
       {context.unused.map((each) =>
         fact(
           "Unused",
-          `${list(each.headers)} would be ${outcomes[each.symptom]}, but carries no traffic`,
+          each.symptom === "no_route"
+            ? `${list(each.headers)} has never had a route, nor has the way back`
+            : `${list(each.headers)} would be ${outcomes[each.symptom]}, but carries no traffic`,
         ),
       )}
       {fact("Asked about", context.only)}

@@ -1,5 +1,9 @@
 package io.fabricwise.diagnosis;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.tuple;
+import io.fabricwise.model.packet.Outcome;
+import io.fabricwise.model.answer.Loss;
 import static io.fabricwise.diagnosis.TinyFabric.deny;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static io.fabricwise.diagnosis.TinyFabric.member;
@@ -112,6 +116,60 @@ class ReroutingTest {
         .containsExactly(TinyFabric.instant(20.1), TinyFabric.instant(40));
   }
 
+  /** Routing uses a link again from second 20.1 on, when one of its ends is still down. */
+  private RecordId useALinkBeforeItsPortIsUp(String end) {
+    Tuple down = Tuple.of("link_down", Map.of("a", "tor-0", "b", "agg-0-0"), Map.of());
+    List<String> ends = List.of("tor-0", "agg-0-0");
+    RecordId cut = fabric.at(5).insert("monitor", down, new Source.Event("link_down", ends, ""));
+    fabric.derive(end, portOf(end), cut);
+    fabric.at(5.1).underive("tor-0", member(2, "agg-0-0"), cut);
+    RecordId back =
+        fabric.at(20).add("monitor", Op.DELETE, down, new Source.Event("link_up", ends, ""));
+    fabric.at(20.1).derive("tor-0", member(2, "agg-0-0"), back);
+    return back;
+  }
+
+  private static Tuple portOf(String end) {
+    return TinyFabric.portDown(end.equals("tor-0") ? "agg-0-0" : "tor-0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {20.2, 23})
+  void soDoesOneThatIsOnlyAMomentLateByItsOwnClock(double up) {
+    RecordId back = useALinkBeforeItsPortIsUp("tor-0");
+    fabric.at(up).underive("tor-0", portOf("tor-0"), back);
+
+    assertThat(askUntil(50).loss())
+        .isNotNull()
+        .extracting(Loss::began, Loss::ended)
+        .containsExactly(instant(20.1), instant(up));
+  }
+
+  @Test
+  void aFarEndThatIsAMomentLateIsATransientWhileNoPacketIsSeenLost() {
+    RecordId back = useALinkBeforeItsPortIsUp("agg-0-0");
+    assertThat(askAt(24).missing()).containsExactly(new Missing("tor-0", Reason.IN_FLIGHT));
+    fabric.at(24.5).underive("agg-0-0", portOf("agg-0-0"), back);
+
+    assertThat(askUntil(50).verdict()).isEqualTo(Verdict.NO_FAULT);
+    assertThat(askUntil(50).context().transients())
+        .extracting(Loss::began, Loss::ended)
+        .contains(tuple(instant(20.1), instant(24.5)));
+  }
+
+  @Test
+  void andASpellIfOneIs() {
+    RecordId back = useALinkBeforeItsPortIsUp("agg-0-0");
+    fabric.at(23).underive("agg-0-0", portOf("agg-0-0"), back);
+    fabric.traffic(21, 100, 50);
+    fabric.count("tor-0", 21, Outcome.DEAD_NEXT_HOP, 50);
+
+    assertThat(askUntil(50).loss())
+        .isNotNull()
+        .extracting(Loss::began, Loss::ended)
+        .containsExactly(instant(20.1), instant(23));
+  }
+
   @Test
   void aFailureIsUndoneWithThePortsThatWereDatedBeforeIt() {
     RecordId pin = fabric.at(2).addLine(12);
@@ -212,5 +270,42 @@ class ReroutingTest {
       assertThat(answer.loss().began()).isEqualTo(instant(8));
     }
     assertThat(askUntil(40).loss().ended()).isEqualTo(instant(30.4));
+  }
+
+
+  @ParameterizedTest
+  @ValueSource(doubles = {1, 25, 31, 39})
+  void aSpellThatIsOverIsShownAsItWasBeforeItsRepairWhereverTheWindowBegins(double since) {
+    Tuple discard = TinyFabric.route("pinned", rack(2), "discard", "");
+    RecordId line = fabric.at(5).addLine(12);
+    fabric.derive("tor-0", deny(rack(2), 0), line);
+    fabric.derive("agg-0-0", discard, line);
+    RecordId repair = fabric.at(20).removeLine(12);
+    fabric.at(30).underive("tor-0", deny(rack(2), 0), repair);
+    fabric.at(40).underive("agg-0-0", discard, repair);
+    fabric.derive("tor-2", deny(rack(2), 0), fabric.at(60).addLine(13));
+    Loss whole =
+        new Loss(Outcome.ACL_DENY, List.of("tor-0"), 1, instant(5), instant(40), Loss.Evidence.PREDICTED, List.of());
+
+    Answer answer = new Diagnoser().why(fabric.through(100), WHY.during(instant(since), instant(50)));
+    Answer later = new Diagnoser().why(fabric.history, WHY.during(instant(since), instant(70)));
+
+    assertThat(answer.loss()).isEqualTo(whole);
+    assertThat(answer.causes()).extracting(RootCause::vertex).containsExactly(line);
+    assertThat(answer.missing()).isEmpty();
+    assertThat(later.context().earlier()).containsExactly(whole);
+  }
+
+
+  @Test
+  void aRemovedRouteNeedsNoRecordsAfterTheWindowHoweverLateItIsAskedAbout() {
+    RecordId removal = fabric.at(10).removeLine(3);
+    fabric.underive("tor-0", TinyFabric.route("main", rack(2), "group", "to-2"), removal);
+    fabric.through(13).advanceTo(TinyFabric.micros(100));
+
+    Answer answer = new Diagnoser().why(fabric.history, WHY.during(instant(1), instant(10.5)));
+
+    assertThat(answer.causes()).extracting(RootCause::vertex).containsExactly(removal);
+    assertThat(answer.missing()).isEmpty();
   }
 }

@@ -151,6 +151,28 @@ class SpellsTest {
         .contains(PAIR);
   }
 
+  @ParameterizedTest
+  @CsvSource({"tor-2, 1", "spine-0-0, 1", "spine-0-0, 200", "spine-0-0, 350"})
+  void anOutageThatJoinsASpellHasItsOwnBeginning(String device, double since) {
+    place(10, 11, device, deny(HOST, 0));
+    place(300, 12, "tor-0", DISCARD);
+
+    assertThat(ask(since, 400).context().earlier())
+        .extracting(Loss::began, Loss::ended, Loss::share, Loss::at)
+        .containsExactly(tuple(instant(300), null, 1.0, List.of("tor-0")));
+  }
+
+  @Test
+  void soHasOneAtTheSameEntry() {
+    place(5, 21, "tor-2", permit(443));
+    place(10, 11, "tor-2", deny(rack(2), 0));
+    lift(60, 21, "tor-2", permit(443));
+
+    assertThat(ask(1, 100).context().earlier())
+        .extracting(Loss::began, Loss::share)
+        .containsExactly(tuple(instant(60), 1.0));
+  }
+
   @Test
   void theEntriesOfOneLineAreOneSpellHoweverTheWindowCutsTheirArrival() {
     RecordId line = place(10, 11, "tor-2", deny(HOST, 0));
@@ -158,6 +180,7 @@ class SpellsTest {
 
     assertThat(ask(20, 50).loss().began()).isEqualTo(instant(10));
     assertThat(ask(20, 50).loss().headers()).hasSize(2);
+    assertThat(ask(1, 50).context().earlier()).isEmpty();
   }
 
   /** A thousand packets a second pass a deny of telnet, and one of port 443 drops some for 20 s. */
@@ -196,7 +219,7 @@ class SpellsTest {
     assertThat(ask(110, 111).verdict()).isEqualTo(Verdict.NO_FAULT);
   }
 
-  private void addPrefixes(Prefix src, Prefix dst) {
+  private void listPrefixes(Prefix src, Prefix dst) {
     for (int rack : List.of(0, 2)) {
       fabric.insert(
           "inventory",
@@ -207,10 +230,18 @@ class SpellsTest {
           Source.INVENTORY);
     }
     fabric.insert("tor-2", Tuple.of("attached", Map.of("prefix", dst), Map.of()), Source.INVENTORY);
+  }
+
+  private void addPrefixes(Prefix src, Prefix dst) {
+    listPrefixes(src, dst);
+    routeEverywhere(dst, 2);
+  }
+
+  private void routeEverywhere(Prefix dst, int rack) {
     for (String device : fabric.history.devices()) {
       if (device.matches("(tor|agg|spine).*")) {
-        String action = device.equals("tor-2") ? "local" : "group";
-        fabric.derive(device, route("main", dst, action, "to-2"), ANNOUNCED);
+        String action = device.equals("tor-" + rack) ? "local" : "group";
+        fabric.derive(device, route("main", dst, action, "to-" + rack), ANNOUNCED);
       }
     }
   }
@@ -227,6 +258,43 @@ class SpellsTest {
     assertThat(ask(1, 40).causes()).extracting(RootCause::vertex).containsExactly(first, second);
     assertThat(ask(1, 40).relation()).isEqualTo(CauseRelation.EACH_SUFFICIENT);
     assertThat(ask(20, 40).causes()).extracting(RootCause::vertex).containsExactly(second);
+  }
+
+  @Test
+  void anAddressFamilyThatWasNeverRoutedIsListedAndIsNoLoss() {
+    listPrefixes(Prefix.parse("2001:db8::/64"), Prefix.parse("2001:db8:0:2::/64"));
+    RecordId removal = lift(30, 3, "tor-0", route("main", rack(2), "group", "to-2"));
+
+    assertThat(ask(1, 20).verdict()).isEqualTo(Verdict.NO_FAULT);
+    assertThat(ask(1, 20).context().unused())
+        .flatExtracting(Loss::headers)
+        .containsExactly("2001:db8::/64 to 2001:db8:0:2::/64");
+    assertThat(ask(Question.of("0", "2001:db8:0:2::7"), 1, 20).loss().share()).isEqualTo(1);
+    assertThat(ask(1, 40).causes()).extracting(RootCause::vertex).containsExactly(removal);
+    assertThat(ask(1, 40).missing()).isEmpty();
+    assertThat(ask(1, 40).loss().share()).isEqualTo(1);
+  }
+
+  @Test
+  void oneThatHadARouteIsALossHoweverLongAgoThatWent() {
+    Prefix v6 = Prefix.parse("2001:db8:0:2::/64");
+    addPrefixes(Prefix.parse("2001:db8::/64"), v6);
+    RecordId removal = lift(10, 3, "tor-0", route("main", v6, "group", "to-2"));
+    double later = 40 * 86_400;
+
+    Answer answer = new Diagnoser().why(fabric.through(later), WHY);
+
+    assertThat(answer.causes()).extracting(RootCause::vertex).containsExactly(removal);
+  }
+
+  @Test
+  void soIsOneThatIsRoutedOnTheWayBack() {
+    Prefix v6 = Prefix.parse("2001:db8::/64");
+    listPrefixes(v6, Prefix.parse("2001:db8:0:2::/64"));
+    fabric.insert("tor-0", Tuple.of("attached", Map.of("prefix", v6), Map.of()), Source.INVENTORY);
+    routeEverywhere(v6, 0);
+
+    assertThat(ask(1, 20).loss().headers()).containsExactly("2001:db8::/64 to 2001:db8:0:2::/64");
   }
 
   @Test

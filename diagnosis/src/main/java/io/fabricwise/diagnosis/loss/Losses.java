@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.loss;
 
+import io.fabricwise.diagnosis.loss.tables.Recoveries;
 import com.google.common.collect.Range;
 import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.counts.Run;
@@ -54,7 +55,12 @@ public final class Losses {
   /** What was missing to judge a leak. It matters only if nothing later is the answer. */
   private record Doubt(Leak leak, List<Lack> lacks) {}
 
+  /** A spell, and the window's losses of which it is one. */
+  public record Among(Losses losses, Spell spell) {}
+
   private final Scope scope;
+  private final Ancestry ancestry;
+  private final Incidents incidents;
   private final PairCounts counts;
   private final long until;
   private final List<Leak> lasting = new ArrayList<>();
@@ -72,10 +78,12 @@ public final class Losses {
 
   public Losses(Scope scope, Ancestry ancestry, Incidents incidents, Scope.Span span) {
     this.scope = scope;
+    this.ancestry = ancestry;
+    this.incidents = incidents;
     counts = scope.counts();
     until = span.until();
-    sort(ancestry, incidents, span);
-    faults = spells(ancestry, span);
+    sort(span);
+    faults = spells(span);
 
     // A fault that is open is the answer whatever the counts say, so it waits for none of them.
     countedUntil =
@@ -118,7 +126,7 @@ public final class Losses {
   }
 
   /** In order, so that the answer is about the last. */
-  private List<Spell> spells(Ancestry ancestry, Scope.Span span) {
+  private List<Spell> spells(Scope.Span span) {
     Set<Site> idle = unused.stream().map(Leak::site).collect(Collectors.toSet());
     StandingLoss standing =
         StandingLoss.find(scope.paths(), ancestry, lasting, idle, span.since(), until).orElse(null);
@@ -136,7 +144,7 @@ public final class Losses {
     return spells;
   }
 
-  private void sort(Ancestry ancestry, Incidents incidents, Scope.Span span) {
+  private void sort(Scope.Span span) {
     Transients rerouting = new Transients(scope.history(), ancestry, incidents::isOnlyFailures);
     StartUp first =
         new StartUp(
@@ -144,9 +152,17 @@ public final class Losses {
             ancestry,
             leak -> counts.lostTo(List.of(leak), until) > 0,
             incidents::hasCause);
+    Recoveries recoveries = new Recoveries(ancestry);
+    List<Leak> latePorts = new ArrayList<>();
     for (Leak whole : scope.paths().leaks()) {
-      if (whole.overlaps(span.since(), until) && !rerouting.isAfterRecovery(whole)) {
-        Leak leak = whole.within(span.since(), until);
+      if (!whole.overlaps(span.since(), until) || recoveries.isOnlyClocks(whole)) {
+        continue;
+      }
+      Leak leak = whole.within(span.since(), until);
+      if (recoveries.mayBeClocks(whole)) {
+        (counts.lostTo(List.of(whole), until) == 0 ? latePorts : lasting).add(leak);
+      } else {
+        doubts.add(new Doubt(leak, recoveries.undecided(whole).stream().toList()));
         Known<Boolean> starting = first.includes(whole, until);
         Known<Boolean> passing =
             starting.value() ? Known.fully(false) : rerouting.include(whole, span.since(), until);
@@ -157,7 +173,9 @@ public final class Losses {
         doubts.add(new Doubt(leak, passing.lacks()));
       }
     }
-    List<Leak> repeated = Transients.addingUp(transients, until);
+    List<Leak> repeated = new ArrayList<>(Transients.addingUp(transients, until));
+    repeated.addAll(Transients.addingUp(latePorts, until));
+    transients.addAll(latePorts);
     transients.removeAll(new HashSet<>(repeated));
     lasting.addAll(repeated);
     lasting.sort(Comparator.comparingLong(Leak::from));
@@ -347,6 +365,26 @@ public final class Losses {
         new Beginning(again ? null : onset.time(), onset.followsDelivery(), idle), lacks);
   }
 
+  /**
+   * A window that begins during a spell's repair shows only a remnant. This gives the spell as a
+   * window shows it that begins before the repair was made.
+   */
+  public Among withItsRepair(Spell spell) {
+    long before = spell.began() > since ? Leak.OPEN : spell.repairMade(ancestry) - 1;
+    if (before >= since) {
+      return new Among(this, spell);
+    }
+    Long began = beginning(spell).value().time();
+    Scope wider =
+        scope.over(new Scope.Span(began == null ? before : Math.max(before, began), until));
+    Losses theirs = new Losses(wider, ancestry, incidents.over(wider), wider.span());
+    return theirs.faults.stream()
+        .filter(same -> same.ended() == spell.ended())
+        .findFirst()
+        .map(same -> new Among(theirs, same))
+        .orElse(new Among(this, spell));
+  }
+
   /** When one of a spell's {@link Spell#surges} began, whatever else was lost before it. */
   public @Nullable Long beginningOfSurge(Spell surge) {
     Set<Site> own = surge.leaks().stream().map(Leak::site).collect(Collectors.toSet());
@@ -412,6 +450,14 @@ public final class Losses {
     return new Known<>(
         idle,
         undecided ? then.lacks(earlier.since(), Math.min(since, earlier.until())) : List.of());
+  }
+
+  public Scope scope() {
+    return scope;
+  }
+
+  public Incidents incidents() {
+    return incidents;
   }
 
   public Scope.Span span() {

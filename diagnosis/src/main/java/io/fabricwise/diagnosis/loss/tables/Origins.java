@@ -68,6 +68,14 @@ public final class Origins {
         Ancestry.found(links).stream().distinct().sorted(StateRecord.ORDER).toList(), lacks);
   }
 
+  /** When the first of the changes behind these records was made, if any was. */
+  static OptionalLong madeAt(Ancestry ancestry, Collection<StateRecord> records) {
+    return of(ancestry, records).value().stream()
+        .filter(Origins::isChange)
+        .mapToLong(StateRecord::time)
+        .min();
+  }
+
   /**
    * The earliest time on these records' chains of triggers, if clocks differ so that some effect on
    * them is dated before its cause. The change had been made by then.

@@ -125,10 +125,7 @@ public record StandingLoss(Spell spell, List<Spell> others) {
 
   /** One change reaches its entries one by one, and all that it loses is one spell. */
   private static long madeAt(Ancestry ancestry, Moment moment) {
-    return Origins.of(ancestry, moment.changes()).value().stream()
-        .filter(Origins::isChange)
-        .mapToLong(StateRecord::time)
-        .reduce(moment.from(), Math::min);
+    return Math.min(moment.from(), Origins.madeAt(ancestry, moment.changes()).orElse(moment.from()));
   }
 
   private static Optional<StandingLoss> split(

@@ -1,0 +1,74 @@
+package io.fabricwise.diagnosis.loss.tables;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fabricwise.diagnosis.read.Ancestry;
+import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.history.Reason;
+import io.fabricwise.rules.forwarding.Entry;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Leaks that a recovery began: routing took a link or switch back into use because it was up, while
+ * an entry still called it down. Whether packets were lost depends on whose clocks say so.
+ */
+public final class Recoveries {
+  private final Ancestry ancestry;
+
+  public Recoveries(Ancestry ancestry) {
+    this.ancestry = ancestry;
+  }
+
+  /** Whether what began a leak cites the record that ended it, and so really came after that. */
+  public boolean isOnlyClocks(Leak leak) {
+    List<StateRecord> revived = revived(leak);
+    return revived.stream().anyMatch(Origins::isRecovery) && revived.equals(origins(leak.begunBy()));
+  }
+
+  /** Whether one recovery began and soon ended a leak, on two devices whose clocks may differ. */
+  public boolean mayBeClocks(Leak leak) {
+    if (!isBriefAndOnTwoDevices(leak)) {
+      return false;
+    }
+    List<StateRecord> recoveries = origins(revived(leak));
+    return recoveries.stream().anyMatch(Origins::isRecovery)
+        && recoveries.equals(origins(leak.begunBy()));
+  }
+
+  /** What is lacking if a leak is still open, and may yet turn out to be one of those. */
+  public Optional<Lack> undecided(Leak leak) {
+    if (!leak.isOpen() || !isBriefAndOnTwoDevices(leak)) {
+      return Optional.empty();
+    }
+    Entry death = requireNonNull(Leak.death(leak.branch()));
+    List<StateRecord> failures =
+        origins(Ancestry.found(ancestry.records(List.of(requireNonNull(death.id())))));
+    return origins(leak.begunBy()).stream()
+        .filter(Origins::isRecovery)
+        .filter(up -> failures.stream().anyMatch(down -> down.tuple().key().equals(up.tuple().key())))
+        .findFirst()
+        .map(_ -> Lack.of(leak.site().device(), Reason.IN_FLIGHT).avoidedBy(leak.from() - 1));
+  }
+
+  private static boolean isBriefAndOnTwoDevices(Leak leak) {
+    Entry death = Leak.death(leak.branch());
+    return death != null
+        && Transients.isShort(leak.from(), leak)
+        && leak.begunBy().stream()
+            .anyMatch(each -> !each.device().equals(requireNonNull(death.id()).device()));
+  }
+
+  /** The record that took away the entry which called the next hop down, if that ended the leak. */
+  private static List<StateRecord> revived(Leak leak) {
+    Entry death = Leak.death(leak.branch());
+    return leak.endedBy().stream()
+        .filter(each -> death != null && each.tuple().key().equals(death.tuple().key()))
+        .toList();
+  }
+
+  private List<StateRecord> origins(List<StateRecord> records) {
+    return Origins.of(ancestry, records).value();
+  }
+}

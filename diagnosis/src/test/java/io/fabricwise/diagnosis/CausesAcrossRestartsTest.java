@@ -1,9 +1,5 @@
 package io.fabricwise.diagnosis;
 
-import io.fabricwise.model.answer.Question;
-import io.fabricwise.model.history.History;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
 import static io.fabricwise.diagnosis.TinyFabric.route;
@@ -20,13 +16,17 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.answer.Vertex;
+import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Reason;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restart changes nothing that is known. */
 class CausesAcrossRestartsTest extends CauseCase {
@@ -172,7 +172,6 @@ class CausesAcrossRestartsTest extends CauseCase {
     assertComplete(whySince(60), SINGLE, added);
   }
 
-
   private Answer whyAfterASweepUpTo(double floor) {
     History swept = new SweptHistory(fabric.through(110), _ -> true, TinyFabric.micros(floor));
     return new Diagnoser().why(swept, Question.of("0", "2").during(instant(95), instant(100)));
@@ -183,14 +182,18 @@ class CausesAcrossRestartsTest extends CauseCase {
   void aLineThatWentWithARestartIsNewWhenItComesAgainAfterASweep(double floor) {
     Tuple deny = TinyFabric.deny(rack(2), 0);
     Tuple block = line("block", "b");
-    RecordId old = fabric.at(5).insert("config", block, new Source.Line("a.conf", 12, "r1", "ann", ""));
+    RecordId old =
+        fabric.at(5).insert("config", block, new Source.Line("a.conf", 12, "r1", "ann", ""));
     fabric.derive("tor-2", deny, old);
     restartWithout(30, "config", block);
     restartWithout(30, "tor-2", deny);
-    RecordId again = fabric.at(60).insert("config", block, new Source.Line("a.conf", 40, "r9", "bob", ""));
+    RecordId again =
+        fabric.at(60).insert("config", block, new Source.Line("a.conf", 40, "r9", "bob", ""));
     fabric.derive("tor-2", deny, again);
 
-    assertThat(whyAfterASweepUpTo(floor).causes()).extracting(RootCause::vertex).containsExactly(again);
+    assertThat(whyAfterASweepUpTo(floor).causes())
+        .extracting(RootCause::vertex)
+        .containsExactly(again);
   }
 
   @ParameterizedTest
@@ -203,6 +206,8 @@ class CausesAcrossRestartsTest extends CauseCase {
     RecordId again = fabric.at(60).addLine(40);
     fabric.derive("tor-2", deny, again);
 
-    assertThat(whyAfterASweepUpTo(floor).causes()).extracting(RootCause::vertex).containsExactly(again);
+    assertThat(whyAfterASweepUpTo(floor).causes())
+        .extracting(RootCause::vertex)
+        .containsExactly(again);
   }
 }

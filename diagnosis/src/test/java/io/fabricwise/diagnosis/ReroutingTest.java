@@ -1,30 +1,30 @@
 package io.fabricwise.diagnosis;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.tuple;
-import io.fabricwise.model.packet.Outcome;
-import io.fabricwise.model.answer.Loss;
 import static io.fabricwise.diagnosis.TinyFabric.deny;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static io.fabricwise.diagnosis.TinyFabric.member;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.Loss;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.answer.Verdict;
 import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.packet.Outcome;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rerouting and repairs that take seconds to reach the switches. */
 class ReroutingTest {
@@ -272,7 +272,6 @@ class ReroutingTest {
     assertThat(askUntil(40).loss().ended()).isEqualTo(instant(30.4));
   }
 
-
   @ParameterizedTest
   @ValueSource(doubles = {1, 25, 31, 39})
   void aSpellThatIsOverIsShownAsItWasBeforeItsRepairWhereverTheWindowBegins(double since) {
@@ -285,9 +284,17 @@ class ReroutingTest {
     fabric.at(40).underive("agg-0-0", discard, repair);
     fabric.derive("tor-2", deny(rack(2), 0), fabric.at(60).addLine(13));
     Loss whole =
-        new Loss(Outcome.ACL_DENY, List.of("tor-0"), 1, instant(5), instant(40), Loss.Evidence.PREDICTED, List.of());
+        new Loss(
+            Outcome.ACL_DENY,
+            List.of("tor-0"),
+            1,
+            instant(5),
+            instant(40),
+            Loss.Evidence.PREDICTED,
+            List.of());
 
-    Answer answer = new Diagnoser().why(fabric.through(100), WHY.during(instant(since), instant(50)));
+    Answer answer =
+        new Diagnoser().why(fabric.through(100), WHY.during(instant(since), instant(50)));
     Answer later = new Diagnoser().why(fabric.history, WHY.during(instant(since), instant(70)));
 
     assertThat(answer.loss()).isEqualTo(whole);
@@ -295,7 +302,6 @@ class ReroutingTest {
     assertThat(answer.missing()).isEmpty();
     assertThat(later.context().earlier()).containsExactly(whole);
   }
-
 
   @Test
   void aRemovedRouteNeedsNoRecordsAfterTheWindowHoweverLateItIsAskedAbout() {

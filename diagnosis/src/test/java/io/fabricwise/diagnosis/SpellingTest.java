@@ -1,30 +1,30 @@
 package io.fabricwise.diagnosis;
 
-import io.fabricwise.model.answer.TrafficChart;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.List;
-import io.fabricwise.model.answer.Missing;
-import io.fabricwise.model.history.History;
-import io.fabricwise.model.history.KeyFilter;
-import io.fabricwise.diagnosis.lists.TrafficSearch;
-import io.fabricwise.diagnosis.lists.Browser;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fabricwise.diagnosis.lists.Browser;
+import io.fabricwise.diagnosis.lists.TrafficSearch;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.RootCause;
+import io.fabricwise.model.answer.TrafficChart;
 import io.fabricwise.model.answer.Verdict;
 import io.fabricwise.model.answer.Vertex;
+import io.fabricwise.model.history.History;
+import io.fabricwise.model.history.KeyFilter;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A prefix is the same prefix however it is written. */
 class SpellingTest {
@@ -67,7 +67,6 @@ class SpellingTest {
     assertThat(askSince(1).complete()).isTrue();
   }
 
-
   private static Tuple local(String dst) {
     return Tuple.of(
         "route",
@@ -76,7 +75,13 @@ class SpellingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"10.0.2.0/24, 1", "10.0.2.0/24, 15", "10.0.2.0/24, 50", "10.0.2.1/24, 1", "10.0.2.1/24, 15"})
+  @CsvSource({
+    "10.0.2.0/24, 1",
+    "10.0.2.0/24, 15",
+    "10.0.2.0/24, 50",
+    "10.0.2.1/24, 1",
+    "10.0.2.1/24, 15"
+  })
   void aRouteThatIsHeldInTwoSpellingsOutlivesOneOfThem(String removed, double since) {
     fabric.derive("tor-2", local("10.0.2.1/24"), fabric.at(10).addLine(12));
     fabric.underive("tor-2", local(removed), fabric.at(20).removeLine(12));
@@ -101,7 +106,8 @@ class SpellingTest {
   void anotherValueReplacesEverySpelling() {
     fabric.derive("tor-0", discard("10.0.2.7"), fabric.at(10).addLine(12));
     Tuple harmless =
-        Tuple.of("route", discard("10.0.2.7/32").key().fields(), Map.of("action", "throw", "via", ""));
+        Tuple.of(
+            "route", discard("10.0.2.7/32").key().fields(), Map.of("action", "throw", "via", ""));
     fabric.derive("tor-0", harmless, fabric.at(15).addLine(13));
     fabric.underive("tor-0", harmless, fabric.at(20).removeLine(13));
 
@@ -115,7 +121,8 @@ class SpellingTest {
     fabric.underive("tor-0", discard("10.0.2.7/32"), fabric.at(20).removeLine(13));
     History swept = new SweptHistory(fabric.through(100), "tor-0"::equals, TinyFabric.micros(30));
 
-    assertThat(new Diagnoser().why(swept, Question.of("0", "2").during(instant(50), null)).missing())
+    assertThat(
+            new Diagnoser().why(swept, Question.of("0", "2").during(instant(50), null)).missing())
         .extracting(Missing::device)
         .containsExactly("tor-0");
   }
@@ -151,7 +158,9 @@ class SpellingTest {
     fabric.underive("tor-0", discard("10.0.2.0/24"), fabric.at(2).removeLine(12));
     fabric.traffic(8, 100, 100);
 
-    assertThat(TrafficSearch.chart(fabric.through(20), Question.of("0", "2").during(instant(8), null)).spans())
+    assertThat(
+            TrafficSearch.chart(fabric.through(20), Question.of("0", "2").during(instant(8), null))
+                .spans())
         .extracting(TrafficChart.Span::delivered)
         .containsExactly(100L);
   }

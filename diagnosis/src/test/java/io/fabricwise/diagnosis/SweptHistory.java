@@ -2,11 +2,9 @@ package io.fabricwise.diagnosis;
 
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
-import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Lookup;
 import io.fabricwise.model.history.Read;
-import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
 import io.fabricwise.model.packet.Packet;
 import io.fabricwise.model.packet.PacketId;
@@ -34,8 +32,7 @@ record SweptHistory(History kept, Predicate<String> swept, long floor) implement
     for (int i = 0; i < reads.size(); i++) {
       Result<T> all = results.get(i);
       if (swept.test(reads.get(i).device())) {
-        results.set(
-            i, new Result<>(all.items(), all.coverage().withFloor(floor)));
+        results.set(i, new Result<>(all.items(), all.coverage().withFloor(floor)));
       }
     }
     return results;

@@ -1,16 +1,16 @@
 package io.fabricwise.diagnosis.answer;
 
-import io.fabricwise.model.Spelling;
-import io.fabricwise.diagnosis.read.Spellings;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Marks;
 import io.fabricwise.diagnosis.read.Proof;
+import io.fabricwise.diagnosis.read.Spellings;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Spelling;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
@@ -93,7 +93,8 @@ public final class Explanations {
               .or(() -> Optional.of(Reason.GAP).filter(_ -> wentUnseen))
               .or(() -> Optional.of(Reason.UNREACHABLE).filter(_ -> !ever.coverage().reachable()));
     }
-    return explanation(null,
+    return explanation(
+        null,
         version.map(StateRecord::id).stream().toList(),
         unknown.map(reason -> new Missing(device, reason)).stream().toList());
   }
@@ -105,9 +106,7 @@ public final class Explanations {
   }
 
   private Explanation explanation(
-      PacketList.@Nullable Item packet,
-      List<RecordId> roots,
-      List<Missing> lacking) {
+      PacketList.@Nullable Item packet, List<RecordId> roots, List<Missing> lacking) {
     Proof proof = new Ancestry(marks).close(roots);
     List<Missing> missing = new ArrayList<>(lacking);
     missing.addAll(proof.missing());

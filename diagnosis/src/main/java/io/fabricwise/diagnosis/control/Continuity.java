@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.control;
 
-import io.fabricwise.model.history.Forgotten;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.model.Cause;
@@ -11,6 +10,7 @@ import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.Forgotten;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;

@@ -1,11 +1,11 @@
 package io.fabricwise.diagnosis.lists;
 
-import io.fabricwise.diagnosis.read.Spellings;
 import static io.fabricwise.model.Checks.require;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Marks;
+import io.fabricwise.diagnosis.read.Spellings;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Times;
@@ -67,7 +67,9 @@ public final class Browser {
     List<StateRecord> found = latest.items();
     Result<StateRecord> listed =
         spellings.withoutOutdated(
-            new Result<>(found.subList(Math.max(0, found.size() - limit), found.size()), latest.coverage()), start);
+            new Result<>(
+                found.subList(Math.max(0, found.size() - limit), found.size()), latest.coverage()),
+            start);
     Coverage coverage =
         listed
             .coverage()
@@ -85,9 +87,7 @@ public final class Browser {
         unknown.map(reason -> new Missing(device, reason)).stream().toList(),
         Window.of(start, end),
         found.size() > limit,
-        listed.items().stream()
-            .map(record -> Vertex.of(record, List.of()))
-            .toList());
+        listed.items().stream().map(record -> Vertex.of(record, List.of())).toList());
   }
 
   /** Whether any switch may have it, the device declares it, or the device has recorded it. */

@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.lists;
 
-import io.fabricwise.diagnosis.read.Spellings;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.diagnosis.loss.Scope;
@@ -10,6 +9,7 @@ import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.diagnosis.read.Marks;
+import io.fabricwise.diagnosis.read.Spellings;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.PacketList;
 import io.fabricwise.model.answer.Question;

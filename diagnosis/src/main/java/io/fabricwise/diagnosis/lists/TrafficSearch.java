@@ -1,10 +1,10 @@
 package io.fabricwise.diagnosis.lists;
 
-import io.fabricwise.diagnosis.read.Spellings;
 import io.fabricwise.diagnosis.loss.Scope;
 import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.diagnosis.read.Marks;
+import io.fabricwise.diagnosis.read.Spellings;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.TrafficChart;

@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.loss;
 
-import io.fabricwise.diagnosis.loss.tables.Recoveries;
 import com.google.common.collect.Range;
 import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.counts.Run;
@@ -11,6 +10,7 @@ import io.fabricwise.diagnosis.loss.tables.HeardOrder;
 import io.fabricwise.diagnosis.loss.tables.Leak;
 import io.fabricwise.diagnosis.loss.tables.Onset;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
+import io.fabricwise.diagnosis.loss.tables.Recoveries;
 import io.fabricwise.diagnosis.loss.tables.Spell;
 import io.fabricwise.diagnosis.loss.tables.StandingLoss;
 import io.fabricwise.diagnosis.loss.tables.StartUp;

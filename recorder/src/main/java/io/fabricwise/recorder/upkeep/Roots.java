@@ -6,7 +6,6 @@ import io.fabricwise.model.Cause;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
-import io.fabricwise.model.Source;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.Value;
 import io.fabricwise.model.history.Forgotten;
@@ -17,7 +16,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /**

@@ -80,7 +80,10 @@ public record Growth(Spell spell, long began) {
         least = total(before);
         List<Leak> grown =
             followed.stream()
-                .filter(leak -> before.getOrDefault(leak.site(), 0.0) < after.getOrDefault(leak.site(), 0.0))
+                .filter(
+                    leak ->
+                        before.getOrDefault(leak.site(), 0.0)
+                            < after.getOrDefault(leak.site(), 0.0))
                 .toList();
         if (!grown.isEmpty()) {
           rises.add(new Rise(phase, grown));

@@ -24,7 +24,8 @@ public final class Recoveries {
   /** Whether what began a leak cites the record that ended it, and so really came after that. */
   public boolean isOnlyClocks(Leak leak) {
     List<StateRecord> revived = revived(leak);
-    return revived.stream().anyMatch(Origins::isRecovery) && revived.equals(origins(leak.begunBy()));
+    return revived.stream().anyMatch(Origins::isRecovery)
+        && revived.equals(origins(leak.begunBy()));
   }
 
   /** Whether one recovery began and soon ended a leak, on two devices whose clocks may differ. */
@@ -47,7 +48,8 @@ public final class Recoveries {
         origins(Ancestry.found(ancestry.records(List.of(requireNonNull(death.id())))));
     return origins(leak.begunBy()).stream()
         .filter(Origins::isRecovery)
-        .filter(up -> failures.stream().anyMatch(down -> down.tuple().key().equals(up.tuple().key())))
+        .filter(
+            up -> failures.stream().anyMatch(down -> down.tuple().key().equals(up.tuple().key())))
         .findFirst()
         .map(_ -> Lack.of(leak.site().device(), Reason.IN_FLIGHT).avoidedBy(leak.from() - 1));
   }

@@ -125,7 +125,8 @@ public record StandingLoss(Spell spell, List<Spell> others) {
 
   /** One change reaches its entries one by one, and all that it loses is one spell. */
   private static long madeAt(Ancestry ancestry, Moment moment) {
-    return Math.min(moment.from(), Origins.madeAt(ancestry, moment.changes()).orElse(moment.from()));
+    return Math.min(
+        moment.from(), Origins.madeAt(ancestry, moment.changes()).orElse(moment.from()));
   }
 
   private static Optional<StandingLoss> split(

@@ -8,15 +8,18 @@ check emptied no disk and timed nothing.
 
 **Cause.** Each check was written to pass the answers of its day.
 
-**Fix, in part.** Shares are held to their sampling error, and a caused loss must begin and end while some change is on its way, or in a gap. An outage
+**Fix.** Shares are held to their sampling error, and a caused loss must begin and end while some change is on its way, or in a gap. An outage
 excuses only its own devices' answers, at its own time. `Judge` holds an answer to the truth of its stated window, and only the oracle drops a draft.
 Questions go to within 5 s of the floor.
 
-**Still open.** An excused incomplete answer may name further devices, and any cause. The quick promise check has no emptied disk and no `available`.
-Seeds that await an operator are checked for loss only outside the disputed shards. A stricter excuse was not tried in live runs, where it needs many
-runs to show that it is steady.
+Whatever excuses or allows an incomplete answer, each device that it names must be allowed, dead, or have had an outage then. Its causes must be changes of
+its own incident that had been made, or an entry whose origin could not be read.
 
-**Tests.** `TallyTest.aLossBeginsAndEndsWhileAChangeIsOnItsWay`, `ScorerTest`, `JudgeTest`. `TallyTest.oneDevicesOutageExcusesNoOther` is expected to fail.
-`TallyTest`'s made-up answer for a loss that is over now ends when the undoing arrived, where it ended a second before its window did.
+The quick promise check now empties a disk, holds a pause until the other nodes have acknowledged a write, answered a question and decided a dispute, and
+times rivals against plain writes. The limit of one second stays with the full check, as it depends on the machine. In seeds that await an operator, some holder of a
+disputed shard must have all that was confirmed, and every replica of the other shards.
+
+**Tests.** `TallyTest`, `ScorerTest` and `JudgeTest`. `TallyTest.oneDevicesOutageExcusesNoOther` was expected to fail until the second part; the two tests beside it were not run
+before it. `TallyTest`'s made-up answer for a loss that is over now ends when the undoing arrived, where it ended a second before its window did.
 
 **Cost.** None.

@@ -2,6 +2,8 @@ package io.fabricwise.simulator.run.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fabricwise.simulator.run.plan.Plan;
+import io.fabricwise.simulator.scenario.Change;
+import io.fabricwise.simulator.scenario.Names;
 import io.fabricwise.simulator.scenario.Question;
 import io.fabricwise.simulator.scenario.RecorderFault;
 import io.fabricwise.simulator.scenario.Span;
@@ -61,12 +63,42 @@ final class Excuses {
         .valueStream()
         .map(missing -> missing.path("device").asText())
         .filter(device -> plan.fabric().has(device) ? onPaths.contains(device) : needsControllers)
-        .anyMatch(
+        .anyMatch(device -> hadAnOutage(device, question, waited));
+  }
+
+  /** The devices that an answer misses, though they could report and the question allows none. */
+  List<String> uncovered(Question question, Span waited, JsonNode answer) {
+    Question.Leeway leeway = question.leeway();
+    return answer
+        .path("missing")
+        .valueStream()
+        .filter(
+            missing ->
+                !(leeway.allowExpired() && missing.path("reason").asText().equals("expired")))
+        .map(missing -> missing.path("device").asText())
+        .filter(
             device ->
-                outages.stream()
-                    .filter(outage -> outage.devices().test(device))
-                    .anyMatch(
-                        outage ->
-                            outage.span().overlaps(outage.lostData() ? question.about() : waited)));
+                !leeway.allowRefusal()
+                    && !leeway.requireIncomplete().matches(device)
+                    && !leeway.allowIncomplete().matches(device)
+                    && !hadAnOutage(device, question, waited)
+                    && !wasDead(device, question.about()))
+        .toList();
+  }
+
+  private boolean hadAnOutage(String device, Question question, Span waited) {
+    return outages.stream()
+        .filter(outage -> outage.devices().test(device))
+        .anyMatch(outage -> outage.span().overlaps(outage.lostData() ? question.about() : waited));
+  }
+
+  /** A dead switch is silent, and only the records of its monitor can account for that. */
+  private boolean wasDead(String device, Span window) {
+    return plan.scenario().changes().stream()
+        .anyMatch(
+            change ->
+                change.action() instanceof Change.SwitchDown(Names down)
+                    && down.matches(device)
+                    && change.span().overlaps(window));
   }
 }

@@ -183,7 +183,19 @@ public final class Tally {
             && (beyondPromise(waited)
                 || (asking.origin() == Asking.Origin.LOAD
                     && excuses.cover(question, waited, answer)));
-    return excused ? Score.EXCUSED : score;
+    if (!score.right() && !excused) {
+      return score;
+    }
+    List<String> uncovered =
+        beyondPromise(waited) ? List.of() : excuses.uncovered(question, waited, answer);
+    if (!uncovered.isEmpty()) {
+      return new Score(Score.Grade.INCOMPLETE, "misses " + uncovered + ", which could report");
+    }
+    return truths
+        .suspects(asking)
+        .flatMap(ids -> scorer.wrongGuess(ids, answer))
+        .map(why -> new Score(Score.Grade.INCOMPLETE, why))
+        .orElse(excused ? Score.EXCUSED : score);
   }
 
   private static Span waited(Asking asking, double waitMillis) {

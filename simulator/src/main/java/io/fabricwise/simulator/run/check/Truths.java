@@ -110,6 +110,28 @@ final class Truths {
     return expected;
   }
 
+  /**
+   * The changes that an incomplete answer may blame; empty if the scenario cannot tell. They
+   * include those that have been undone, since it may be the undoing that is missing.
+   */
+  Optional<List<String>> suspects(Asking asking) {
+    Question question = asking.question();
+    Span window = question.about();
+    if (among(Truths::isRewrite).anyMatch(change -> isInForce(change, window))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        Stream.of(
+                asking.changes().stream(),
+                question.truth().stream().flatMap(truth -> truth.causes().stream()),
+                question.truth().stream().flatMap(truth -> truth.context().stream()),
+                among(change -> isSlowFailure(change, question, window)).map(Change::id))
+            .flatMap(ids -> ids)
+            .distinct()
+            .filter(id -> making(plan.scenario().change(id)).began() <= window.to())
+            .toList());
+  }
+
   private Stream<Change> among(Predicate<Change> which) {
     return changes.values().stream().filter(which);
   }

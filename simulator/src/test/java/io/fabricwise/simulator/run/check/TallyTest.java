@@ -3,6 +3,7 @@ package io.fabricwise.simulator.run.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.simulator.control.Arrival;
@@ -23,7 +24,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scoring by what really happened in a run. */
 class TallyTest implements Happenings {
@@ -294,12 +294,45 @@ class TallyTest implements Happenings {
   }
 
   @Test
-  @ExpectedToFail(value = "T07", withExceptions = AssertionError.class)
   void oneDevicesOutageExcusesNoOther() {
     JsonNode answer =
         json("{'complete': false, 'missing': [{'device': 'agg-0-0'}, {'device': 'agg-1-0'}]}");
 
     assertThat(grade(load(205, 2, Optional.of(new Span(195, 205))), answer))
         .isEqualTo(Grade.INCOMPLETE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"denied, EXCUSED", "fine, EXCUSED", "cut, INCOMPLETE", "undoing, INCOMPLETE"})
+  void anOutageExcusesNoWrongCause(String says, Grade grade) {
+    deny.add(arrival(Part.MAKING, 10, 10, 14));
+    ObjectNode answer = (ObjectNode) answer(says, -1, 205);
+    answer.put("complete", false).set("missing", json("[{'device': 'agg-0-0'}]"));
+
+    assertThat(grade(load(205, 3, Optional.empty()), answer)).isEqualTo(grade);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"agg-2-0, RIGHT", "agg-1-0, INCOMPLETE"})
+  void aScriptedQuestionAllowsOnlyFurtherDevicesThatCouldNotReport(String further, Grade grade) {
+    Plan plan =
+        Plan.of(
+            ScenarioReader.parse(
+                "test",
+                """
+                duration_s: 20
+                fabric: {pod_groups: [{pods: 3, tors_per_pod: 2, planes: [0]}], spines_per_plane: 2}
+                recorder_faults: [{kind: agent_cutoff, target: [tor-3, agg-2-0], at: 5, until: 18}]
+                incidents:
+                - questions: [{at: 15, src: 0, dst: 3, about: [0, 15], require_incomplete: [tor-3]}]
+                """));
+    Tally scripted = new Tally(plan, this);
+
+    scripted.answered(
+        plan.questions().getFirst(),
+        1,
+        json("{'complete': false, 'missing': [{'device': 'tor-3'}, {'device': '" + further + "'}]}"));
+
+    assertThat(scripted.asked().getFirst().score().grade()).isEqualTo(grade);
   }
 }

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis;
 
+import io.fabricwise.model.Prefix;
 import static io.fabricwise.diagnosis.TinyFabric.deny;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
 import static io.fabricwise.diagnosis.TinyFabric.route;
@@ -152,5 +153,45 @@ class CauseSearchTest extends CauseCase {
     fabric.derive("tor-0", route("pinned", rack(2), "discard", ""), edit);
 
     assertComplete(why(), SINGLE, edit);
+  }
+
+  private static Tuple opening(String dst) {
+    return Tuple.of("opening", Map.of("name", "n"), Map.of("dst", Prefix.parse(dst)));
+  }
+
+  private RuleApp shutUnlessOpened() {
+    RuleApp app =
+        new RuleApp(
+            fabric,
+            """
+            relation opening(name: text | dst: prefix).
+            relation zone(name: text).
+            relation opened(dst: prefix).
+            read: opened(@"app", P) :- opening(@"config", _, P).
+            shut: acl(@"tor-2", "shut", 1, 0.0.0.0/0, 10.0.2.0/24, 0, "deny") :- zone(@"config", _), not opened(@"app", 10.0.2.0/24).
+            """);
+    app.put(1, opening("10.0.2.0/24"));
+    app.describe(line("zone", "z"));
+    return app;
+  }
+
+  @Test
+  void aRemovalIsFoundBehindALaterLineWithItsKey() {
+    RuleApp app = shutUnlessOpened();
+    RecordId removal = app.remove(10, opening("10.0.2.0/24"));
+    RecordId other = app.put(20, opening("10.0.3.0/24"));
+
+    assertConfirmed(why(), EACH_SUFFICIENT, removal, other);
+  }
+
+  @Test
+  void anyEditsThatLeadBackToAFaultyTextCancelOut() {
+    RuleApp app = shutUnlessOpened();
+    RecordId fault = app.put(10, opening("10.0.3.0/24"));
+    app.put(20, opening("10.0.4.0/24"));
+    app.put(30, opening("10.0.5.0/24"));
+    app.put(40, opening("10.0.3.0/24"));
+
+    assertConfirmed(why(), SINGLE, fault);
   }
 }

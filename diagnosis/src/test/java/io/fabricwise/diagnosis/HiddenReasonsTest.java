@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis;
 
+import java.util.function.Function;
 import static io.fabricwise.diagnosis.TinyFabric.deny;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
@@ -115,5 +116,18 @@ class HiddenReasonsTest extends CauseCase {
     Answer answer =
         new Diagnoser().why(swept, Question.of("0", "2").during(instant(60), instant(100)));
     assertThat(answer.missing()).contains(new Missing("tor-0", Reason.EXPIRED));
+  }
+
+  @Test
+  void theTextThatAnEditSpoiledIsNoCause() {
+    Function<String, Tuple> pin = via -> Tuple.of("pin", Map.of("name", "p"), Map.of("via", via));
+    Function<String, Source> text = via -> new Source.Line("net.conf", 7, via, "ops", via);
+    RecordId sound = fabric.at(1).insert("config", pin.apply("agg-0-0"), text.apply("agg-0-0"));
+    RecordId used = fabric.derive("app", line("used", "p"), sound);
+    fabric.derive("tor-0", route("pinned", rack(2), "next", "agg-0-0"), sound, used);
+    RecordId edit = fabric.at(50).insert("config", pin.apply("none"), text.apply("none"));
+    fabric.derive("tor-0", route("pinned", rack(2), "discard", ""), edit, used);
+
+    assertComplete(why(), SINGLE, edit);
   }
 }

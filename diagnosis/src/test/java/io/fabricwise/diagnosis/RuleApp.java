@@ -124,7 +124,15 @@ final class RuleApp implements Listener<RecordId> {
 
   /** Adds a line, or edits the one with that key. */
   RecordId put(double at, Tuple line) {
-    RecordId id = write(at, Op.INSERT, line);
+    return take(line, write(at, Op.INSERT, line));
+  }
+
+  /** Adds an input that describes the fabric, and so is never a cause. */
+  void describe(Tuple fact) {
+    take(fact, fabric.insert("config", fact, Source.INVENTORY));
+  }
+
+  private RecordId take(Tuple line, RecordId id) {
     lines.put(line.key(), new Held(line, "", id));
     engine.insert("config", line, id);
     engine.commit();

@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis;
 
-import io.fabricwise.model.Prefix;
 import static io.fabricwise.diagnosis.TinyFabric.deny;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
 import static io.fabricwise.diagnosis.TinyFabric.route;
@@ -11,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Op;
+import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;

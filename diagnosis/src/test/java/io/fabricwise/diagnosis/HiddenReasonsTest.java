@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis;
 
-import java.util.function.Function;
 import static io.fabricwise.diagnosis.TinyFabric.deny;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
@@ -21,6 +20,7 @@ import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Reason;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** An app without rules cites what it read, and not what had to be absent or was outranked. */

@@ -331,7 +331,10 @@ class TallyTest implements Happenings {
     scripted.answered(
         plan.questions().getFirst(),
         1,
-        json("{'complete': false, 'missing': [{'device': 'tor-3'}, {'device': '" + further + "'}]}"));
+        json(
+            "{'complete': false, 'missing': [{'device': 'tor-3'}, {'device': '"
+                + further
+                + "'}]}"));
 
     assertThat(scripted.asked().getFirst().score().grade()).isEqualTo(grade);
   }

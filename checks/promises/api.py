@@ -44,7 +44,7 @@ class Api:
         if reply.get("map_version", 0) > self._map_version:
             for node in reply["nodes"]:
                 host, _, port = node["address"].rpartition(":")
-                self._addresses[node["name"]] = (host, int(port))
+                self._addresses[node["name"]] = (host.strip("[]"), int(port))
                 self._busy.setdefault(node["name"], threading.Semaphore(32))
             self.nodes = [node["name"] for node in reply["nodes"]]
             self._map_version = reply["map_version"]

@@ -121,7 +121,8 @@ class RecordingTest {
     shell.pipe(line("scrapped", 1, "a") + progress("scrapped", 9), "record", "-").exits(0);
     assertThat(shell.run("status").exits(0).out()).contains("scrapped");
 
-    shell.run("device", "retire", "scrapped").exits(0);
+    assertThat(shell.run("device", "retire", "scrapped").exits(0).out())
+        .contains("an incarnation above 2.");
     shell.run("device", "retire", "never-heard-of").exits(2);
 
     assertThat(shell.run("status", "--json").exits(0).json().get("devices"))

@@ -53,8 +53,13 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
           : new Node(member.name(), "127.0.0.1", 0);
     }
 
+    /** As a URL has it. Unlike {@code HostAndPort}, this takes what a stored map may hold. */
+    public static String address(String host, int port) {
+      return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
+    }
+
     public URI url() {
-      return URI.create("https://" + (host.contains(":") ? "[" + host + "]" : host) + ":" + port);
+      return URI.create("https://" + address(host, port));
     }
   }
 

@@ -36,6 +36,12 @@ class ClusterFolderTest {
   }
 
   @Test
+  void anIpv6AddressIsListedInBrackets() {
+    assertThat(ClusterFolder.Node.address("::1", 7400)).isEqualTo("[::1]:7400");
+    assertThat(ClusterFolder.Node.address("rec-1", 7400)).isEqualTo("rec-1:7400");
+  }
+
+  @Test
   void namesAndBothKindsOfAddressAreUsable() {
     assertThat(List.of("10.0.0.4", "::1", "rec-1.example", "rec-1.example.", "7a"))
         .allMatch(host -> new ClusterMap.Member("d", host, 7170).hasUsableAddress());

@@ -63,6 +63,8 @@ public final class Secrets {
   /** Whatever follows this, the value may go on below: YAML has anchors, tags and folded text. */
   private static final Pattern ASSIGNS = Pattern.compile("[\"']?\\s*+[:=]");
 
+  private static final Pattern CLOSES = Pattern.compile("[\\s\\]}),;]*+");
+
   private static final Pattern COMMENT = Pattern.compile("\\s(#|//|/\\*).*");
 
   private Secrets() {}
@@ -74,6 +76,7 @@ public final class Secrets {
     boolean inKey = false;
     // The indent of a keyword whose value is on the lines below it, as in YAML.
     int blockIndent = Integer.MAX_VALUE;
+    int valueEnd = -1;
     for (String line : lines) {
       int indent = Outline.indent(line);
       inKey |= BEGIN_KEY.matcher(line).find();
@@ -82,6 +85,7 @@ public final class Secrets {
       } else if (allSecret
           || inKey
           || indent > blockIndent
+          || (masked.size() <= valueEnd && !CLOSES.matcher(line).matches())
           || (indent == blockIndent && line.startsWith("- ", indent))) {
         masked.add(line.substring(0, indent) + MASK);
         inKey &= !END_KEY.matcher(line).find();
@@ -95,6 +99,7 @@ public final class Secrets {
                   || OPENS_BLOCK.matcher(COMMENT.matcher(rest).replaceFirst("")).matches();
           int column = line.startsWith("- ", indent) ? indent + 2 : indent;
           blockIndent = goesOn ? column : Integer.MAX_VALUE;
+          valueEnd = Math.max(valueEnd, LongValue.end(lines, masked.size(), rest));
         }
         masked.add(
             opens || line.substring(start).isBlank()

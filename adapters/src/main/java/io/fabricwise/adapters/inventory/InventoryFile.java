@@ -26,6 +26,9 @@ public final class InventoryFile implements AutoCloseable {
       return () -> {};
     }
 
+    /** Whether another adapter has taken over any of its devices. */
+    boolean wasReplaced();
+
     @Override
     void close() throws IOException;
   }
@@ -77,6 +80,10 @@ public final class InventoryFile implements AutoCloseable {
           if (running != null && Arrays.equals(now, inUse)) {
             vouch.run();
             reported = "";
+          } else if (running != null && still == STILL_LOOKS && running.wasReplaced()) {
+            log.accept("another adapter has taken over, so this one does not begin again");
+            stop();
+            return;
           } else if (still == STILL_LOOKS
               || (running == null && still % (10 * STILL_LOOKS) == STILL_LOOKS)) {
             adopt(now);

@@ -61,6 +61,18 @@ class SecretsTest {
         "password: folded\n  hunter2",
         "secrets { # two\n  hunter2\n}",
         "\"keys\": [\n  \"hunter2\"\n]",
+        "password = \"\"\"\nhunter2\n\nhunter2\n\"\"\"",
+        "password: 'one\nhunter2'",
+        "api_key = <<-EOT\nhunter2\nEOT",
+        "password \\\nhunter2 \\\nhunter2",
+        "secrets = [\n[\"hunter2\"],\n\"hunter2\"\n]",
+        "<password>\nhunter2\n</password>",
+        "\"password\":\n\"hunter2\",",
+        "\"keys\":\n[\n\"hunter2\"\n]",
+        "password (hunter2",
+        "password = \"hunter2",
+        "password hunter2\\",
+        "<password>hunter2</password>",
         "-----BEGIN OPENSSH PRIVATE KEY-----\nhunter2\n-----END OPENSSH PRIVATE KEY-----"
       })
   void masksTheSecretAndNothingAfterIt(String text) {

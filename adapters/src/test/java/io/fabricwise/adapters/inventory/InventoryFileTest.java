@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 class InventoryFileTest {
   private final List<String> events = new CopyOnWriteArrayList<>();
   private final AtomicInteger vouched = new AtomicInteger();
+  private volatile boolean replaced;
   @TempDir Path folder;
 
   private InventoryFile.Running start(Inventory inventory) {
@@ -23,6 +24,11 @@ class InventoryFileTest {
       @Override
       public Runnable beforeLook() {
         return vouched::incrementAndGet;
+      }
+
+      @Override
+      public boolean wasReplaced() {
+        return replaced;
       }
 
       @Override
@@ -36,6 +42,19 @@ class InventoryFileTest {
     await()
         .atMost(Duration.ofSeconds(60))
         .until(() -> events.stream().anyMatch(each -> each.contains(text)));
+  }
+
+  @Test
+  void anAdapterThatWasReplacedDoesNotBeginAgain() throws Exception {
+    Path file = Files.writeString(folder.resolve("inventory"), "rack 1 10.0.1.0/24 a\n");
+    try (InventoryFile _ = InventoryFile.follow(file, this::start, events::add)) {
+      replaced = true;
+      Files.writeString(file, "rack 1 10.0.20.0/24 a\n");
+      awaitEvent("stop");
+    }
+
+    assertThat(events).noneMatch(event -> event.startsWith("start 10.0.20"));
+    assertThat(events).anyMatch(event -> event.contains("another adapter has taken over"));
   }
 
   @Test

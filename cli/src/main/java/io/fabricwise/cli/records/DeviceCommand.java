@@ -42,16 +42,20 @@ public final class DeviceCommand {
             .filter(each -> each.device().equals(name))
             .findFirst()
             .orElseThrow(() -> new BadInputException("no device is called '" + name + "'"));
+    long last = device.incarnation() + (device.retired() ? 0 : 1);
     if (!device.retired()) {
       require(device.lagging(), "%s is still writing: stop it first", name);
-      byte[] lines = retirement(name, device.incarnation() + 1, Times.of(status.time()));
+      byte[] lines = retirement(name, last, Times.of(status.time()));
       Recorded.Refusal refusal = ClusterApi.await(api.record(lines)).refusal();
       if (refusal != null) {
         throw new IOException(
             "the recorders did not take it (" + refusal.reason() + "): try again");
       }
     }
-    Output.lines(List.of(name + " is retired. Its history is kept."));
+    Output.lines(
+        List.of(
+            name + " is retired. Its history is kept.",
+            "If it returns and writes JSON Lines, it needs an incarnation above " + last + "."));
     return Output.DONE;
   }
 

@@ -11,6 +11,7 @@ import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.QueryParams;
 import com.linecorp.armeria.server.ServerBuilder;
+import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.Placement;
@@ -132,7 +133,7 @@ public final class NodesApi implements AutoCloseable {
     Report.Keeper part = report.up() ? report.keeper() : Report.Keeper.NONE;
     return new NodeList.Node(
         name,
-        member.host() + ":" + member.port(),
+        ClusterFolder.Node.address(member.host(), member.port()),
         state,
         member.draining(),
         shards.size(),

@@ -9,6 +9,7 @@ import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.diagnosis.read.Marks;
+import io.fabricwise.diagnosis.read.Spellings;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.PacketList;
 import io.fabricwise.model.answer.Question;
@@ -63,7 +64,7 @@ public final class PacketSearch {
         MAX_PACKETS,
         limit);
     return Scope.resolve(
-        new Marks(history),
+        new Marks(new Spellings(history)),
         question,
         scope ->
             scope.settle(span -> list(scope, devices, span, limit), Function.identity()).value(),

@@ -6,7 +6,6 @@ import io.fabricwise.model.Cause;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
-import io.fabricwise.model.Source;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.Value;
 import io.fabricwise.model.history.Forgotten;
@@ -17,7 +16,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /**
@@ -36,9 +34,6 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
  * </ul>
  */
 final class Roots {
-  private static final Set<String> DESCRIBE_APPS =
-      Set.of(Relations.DEPLOY, Relations.RULE, Relations.DECLARATION);
-
   // A controller has millions of keys, so each is a few slots in one array. A place is an index of
   // `streams` and a seq.
   private static final int KEY_CHECK = 0;
@@ -79,16 +74,10 @@ final class Roots {
         }
       } else if (!row.op().changesState()
           || !addVersion(firstPlace | seq, row)
-          || mayBeCause(row)) {
+          || Forgotten.sparesEveryVersion(row.relation(), row.source())) {
         keptHere.addLong(seq);
       }
     };
-  }
-
-  private static boolean mayBeCause(Row row) {
-    Source source = row.source();
-    return (source != null && !(source instanceof Source.Clock))
-        || DESCRIBE_APPS.contains(row.relation());
   }
 
   /** False if another key has this one's slots, so that it must keep every version. */

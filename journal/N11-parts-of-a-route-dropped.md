@@ -17,7 +17,7 @@ was unmodelled.
 
 ## A table miss was always a drop
 
-OpenFlow 1.4 does not report a table's miss setting, which at first seemed the end of it. Open vSwitch does give it in the table statistics of OpenFlow 1.2, so `TableMisses` reads those over a second connection.
+OpenFlow 1.4 does not report a table's miss setting, which at first seemed the end of it. Open vSwitch does give it in the table statistics of OpenFlow 1.2, so `OldSettings` reads those over a second connection.
 That connection could have changed the switch: while any of so old a version has the controller id 0, misses are sent to the controllers. So it takes another id at once.
 Table 0 that continues is a jump to table 1. A later table is unmodelled, since it honours the setting after `goto_table` and not after `resubmit`.
 

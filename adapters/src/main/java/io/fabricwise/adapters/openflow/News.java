@@ -31,8 +31,8 @@ final class News {
   /** Whether the switch is set to drop every fragment of an IP packet. */
   boolean dropsFragments;
 
-  /** The tables that pass on the packets that they miss, if that is new. */
-  @Nullable Set<Integer> continuing;
+  /** Null unless they are new. */
+  OldSettings.@Nullable Values oldSettings;
 
   /** Tables that have evicted a flow. The monitor does not report the flow that took its place. */
   final SortedSet<Integer> evicting = new TreeSet<>();
@@ -41,7 +41,7 @@ final class News {
   boolean paused;
 
   boolean isEmpty() {
-    return flows.isEmpty() && ports.isEmpty() && groups == null && !groupsChanged && continuing == null;
+    return flows.isEmpty() && ports.isEmpty() && groups == null && !groupsChanged && oldSettings == null;
   }
 
   /** Whether an entry was in a state that the records will not show, since it changed again. */

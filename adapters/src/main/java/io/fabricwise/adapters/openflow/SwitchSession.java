@@ -56,10 +56,9 @@ final class SwitchSession implements AdapterLoop.Session {
   public void run(Supplier<Device> opener) throws IOException, InterruptedException {
     News whole = new News();
     try (Connection connection = Connection.open(address);
-        TableMisses misses =
-            new TableMisses(address, subscribe(connection, whole), SILENCE_LIMIT)) {
-      Set<Integer> continuing = misses.continuing();
-      whole.continuing = continuing;
+        OldSettings old = new OldSettings(address, subscribe(connection, whole), SILENCE_LIMIT)) {
+      OldSettings.Values settings = old.read();
+      whole.oldSettings = settings;
       finishRound(connection, whole);
       refreshFiles();
       long opening = agent.now();
@@ -77,7 +76,7 @@ final class SwitchSession implements AdapterLoop.Session {
       log.accept(device.name() + ": recording, from " + flows + " flows");
       boolean groupsChanged = whole.groupsChanged;
       Set<Integer> evicting = whole.evicting;
-      long missesRead = 0;
+      long settingsRead = 0;
       boolean busy = false;
       for (boolean first = true; ; first = false) {
         News news = new News();
@@ -93,13 +92,13 @@ final class SwitchSession implements AdapterLoop.Session {
         boolean listed = finishRound(connection, news);
         evicting = news.evicting;
         // A table's setting is changed ahead of the flows that rely on it.
-        if ((!news.flows.isEmpty() && !busy) || asked - missesRead > BRIEF_MICROS) {
-          missesRead = asked;
-          Set<Integer> now = misses.continuing();
-          news.continuing = now.equals(continuing) ? null : now;
-          continuing = now;
+        if ((!news.isEmpty() && !busy) || asked - settingsRead > BRIEF_MICROS) {
+          settingsRead = asked;
+          OldSettings.Values now = old.read();
+          news.oldSettings = now.equals(settings) ? null : now;
+          settings = now;
         }
-        busy = !news.flows.isEmpty();
+        busy = !news.isEmpty();
         if (news.hidesAState() && agent.now() - heard > BRIEF_MICROS) {
           throw new IOException(
               "an entry came and went while it was not watched, which leaves a gap");

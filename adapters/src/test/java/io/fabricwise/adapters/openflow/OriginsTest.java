@@ -16,6 +16,7 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.model.Value;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Question;
@@ -26,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -522,10 +524,27 @@ class OriginsTest {
         .filteredOn(entry -> entry.find("selective") != null)
         .singleElement()
         .matches(entry -> entry.prefix("prefix").toString().equals("10.0.2.96/27"))
-        .matches(entry -> entry.keyFields().containsKey("discovery") == everywhere);
+        .matches(entry -> entry.get("discovery").equals(new Value.Bool(everywhere)));
     assertThat(rig.live.history.export("inventory"))
         .filteredOn(record -> record.tuple().relation().equals("bridge"))
         .hasSize(2);
+  }
+
+  @Test
+  void aPortThatFloodsNothingIsSelectiveWhileArpMayBeFlooded() throws Exception {
+    startHealthy();
+    rig.ovs.ofctl("-O", "OpenFlow10", "mod-port", "a", "1", "no-flood");
+    rig.awaitRecorded();
+    Predicate<StateRecord> noFlood = record -> record.tuple().toString().contains("no-flood");
+    assertThat(rig.live.history.export("a")).noneMatch(noFlood);
+
+    rig.program("a", List.of(TO_B, "arp,actions=NORMAL"));
+    rig.awaitRecorded();
+
+    assertThat(rig.live.history.export("a"))
+        .filteredOn(noFlood)
+        .singleElement()
+        .matches(record -> record.op().adds() && record.tuple().find("selective") != null);
   }
 
   @Test

@@ -42,12 +42,18 @@ final class ProbeReach {
   private static final Value TRUE = new Value.Bool(true);
 
   /** A way out of a switch. Packets that share one are alike to all that its tables do not show. */
-  private record Exit(String device, boolean v6, @Nullable String next, List<Value> framing) {
+  private record Exit(
+      String device,
+      boolean v6,
+      @Nullable String next,
+      @Nullable Prefix translatedTo,
+      List<Value> framing) {
     static Exit of(Decision way) {
       return new Exit(
           way.device(),
           way.part().dst().v6(),
           way.next(),
+          way.rewrites() ? way.leaving().dst() : null,
           way.matched().stream().map(Entry::tuple).flatMap(Exit::framing).toList());
     }
 
@@ -142,7 +148,7 @@ final class ProbeReach {
   private static Answer.Unseen describe(Decision way) {
     return new Answer.Unseen(
         List.of(way.device()),
-        "the way that %s takes from there, which no probe does".formatted(way.part()),
+        "the way that %s takes from there%s, which no probe does".formatted(way.part(), way.rewrites() ? ", translated to " + way.leaving().dst() : ""),
         "give the probes addresses among these packets'");
   }
 

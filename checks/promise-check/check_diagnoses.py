@@ -1,0 +1,206 @@
+"""Checkers of `why` and the lists, against the fabric's known faults."""
+
+import fabric
+from askers import SIMULATED_PAIR
+from check_graphs import check_listing
+from history import check, differences, reasons, reply, subject, window
+from record import SECOND, iso, micros
+
+REPEATED = {
+    "why": ("verdict", "causes", "vertices"),
+    "packets": ("packets",),
+    "traffic": ("spans",),
+}
+
+
+def pair_of(call):
+    return int(call["query"]["src"]), int(call["query"]["dst"])
+
+
+def check_repeat(history, call):
+    answer = reply(call)
+    if "as_of" in call and not (history.age and "expired" in reasons(answer)):
+        yield check(
+            "P41",
+            "a restored answer is complete",
+            not answer["complete"] and str(answer["missing"]),
+        )
+    if call.get("audit"):
+        problem = not answer["complete"] and str(answer["missing"])
+        yield check(
+            history.durability(call), f"{call['route']} that were once whole still are", problem
+        )
+    first = answer["complete"] and history.first_answers.get(subject(call))
+    if first and first["began"] != call["began"]:
+        earlier = reply(first)
+        changed = [field for field in REPEATED[call["route"]] if earlier[field] != answer[field]]
+        promise = "P41" if "as_of" in call else "P20" if call["route"] == "why" else "P54"
+        whose = (
+            "the simulator's" if call["query"]["dst"] == SIMULATED_PAIR["dst"] else "the fabric's"
+        )
+        problem = f"{changed} differ from {first['node']}'s at {iso(first['began'])}"
+        yield check(
+            promise, f"a repeat of {whose} {call['route']} is the same", changed and problem
+        )
+
+
+def circumstance(history, call, pair, since, until, otherwise):
+    """The promise that a wrong answer about this pair breaks, and the words for it."""
+    if any(pair in e.pairs and e.repair <= until < e.ended for e in history.fabric.episodes):
+        return "P22", "during a repair"
+    for rack in pair:
+        if restart := history.script.restart_in(fabric.tor(rack), since - 5 * SECOND, until):
+            return "P23", "after a restart " + (
+                "with" if restart.gap_line else "without"
+            ) + " a gap line"
+    if history.may_have_expired(call, since):
+        return "P34", "near retention's floor"
+    return (
+        ("P22", "of a slow rollout")
+        if pair[1] == fabric.SLOW[1]
+        else (otherwise, "of a prompt rollout")
+    )
+
+
+def wrong_verdict(episode, answer):
+    expected = ("cause", [episode.change.id]) if episode else ("no_fault", [])
+    got = answer["verdict"], [cause["vertex"] for cause in answer["causes"]]
+    return (
+        got != expected
+        and f"expected {expected}, got {got} {[c['kind'] for c in answer['causes']]}"
+    )
+
+
+def wrong_loss(episode, loss, until, hidden):
+    """`began` may be null only if a gap or retention hides it."""
+    expected = {
+        "symptom": episode.symptom,
+        "began": None if hidden and loss["began"] is None else episode.began,
+    }
+    expected["ended"] = episode.ended if episode.ended <= until else None
+    got = {
+        "symptom": loss["symptom"],
+        "began": micros(loss["began"]),
+        "ended": micros(loss["ended"]),
+    }
+    if not set(episode.broke) & set(fabric.SPINES):
+        expected["share"], got["share"] = 1, loss["share"]
+    if not loss["at"] or not set(loss["at"]) <= set(episode.broke):
+        return f"at {loss['at']}, not {list(episode.broke)}"
+    return got != expected and f"expected {expected}, got {got}"
+
+
+def check_why(history, call):
+    answer, pair, script = reply(call), pair_of(call), history.script
+    if pair not in fabric.PAIRS:
+        return
+    since, until = window(answer)
+    episode = next(
+        (e for e in reversed(history.fabric.spells(since, until)) if pair in e.pairs), None
+    )
+    if (
+        history.age
+        and not history.may_have_expired(call, since)
+        and pair in (fabric.STANDING, fabric.HEALTHY)
+    ):
+        yield check(
+            "P35",
+            "an old line still explains a young window",
+            "expired" in reasons(answer) and str(answer["missing"]),
+        )
+    if not answer["complete"]:
+        return
+    promise, words = circumstance(history, call, pair, since, until, "P21")
+    problem = wrong_verdict(episode, answer)
+    yield check(promise, f"why has the true cause {words}", problem)
+    if episode and not problem:
+        promise, words = circumstance(history, call, pair, min(since, episode.began), until, "P21")
+        yield check(
+            promise,
+            f"why has the true loss {words}",
+            wrong_loss(episode, answer["loss"], until, promise in ("P23", "P34")),
+        )
+        if promise == "P21":
+            compared = answer["working"] and answer["paths"]["part_at"]
+            yield check(
+                "P83",
+                "why shows a working flow, and where the two part",
+                not compared and str(answer["paths"])[:300],
+            )
+    source = fabric.tor(pair[0])
+    sent = history.sent[source].before(call["ended"])
+    yield check(
+        "P13",
+        "why ends where the source's word does",
+        until > sent and f"{source} was heard through {iso(sent)}",
+    )
+    gaps = [rack for rack in pair if script.restart_in(fabric.tor(rack), since, until)]
+    if pair in fabric.RESTARTS:
+        yield check(
+            "P23",
+            "no_fault is not said of a gap",
+            gaps and answer["verdict"] == "no_fault" and f"rack {gaps}",
+        )
+    asked = micros(call["query"].get("until")) or call["began"]
+    fresh = min(
+        history.marked[d].before(call["began"] - 5 * SECOND)
+        for d in (source, fabric.REPO, fabric.APP)
+    )
+    hidden = [
+        e
+        for e in history.fabric.spells(until, min(asked, fresh - 2 * SECOND))
+        if pair in e.pairs and e.began > until
+    ]
+    lagging = {device["device"] for device in answer["lagging"]}
+    late = (
+        hidden
+        and until < min(asked, fresh - 2 * SECOND)
+        and not lagging & {fabric.REPO, fabric.APP, *hidden[0].broke}
+    )
+    yield check(
+        "P11",
+        "why's window takes in a saved fault",
+        late and f"it ends at {iso(until)}, before {hidden[0].change.id} took effect",
+    )
+
+
+def check_changes(history, call):
+    answer = reply(call)
+    if answer["complete"]:
+        since, until = window(answer)
+        promise = history.unless_expired(call, since, "P51")
+        yield from check_listing(
+            promise,
+            "changes lists the window's",
+            history.fabric.changes(since, until),
+            answer,
+            call["query"],
+        )
+
+
+def check_pairs(history, call):
+    answer, query, route = reply(call), call["query"], call["route"]
+    named = {missing["device"] for missing in answer["missing"]}
+    if not (named <= set(map(fabric.tor, fabric.RACKS)) and reasons(answer) <= {"gap", "lagging"}):
+        return
+    since, until = window(answer)
+    spells = [
+        e for e in history.fabric.spells(since, until) if query.get("change") in (None, e.change.id)
+    ]
+    expected = {pair for episode in spells for pair in episode.pairs}
+    got = {(pair["racks"]["src"], pair["racks"]["dst"]) for pair in answer["pairs"]}
+    wrong = got - expected if answer["truncated"] else got ^ expected
+    wrong = {
+        pair for pair in wrong if not named & set(map(fabric.tor, pair))
+    }  # the rest must be right
+    promise, words = "P52" if route == "losses" else "P53", ""
+    short = answer["truncated"] and len(got) < int(query.get("limit", 100))
+    yield check(promise, f"a truncated {route} is full", short and f"{len(got)} pairs")
+    if wrong:
+        other, words = circumstance(history, call, min(wrong), since, until, promise)
+        promise = [promise, other] if other != promise else promise
+    yield check(
+        promise,
+        f"{route} lists the true pairs {words}".strip(),
+        wrong and differences(expected & wrong, got & wrong),
+    )

@@ -22,10 +22,13 @@ from phase_adapters import adapters
 from phase_agents import agents, spools
 from phase_commands import commands
 from phase_credentials import credentials
+from phase_limits import citations, heaps
 from phase_members import members, small_disks
+from phase_outages import outages, returns
 from phase_releases import releases
+from phase_restores import backups, restores
 from phase_runbook import moves, replacements, runbook
-from phase_store import stores, sweeps
+from phase_store import budgets, stores, sweeps
 from phase_storm import storm, storm_retention
 from phases_faults import (
     clocks,
@@ -68,6 +71,13 @@ QUIET = {
         replacements,
         commands,
         releases,
+        restores,
+        backups,
+        heaps,
+        citations,
+        outages,
+        returns,
+        budgets,
     )
 }
 USUAL = TIMED | QUIET

@@ -114,11 +114,14 @@ def check_why(history, call):
     problem = wrong_verdict(episode, answer)
     yield check(promise, f"why has the true cause {words}", problem)
     if episode and not problem:
-        promise, words = circumstance(history, call, pair, min(since, episode.began), until, "P21")
+        first = min(since, episode.began)
+        promise, words = circumstance(history, call, pair, first, until, "P21")
+        restarts = (script.restart_in(fabric.tor(r), first - 5 * SECOND, until) for r in pair)
+        hidden = any(restarts) or history.may_have_expired(call, first)
         yield check(
             promise,
             f"why has the true loss {words}",
-            wrong_loss(episode, answer["loss"], until, promise in ("P23", "P34")),
+            wrong_loss(episode, answer["loss"], until, hidden),
         )
         if promise == "P21":
             compared = answer["working"] and answer["paths"]["part_at"]

@@ -45,7 +45,7 @@ def same_tuple(entry, vertex):
 
 
 def check_window(history, call):
-    """The other checkers go by the stated window, so a complete answer may not narrow it at will."""
+    """The other checkers go by the stated window, so a complete answer may not narrow it."""
     answer, query = reply(call), call["query"]
     if not answer["complete"] or "until" not in query:
         return
@@ -130,7 +130,7 @@ def check_version(history, call, answer):
     device, which = query["device"], slot(query["relation"], json.loads(query["key"]))
     if "at" in query:
         t = micros(query["at"])
-        expected = script.version_at(device, which, t)
+        expected = script.version_at(device, which, t) or script.removal_before(device, which, t)
         if not script.restart_in(device, t, t):
             problem = differences([expected.id] if expected else [], answer["roots"])
             words = (

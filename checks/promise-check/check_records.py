@@ -9,6 +9,10 @@ from script import slot
 def check_status_code(history, call):
     """Every request of the clients is sound. Status 0 is no reply."""
     allowed = (0, 200, 503, 422) if call["route"] == "records" else (0, 200, 503)
+    if call["route"] == "export" and not history.saved[call["query"]["device"]].before(
+        call["began"]
+    ):
+        allowed += (400,)  # no such device yet
     yield check(
         "P71",
         f"{call['route']} is answered or turned away",

@@ -94,6 +94,8 @@ def check_simulator(history, run):
         ):
             broken = [violation for violation in report["violations"] if violation.startswith(name)]
             # It asks each node by itself, and some may have been off, restarting or removed.
-            if any(fault["waits"] in (None, "P37") or fault["exits"] for fault in history.faults):
+            if any(
+                fault["waits"] in (None, "P37", "P74") or fault["exits"] for fault in history.faults
+            ):
                 broken = [violation for violation in broken if "no node answered" not in violation]
             yield check(promise, f"the simulator's check {name}", broken and str(broken)[:600])

@@ -23,7 +23,7 @@ class Client:
         self.idle = defaultdict(deque)
 
     def send(self, node, path, body=None, timeout=TIMEOUT, headers=None):
-        """Returns the status (0 for no reply), the text, and whether the node says it is cut off."""
+        """The status (0 for no reply), the text, and whether the node says it is cut off."""
         try:
             connection, reused = self.idle[node].pop(), True
             connection.sock.settimeout(timeout)

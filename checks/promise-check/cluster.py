@@ -17,10 +17,10 @@ COMMAND = os.path.abspath("fabricwise")
 NODE_JVM = "-Xmx{heap}m -XX:ActiveProcessorCount=2"
 
 
-def fabricwise(*arguments, text=None, timeout=120):
+def fabricwise(*arguments, text=None, timeout=120, inside=()):
     """Runs a command, and returns its exit code (None if it hung), its output and its errors."""
     environment = os.environ | {"FABRICWISE_JAVA_OPTS": "-Xmx512m"}
-    command = [COMMAND, *map(str, arguments)]
+    command = [*inside, COMMAND, *map(str, arguments)]
     try:
         done = subprocess.run(
             command,

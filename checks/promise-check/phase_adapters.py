@@ -13,6 +13,7 @@ import time
 from pathlib import Path
 
 from cluster import COMMAND, fabricwise
+from history import reasons
 from network import run as shell
 from quiet import ask, in_parts, need
 from record import SECOND, iso, now, wait_for
@@ -181,10 +182,11 @@ def ovs_outages(part):
         time.sleep(2)
         return process
 
-    def expect(what, since, causes, gap=False, until=None):
+    def expect(what, since, causes, gap=False, until=None, calm=False):
         """The causes, by their change and text.
 
-        Where the adapter missed something, an incomplete answer will do.
+        Where the adapter missed something, an incomplete answer will do. This fabric has no
+        probes, so a window with a `calm` end must have the true causes, but may be `unmodelled`.
         """
         time.sleep(3)
         answer = ask(
@@ -201,16 +203,13 @@ def ovs_outages(part):
             [[cause.get("change"), cause.get("text")] for cause in answer.get("causes", [])],
         ]
         expected = ["cause" if causes else "no_fault", causes]
-        part.fact(
-            "P60",
-            what,
-            expected,
-            got
-            if answer.get("complete")
-            else expected
-            if gap and answer
-            else ["incomplete", answer.get("missing")],
-        )
+        if answer.get("complete"):
+            part.fact("P60", what, expected, got)
+        elif calm and answer and reasons(answer) == {"unmodelled"}:
+            part.fact("P60", what, ["cause" if causes else "unknown", causes], got)
+        else:
+            excused = gap and answer
+            part.fact("P60", what, expected, expected if excused else answer.get("missing"))
 
     adapter = start()
     for bridge in reversed(BRIDGES):
@@ -218,13 +217,13 @@ def ovs_outages(part):
     need(switches.delivers, "the flows")
     time.sleep(2)
     since = now()
-    expect("a healthy fabric", since, [])
+    expect("a healthy fabric", since, [], calm=True)
     cluster.stop("c")
     switches.load("agg", [*ROUTES, DENY])
     expect("a deny, with a recorder down", since, [["added", DENY]])
     cluster.up("c")
     switches.load("agg", ROUTES)
-    expect("that deny, after its repair", since, [["added", DENY]])
+    expect("that deny, after its repair", since, [["added", DENY]], calm=True)
 
     for how in (signal.SIGSTOP, signal.SIGKILL):
         since = now()
@@ -246,7 +245,7 @@ def ovs_outages(part):
             until=until,
         )
         time.sleep(1)
-        expect(f"a healthy fabric after the adapter's {how.name}", now(), [])
+        expect(f"a healthy fabric after the adapter's {how.name}", now(), [], calm=True)
 
     since = now()
     switches.load("agg", ROUTES[:1])
@@ -262,13 +261,13 @@ def ovs_outages(part):
     since = now()
     switches.do("ovs-vsctl del-port agg agg.tor-1")
     need(lambda: not switches.delivers(), "the loss")
-    calm = wait_for(
+    noticed = wait_for(
         lambda: (
             ask(cluster, "a", "why", src=1, dst=2, since=iso(since)).get("verdict") != "no_fault"
         ),
         8,
     )
-    part.fact("P60", "a deleted receiving port is noticed", True, calm)
+    part.fact("P60", "a deleted receiving port is noticed", True, noticed)
 
 
 def adapters(run):

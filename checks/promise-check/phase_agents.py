@@ -522,6 +522,7 @@ def two_lost_disks(part):
     )
     again = program.write("app", 50)
     program.do("restated", "app")
+    part.fact("P61", "the first flush after a loss is true", False, program.do("flush"))
     got = [
         program.do("flush"),
         len(lacking(cluster, "app", early + again)),

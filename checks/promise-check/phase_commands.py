@@ -162,6 +162,7 @@ def config_adapter(cluster, fact):
 
     def start():
         command = [COMMAND, "adapter", "config", folder, "--cluster", cluster.admin]
+        command += ["--no-secrets-in", "a.conf", "--mask-key", cluster.folder / "mask.key"]
         with (cluster.folder / "adapter.log").open("a") as log:
             return subprocess.Popen(command, stdout=log, stderr=log)
 

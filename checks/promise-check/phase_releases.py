@@ -9,8 +9,10 @@ from types import SimpleNamespace
 
 from client import Client
 from cluster import COMMAND, fabricwise, must
+from history import window
 from program import Program
 from quiet import ask, export, in_parts, need
+from record import micros
 
 STORED = Path("cli/src/test/resources/stored/0.1.0.zip")
 DIGEST = "689754772375f6bd303af124a4c690513b4b51792f774d9f6243d8882cda2cbc"
@@ -53,6 +55,20 @@ def holds(expected, got):
     return expected == got
 
 
+def read(cluster, node, reading):
+    """Leaves out the spans that the window's edges cut, which `traffic` of 0.1.0 lacked."""
+    got = ask(cluster, node, reading["path"], **reading["parameters"])
+    if "spans" in got:
+        since, until = window(got)
+        got["spans"] = [
+            span
+            for span in got["spans"]
+            if span in reading["expected"]["spans"]
+            or not any(micros(span["from"]) < t < micros(span["to"]) for t in (since, until))
+        ]
+    return got
+
+
 def serves_the_readings(part, cluster, stored, what):
     nodes = cluster.client.members
     for node in nodes:
@@ -68,11 +84,7 @@ def serves_the_readings(part, cluster, stored, what):
     for node in nodes:
         need(lambda node=node: ask(cluster, node, "status").get("complete"), f"{node} to serve", 90)
         readings = json.loads((stored / "readings.json").read_text())
-        wrong = [
-            r
-            for r in readings
-            if not holds(r["expected"], ask(cluster, node, r["path"], **r["parameters"]))
-        ]
+        wrong = [r for r in readings if not holds(r["expected"], read(cluster, node, r))]
         part.fact(
             "P56",
             f"{what}: replies that differ from 0.1.0's ({node}, of {len(readings)})",

@@ -213,7 +213,7 @@ def agent_follows(part):
 
 
 def name_used_again(part):
-    """A node is removed while it is down, and its name is later given to a node at another address."""
+    """A node is removed while it is down, and a node at another address later gets its name."""
     cluster, book = with_records(part, "abcd", heap=256)
     cluster.stop("d")
     part.fact("P38", "node remove of a dead node exits", 0, cluster.run("node", "remove", "d")[0])
@@ -343,7 +343,7 @@ def running_record(part):
 
 
 def revocation_and_a_lost_disk(part):
-    """A revoked credential stays so when one of three nodes, or the only one, gets an empty disk."""
+    """A credential stays revoked when one of three nodes, or the only one, gets an empty disk."""
     for names in ("abc", "a"):
         cluster, folder = part.deploy(names, names).up(), part.folder / f"leaver-{names}"
         must(

@@ -18,6 +18,7 @@ from script import slot
 
 # Whatever is dated over five days back expires two seconds after it arrives.
 SWEEPING = {f"{tier}.age": "5d" for tier in ("changes", "counts", "packets")} | {"min_stay": "2s"}
+WORDS = {False: "with no later mark", True: "with marks"}
 
 
 def listed(cluster, node, device, relation="r", **window):
@@ -197,7 +198,7 @@ def counts_budget(part):
     )
 
 
-def changes_budget(part):
+def changes_budget(part, marks=False):
     """One key is rewritten until the budget is used up. All versions but two may then expire."""
     ages = {f"{tier}.age": "15s" for tier in ("changes", "counts", "packets")}
     cluster = part.deploy("abc", settings=ages | {"changes.budget": "4MiB"}).up()
@@ -211,16 +212,19 @@ def changes_budget(part):
     seal(cluster)
     refused = wait_for(lambda: not book.post([book.line(f"probe-{now()}", now(), {})]), 12)
     part.fact("P69", "changes over their budget are refused", True, refused)
+    if marks:
+        time.sleep(3)
+        book.save([progress("app", now())])
     line = book.line("probe", now(), {})
     part.fact(
         ["P69", "P31"],
-        "recording resumes within 60 s, once the changes are past their age",
+        f"recording resumes within 60 s of old age, {WORDS[marks]}",
         True,
         wait_for(lambda: book.post([line]), 60),
     )
 
 
-def many_restarts(part):
+def many_restarts(part, marks=False):
     """A fleet restarts again and again, and its old incarnations expire."""
     cluster = part.deploy("a", heap=192, settings=SWEEPING).up()
     book, old = Book(cluster), now() - 20 * DAY
@@ -229,15 +233,25 @@ def many_restarts(part):
             book.line(f"tor-{n}", old + incarnation * SECOND, {}, incarnation=incarnation)
             for n in range(1000)
         ]
+        at = old + incarnation * SECOND + 1
+        lines += [progress(f"tor-{n}", at, incarnation) for n in range(1000 * marks)]
         if not wait_for(lambda lines=lines: book.post(lines), 25):
             break
     line = book.line("new", now(), {})
     part.fact(
         "P69",
-        "a device can start after 1,000 others restarted 30 times, long ago",
+        f"a device can start after 1,000 others restarted 30 times, {WORDS[marks]}",
         True,
         wait_for(lambda: book.post([line]), 5),
     )
+
+
+def changes_budget_with_marks(part):
+    changes_budget(part, marks=True)
+
+
+def many_restarts_with_marks(part):
+    many_restarts(part, marks=True)
 
 
 def damaged_store(part):
@@ -477,3 +491,7 @@ def sweeps(run):
 
 def stores(run):
     in_parts(run, varied_records, many_restarts, damaged_store, large_requests, idle_connections)
+
+
+def budgets(run):
+    in_parts(run, changes_budget_with_marks, many_restarts_with_marks)

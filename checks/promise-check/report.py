@@ -7,9 +7,7 @@ HERE = Path(__file__).parent
 
 
 def promises():
-    file = next(
-        path for path in (HERE / "PROMISES.md", HERE.parent / "PROMISES.md") if path.exists()
-    )
+    file = HERE / "PROMISES.md"
     return dict(re.findall(r"(?m)^\| (P\d+) \| (.*?) \|", file.read_text()))
 
 

@@ -120,6 +120,13 @@ class Script:
         entry = versions[place - 1]
         return entry if entry.line["incarnation"] == newest.line["incarnation"] else None
 
+    def removal_before(self, device, which, t):
+        """The key's last entry by then in any incarnation, if that is a removal."""
+        versions = self.versions[device].get(which, [])
+        place = bisect_right(versions, t, key=lambda entry: entry.t)
+        removed = place and versions[place - 1].line["op"] in ("delete", "underive")
+        return versions[place - 1] if removed else None
+
     def restart_in(self, device, since, until):
         """A restart that leaves the device's state unknown at some time in the window."""
         return next(

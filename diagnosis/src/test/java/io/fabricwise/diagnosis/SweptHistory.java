@@ -2,11 +2,9 @@ package io.fabricwise.diagnosis;
 
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
-import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Lookup;
 import io.fabricwise.model.history.Read;
-import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
 import io.fabricwise.model.packet.Packet;
 import io.fabricwise.model.packet.PacketId;
@@ -30,13 +28,11 @@ record SweptHistory(History kept, Predicate<String> swept, long floor) implement
 
   @Override
   public <T> List<Result<T>> read(List<? extends Read<? extends T>> reads) {
-    List<Coverage.Hole> expired = List.of(new Coverage.Hole(0, floor, Reason.EXPIRED));
     List<Result<T>> results = new ArrayList<>(kept.<T>read(reads));
     for (int i = 0; i < reads.size(); i++) {
       Result<T> all = results.get(i);
       if (swept.test(reads.get(i).device())) {
-        results.set(
-            i, new Result<>(all.items(), new Coverage(all.coverage().lives(), expired, true)));
+        results.set(i, new Result<>(all.items(), all.coverage().withFloor(floor)));
       }
     }
     return results;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Marks;
+import io.fabricwise.diagnosis.read.Spellings;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Times;
@@ -29,9 +30,11 @@ import org.jspecify.annotations.Nullable;
 /** Lists a device's tuples without diagnosing them. One instance serves one request. */
 public final class Browser {
   private final Marks history;
+  private final Spellings spellings;
 
   public Browser(History history) {
     this.history = new Marks(history);
+    spellings = new Spellings(history);
   }
 
   /**
@@ -62,8 +65,13 @@ public final class Browser {
         history.read(
             new Read.Latest(new Read.Select(device, relation, filter, start, end), limit + 1));
     List<StateRecord> found = latest.items();
+    Result<StateRecord> listed =
+        spellings.withoutOutdated(
+            new Result<>(
+                found.subList(Math.max(0, found.size() - limit), found.size()), latest.coverage()),
+            start);
     Coverage coverage =
-        latest
+        listed
             .coverage()
             .lesser(requireNonNull(history.including(List.of(device), end).get(device)));
     Optional<Reason> unknown =
@@ -79,10 +87,7 @@ public final class Browser {
         unknown.map(reason -> new Missing(device, reason)).stream().toList(),
         Window.of(start, end),
         found.size() > limit,
-        found.stream()
-            .skip(Math.max(0, found.size() - limit))
-            .map(record -> Vertex.of(record, List.of()))
-            .toList());
+        listed.items().stream().map(record -> Vertex.of(record, List.of())).toList());
   }
 
   /** Whether any switch may have it, the device declares it, or the device has recorded it. */

@@ -8,7 +8,7 @@
 
 **Fix.** `StandingLoss` walks back from the window's end, and keeps the headers that stay lost on every path (`HeaderSet`). If it comes to a time before the window when only those were lost, they are a spell of
 their own. The other loss is then described, dated and replayed without them (`Part`). The entries of one change are never split, however the window cuts their arrival.
-Where both began in the window, the answer still covers all that is lost, and an outage that came and went inside it is listed (`Spell.surges`).
+Where both began in the window, the answer still covers all that is lost, and an outage that came and went inside it is listed (`Surges`).
 So is one that a later change added and that goes on (`Growth`). Before that, it showed only as the share of a loss that had begun much earlier. `Growth` follows each leak back, also beyond the window, to
 the moments at which it and the spell took more packets, and groups those by the change behind them. That covers a first fault on some paths only, and an entry that takes more once a permit goes.
 

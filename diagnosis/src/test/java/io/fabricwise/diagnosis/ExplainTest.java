@@ -222,6 +222,12 @@ class ExplainTest {
     assertThat(gone.missing()).containsExactly(new Missing("app", Reason.GAP));
   }
 
+  @Test
+  void whatADeviceHeldBeforeItsFirstRecordIsNotKnown() {
+    assertThat(diagnoser.explain(fabric.through(10), "tor-0", fact("a").key(), instant(-60)).missing())
+        .containsExactly(new Missing("tor-0", Reason.UNRECORDED));
+  }
+
   private void addPackets(String device, int port, Outcome outcome, double second, int count) {
     Flow flow =
         new Flow(

@@ -173,6 +173,60 @@ class SpellsTest {
         .containsExactly(tuple(instant(60), 1.0));
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {1, 15})
+  void anOutageOnTwoPathsIsListedWholeThoughTheyWereMendedInTurn(double since) {
+    place(10, 11, "agg-0-0", DISCARD);
+    place(11, 12, "agg-0-1", DISCARD);
+    lift(20, 11, "agg-0-0", DISCARD);
+    lift(21, 12, "agg-0-1", DISCARD);
+
+    assertThat(ask(since, 50).context().earlier())
+        .extracting(Loss::began, Loss::ended, Loss::share, Loss::at)
+        .containsExactly(tuple(instant(11), instant(20), 1.0, List.of("agg-0-0", "agg-0-1")));
+  }
+
+  @Test
+  void andIsTheAnswerIfBothLinesWentBeforeEitherEntry() {
+    RecordId first = place(10, 11, "agg-0-0", DISCARD);
+    RecordId second = place(11, 12, "agg-0-1", DISCARD);
+    RecordId one = fabric.at(20).removeLine(11);
+    RecordId other = fabric.at(20.003).removeLine(12);
+    fabric.at(20.5).underive("agg-0-0", DISCARD, one);
+    fabric.at(21).underive("agg-0-1", DISCARD, other);
+
+    Answer answer = ask(1, 50);
+
+    assertThat(answer.causes()).extracting(RootCause::vertex).containsExactly(first, second);
+    assertThat(answer.loss().share()).isEqualTo(1);
+    assertThat(answer.missing()).isEmpty();
+  }
+
+  @Test
+  void anOutageIsNotHiddenByAChainOfSmallerLosses() {
+    place(10, 11, "tor-0", DISCARD);
+    place(15, 12, "tor-2", deny(HOST, 0));
+    lift(20, 11, "tor-0", DISCARD);
+    place(30, 13, "agg-0-0", DISCARD);
+    lift(40, 12, "tor-2", deny(HOST, 0));
+
+    assertThat(ask(1, 50).context().earlier())
+        .extracting(Loss::began, Loss::ended, Loss::share)
+        .contains(tuple(instant(10), instant(20), 1.0));
+  }
+
+  @Test
+  void norByAnEntryThatGoesOnDenyingTheRest() {
+    place(5, 21, "tor-2", permit(443));
+    place(10, 11, "tor-2", deny(rack(2), 0));
+    lift(60, 21, "tor-2", permit(443));
+    place(70, 21, "tor-2", permit(443));
+
+    assertThat(ask(1, 100).context().earlier())
+        .extracting(Loss::began, Loss::ended, Loss::share)
+        .containsExactly(tuple(instant(60), instant(70), 1.0));
+  }
+
   @Test
   void theEntriesOfOneLineAreOneSpellHoweverTheWindowCutsTheirArrival() {
     RecordId line = place(10, 11, "tor-2", deny(HOST, 0));

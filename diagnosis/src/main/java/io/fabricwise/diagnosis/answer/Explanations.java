@@ -82,7 +82,7 @@ public final class Explanations {
     }
     Result<StateRecord> result = marks.read(Ancestry.select(new Cause.ByKey(device, key), time));
     Optional<StateRecord> version = last(result, key);
-    Optional<Reason> unknown = result.coverage().unknownDuring(time, time);
+    Optional<Reason> unknown = result.coverage().unseenDuring(time, time);
     if (version.isEmpty() && result.coverage().lives().size() > 1) {
       // It may have been removed before a restart, or have gone with one.
       Result<StateRecord> ever = marks.read(Read.Select.versions(device, key, time));

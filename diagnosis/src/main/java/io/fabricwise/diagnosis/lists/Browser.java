@@ -75,9 +75,7 @@ public final class Browser {
             .coverage()
             .lesser(requireNonNull(history.including(List.of(device), end).get(device)));
     Optional<Reason> unknown =
-        coverage
-            .unknownDuring(start, end)
-            .or(() -> Optional.of(Reason.UNRECORDED).filter(_ -> end < coverage.began()));
+        coverage.unknownDuring(start, end).or(() -> coverage.unseenDuring(end, end));
     require(
         !found.isEmpty() || unknown.isPresent() || isTable(device, relation),
         "%s has no table '%s'",

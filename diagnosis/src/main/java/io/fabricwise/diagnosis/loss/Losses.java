@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.loss;
 
+import io.fabricwise.diagnosis.loss.tables.Surges;
 import com.google.common.collect.Range;
 import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.counts.Run;
@@ -385,16 +386,14 @@ public final class Losses {
         .orElse(new Among(this, spell));
   }
 
-  /** When one of a spell's {@link Spell#surges} began, whatever else was lost before it. */
+  /** When one of a spell's {@link Surges} began, whatever was lost before it. */
   public @Nullable Long beginningOfSurge(Spell surge) {
-    Set<Site> own = surge.leaks().stream().map(Leak::site).collect(Collectors.toSet());
-    return onset(
+    return earliestOnset(
             surge,
-            stretch ->
-                stretch.leaks().stream()
-                    .map(Leak::site)
-                    .filter(site -> !own.contains(site))
-                    .collect(Collectors.toSet()))
+            path -> {
+              PathHistory.Phase after = path.at(surge.ended());
+              return _ -> phase -> phase.losesMoreThan(after);
+            })
         .time();
   }
 
@@ -411,10 +410,17 @@ public final class Losses {
               spell.part().of(phase.failing()).stream()
                   .anyMatch(branch -> !ignored.contains(branch.site()));
         };
+    return earliestOnset(spell, _ -> losing);
+  }
+
+  /** {@code losing} gives, for each flow class, what {@link Onset#of} needs. */
+  private Onset earliestOnset(
+      Spell spell,
+      Function<PathHistory, Function<PathHistory, Predicate<PathHistory.Phase>>> losing) {
     return spell.at(spell.began()).stream()
         .map(Leak::path)
         .distinct()
-        .map(path -> Onset.of(scope.history(), path, spell.began(), losing))
+        .map(path -> Onset.of(scope.history(), path, spell.began(), losing.apply(path)))
         .min(Comparator.comparing(Onset::time, Comparator.nullsFirst(Comparator.naturalOrder())))
         .orElseThrow();
   }

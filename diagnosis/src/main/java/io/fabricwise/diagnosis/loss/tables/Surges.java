@@ -1,0 +1,90 @@
+package io.fabricwise.diagnosis.loss.tables;
+
+import static io.fabricwise.diagnosis.loss.tables.PathHistory.Phase.NO_SHARE;
+
+import io.fabricwise.diagnosis.read.Ancestry;
+import io.fabricwise.diagnosis.trace.Branch;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.rules.forwarding.HeaderSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * The outages inside a spell that are over: the times in which it lost more than it did just
+ * afterwards. Each holds all that was lost in it.
+ */
+public final class Surges {
+  private final Spell spell;
+  private final PairPaths paths;
+  private final NavigableSet<Long> edges;
+
+  private Surges(Spell spell, long lastWhole) {
+    this.spell = spell;
+    paths = new PairPaths(spell.leaks().stream().map(Leak::path).distinct().toList());
+    edges =
+        paths
+            .during(spell.began(), lastWhole)
+            .map(phase -> Math.max(spell.began(), phase.from()))
+            .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** The latest of them, latest first. The spell's own repair, after {@code lastWhole}, ends none. */
+  public static List<Spell> of(Ancestry ancestry, Spell spell, long lastWhole, int most) {
+    Surges surges = new Surges(spell, lastWhole);
+    List<Spell> found = new ArrayList<>();
+    long before = lastWhole;
+    for (long end : surges.edges.reversed()) {
+      if (found.size() < most && end <= before && end > spell.began() && surges.fallsAt(end)) {
+        found.add(surges.endingAt(end));
+        // The other steps of the same repair are no outages of their own.
+        before = found.getLast().ending(ancestry, end).value().lastWhole();
+      }
+    }
+    return found;
+  }
+
+  /** Not if a transient takes the packets first, or routing only spreads them otherwise. */
+  private boolean fallsAt(long time) {
+    return lost(time) < lost(time - 1) - NO_SHARE
+        && lostAnywhere(time) < lostAnywhere(time - 1) - NO_SHARE
+        && (!spell.sitesAt(time).containsAll(spell.sitesAt(time - 1))
+            || !headers(time).contains(headers(time - 1)));
+  }
+
+  private Spell endingAt(long end) {
+    double left = lost(end) + NO_SHARE;
+    long rise =
+        edges.headSet(end, false).reversed().stream()
+            .takeWhile(time -> lost(time) > left)
+            .reduce((_, earlier) -> earlier)
+            .orElseThrow();
+    List<StateRecord> endedBy =
+        paths
+            .during(end, end)
+            .filter(phase -> phase.from() == end)
+            .flatMap(phase -> phase.changes().stream())
+            .toList();
+    return new Spell(
+        spell.leaks().stream()
+            .filter(leak -> leak.overlaps(rise, end - 1))
+            .map(leak -> leak.within(rise, end - 1))
+            .map(leak -> leak.isOpen() ? leak.endedAt(end, endedBy) : leak)
+            .toList(),
+        spell.part());
+  }
+
+  private double lost(long time) {
+    return spell.failingAt(time).stream().mapToDouble(Branch::share).sum();
+  }
+
+  private double lostAnywhere(long time) {
+    return paths.during(time, time).mapToDouble(phase -> phase.lostShare(_ -> true)).sum();
+  }
+
+  private HeaderSet headers(long time) {
+    return Branch.sent(spell.failingAt(time));
+  }
+}

@@ -14,10 +14,12 @@ right answers.
 Seed 810117 is rightly incomplete, and names the right causes. One cure counts on a rule that is known to be broken, for keys that it has
 never been asked for, and the causes differ with what it does there. No record says which.
 
-The limit on parts is now four times as high for IPv6, which covers twenty hosts and
-about sixty. **Still open:** more than that. A real fix needs a header space that can be a prefix without some of its parts.
+Raising the limit on parts for IPv6 came first, and covered about sixty hosts. A header space's addresses are now a prefix with holes (`AddressSet`). A switch splits
+it into each entry's prefix and the rest, so a host makes one part, and what many hosts leave travels on as one. The rules still see a plain prefix: an entry inside a hole
+does not contain it, which is the right result. The simulator's cache of classes takes the widest plain prefix around its packet.
 
 **Tests.** `scenarios/tricky/bystanders.yaml` and `CausesTest.anAppThatCouldNotMatterMayBeSilent`. The busy day is too slow for a test, and was
-played by hand. `ManyHostsTest`, whose case of a hundred is expected to fail.
+played by hand. `ManyHostsTest` and `SpellsTest.whatManyHostEntriesLeaveIsTracedOnAsOne`, of which the second was not run before the fix. `AddressSetTest` checks the sets against bitmaps.
 
-**Cost.** None.
+**Cost.** Work grows with the square of the entries at one switch: 100 denied hosts took 0.4 s and 1,000 took 8 s, on busy cores. `loss.headers` lists exceptions where
+plain prefixes would be over 1,024.

@@ -20,7 +20,6 @@ class ManyHostsTest extends CauseCase {
   }
 
   @Test
-  @ExpectedToFail(value = "W20", withExceptions = AssertionError.class)
   void soAreAHundred() {
     assertTraced(100);
   }

@@ -360,6 +360,25 @@ class SpellsTest {
   }
 
   @Test
+  void whatManyHostEntriesLeaveIsTracedOnAsOne() {
+    Prefix v6 = Prefix.parse("2001:db8:0:2::/64");
+    addPrefixes(Prefix.parse("2001:db8::/64"), v6);
+    RecordId quarantine = fabric.at(10).addLine(11);
+    for (int host = 1; host <= 200; host++) {
+      Prefix address = Prefix.parse("2001:db8:0:2:%x::1".formatted(host * 300));
+      fabric.derive("tor-0", route("pinned", address, "discard", ""), quarantine);
+    }
+    RecordId line = place(60, 12, "tor-2", route("pinned", v6, "discard", ""));
+
+    Answer answer = ask(30, 100);
+
+    assertThat(answer.causes()).extracting(RootCause::vertex).containsExactly(line);
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.loss().headers()).singleElement().asString().contains("/64 (but not ");
+    assertThat(answer.context().earlier()).flatExtracting(Loss::headers).hasSize(200);
+  }
+
+  @Test
   void aLoopOnHalfAPrefixAndOneSpineLosesAnEighth() {
     place(10, 11, "spine-0-0", route("pinned", rack(2).lowerHalf(), "next", "agg-0-0"));
 

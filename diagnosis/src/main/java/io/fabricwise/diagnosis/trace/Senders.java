@@ -39,11 +39,11 @@ final class Senders {
       HeaderSpace part = way.part();
       Arrival next = Arrival.after(way);
       if (wanted.test(way)) {
-        arriving.add(new HeaderSpace(part.src(), part.dst(), part.ports()));
+        arriving.add(part.fromAnyone());
       } else if (next != null) {
         for (HeaderSpace later : at(next)) {
           arriving.add(
-              way.rewrites() ? new HeaderSpace(later.src(), part.dst(), later.ports()) : later);
+              way.rewrites() ? new HeaderSpace(later.sources(), part.destinations(), later.ports()) : later);
         }
       }
     }

@@ -14,5 +14,11 @@ ended on the tables' way, it asks every device whose own counts do not rule them
 
 **Cost.** A pair with silent loss, or with no counts, costs one read of every device (not measured).
 
-**Still open.** `why` reads counts only where the tables send packets, and so says that no drop was reported.
-`ExplainTest.whyNamesASwitchOffTheTablesWayThatReportedTheDrops` is expected to fail.
+## `why` said that no drop was reported
+
+It read counts only where the tables send packets. If those switches neither reported most of a loss nor swallowed it, `OffTheWay` now follows the cables outward, ring by ring, until it has found most of it.
+The answer's totals include those drops. Asking every device was rejected: saved evidence holds no list of devices, and a packet reaches no switch without a cable.
+
+**Tests.** `ExplainTest.whyNamesASwitchOffTheTablesWayThatReportedTheDrops`, and `soDoesItOneThatIsSeveralCablesAway`, which was not run before the fix.
+
+**Cost.** A silent loss that no switch accounts for reads the links and the pair's counts of the whole fabric; not measured.

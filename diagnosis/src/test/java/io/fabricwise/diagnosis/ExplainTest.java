@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis;
 
+import io.fabricwise.model.Source;
+import io.fabricwise.model.answer.Answer;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static io.fabricwise.diagnosis.TinyFabric.micros;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
@@ -275,7 +277,6 @@ class ExplainTest {
   }
 
   @Test
-  @ExpectedToFail(value = "W21", withExceptions = AssertionError.class)
   void anEntryThatAnotherLineKeepsIsExplainedByThatLine() {
     RecordId wanted = fabric.derive("app", fact("wanted"), fabric.at(1).addLine(50));
     fabric.derive("tor-0", fact("entry"), wanted);
@@ -289,15 +290,47 @@ class ExplainTest {
   }
 
   @Test
-  @ExpectedToFail(value = "W23", withExceptions = AssertionError.class)
   void whyNamesASwitchOffTheTablesWayThatReportedTheDrops() {
     for (int second = 2; second < 8; second++) {
       fabric.traffic(second, 1_000, 0);
       fabric.count("tor-3", second, Outcome.NO_ROUTE, 1_000);
     }
 
-    assertThat(diagnoser.why(fabric.through(12), Question.of("0", "2")).loss())
-        .extracting(Loss::symptom)
-        .isEqualTo(Outcome.NO_ROUTE);
+    Answer answer = diagnoser.why(fabric.through(12), Question.of("0", "2"));
+
+    assertThat(answer.loss())
+        .extracting(Loss::symptom, Loss::at)
+        .containsExactly(Outcome.NO_ROUTE, List.of("tor-3"));
+    assertThat(answer.context().traffic().dropped()).isEqualTo(6_000);
+  }
+
+  @Test
+  void soDoesItOneThatIsSeveralCablesAway() {
+    for (List<String> cable : List.of(List.of("tor-3", "old-1"), List.of("old-1", "old-2"))) {
+      fabric.insert(cable.getFirst(), Tuple.of("link", Map.of("peer", cable.getLast()), Map.of()), Source.INVENTORY);
+    }
+    for (int second = 2; second < 8; second++) {
+      fabric.traffic(second, 1_000, 0);
+      fabric.count("old-2", second, Outcome.DISCARD, 1_000);
+    }
+
+    assertThat(diagnoser.why(fabric.through(12), Question.of("0", "2")).loss().at())
+        .containsExactly("old-2");
+  }
+
+  @Test
+  void declaredRulesNameTheLineThatKeepsAnEntryWhichCitesAnother() {
+    RuleApp app = new RuleApp(fabric, CauseCase.BLOCKING);
+    app.put(1, CauseCase.line("block", "a"));
+    RecordId keeper = app.put(2, CauseCase.line("block", "b"));
+    RecordId removal = app.remove(3, CauseCase.line("block", "a"));
+    Tuple.Key entry = TinyFabric.deny(rack(2), 0).key();
+
+    Explanation before = diagnoser.explain(fabric.through(10), "tor-2", entry, instant(2.5));
+    Explanation after = diagnoser.explain(fabric.history, "tor-2", entry, null);
+
+    assertThat(before.roots()).hasSize(1);
+    assertThat(after.roots()).containsExactly(before.roots().getFirst(), removal, keeper);
+    assertThat(after.complete()).isTrue();
   }
 }

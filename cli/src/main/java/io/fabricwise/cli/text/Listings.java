@@ -27,6 +27,8 @@ public final class Listings {
       lines.add(packet(explanation.packet()));
     } else if (explanation.roots().isEmpty() && explanation.complete()) {
       lines.add("The device had never held that key by then. Check that it has all its fields.");
+    } else if (explanation.roots().size() > 1) {
+      lines.add("Part of its recorded reason was gone by then. The later trees show what changed, and what held it instead.");
     }
     lines.addAll(new ProofText(explanation.vertices()).trees(explanation.roots(), 0));
     return lines;

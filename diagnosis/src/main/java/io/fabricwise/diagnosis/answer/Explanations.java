@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis.answer;
 
+import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.read.Known;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.read.Ancestry;
@@ -40,10 +42,12 @@ import org.jspecify.annotations.Nullable;
 public final class Explanations {
   private final Spellings spellings;
   private final Marks marks;
+  private final Ancestry ancestry;
 
   public Explanations(History history) {
     spellings = new Spellings(history);
     marks = new Marks(spellings);
+    ancestry = new Ancestry(marks);
   }
 
   /** A record, or a packet with its whole tree rebuilt from its hops' templates. */
@@ -71,7 +75,7 @@ public final class Explanations {
 
   /**
    * The version of a key that was current at a time: by default the latest that the device vouches
-   * for.
+   * for. Its {@link CurrentReasons} are further roots.
    */
   public Explanation of(String device, Tuple.Key asked, @Nullable Instant at) {
     Tuple.Key key = Spelling.plain(asked);
@@ -93,10 +97,17 @@ public final class Explanations {
               .or(() -> Optional.of(Reason.GAP).filter(_ -> wentUnseen))
               .or(() -> Optional.of(Reason.UNREACHABLE).filter(_ -> !ever.coverage().reachable()));
     }
-    return explanation(
-        null,
-        version.map(StateRecord::id).stream().toList(),
-        unknown.map(reason -> new Missing(device, reason)).stream().toList());
+    List<RecordId> roots = new ArrayList<>();
+    List<Missing> missing = new ArrayList<>();
+    unknown.ifPresent(reason -> missing.add(new Missing(device, reason)));
+    if (version.isPresent()) {
+      Known<List<RecordId>> reasons = new CurrentReasons(marks, ancestry, time).of(version.get());
+      roots.add(version.get().id());
+      roots.addAll(reasons.value());
+      missing.addAll(Lack.missing(reasons.lacks()));
+      marks.unreachable().stream().filter(each -> each.reason() != Reason.EXPIRED).forEach(missing::add);
+    }
+    return explanation(null, roots, missing);
   }
 
   private static Optional<StateRecord> last(Result<StateRecord> versions, Tuple.Key key) {
@@ -107,7 +118,7 @@ public final class Explanations {
 
   private Explanation explanation(
       PacketList.@Nullable Item packet, List<RecordId> roots, List<Missing> lacking) {
-    Proof proof = new Ancestry(marks).close(roots);
+    Proof proof = ancestry.close(roots);
     List<Missing> missing = new ArrayList<>(lacking);
     missing.addAll(proof.missing());
     if (packet != null) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A record, or a packet, with all its ancestors.
  *
  * @param roots the record; for a packet, each hop's template and choices, in path order. For a key,
- *     the version then current, which may be a removal; empty if there never was one.
+ *     the version then current, which may be a removal; empty if there never was one. If a line or event behind it was gone by then, its removal follows, and what held the tuple instead.
  */
 @JsonIgnoreProperties(value = "complete", allowGetters = true)
 @JsonPropertyOrder({"complete", "missing", "lagging", "packet", "roots", "vertices"})

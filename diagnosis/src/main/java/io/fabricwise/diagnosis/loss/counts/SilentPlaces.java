@@ -138,6 +138,11 @@ final class SilentPlaces {
         .sum();
   }
 
+  /** The same over some intervals, however few at each switch. */
+  long vanished(List<Interval> intervals) {
+    return onTheWay(intervals).stream().mapToLong(each -> Math.max(0, each.vanished)).sum();
+  }
+
   /** What these switches received, from the first interval to the last, if that is known. */
   OptionalLong received(List<String> places, List<Interval> intervals) {
     List<Transit> all = intervals.isEmpty() ? List.of() : sum(places, intervals);

@@ -19,10 +19,10 @@ second read is made only then, so that other saved evidence still repeats.
 
 An output is not recorded again when only its reason changes, so `explain` of a key showed the line that first made it, even once that was deleted and another kept it.
 
-Records cannot change, so `CurrentReasons` adds roots when a line or event behind the key's version no longer stands: its removal, and what holds the tuple now. That is the current version of each
+Records cannot change, so `CurrentReasons` adds a second tree, `current`, when a line or event behind the key's version no longer stands: its removal, and what holds the tuple now. That is the current version of each
 tuple on the way, or, where a cited one is gone, the witness that the declared rules find in the recorded state. An app without rules that recorded no new reason gets the removal alone.
 Recording each output again was rejected: it would rewrite every switch's entry for a change that moves no packet.
 
 **Tests.** `ExplainTest.anEntryThatAnotherLineKeepsIsExplainedByThatLine`, and `declaredRulesNameTheLineThatKeepsAnEntryWhichCitesAnother`, which was not run before the fix.
 
-**Cost.** One more read for each line and event in the proof; not measured. `roots` can have more than one id, of which the first is the version, as before.
+**Cost.** One more read for each line and event in the proof; not measured. The reply has one more field. Adding these records to `roots` and `vertices` came first, and was dropped: programs, the promise check among them, take those for exactly the version and its ancestors.

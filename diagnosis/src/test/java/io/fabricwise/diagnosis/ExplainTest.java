@@ -284,7 +284,7 @@ class ExplainTest {
     fabric.at(3).removeLine(50);
     fabric.derive("app", fact("wanted"), keeper);
 
-    assertThat(diagnoser.explain(fabric.through(10), "tor-0", fact("entry").key(), null).vertices())
+    assertThat(diagnoser.explain(fabric.through(10), "tor-0", fact("entry").key(), null).current().vertices())
         .extracting(Vertex::id)
         .contains(keeper);
   }
@@ -329,8 +329,9 @@ class ExplainTest {
     Explanation before = diagnoser.explain(fabric.through(10), "tor-2", entry, instant(2.5));
     Explanation after = diagnoser.explain(fabric.history, "tor-2", entry, null);
 
-    assertThat(before.roots()).hasSize(1);
-    assertThat(after.roots()).containsExactly(before.roots().getFirst(), removal, keeper);
-    assertThat(after.complete()).isTrue();
+    assertThat(before.current()).isNull();
+    assertThat(after.vertices()).isEqualTo(before.vertices());
+    assertThat(after.current().roots()).containsExactly(removal, keeper);
+    assertThat(after.current().complete()).isTrue();
   }
 }

@@ -27,10 +27,14 @@ public final class Listings {
       lines.add(packet(explanation.packet()));
     } else if (explanation.roots().isEmpty() && explanation.complete()) {
       lines.add("The device had never held that key by then. Check that it has all its fields.");
-    } else if (explanation.roots().size() > 1) {
-      lines.add("Part of its recorded reason was gone by then. The later trees show what changed, and what held it instead.");
     }
     lines.addAll(new ProofText(explanation.vertices()).trees(explanation.roots(), 0));
+    Explanation current = explanation.current();
+    if (current != null) {
+      lines.add("");
+      lines.add("What had changed of that by then, and what held the key instead:");
+      lines.addAll(of(current));
+    }
     return lines;
   }
 

@@ -75,7 +75,7 @@ public final class Explanations {
 
   /**
    * The version of a key that was current at a time: by default the latest that the device vouches
-   * for. Its {@link CurrentReasons} are further roots.
+   * for.
    */
   public Explanation of(String device, Tuple.Key asked, @Nullable Instant at) {
     Tuple.Key key = Spelling.plain(asked);
@@ -97,17 +97,21 @@ public final class Explanations {
               .or(() -> Optional.of(Reason.GAP).filter(_ -> wentUnseen))
               .or(() -> Optional.of(Reason.UNREACHABLE).filter(_ -> !ever.coverage().reachable()));
     }
-    List<RecordId> roots = new ArrayList<>();
-    List<Missing> missing = new ArrayList<>();
-    unknown.ifPresent(reason -> missing.add(new Missing(device, reason)));
-    if (version.isPresent()) {
-      Known<List<RecordId>> reasons = new CurrentReasons(marks, ancestry, time).of(version.get());
-      roots.add(version.get().id());
-      roots.addAll(reasons.value());
-      missing.addAll(Lack.missing(reasons.lacks()));
-      marks.unreachable().stream().filter(each -> each.reason() != Reason.EXPIRED).forEach(missing::add);
-    }
-    return explanation(null, roots, missing);
+    Explanation recorded =
+        explanation(
+            null,
+            version.map(StateRecord::id).stream().toList(),
+            unknown.map(reason -> new Missing(device, reason)).stream().toList());
+    return version.isEmpty() ? recorded : withCurrent(recorded, version.get(), time);
+  }
+
+  private Explanation withCurrent(Explanation recorded, StateRecord version, long time) {
+    Known<List<RecordId>> reasons = new CurrentReasons(marks, ancestry, time).of(version);
+    List<Missing> missing = new ArrayList<>(Lack.missing(reasons.lacks()));
+    marks.unreachable().stream().filter(each -> !recorded.missing().contains(each)).filter(each -> each.reason() != Reason.EXPIRED).forEach(missing::add);
+    return reasons.value().isEmpty() && missing.isEmpty()
+        ? recorded
+        : recorded.withCurrent(explanation(null, reasons.value(), missing));
   }
 
   private static Optional<StateRecord> last(Result<StateRecord> versions, Tuple.Key key) {
@@ -136,6 +140,6 @@ public final class Explanations {
     List<Vertex> vertices = proof.vertices().stream().map(spellings::asStored).toList();
     return packet == null
         ? Explanation.of(missing, lagging, roots, vertices)
-        : new Explanation(missing, lagging, packet, roots, vertices);
+        : new Explanation(missing, lagging, packet, roots, vertices, null);
   }
 }

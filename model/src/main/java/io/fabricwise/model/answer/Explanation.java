@@ -12,16 +12,18 @@ import org.jspecify.annotations.Nullable;
  * A record, or a packet, with all its ancestors.
  *
  * @param roots the record; for a packet, each hop's template and choices, in path order. For a key,
- *     the version then current, which may be a removal; empty if there never was one. If a line or event behind it was gone by then, its removal follows, and what held the tuple instead.
+ *     the version then current, which may be a removal; empty if there never was one.
+ * @param current for a key whose version goes back to a line or event that was gone by then: what ended that, and what held the key instead
  */
 @JsonIgnoreProperties(value = "complete", allowGetters = true)
-@JsonPropertyOrder({"complete", "missing", "lagging", "packet", "roots", "vertices"})
+@JsonPropertyOrder({"complete", "missing", "lagging", "packet", "roots", "vertices", "current"})
 public record Explanation(
     List<Missing> missing,
     List<Lagging> lagging,
     @JsonInclude(JsonInclude.Include.NON_NULL) PacketList.@Nullable Item packet,
     List<RecordId> roots,
-    List<Vertex> vertices) {
+    List<Vertex> vertices,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Explanation current) {
 
   public Explanation {
     missing = missing.stream().distinct().sorted().toList();
@@ -35,7 +37,11 @@ public record Explanation(
 
   public static Explanation of(
       List<Missing> missing, List<Lagging> lagging, List<RecordId> roots, List<Vertex> vertices) {
-    return new Explanation(missing, lagging, null, roots, vertices);
+    return new Explanation(missing, lagging, null, roots, vertices, null);
+  }
+
+  public Explanation withCurrent(Explanation reasons) {
+    return new Explanation(missing, lagging, packet, roots, vertices, reasons);
   }
 
   @JsonProperty

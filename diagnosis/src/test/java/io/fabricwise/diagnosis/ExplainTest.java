@@ -1,7 +1,5 @@
 package io.fabricwise.diagnosis;
 
-import io.fabricwise.model.Source;
-import io.fabricwise.model.answer.Answer;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static io.fabricwise.diagnosis.TinyFabric.micros;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
@@ -11,7 +9,9 @@ import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Explanation;
 import io.fabricwise.model.answer.Lagging;
 import io.fabricwise.model.answer.Loss;
@@ -30,7 +30,6 @@ import io.fabricwise.model.packet.PacketId;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExplainTest {
   private final TinyFabric fabric = new TinyFabric();
@@ -226,7 +225,8 @@ class ExplainTest {
 
   @Test
   void whatADeviceHeldBeforeItsFirstRecordIsNotKnown() {
-    assertThat(diagnoser.explain(fabric.through(10), "tor-0", fact("a").key(), instant(-60)).missing())
+    assertThat(
+            diagnoser.explain(fabric.through(10), "tor-0", fact("a").key(), instant(-60)).missing())
         .containsExactly(new Missing("tor-0", Reason.UNRECORDED));
   }
 
@@ -284,7 +284,11 @@ class ExplainTest {
     fabric.at(3).removeLine(50);
     fabric.derive("app", fact("wanted"), keeper);
 
-    assertThat(diagnoser.explain(fabric.through(10), "tor-0", fact("entry").key(), null).current().vertices())
+    assertThat(
+            diagnoser
+                .explain(fabric.through(10), "tor-0", fact("entry").key(), null)
+                .current()
+                .vertices())
         .extracting(Vertex::id)
         .contains(keeper);
   }
@@ -307,7 +311,10 @@ class ExplainTest {
   @Test
   void soDoesItOneThatIsSeveralCablesAway() {
     for (List<String> cable : List.of(List.of("tor-3", "old-1"), List.of("old-1", "old-2"))) {
-      fabric.insert(cable.getFirst(), Tuple.of("link", Map.of("peer", cable.getLast()), Map.of()), Source.INVENTORY);
+      fabric.insert(
+          cable.getFirst(),
+          Tuple.of("link", Map.of("peer", cable.getLast()), Map.of()),
+          Source.INVENTORY);
     }
     for (int second = 2; second < 8; second++) {
       fabric.traffic(second, 1_000, 0);

@@ -8,7 +8,6 @@ import io.fabricwise.model.answer.CauseRelation;
 import io.fabricwise.model.answer.Question;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ManyHostsTest extends CauseCase {
   private static final Prefix SOURCE = Prefix.parse("2001:db8:0:4::/64");

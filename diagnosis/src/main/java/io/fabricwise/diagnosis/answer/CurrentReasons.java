@@ -1,11 +1,10 @@
 package io.fabricwise.diagnosis.answer;
 
-import org.jspecify.annotations.Nullable;
-import io.fabricwise.diagnosis.control.DeclaredRule;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import io.fabricwise.diagnosis.control.BatchedReads;
+import io.fabricwise.diagnosis.control.DeclaredRule;
 import io.fabricwise.diagnosis.control.Derivation;
 import io.fabricwise.diagnosis.control.DeviceKey;
 import io.fabricwise.diagnosis.control.Fact;
@@ -37,6 +36,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A tuple is not recorded again when only its reason changes, so its record may go back to a line
@@ -63,12 +63,15 @@ final class CurrentReasons {
   Known<List<RecordId>> of(StateRecord version) {
     List<StateRecord> changes =
         Ancestry.found(
-                ancestry.records(
-                    ancestry.close(List.of(version.id())).vertices().stream()
-                        .filter(each -> each.source() instanceof Source.Line || each.source() instanceof Source.Event)
-                        .filter(each -> each.op().adds() && !each.id().equals(version.id()))
-                        .map(Vertex::id)
-                        .toList()));
+            ancestry.records(
+                ancestry.close(List.of(version.id())).vertices().stream()
+                    .filter(
+                        each ->
+                            each.source() instanceof Source.Line
+                                || each.source() instanceof Source.Event)
+                    .filter(each -> each.op().adds() && !each.id().equals(version.id()))
+                    .map(Vertex::id)
+                    .toList()));
     read(changes);
     List<StateRecord> gone = changes.stream().filter(change -> !stands(change)).toList();
     if (!version.op().adds() || gone.isEmpty()) {
@@ -114,10 +117,7 @@ final class CurrentReasons {
   /** The current versions of what it cites. If one is gone, only declared rules can name others. */
   private List<StateRecord> inputsNow(StateRecord record, List<StateRecord> cited) {
     List<StateRecord> inputs = cited.stream().filter(each -> each.op().adds()).toList();
-    Derivation derived =
-        inputs.stream().allMatch(this::stands)
-            ? null
-            : derive(record);
+    Derivation derived = inputs.stream().allMatch(this::stands) ? null : derive(record);
     if (derived == null || !Derivation.agrees(derived, Fact.of(record))) {
       return inputs.stream().filter(this::stands).flatMap(each -> now(each).stream()).toList();
     }
@@ -133,7 +133,8 @@ final class CurrentReasons {
   private @Nullable Derivation derive(StateRecord record) {
     List<DeclaredRule> rules = Rulebook.inForce(rulebook.get().deriving(record.tuple().relation()));
     return reads
-        .complete(() -> Optional.ofNullable(Derivation.at(reads, rules, DeviceKey.of(record), state)))
+        .complete(
+            () -> Optional.ofNullable(Derivation.at(reads, rules, DeviceKey.of(record), state)))
         .orElse(null);
   }
 
@@ -145,7 +146,9 @@ final class CurrentReasons {
   }
 
   private boolean stands(StateRecord record) {
-    return now(record).filter(each -> each.op().adds() && each.tuple().equals(record.tuple())).isPresent();
+    return now(record)
+        .filter(each -> each.op().adds() && each.tuple().equals(record.tuple()))
+        .isPresent();
   }
 
   /** The version of a record's key at this time, which may be its removal. */
@@ -172,7 +175,9 @@ final class CurrentReasons {
       Tuple.Key key = record.tuple().key();
       current.put(
           record.id(),
-          results.next().items().stream().filter(each -> each.tuple().key().equals(key)).findFirst());
+          results.next().items().stream()
+              .filter(each -> each.tuple().key().equals(key))
+              .findFirst());
     }
   }
 }

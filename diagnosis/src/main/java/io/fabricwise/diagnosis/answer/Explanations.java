@@ -1,11 +1,11 @@
 package io.fabricwise.diagnosis.answer;
 
-import io.fabricwise.diagnosis.read.Lack;
-import io.fabricwise.diagnosis.read.Known;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Durations;
+import io.fabricwise.diagnosis.read.Known;
+import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.diagnosis.read.Marks;
 import io.fabricwise.diagnosis.read.Proof;
 import io.fabricwise.diagnosis.read.Spellings;
@@ -108,7 +108,10 @@ public final class Explanations {
   private Explanation withCurrent(Explanation recorded, StateRecord version, long time) {
     Known<List<RecordId>> reasons = new CurrentReasons(marks, ancestry, time).of(version);
     List<Missing> missing = new ArrayList<>(Lack.missing(reasons.lacks()));
-    marks.unreachable().stream().filter(each -> !recorded.missing().contains(each)).filter(each -> each.reason() != Reason.EXPIRED).forEach(missing::add);
+    marks.unreachable().stream()
+        .filter(each -> !recorded.missing().contains(each))
+        .filter(each -> each.reason() != Reason.EXPIRED)
+        .forEach(missing::add);
     return reasons.value().isEmpty() && missing.isEmpty()
         ? recorded
         : recorded.withCurrent(explanation(null, reasons.value(), missing));

@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.loss;
 
-import io.fabricwise.diagnosis.loss.tables.Surges;
 import com.google.common.collect.Range;
 import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.counts.Run;
@@ -15,6 +14,7 @@ import io.fabricwise.diagnosis.loss.tables.Recoveries;
 import io.fabricwise.diagnosis.loss.tables.Spell;
 import io.fabricwise.diagnosis.loss.tables.StandingLoss;
 import io.fabricwise.diagnosis.loss.tables.StartUp;
+import io.fabricwise.diagnosis.loss.tables.Surges;
 import io.fabricwise.diagnosis.loss.tables.Transients;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Known;

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param roots the record; for a packet, each hop's template and choices, in path order. For a key,
  *     the version then current, which may be a removal; empty if there never was one.
- * @param current for a key whose version goes back to a line or event that was gone by then: what ended that, and what held the key instead
+ * @param current for a key whose version goes back to a line or event that was gone by then: what
+ *     ended that, and what held the key instead
  */
 @JsonIgnoreProperties(value = "complete", allowGetters = true)
 @JsonPropertyOrder({"complete", "missing", "lagging", "packet", "roots", "vertices", "current"})

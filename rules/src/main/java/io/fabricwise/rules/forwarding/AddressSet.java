@@ -1,16 +1,16 @@
 package io.fabricwise.rules.forwarding;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import com.google.common.collect.ImmutableSortedSet;
 import io.fabricwise.model.Prefix;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A prefix without some of its parts. As plain prefixes, an IPv6 rack without one host would be 64.
@@ -132,12 +132,18 @@ public final class AddressSet {
   }
 
   private static int byFirstAddress(AddressSet one, AddressSet other) {
-    return one.prefixes().findFirst().orElseThrow().compareTo(other.prefixes().findFirst().orElseThrow());
+    return one.prefixes()
+        .findFirst()
+        .orElseThrow()
+        .compareTo(other.prefixes().findFirst().orElseThrow());
   }
 
   /** How many addresses it has. Counted exactly, since the holes may leave very few. */
   double size() {
-    return holes.stream().map(AddressSet::size).reduce(size(prefix), BigInteger::subtract).doubleValue();
+    return holes.stream()
+        .map(AddressSet::size)
+        .reduce(size(prefix), BigInteger::subtract)
+        .doubleValue();
   }
 
   private static BigInteger size(Prefix prefix) {
@@ -193,6 +199,8 @@ public final class AddressSet {
   public String toString() {
     return holes.isEmpty()
         ? prefix.toString()
-        : holes.stream().map(Prefix::toString).collect(Collectors.joining(", ", prefix + " (but not ", ")"));
+        : holes.stream()
+            .map(Prefix::toString)
+            .collect(Collectors.joining(", ", prefix + " (but not ", ")"));
   }
 }

@@ -31,7 +31,9 @@ public final class Surges {
             .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  /** The latest of them, latest first. The spell's own repair, after {@code lastWhole}, ends none. */
+  /**
+   * The latest of them, latest first. The spell's own repair, after {@code lastWhole}, ends none.
+   */
   public static List<Spell> of(Ancestry ancestry, Spell spell, long lastWhole, int most) {
     Surges surges = new Surges(spell, lastWhole);
     List<Spell> found = new ArrayList<>();

@@ -104,6 +104,19 @@ public final class Judge {
     if (outside.isPresent()) {
       return outside.get().ruling();
     }
+    Ruling ruling = byAnyReading(window, answer);
+    if (ruling.grade() != Grade.WRONG
+        || answer.context().earlier().stream().noneMatch(spell -> spell.ended() == null)) {
+      return ruling;
+    }
+    // Loss that was there already is a spell of its own, which the answer lists as going on.
+    return oracle
+        .besideStandingLoss(window)
+        .map(others -> new Judge(scenario, others, clock).byAnyReading(window, answer))
+        .orElse(ruling);
+  }
+
+  private Ruling byAnyReading(Span window, Answer answer) {
     // Of several readings' mistakes, the one that got furthest is the most telling.
     Mistake nearest = null;
     for (Reading reading :

@@ -1,5 +1,7 @@
 package io.fabricwise.simulator.generator;
 
+import java.util.HashSet;
+import io.fabricwise.simulator.generator.Walk.Headers;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import io.fabricwise.simulator.control.Blame;
@@ -37,6 +39,7 @@ public final class Oracle {
   private final Scenario scenario;
   private final int src;
   private final int dst;
+  private final Set<Headers> apart;
   private final Timeline timeline;
   private final Map<Rerun, Timeline> undone = new HashMap<>();
 
@@ -49,16 +52,21 @@ public final class Oracle {
   }
 
   Oracle(Reruns reruns, int src, int dst) {
+    this(reruns, src, dst, Set.of());
+  }
+
+  private Oracle(Reruns reruns, int src, int dst, Set<Headers> apart) {
+    this.apart = apart;
     this.reruns = reruns;
     this.scenario = reruns.scenario();
     this.src = src;
     this.dst = dst;
-    timeline = new Timeline(reruns, reruns.actual(), src, dst);
+    timeline = new Timeline(reruns, reruns.actual(), src, dst, apart);
     prompt =
         Suppliers.memoize(
             () ->
                 Timing.isDelayed(scenario)
-                    ? new Oracle(scenario.withoutPropagation(), src, dst)
+                    ? new Oracle(new Reruns(scenario.withoutPropagation()), src, dst, apart)
                     : this);
   }
 
@@ -115,6 +123,36 @@ public final class Oracle {
     return new Search(moment, spell, reading, counts).explain(largestCure);
   }
 
+  /**
+   * The oracle of the other packets, if some are lost on every path all through a window, and
+   * already were before the others' loss began, which still goes on.
+   */
+  Optional<Oracle> besideStandingLoss(Span window) {
+    double last = Math.nextDown(window.to());
+    Set<Headers> standing = lostOnEveryPath(new Span(window.from(), last));
+    if (standing.isEmpty()) {
+      return Optional.empty();
+    }
+    var others = new Oracle(reruns, src, dst, standing);
+    if (others.timeline.leaksAt(last).isEmpty()) {
+      return Optional.empty();
+    }
+    double began = others.timeline.spell(last, _ -> true).from();
+    return began > Seconds.INITIAL
+            && lostOnEveryPath(new Span(Math.nextDown(began), last)).containsAll(standing)
+        ? Optional.of(others)
+        : Optional.empty();
+  }
+
+  private Set<Headers> lostOnEveryPath(Span span) {
+    Set<Headers> lost = new HashSet<>();
+    waysAt(span.to()).forEach(way -> lost.add(way.headers()));
+    for (double at = span.from(); at <= span.to(); at = timeline.end(at)) {
+      waysAt(at).stream().filter(way -> !way.lost()).forEach(way -> lost.remove(way.headers()));
+    }
+    return lost;
+  }
+
   /** The leaks that make up spells, for a window. */
   Predicate<Leak> counts(Reading reading, Span window) {
     return leak ->
@@ -145,7 +183,8 @@ public final class Oracle {
                     () -> withoutDelays().reruns().without(key),
                     rerun.pace()),
                 src,
-                dst));
+                dst,
+                apart));
   }
 
   Oracle withoutDelays() {

@@ -1,5 +1,6 @@
 package io.fabricwise.simulator.generator;
 
+import io.fabricwise.simulator.generator.Walk.Headers;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -44,8 +45,8 @@ final class Timeline {
   private final List<Leak> leaks = new ArrayList<>();
   private final Map<Leak, Status> statuses;
 
-  Timeline(Reruns reruns, ControlRun run, int src, int dst) {
-
+  /** Packets with the headers that are {@code apart} are left out. */
+  Timeline(Reruns reruns, ControlRun run, int src, int dst, Set<Headers> apart) {
     List<Change> drops =
         run.changes().stream()
             .filter(
@@ -68,7 +69,7 @@ final class Timeline {
       if (state != null
           && state.changed().stream().map(Arrival::device).anyMatch(reached::contains)) {
         Set<String> before = reached;
-        ways = state.walk().between(src, dst);
+        ways = state.walk().between(src, dst).stream().filter(way -> !apart.contains(way.headers())).toList();
         reached = ways.stream().flatMap(way -> way.path().stream()).collect(Collectors.toSet());
         for (Arrival arrival : state.changed()) {
           if (before.contains(arrival.device()) || reached.contains(arrival.device())) {
@@ -105,7 +106,7 @@ final class Timeline {
       if (change.span().contains(now) && change.action() instanceof Change.SilentDrop drop) {
         for (Way way : ways) {
           for (String at : drop.devices().among(way.path())) {
-            lost.add(new Way(List.of(at), "silent", "", way.port(), way.share() * drop.share()));
+            lost.add(new Way(List.of(at), "silent", "", way.headers(), way.share() * drop.share()));
           }
         }
       }

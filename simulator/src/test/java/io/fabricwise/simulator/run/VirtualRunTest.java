@@ -67,6 +67,22 @@ class VirtualRunTest {
   }
 
   @Test
+  void aDrainIsNotBlamedForTheOldTablesOfASwitchThatCannotReport() throws IOException {
+    assertAllRight(
+        ScenarioReader.parse(
+            "old tables",
+            """
+            fabric: {pod_groups: [{pods: 4, tors_per_pod: 3, planes: [0, 1]}], spines_per_plane: 1, zones: 2, cores_per_plane: 1}
+            recorder_faults: [{kind: agent_cutoff, target: tor-7, at: 1, until: 10}]
+            incidents:
+            - decoys: [{id: drain, at: 2, kind: config, file: drain.conf, line: 3, stmt: {type: drain, device: core-1-0}}]
+              questions:
+              - {at: 9, src: 7, dst: 2, about: [0, 4], truth: {require_incomplete: [tor-7]}}
+              - {at: 12, src: 7, dst: 2, about: [0, 4], truth: {verdict: no_fault}}
+            """));
+  }
+
+  @Test
   void loadQuestionsWithNoWindowAreRightOnASlowNetworkThatMovesTraffic() throws IOException {
     assertAllRight(
         ScenarioReader.parse(

@@ -66,24 +66,23 @@ final class Excuses {
         .anyMatch(device -> hadAnOutage(device, question, waited));
   }
 
-  /** The devices that an answer misses, though they could report and the question allows none. */
-  List<String> uncovered(Question question, Span waited, JsonNode answer) {
-    Question.Leeway leeway = question.leeway();
+  /** What an answer misses of devices that could report, and that the question does not allow. */
+  List<JsonNode> uncovered(Question question, Span waited, JsonNode answer) {
     return answer
         .path("missing")
         .valueStream()
-        .filter(
-            missing ->
-                !(leeway.allowExpired() && missing.path("reason").asText().equals("expired")))
-        .map(missing -> missing.path("device").asText())
-        .filter(
-            device ->
-                !leeway.allowRefusal()
-                    && !leeway.requireIncomplete().matches(device)
-                    && !leeway.allowIncomplete().matches(device)
-                    && !hadAnOutage(device, question, waited)
-                    && !wasDead(device, question.about()))
+        .filter(missing -> !isAllowed(question.leeway(), missing))
+        .filter(missing -> !hadAnOutage(missing.path("device").asText(), question, waited))
+        .filter(missing -> !wasDead(missing.path("device").asText(), question.about()))
         .toList();
+  }
+
+  private static boolean isAllowed(Question.Leeway leeway, JsonNode missing) {
+    String device = missing.path("device").asText();
+    return leeway.allowRefusal()
+        || leeway.requireIncomplete().matches(device)
+        || leeway.allowIncomplete().matches(device)
+        || (leeway.allowExpired() && missing.path("reason").asText().equals("expired"));
   }
 
   private boolean hadAnOutage(String device, Question question, Span waited) {

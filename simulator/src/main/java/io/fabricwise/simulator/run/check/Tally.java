@@ -186,7 +186,7 @@ public final class Tally {
     if (!score.right() && !excused) {
       return score;
     }
-    List<String> uncovered =
+    List<JsonNode> uncovered =
         beyondPromise(waited) ? List.of() : excuses.uncovered(question, waited, answer);
     if (!uncovered.isEmpty()) {
       return new Score(Score.Grade.INCOMPLETE, "misses " + uncovered + ", which could report");

@@ -1,7 +1,5 @@
 package io.fabricwise.diagnosis.causes;
 
-import java.util.SortedMap;
-import io.fabricwise.diagnosis.control.Change;
 import io.fabricwise.diagnosis.control.ControlHistory;
 import io.fabricwise.diagnosis.control.Derivation;
 import io.fabricwise.diagnosis.control.DeviceKey;
@@ -20,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
@@ -48,7 +47,8 @@ final class StaleTables {
       return List.of();
     }
     List<Missing> behind =
-        past.reads()
+        past
+            .reads()
             .complete(() -> past.state().unknown(incident.trace().switches(), past.time()))
             .stream()
             .filter(each -> each.reason() == Reason.LAGGING)

@@ -1,12 +1,11 @@
 package io.fabricwise.simulator.generator;
 
-import java.util.HashSet;
-import io.fabricwise.simulator.generator.Walk.Headers;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import io.fabricwise.simulator.control.Blame;
 import io.fabricwise.simulator.control.Controllers;
 import io.fabricwise.simulator.generator.Rescheduled.Pace;
+import io.fabricwise.simulator.generator.Walk.Headers;
 import io.fabricwise.simulator.generator.Walk.Way;
 import io.fabricwise.simulator.run.check.SilentLoss;
 import io.fabricwise.simulator.scenario.Change;
@@ -16,6 +15,7 @@ import io.fabricwise.simulator.scenario.Span;
 import io.fabricwise.simulator.scenario.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package io.fabricwise.simulator.generator;
 
-import io.fabricwise.simulator.generator.Walk.Headers;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -11,6 +10,7 @@ import io.fabricwise.simulator.fabric.Addresses;
 import io.fabricwise.simulator.generator.Leak.Site;
 import io.fabricwise.simulator.generator.PlainNetwork.Arrival;
 import io.fabricwise.simulator.generator.Transients.Status;
+import io.fabricwise.simulator.generator.Walk.Headers;
 import io.fabricwise.simulator.generator.Walk.Way;
 import io.fabricwise.simulator.scenario.Change;
 import io.fabricwise.simulator.scenario.Match;
@@ -69,7 +69,10 @@ final class Timeline {
       if (state != null
           && state.changed().stream().map(Arrival::device).anyMatch(reached::contains)) {
         Set<String> before = reached;
-        ways = state.walk().between(src, dst).stream().filter(way -> !apart.contains(way.headers())).toList();
+        ways =
+            state.walk().between(src, dst).stream()
+                .filter(way -> !apart.contains(way.headers()))
+                .toList();
         reached = ways.stream().flatMap(way -> way.path().stream()).collect(Collectors.toSet());
         for (Arrival arrival : state.changed()) {
           if (before.contains(arrival.device()) || reached.contains(arrival.device())) {

@@ -37,7 +37,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Who is blamed for an entry, on two real bridges: rack 1, a, b, rack 2. */
 class OriginsTest {
@@ -498,7 +497,6 @@ class OriginsTest {
 
   @ParameterizedTest
   @CsvSource({"tcp, ', TCP'", "'udp,tp_dst=53', ', port 53, UDP'"})
-  @ExpectedToFail(value = "N11", withExceptions = AssertionError.class)
   void aDropOfOneProtocolIsSaidToLoseOnlyThat(String match, String only) throws Exception {
     startHealthy();
 

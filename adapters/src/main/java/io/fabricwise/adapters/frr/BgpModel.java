@@ -40,7 +40,12 @@ final class BgpModel implements Listener<RecordId> {
   private final Map<Spot, Expected> expected = new HashMap<>();
   private long inputs;
 
-  BgpModel(Device device, Inventory inventory, Observer observer, LongSupplier nanos, LongSupplier clock) {
+  BgpModel(
+      Device device,
+      Inventory inventory,
+      Observer observer,
+      LongSupplier nanos,
+      LongSupplier clock) {
     this.device = device;
     this.observer = observer;
     this.nanos = nanos;

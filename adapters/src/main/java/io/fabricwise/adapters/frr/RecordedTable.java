@@ -214,8 +214,8 @@ final class RecordedTable {
   }
 
   /**
-   * Records the write as {@code shown}, which may have remarks that the entry has not. No record may
-   * come before its causes, so an explanation that is later than the time is a second record.
+   * Records the write as {@code shown}, which may have remarks that the entry has not. No record
+   * may come before its causes, so an explanation that is later than the time is a second record.
    */
   void record(Prefix prefix, Write write, Tuple shown, long time) {
     Firing firing = write.firing();

@@ -41,7 +41,11 @@ final class News {
   boolean paused;
 
   boolean isEmpty() {
-    return flows.isEmpty() && ports.isEmpty() && groups == null && !groupsChanged && oldSettings == null;
+    return flows.isEmpty()
+        && ports.isEmpty()
+        && groups == null
+        && !groupsChanged
+        && oldSettings == null;
   }
 
   /** Whether an entry was in a state that the records will not show, since it changed again. */

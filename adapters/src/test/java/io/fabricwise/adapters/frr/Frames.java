@@ -45,7 +45,8 @@ final class Frames {
 
   /** With no gateway it is that of the interface's own subnets. */
   static byte[] nextHop(int id, int port, @Nullable Prefix gateway) {
-    ByteBuffer out = number(nextHopHeader(id, gateway == null ? 8 : gateway.v6() ? 28 : 16), 5, port);
+    ByteBuffer out =
+        number(nextHopHeader(id, gateway == null ? 8 : gateway.v6() ? 28 : 16), 5, port);
     if (gateway != null) {
       address(out, 6, gateway);
     }

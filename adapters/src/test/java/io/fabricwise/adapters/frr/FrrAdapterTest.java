@@ -4,18 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import io.fabricwise.adapters.LiveHistory;
 import io.fabricwise.adapters.config.ConfigSource;
 import io.fabricwise.adapters.inventory.Inventory;
 import io.fabricwise.adapters.lab.Bench;
 import io.fabricwise.adapters.lab.Namespaces;
-import io.fabricwise.model.Times;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.AgentOptions;
 import io.fabricwise.agent.Transport;
 import io.fabricwise.model.Placement;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.Times;
 import io.fabricwise.wire.Frame;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -49,16 +51,16 @@ class FrrAdapterTest {
     };
   }
 
-  private static ByteBuffer table() {
+  private static byte[] table() {
     byte[] route = Frames.blackhole(Prefix.parse("10.0.4.0/24"), Frames.STATIC);
-    return ByteBuffer.allocate(4 + route.length).putInt(0x0101_0004 + route.length).put(route).flip();
+    return Bytes.concat(Ints.toByteArray(0x0101_0004 + route.length), route);
   }
 
   /** Sends its table on each new connection, as zebra does. */
   private static void actAsRouter(SocketAddress adapter) {
     while (true) {
       try (SocketChannel fpm = SocketChannel.open(adapter)) {
-        fpm.write(table());
+        fpm.write(ByteBuffer.wrap(table()));
         fpm.read(ByteBuffer.allocate(1));
       } catch (IOException _) {
         return;
@@ -93,7 +95,7 @@ class FrrAdapterTest {
               Namespaces.listen(network, FrrAdapter.FPM_PORT),
               Namespaces.listen(network, FrrAdapter.BMP_PORT),
               log::add));
-      Path table = Files.write(bench.folder().resolve("table"), table().array());
+      Path table = Files.write(bench.folder().resolve("table"), table());
       String router = "exec 3<>/dev/tcp/127.0.0.1/%d; cat %s >&3; exec cat <&3";
       bench.start(
           "router.log",

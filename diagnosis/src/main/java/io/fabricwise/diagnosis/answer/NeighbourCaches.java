@@ -46,7 +46,9 @@ final class NeighbourCaches {
                 List.of(change.device()),
                 "whether ARP works since its flows changed at %s, as the probes' hosts had no need of it"
                     .formatted(Times.format(change.time())),
-                latest ? "ask again a minute after that" : "ask about the time after the next change"));
+                latest
+                    ? "ask again a minute after that"
+                    : "ask about the time after the next change"));
       }
       first = last + 1;
     }

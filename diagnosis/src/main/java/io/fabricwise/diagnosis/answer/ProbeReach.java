@@ -148,7 +148,8 @@ final class ProbeReach {
   private static Answer.Unseen describe(Decision way) {
     return new Answer.Unseen(
         List.of(way.device()),
-        "the way that %s takes from there%s, which no probe does".formatted(way.part(), way.rewrites() ? ", translated to " + way.leaving().dst() : ""),
+        "the way that %s takes from there%s, which no probe does"
+            .formatted(way.part(), way.rewrites() ? ", translated to " + way.leaving().dst() : ""),
         "give the probes addresses among these packets'");
   }
 

@@ -49,7 +49,8 @@ final class UnprovenLoss {
   }
 
   /** A trace gives each member of a group the same share, which matters if only some lose. */
-  private static List<Answer.Unseen> unevenShares(Scope scope, List<Leak> leaks, long moment, boolean observed) {
+  private static List<Answer.Unseen> unevenShares(
+      Scope scope, List<Leak> leaks, long moment, boolean observed) {
     List<Entry> members =
         leaks.stream()
             .filter(leak -> leak.path().at(moment).lostShare(_ -> true) < 1 - 1e-9)

@@ -19,11 +19,21 @@ ran afterwards on 10 shared cores. The three extra phases are not counted.
 | P12, P42 | 1 | L42: hosts that a restore left out served a part of the backup as whole |
 | P40 | 1 | C39: a backup failed when an old incarnation was freed meanwhile |
 | P10, P34 | 1 | A sweep between two pages of a backup made the restored cluster name an older cause |
-| P31, P69 | 2 | Records that no later mark follows never expire. With marks, both cases recover |
+| P31, P69 | 2 | C47: records that no later mark follows never expire. With marks, both cases recover |
 
 **Not exercised:** P82 needs many machines, P84 a fault that only the working flow explains, P85 sFlow and captures, and P86 a browser.
 
 **Held** means held in this check. W61 should break P41 too, but no repeated question met it.
+
+## Three phases again, at f6a73d5
+
+With seed 77411, after the fixes of W60 and W61: `crashes` and `retention` on the 12 cores, and `storm_retention` on the shared ones. P25, P31 and P32 held.
+
+| Still broken | Explained by |
+|---|---|
+| P28, P30, P35 | W48 |
+| P29 | Two questions of up to 1.4 s as `crashes` began, and five waits of up to 2.7 s before the storm, at a load average of 140 |
+| P35, in the storm | A gap record went with its freed incarnation, although gaps are to stay. It was the only one missing of 154,041 acknowledged records |
 
 ## What the partial run left open
 

@@ -13,4 +13,22 @@ Counts and packets that are dated over a minute ahead throw at the call, and the
 
 **Test.** `AcceptanceTest`, whose first case sends 5,000 awkward records through the agent, the wire and JSON. `BlockCodecTest` drew choices of seq 0, which no record has, and now draws from 1.
 
-**Cost.** One more pass over each record on the caller's thread; not measured. The recorders still check only a block's header and checksum, since decoding every packet would cost more than storing it.
+**Cost.** One more pass over each record on the caller's thread; not measured.
+
+## Blocks from other writers
+
+The recorders checked only a block's header and checksum. So a writer that used gRPC directly got an acknowledgement for a block that no read could decode.
+
+**Fix.** The node that takes a frame decodes each block, by the code that reads use. For packets it makes no objects, and reads a hop that many flows share once. Copies between nodes are not checked again, so what 0.1.0 acknowledged is still repaired.
+
+**Tests.** `RefusalTest#aBlockThatNoReadCouldDecode*`, which failed before. `BlockCodecTest#nonsenseUnderAGoodChecksum*` shows that the check and a read refuse the same of 2,000 spoilt blocks.
+
+**Cost.** For blocks of 500 flows of 20 packets, on one thread of a busy machine:
+
+| Check | ns a packet | Cores at 40 million a second |
+|---|---|---|
+| The header, as before | 0.3 | 0.01 |
+| A whole read | 70 | 2.8 |
+| Chosen | 24 to 34 | 1.0 to 1.4, over all the nodes |
+
+The check of counts, and the full load with either, were not measured.

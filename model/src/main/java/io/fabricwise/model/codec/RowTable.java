@@ -1,6 +1,7 @@
 package io.fabricwise.model.codec;
 
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 
 /** A sequence of rows of numbers, in which a row that repeats is stored once. */
 final class RowTable {
@@ -93,6 +94,16 @@ final class RowTable {
   record Rows(int[] distinctOf, long[][] fields) {
     long get(int row, int field) {
       return fields[field][distinctOf[row]];
+    }
+
+    /** Visits each row that repeats no earlier one. */
+    void forEachDistinct(IntConsumer visitor) {
+      for (int row = 0, seen = 0; row < distinctOf.length; row++) {
+        if (distinctOf[row] == seen) {
+          seen++;
+          visitor.accept(row);
+        }
+      }
     }
   }
 

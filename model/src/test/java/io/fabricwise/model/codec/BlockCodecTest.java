@@ -154,18 +154,27 @@ class BlockCodecTest {
       for (int j = 0; j < block.length; j++) {
         damaged.put(j == at ? random.nextInt(256) : block[j] & 0xFF, 8);
       }
-      try {
-        if (i % 2 == 0) {
-          PacketBlock.read(STREAM, 1, BlockHeader.seal(damaged));
-        } else {
-          CountsBlock.decode(BlockHeader.seal(damaged));
-        }
-      } catch (BadInputException e) {
-        refused++;
+      byte[] nonsense = BlockHeader.seal(damaged);
+      boolean unreadable;
+      if (i % 2 == 0) {
+        unreadable = isRefused(() -> PacketBlock.read(STREAM, 1, nonsense));
+        assertThat(isRefused(() -> PacketBlock.check(nonsense))).isEqualTo(unreadable);
+      } else {
+        unreadable = isRefused(() -> CountsBlock.decode(nonsense));
       }
+      refused += unreadable ? 1 : 0;
     }
 
     assertThat(refused).isPositive();
+  }
+
+  private static boolean isRefused(Runnable decoding) {
+    try {
+      decoding.run();
+      return false;
+    } catch (BadInputException e) {
+      return true;
+    }
   }
 
   private static List<Packet> fill(PacketBlockWriter writer, long seq, Random random) {

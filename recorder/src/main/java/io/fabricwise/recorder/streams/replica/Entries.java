@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.codec.BlockHeader;
+import io.fabricwise.model.codec.CountsBlock;
+import io.fabricwise.model.codec.PacketBlock;
 import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.model.packet.Counts;
 import io.fabricwise.recorder.store.Mark;
@@ -27,10 +29,10 @@ public final class Entries {
   static long check(Batch batch, int index) {
     StreamKind kind = WireForms.kind(batch.getKind());
     byte[] entry = batch.getEntries(index).toByteArray();
-    if (kind == StreamKind.STATE) {
-      RecordCodec.checkNew(entry);
-    } else {
-      checkBlock(kind, entry);
+    switch (kind) {
+      case STATE -> RecordCodec.checkNew(entry);
+      case COUNTS -> CountsBlock.decode(entry);
+      case PACKETS -> PacketBlock.check(entry);
     }
     return time(kind, entry);
   }

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.model.codec.BlockHeader;
 import io.fabricwise.model.codec.CountsBlock;
 import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.model.codec.TableKeys;
@@ -21,11 +22,15 @@ import io.fabricwise.wire.Frame;
 import io.fabricwise.wire.FrameReply;
 import io.fabricwise.wire.Kind;
 import io.fabricwise.wire.Refusal;
+import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class RefusalTest extends Story {
   @Test
@@ -104,6 +109,26 @@ class RefusalTest extends Story {
     save(a, entries(1, 1).setCompleteThrough(T + 5 * SECOND));
 
     assertInvalid(batch(DEVICE, 1, entry(5)).setIncarnation(2), 1, "incarnation 1 is already");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"KIND_COUNTS", "KIND_PACKETS"})
+  void aBlockThatNoReadCouldDecodeIsRefusedThoughItsChecksumIsRight(Kind kind) {
+    var row = new Counts.TransitRow(T, T + SECOND, 0, 5, 5);
+    ByteString sound =
+        kind == Kind.KIND_PACKETS
+            ? Batches.packetBlock(T, 100)
+            : ByteString.copyFrom(new CountsBlock(List.of(), List.of(row)).encode());
+    byte[] cut = sound.substring(0, sound.size() - 5).toByteArray();
+    CRC32C checksum = new CRC32C();
+    checksum.update(cut, 0, 2);
+    checksum.update(cut, 6, cut.length - 6);
+    ByteBuffer.wrap(cut).putInt(2, (int) checksum.getValue());
+    assertThat(BlockHeader.read(cut).count()).isPositive();
+    Batch.Builder blocks = batch(DEVICE, 1, sound).setKind(kind).setBegan(T);
+
+    assertInvalid(blocks.clone().addEntries(ByteString.copyFrom(cut)), 2, "malformed block");
+    save(a, blocks);
   }
 
   @Test

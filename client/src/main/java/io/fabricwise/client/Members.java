@@ -7,6 +7,10 @@ import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.api.NodeList;
 import io.fabricwise.model.codec.Json;
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -25,6 +29,7 @@ public final class Members {
   private static final Duration NEWS_LIMIT = Duration.ofSeconds(3);
 
   private static final long POLL_MILLIS = 200;
+  private static final int CONNECT_MILLIS = 2_000;
 
   private final ClusterApi api;
   private final Consumer<String> progress;
@@ -80,23 +85,46 @@ public final class Members {
     }
   }
 
-  /** Waits until the other copies of the node's shards are whole, and then has it stop. */
-  public void stopWhenSafe(String name) throws InterruptedException, IOException {
+  /**
+   * Waits until the other copies of the node's shards are whole, and then has it stop. That may
+   * take any time, as long as the node is never silent for {@code silenceLimit}.
+   */
+  public void stopWhenSafe(String name, Duration silenceLimit)
+      throws InterruptedException, IOException {
     ClusterApi itself = api.only(folder.node(name));
     long run = self(name).run();
-    while (true) {
+    for (long heard = System.nanoTime(); ; ) {
       try {
         ClusterApi.await(itself.post("nodes/stop", new byte[0]));
         return;
       } catch (IOException refused) {
-        // The reply can be lost in the stop itself. If the node is gone, asking again fails.
-        if (selfIfServing(name).filter(node -> node.run() == run).isEmpty()) {
+        // The reply can be lost in the stop itself. But a node that is silent may only be slow.
+        Optional<NodeList.Node> now = selfIfServing(name);
+        if (now.isPresent() ? now.get().run() != run : hasClosedItsPort(folder.node(name))) {
           return;
+        } else if (now.isPresent()) {
+          heard = System.nanoTime();
+          pause("waiting for the other copies:  " + refused.getMessage());
+        } else if (System.nanoTime() - heard < silenceLimit.toNanos()) {
+          pause("waiting for " + name + " to answer");
+        } else {
+          throw new IOException(
+              "%s has neither stopped nor answered in %d s, so no other node was stopped: %s"
+                  .formatted(name, silenceLimit.toSeconds(), refused.getMessage()),
+              refused);
         }
-        pause("waiting for the other copies:  " + refused.getMessage());
         // Two that ask at once are both refused, and must not stay in step.
         Thread.sleep(ThreadLocalRandom.current().nextLong(POLL_MILLIS));
       }
+    }
+  }
+
+  private static boolean hasClosedItsPort(ClusterFolder.Node node) {
+    try (Socket probe = new Socket(Proxy.NO_PROXY)) {
+      probe.connect(new InetSocketAddress(node.host(), node.port()), CONNECT_MILLIS);
+      return false;
+    } catch (IOException failure) {
+      return failure instanceof ConnectException;
     }
   }
 

@@ -152,7 +152,7 @@ public final class NodeCommand {
         names.stream().filter(name -> !started.contains(name)).map(cluster::node).toList()) {
       boolean local = here.process(node.name()).isPresent();
       long run = members.runOf(node.name());
-      members.stopWhenSafe(node.name());
+      members.stopWhenSafe(node.name(), LocalCluster.START_LIMIT);
       if (local) {
         here.stop(node.name());
         here.start(node.name());

@@ -43,27 +43,16 @@ final class NodeFiles implements KnownMap.Disk {
   private final ClusterFolder folder;
   private final String name;
   private final Path data;
-  private final Path ownerFile;
   private final Path mapFile;
-  private final String owner;
+  private final OwnerFile owner;
 
   /** Refuses another node's data folder, before anything in it is opened. */
   NodeFiles(ClusterFolder folder, String name) throws IOException {
     this.folder = folder;
     this.name = name;
     data = folder.dataDir(name);
-    ownerFile = data.resolve("OWNER");
     mapFile = data.resolve(ClusterFolder.MAP_FILE);
-    owner = "node " + name + " of cluster " + folder.id();
-    if (!Files.notExists(ownerFile)) {
-      String found = new String(Files.readAllBytes(ownerFile), UTF_8).strip();
-      require(
-          found.equals(owner),
-          "%s says that the folder belongs to %s, and this is %s. Nothing was changed. Give each node its own data folder",
-          ownerFile,
-          found,
-          owner);
-    }
+    owner = new OwnerFile(data, name, folder.id());
   }
 
   /** The map to start with. Makes the folder this node's, if it did not name one. */
@@ -83,14 +72,12 @@ final class NodeFiles implements KnownMap.Disk {
         name,
         note.getMapVersion(),
         mapFile);
-    if (Files.notExists(ownerFile)) {
-      require(
-          couldBeOwn(map, note, store),
-          "%s holds another node's data, not that of %s. Nothing was changed. Give each node its own data folder",
-          data,
-          name);
-      PrivateFiles.replace(ownerFile, owner + "\n");
-    }
+    require(
+        owner.namesThisNode() || couldBeOwn(map, note, store),
+        "%s holds another node's data, not that of %s. Nothing was changed. Give each node its own data folder",
+        data,
+        name);
+    owner.writeUnlessSound();
     if (saved && !new String(Files.readAllBytes(mapFile), UTF_8).equals(text(map))) {
       // It has new addresses, or no checksum yet.
       write(map);
@@ -99,7 +86,7 @@ final class NodeFiles implements KnownMap.Disk {
     return saved || map.version() == 1 ? new KnownMap(map, this) : KnownMap.awaited(map, this);
   }
 
-  /** For a folder that a restore or release 0.1.0 wrote. No disk remembers itself as a peer. */
+  /** For a folder that names no owner, as after a restore. No disk remembers itself as a peer. */
   private boolean couldBeOwn(ClusterMap map, DiskNote note, StreamStore store) {
     return map.member(name).isPresent()
         && !note.containsPeerGenerations(name)

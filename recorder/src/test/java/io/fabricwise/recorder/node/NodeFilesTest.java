@@ -19,6 +19,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -56,6 +58,38 @@ class NodeFilesTest {
 
     assertThatThrownBy(() -> new NodeFiles(folder, B)).hasMessageContaining("belongs to node " + A);
     assertThatThrownBy(() -> new NodeFiles(other, A)).hasMessageContaining(folder.id());
+  }
+
+  @Test
+  void aDamagedOwnerFileIsWrittenAgainAndStillKeepsOthersOut() throws IOException {
+    open();
+    Files.createSymbolicLink(folder.dataDir(B), data);
+    Path file = data.resolve("OWNER");
+    byte[] sound = Files.readAllBytes(file);
+    List<byte[]> damaged = new ArrayList<>(List.of(new byte[0], new byte[sound.length]));
+    for (int at = 0; at < sound.length; at++) {
+      damaged.add(sound.clone());
+      damaged.getLast()[at] ^= 1;
+    }
+    store.writeNote(
+        DiskNote.newBuilder().setMapVersion(1).putPeerGenerations(B, 7).build().toByteArray());
+
+    for (byte[] bytes : damaged) {
+      Files.write(file, bytes);
+      assertThatThrownBy(() -> new NodeFiles(folder, B).open(store))
+          .hasMessageContaining("Give each node its own data folder");
+      open();
+      assertThat(file).hasBinaryContent(sound);
+    }
+  }
+
+  @Test
+  void anOwnerFileWithoutAChecksumIsBelieved() throws IOException {
+    Files.createSymbolicLink(folder.dataDir(B), data);
+    Files.writeString(data.resolve("OWNER"), "node " + A + " of cluster " + folder.id() + "\n");
+
+    assertThatThrownBy(() -> new NodeFiles(folder, B)).hasMessageContaining("belongs to node " + A);
+    assertThat(open().map()).isEqualTo(folder.map());
   }
 
   @Test

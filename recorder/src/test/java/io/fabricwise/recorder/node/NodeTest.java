@@ -65,7 +65,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three recorders in this process, with real sockets and real stores. */
 class NodeTest {
@@ -170,7 +169,6 @@ class NodeTest {
   }
 
   @Test
-  @ExpectedToFail(value = "C11", withExceptions = AssertionError.class)
   void aFabricWithoutCountsIsDiagnosedWithOneNodeDownAndAnotherRestarted() throws Exception {
     ClusterApi api = ClusterApi.to(folder);
     load(api, Files.readString(Path.of("../example/records.jsonl")));

@@ -8,9 +8,11 @@
 
 **Fix.** The loader takes the best end that it can read, and lets the vote decide. One of any two voters has each acknowledged record, and objects to a mark that passes it. The loader then reads the end again, and sends the line once more.
 
-A read of state that a mark covers is complete in that state. **Still open:** an answer that rests on a stream's absence, as `why` does in a fabric without counts, is `unreachable` until the third node returns or is replaced.
-Only the restarted node could vouch for the absence, and [it cannot always tell that its disk is old](L30-old-disk-votes.md). Counting it as a witness would turn that case from a wait into a wrong answer, so I did not.
+An answer that rests on a stream's absence, as `why` does in a fabric without counts, stayed `unreachable` after that. Now a node is a witness of absence on the terms on which it votes, as it already was [for lists](C36-restart-beside-a-dead-node.md): a peer vouches for its disk, and it has copied all that the peer which is up holds.
 
-**Test.** `NodeTest#aProgressLineIsTakenWithOneNodeDownAndAnotherRestarted`. `#aFabricWithoutCountsIsDiagnosedWithOneNodeDownAndAnotherRestarted` is expected to fail.
+I first kept it out, because [one kind of snapshot](L30-old-disk-votes.md) passes for a restart. But such a disk votes anyway, so a progress line could already pass the records that it lacks.
 
-**Cost.** None.
+**Tests.** `NodeTest#aProgressLineIsTaken*` and `#aFabricWithoutCounts*`, `WitnessTest#itAlsoSaysWhereAStreamEnds` and `#anEmptiedOneDoesNot`.
+`PitfallTest#aNodeWithItsOwnDiskVotesAgain*` asserted the old doubt, and now asserts the right end.
+
+**Cost.** In the case of that snapshot, which takes three faults, a read denies records where it used to wait.

@@ -13,5 +13,14 @@ The spool's lock file names its cluster, and `connect` refuses another's leftove
 
 **Cost.** A new field, `Batch.claim_token`, which 0.1.0 ignores. Nothing stored changes.
 
-The token is not stored, since a stream's first record or mark tells the writers apart from then on. What that leaves is a first process that has recorded nothing and never moved its clock while two replicas restart.
-It has vouched for nothing then, and if both go on, they are clones, of which the recorders keep one.
+## When the token has been forgotten
+
+A first process that had recorded nothing, while the replicas restarted or one copied the claim, still shared its incarnation.
+
+**Fix.** A replica that holds a firm claim and does not know its token casts no vote for it. If the two others know the token, they acknowledge the resend. Otherwise the claim is refused as taken, and the agent asks for the next number. Each won claim is firm on two replicas, so no second one gets two votes.
+
+Storing the token was the other way. It would have had to travel in every copy and backup, and a stream with a note leaves the quick path.
+
+**Tests.** `SuccessionTest#norIfTheFirstHasRecordedNothing*`, which failed before, and `#aClaimThatIsSentAgain*`.
+
+**Cost.** A new field, `Objection.last_resort`. An agent whose reply is lost while a replica restarts may skip a number.

@@ -12,4 +12,19 @@
 
 **Cost.** One more synced file for each map.
 
-Three founders that are all set up again from copies of their folders made before the cluster grew are, bit for bit, a new cluster. What they acknowledge is then kept on their disks, with an error in the log, and is not shown.
+## Founders from folders older than the growth
+
+A model fixing the rest found that this needed no fault at all. The members offered their map every 2 s, and the founders ignored the pings of nodes that map 1 lacks. In between, they acknowledged a record that was never shown.
+
+**Fix.** A node notes the map version in any ping, even a stranger's. Empty nodes with map 1 found no cluster once they have heard of a later one, and they listen for 0.5 s from their first answer. A running member tries to connect every 50 ms.
+
+**Test.** `WrongMapTest.norDoTheyFromFoldersThatPredateTheGrowth*`, which lost the record at all four timings before. **Cost.** A new cluster serves 0.5 s later, once.
+
+**What cannot be fixed.** If no member can reach them, their files and all that they hear are those of the day on which the cluster was founded. They had to take writes that day, so they take them now. `WrongMapTest.norWhileNoneCan` is expected to fail. Only something from outside the folders can tell the two days apart:
+
+| Option | Why not |
+|---|---|
+| An operator's command that founds the cluster, once | It would work. But every deployment that follows the docs of 0.1.0 would stop serving until its scripts were changed |
+| A folder that can found only while it is young | Any limit refuses a slow deployment, and lets in a cluster that grew quickly |
+| Refuse clients that know a later map | Covers only those clients, and shuts them out for good when a cluster that lost every disk is rightly set up again |
+| Hand the acknowledged records to the real holders afterwards | The same ids may have other contents there, and the founders have meanwhile denied the old records |

@@ -18,4 +18,18 @@
 | Always wait for both peers | Stalls | Stalls | Safe | Safe |
 | Chosen | Votes | Votes | Safe | Safe, but for the case below |
 
-A snapshot beneath the file system, taken just when the witness lost touch, leaves both nodes with exactly the state that a plain restart leaves. Only the second rule tells them apart, and it gives up recording with one node down.
+## Snapshots beneath the file system
+
+The first fix worked only under load, as a model fixing the rest found. An idle disk noted no absent peer, and its generation stood still. So a snapshot from any time between two writes passed for current.
+
+**Fix.** A peer is noted as absent whenever it is down, and an idle disk's generation rises every second. All the neighbours together vouch for a disk even if each was absent or is empty. Without that, `RivalsWithoutOneNodeTest.aLockThatWasLeftBehind*` stalled for good: the survivor's lock stayed lapsed, and the emptied node waited for it.
+
+**Tests.** `OldDiskTest.norIfNothingWasWritten*` and `aSnapshotOfAnIdleNodeAgesToo`. Both gave one id two contents before.
+
+**Cost.** An idle node syncs its note about once a second for itself and once for each neighbour. Nodes that stop one after another now need the last one in an idle cluster too.
+
+**What cannot be fixed.** Take two histories. In one, a and c lose power together, and b dies before they return. In the other, c loses power, a's disk is snapshotted at that moment, a and b acknowledge a record, b dies, and the snapshot is put back. In both, a and c start with the same bytes and hear only each other. So they do the same in both, and a rule that is safe in the second never records in the first: a cluster of three would not survive a power cut that destroys one machine. `OldDiskTest.aSnapshotFromTheMoment*` is expected to fail.
+
+The same holds for a keeper that dies within 0.2 s of a vote and is put back to the second before it. Holding each vote until the peers remember it would only shorten that moment. Two maps of one version are then [noticed and replaced](L22-map-from-elsewhere.md), and no shard is deleted on a map's word.
+
+The machine's boot id or a mount id could prove that no snapshot was put back. Neither survives a power cut or a container's restart, so they could not decide this case.

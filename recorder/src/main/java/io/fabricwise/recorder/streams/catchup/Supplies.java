@@ -57,7 +57,7 @@ public final class Supplies {
             .addAllProbation(term.onProbationIn(survey.getShardsList()));
     for (String device : survey.getDevicesList()) {
       replica.logsOf(device).forEach(log -> heads.addHeads(WireForms.head(log)));
-      if (!standing.hasCaughtUp(device, survey.getPackets() ? Lane.PACKETS : Lane.STATE)) {
+      if (!standing.isWitness(device, survey.getPackets() ? Lane.PACKETS : Lane.STATE)) {
         heads.addUnsure(device);
       }
     }

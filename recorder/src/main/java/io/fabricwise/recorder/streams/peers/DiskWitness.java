@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.streams.peers;
 
+import static io.fabricwise.model.Times.SECOND;
+
 import io.fabricwise.recorder.store.StreamStore.Lane;
 import io.fabricwise.recorder.store.StreamStore.Room;
 import io.fabricwise.recorder.streams.Host;
@@ -23,20 +25,24 @@ import org.slf4j.LoggerFactory;
  * it counts generations as it writes and its peers remember the highest that they have heard.
  *
  * <p>A peer that remembers no later one vouches for the disk, unless it was away while the disk was
- * being written. Nobody vouches for a disk whose files have been copied. A disk that is not vouched
+ * last in use. So do all its neighbours together. Nobody vouches for a disk whose files have been copied. A disk that is not vouched
  * for has to catch up with all its peers.
  */
 public final class DiskWitness {
   private static final Logger LOG = LoggerFactory.getLogger(DiskWitness.class);
 
+  /** Otherwise a snapshot of an idle disk would pass for current however long ago it was taken. */
+  private static final long IDLE_GENERATION = SECOND;
+
   private final Host host;
   private final Replica replica;
   private final Map<String, Long> peerGenerations = new TreeMap<>();
   private final Set<String> blank = new HashSet<>();
+  private final Set<String> answered = new HashSet<>();
   private final Set<String> absent = new TreeSet<>();
   private volatile long stamp;
   private long time;
-  private long writesWatched;
+  private long roseAt;
   private boolean suspect;
   private long generation;
   private long syncedGeneration;
@@ -55,6 +61,7 @@ public final class DiskWitness {
   public DiskWitness(Host host, Replica replica) {
     this.host = host;
     this.replica = replica;
+    roseAt = host.now();
     try {
       DiskNote note = DiskNote.parseFrom(host.store().note());
       generation = note.getGeneration();
@@ -68,7 +75,7 @@ public final class DiskWitness {
       absent.addAll(note.getAbsentList());
       if (!absent.isEmpty()) {
         LOG.info(
-            "{} missed this disk's last writes. Unless another peer vouches for it, it votes on a shard only once both others are up, or the missing one is replaced",
+            "{} was away when this disk was last in use. Unless another peer vouches for it, it votes on a shard only once both others are up, or the missing one is replaced",
             absent);
       }
       time = note.getClusterTime();
@@ -104,16 +111,13 @@ public final class DiskWitness {
     return time;
   }
 
-  /** Notes who misses the writes since the last call, and the time. */
+  /** Notes the time, and who would miss a write: a snapshot may be taken before there is one. */
   public void watch(Predicate<String> up, Predicate<String> closest, long clusterTime) {
     time = Math.max(time, clusterTime);
     if (isVouchedFor()) {
       changed |= absent.removeIf(up.or(closest.negate()));
-      if (replica.writes() != writesWatched) {
-        changed |= absent.addAll(host.peers().stream().filter(closest.and(up.negate())).toList());
-      }
+      changed |= absent.addAll(host.peers().stream().filter(closest.and(up.negate())).toList());
     }
-    writesWatched = replica.writes();
   }
 
   /** Something other than a stream has been written, which an old disk would lack. */
@@ -130,6 +134,11 @@ public final class DiskWitness {
 
   public boolean isVouchedFor() {
     return vouchedFor && !isRolledBack();
+  }
+
+  /** Whether neither this disk nor that of the peer which answers has ever been written. */
+  public boolean areBothEmpty(Pong pong) {
+    return generation == 0 && pong.getMyGeneration() == 0;
   }
 
   /** Notes a peer's generation, and returns the highest that it has ever announced. */
@@ -162,12 +171,11 @@ public final class DiskWitness {
     newestMap = Math.max(newestMap, pong.getMapVersion());
     highestRemembered = Math.max(highestRemembered, pong.getYourGeneration());
     noteIfBlank(peer, pong.getMyGeneration());
-    vouchedFor |=
+    answered.add(peer);
+    boolean wouldKnow =
         closest
-            && generation > 0
-            && pong.getMyGeneration() > 0
-            && !absent.contains(peer)
-            && stamp == host.diskStamp();
+            && ((pong.getMyGeneration() > 0 && !absent.contains(peer)) || haveAllNeighboursAnswered());
+    vouchedFor |= wouldKnow && generation > 0 && stamp == host.diskStamp();
     suspect &= !isVouchedFor();
     if (isRolledBack() && !known) {
       LOG.warn("{} remembers a later state of this disk; copying what is missing first", peer);
@@ -175,6 +183,11 @@ public final class DiskWitness {
       return true;
     }
     return false;
+  }
+
+  /** Whichever of them shared a vote that the disk lacks has then said so. */
+  private boolean haveAllNeighboursAnswered() {
+    return !vouchedFor && answered.containsAll(host.map().neighboursOf(host.name()));
   }
 
   /** Goes to the disk with the first vote, so that a disk that has voted never looks emptied. */
@@ -192,10 +205,13 @@ public final class DiskWitness {
     // Under an old map, a node may not know of all the shards that it has to catch up on.
     boolean whole = caughtUp && host.map().version() >= newestMap;
     boolean wrote = replica.writes() != writesNoted || wroteElsewhere;
+    boolean aged = generation > 0 && host.now() - roseAt >= IDLE_GENERATION;
     boolean rises =
-        (whole || isVouchedFor()) && (wrote || isRolledBack() || (suspect && newestMap > 0));
+        (whole || isVouchedFor())
+            && (wrote || aged || isRolledBack() || (suspect && newestMap > 0));
     boolean concernsAll = rises && (wroteElsewhere || generation == 0 || isRolledBack());
     if (rises) {
+      roseAt = host.now();
       wroteElsewhere = false;
       writesNoted = replica.writes();
       generation = Math.max(generation, highestRemembered) + 1;

@@ -32,7 +32,7 @@ final class Machine {
   private final Timeline time;
 
   /** The map in the folder that it was set up with, which outlives its disk. */
-  private ClusterMap folderMap;
+  ClusterMap folderMap;
 
   /** Changes when its data is put back file by file, and not when a snapshot of the disk is. */
   long diskStamp = 1;

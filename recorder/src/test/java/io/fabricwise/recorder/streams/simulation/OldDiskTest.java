@@ -6,6 +6,7 @@ import static io.fabricwise.recorder.streams.simulation.Batches.record;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node a is put back to an earlier disk while b is down, and c has heard nothing since then. */
 class OldDiskTest extends Story {
@@ -23,6 +24,52 @@ class OldDiskTest extends Story {
     a.restore(snapshot);
 
     assertNoRivalIsTakenAt(3);
+  }
+
+  @Test
+  void norIfNothingWasWrittenBetweenItsLeavingAndTheSnapshot() {
+    save(a, entries(1, 1));
+    time.runFor(2 * SECOND);
+    c.kill();
+    time.runFor(SECOND);
+    DiskImage snapshot = a.disk.copy();
+    save(a, entries(2, 2));
+
+    b.kill();
+    a.restore(snapshot);
+
+    assertNoRivalIsTakenAt(2);
+  }
+
+  @Test
+  void aSnapshotOfAnIdleNodeAgesToo() {
+    save(a, entries(1, 1));
+    time.runFor(2 * SECOND);
+    DiskImage snapshot = a.disk.copy();
+    time.runFor(2 * SECOND);
+    c.kill();
+    save(a, entries(2, 2));
+
+    b.kill();
+    a.restore(snapshot);
+
+    assertNoRivalIsTakenAt(2);
+  }
+
+  /** To a and c, this is {@link #twoNodesThatWentDownTogetherVouchForEachOther}. */
+  @Test
+  @ExpectedToFail(value = "L30", withExceptions = AssertionError.class)
+  void aSnapshotFromTheMomentWhenThePeerLeftIsNotVouchedFor() {
+    save(a, entries(1, 1));
+    time.runFor(SECOND);
+    c.cutPower();
+    DiskImage snapshot = a.disk.copy();
+    save(a, entries(2, 2));
+
+    b.kill();
+    a.restore(snapshot);
+
+    assertNoRivalIsTakenAt(2);
   }
 
   @Test

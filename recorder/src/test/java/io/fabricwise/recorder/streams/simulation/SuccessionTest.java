@@ -94,6 +94,32 @@ class SuccessionTest extends Story {
     assertThat(refusal).hasMessageContaining("cannot begin recording");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norIfTheFirstHasRecordedNothingAndItsClaimsTokenIsForgotten(boolean oneStaysDown) {
+    Device silent = open(agent(0, new AgentOptions().startAt(T)));
+    time.runFor(SECOND);
+    cluster.machines.forEach(Machine::kill);
+    (oneStaysDown ? List.of(a, b) : cluster.machines).forEach(Machine::start);
+    time.runFor(3 * SECOND);
+
+    Device second = open(agent(0, new AgentOptions().startAt(T)));
+
+    assertThat(second.incarnation()).isGreaterThan(silent.incarnation());
+  }
+
+  @Test
+  void aClaimThatIsSentAgainKeepsItsNumberWhileTwoReplicasKnowIt() {
+    Batch.Builder claim = batch(DEVICE, 1).setBegan(T).setClaimToken(7);
+    save(a, claim);
+    c.kill();
+    c.start();
+    settle();
+    a.syncTime = 100 * MILLISECOND;
+
+    assertThat(attempt(c, claim)).isEmpty();
+  }
+
   @Test
   void norDoTwoThatClaimAtOnce() {
     List<CompletableFuture<Device>> rivals =

@@ -4,6 +4,7 @@ import static io.fabricwise.model.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.recorder.streams.Streams;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,22 @@ class WitnessTest extends Story {
   void anEmptiedOneIsNot() {
     a.wipe();
     assertThat(isWitnessOnceStarted(a)).isFalse();
+  }
+
+  @Test
+  void itAlsoSaysWhereAStreamEnds() {
+    a.cutPower();
+    a.start();
+    time.runFor(5 * SECOND);
+    assertThat(List.of(a, b)).allMatch(this::isCertain);
+  }
+
+  @Test
+  void anEmptiedOneDoesNot() {
+    a.wipe();
+    a.start();
+    time.runFor(5 * SECOND);
+    assertThat(List.of(a, b)).noneMatch(this::isCertain);
   }
 
   private boolean isWitnessOnceStarted(Machine machine) {

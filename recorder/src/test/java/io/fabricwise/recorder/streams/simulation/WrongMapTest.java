@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.streams.simulation;
 
+import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.MINUTE;
 import static io.fabricwise.model.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,9 +12,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Maps that the keepers never agreed on, and nodes that have lost theirs. */
 class WrongMapTest extends Story {
+  private final List<Machine> founders = List.of(a, b, c);
+
   @Test
   void aMapAloneDeletesNothing() {
     save(a, entries(1, 3));
@@ -44,13 +50,7 @@ class WrongMapTest extends Story {
 
   @Test
   void emptiedFoundersDoNotFoundTheClusterAgain() {
-    save(a, entries(1, 1));
-    List<Machine> added = addThree();
-    List<Machine> founders = List.of(a, b, c);
-    founders.forEach(cluster.changes::drain);
-    cluster.changes.start();
-    assertThat(time.runUntil(cluster.changes::isAtRest, MINUTE, SECOND)).isTrue();
-    cluster.changes.led = false;
+    List<Machine> added = drainTheFounders();
 
     added.forEach(Machine::pause);
     founders.forEach(Machine::wipe);
@@ -61,6 +61,31 @@ class WrongMapTest extends Story {
 
     added.forEach(Machine::resume);
     settle();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500, 1000, 1500})
+  void norDoTheyFromFoldersThatPredateTheGrowthWhileAMemberCanReachThem(int millis) {
+    drainTheFounders();
+    time.runFor(millis * MILLISECOND);
+
+    setUpTheFoundersAgain();
+    time.runFor(10 * MILLISECOND);
+    save(a, Batches.batch("tor-2", 1, entry(1)));
+
+    settle();
+  }
+
+  /** Their files and all that they hear are those of a new cluster. */
+  @Test
+  @ExpectedToFail(value = "L23", withExceptions = AssertionError.class)
+  void norWhileNoneCan() {
+    drainTheFounders().forEach(Machine::pause);
+
+    setUpTheFoundersAgain();
+    time.runFor(10 * SECOND);
+
+    assertThat(founders).noneMatch(founder -> founder.node().isReady());
   }
 
   @Test
@@ -88,6 +113,25 @@ class WrongMapTest extends Story {
     time.runFor(SECOND);
 
     assertThat(cluster.machines).allMatch(machine -> machine.node().isContested(one));
+  }
+
+  private List<Machine> drainTheFounders() {
+    save(a, entries(1, 1));
+    List<Machine> added = addThree();
+    founders.forEach(cluster.changes::drain);
+    cluster.changes.start();
+    assertThat(time.runUntil(cluster.changes::isAtRest, MINUTE, SECOND)).isTrue();
+    cluster.changes.led = false;
+    return added;
+  }
+
+  private void setUpTheFoundersAgain() {
+    for (Machine founder : founders) {
+      founder.wipe();
+      founder.folderMap = cluster.firstMap;
+    }
+    time.runFor(SECOND);
+    founders.forEach(Machine::start);
   }
 
   private List<Machine> addThree() {

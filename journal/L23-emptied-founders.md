@@ -16,9 +16,9 @@
 
 A model fixing the rest found that this needed no fault at all. The members offered their map every 2 s, and the founders ignored the pings of nodes that map 1 lacks. In between, they acknowledged a record that was never shown.
 
-**Fix.** A node notes the map version in any ping, even a stranger's. Empty nodes with map 1 found no cluster once they have heard of a later one, and they listen for 0.5 s from their first answer. A running member tries to connect every 50 ms.
+**Fix.** A node notes the map version in any ping, even a stranger's. Empty nodes with map 1 found no cluster once they have heard of a later one, even from a founder that has it only in its folder, and they listen for 0.5 s from their first answer. A running member tries to connect every 50 ms.
 
-**Test.** `WrongMapTest.norDoTheyFromFoldersThatPredateTheGrowth*`, which lost the record at all four timings before. **Cost.** A new cluster serves 0.5 s later, once.
+**Test.** `WrongMapTest.norDoTheyFromFoldersThatPredateTheGrowth*`, which lost the record at all four timings before, and `norIfOneOfTheirFoldersKnowsOfIt`. **Cost.** A new cluster serves 0.5 s later, once.
 
 **What cannot be fixed.** If no member can reach them, their files and all that they hear are those of the day on which the cluster was founded. They had to take writes that day, so they take them now. `WrongMapTest.norWhileNoneCan` is expected to fail. Only something from outside the folders can tell the two days apart:
 

@@ -52,8 +52,9 @@ final class OriginCheck {
     over =
         own == null ? notRestored.size() >= Math.min(ENOUGH_DENIALS, others.size()) : own.agreed();
     for (String peer : others) {
+      // A node that waits for this check is silent, and sees none as up.
       if (!over
-          && nodes.isUp(peer)
+          && (own != null || nodes.isUp(peer))
           && !withSameBackup.contains(peer)
           && !notRestored.contains(peer)) {
         hear(peer, own);

@@ -136,11 +136,6 @@ public final class DiskWitness {
     return vouchedFor && !isRolledBack();
   }
 
-  /** Whether neither this disk nor that of the peer which answers has ever been written. */
-  public boolean areBothEmpty(Pong pong) {
-    return generation == 0 && pong.getMyGeneration() == 0;
-  }
-
   /** Notes a peer's generation, and returns the highest that it has ever announced. */
   public long remember(String peer, long announced) {
     long highest = peerGenerations.getOrDefault(peer, 0L);

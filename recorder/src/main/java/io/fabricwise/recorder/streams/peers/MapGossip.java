@@ -32,9 +32,6 @@ public final class MapGossip {
   /** A peer that is behind is most often saving the new map, and all the others see it too. */
   private static final long GRACE = 250 * MILLISECOND;
 
-  /** Several of a running member's attempts to connect, and its pings. */
-  private static final long FOUNDING_DELAY = 500 * MILLISECOND;
-
   /** The old map that a peer was last seen with, and when it is to be sent the new one. */
   private record Behind(long version, long offerAt) {}
 
@@ -43,8 +40,6 @@ public final class MapGossip {
   private final Host host;
   private final Consumer<ClusterMap> adopt;
   private ClusterMap newest;
-  private long latestHeardOf;
-  private long foundAt = Long.MAX_VALUE;
   private boolean saving;
   private long complainAt;
   private volatile long contested = -1;
@@ -93,20 +88,6 @@ public final class MapGossip {
   /** Whether the node has heard of a map that it could not save. Safe on any thread. */
   public boolean isStuck() {
     return stuck;
-  }
-
-  /** Any node of the cluster has said which map it acts on, even one that this map lacks. */
-  public void onHeardOf(long version) {
-    latestHeardOf = Math.max(latestHeardOf, version);
-  }
-
-  /**
-   * For an empty disk, once another has answered. They may be founders that were set up again from
-   * their first folders, so a member that they do not know gets time to speak up.
-   */
-  public boolean mayFoundTheCluster() {
-    foundAt = Math.min(foundAt, host.now() + FOUNDING_DELAY);
-    return host.map().version() > 1 || (latestHeardOf <= 1 && host.now() >= foundAt);
   }
 
   /** A peer has said which map it acts on. */

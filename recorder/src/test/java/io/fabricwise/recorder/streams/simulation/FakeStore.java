@@ -7,6 +7,7 @@ import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.recorder.store.Mark;
+import io.fabricwise.recorder.store.Origin;
 import io.fabricwise.recorder.store.RelationSet;
 import io.fabricwise.recorder.store.StreamLog;
 import io.fabricwise.recorder.store.StreamLog.Confirmed;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -64,6 +66,11 @@ final class FakeStore implements StreamStore {
             write(Lane.of(id.kind()), image -> image.logs.get(id).expire(confirmed));
           }
         });
+  }
+
+  @Override
+  public Optional<Origin> origin() {
+    return Optional.ofNullable(machine.origin);
   }
 
   @Override

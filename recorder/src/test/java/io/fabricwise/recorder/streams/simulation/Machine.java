@@ -6,6 +6,7 @@ import static io.fabricwise.model.Times.MILLISECOND;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.recorder.cluster.KnownMap;
+import io.fabricwise.recorder.store.Origin;
 import io.fabricwise.recorder.streams.Clocks;
 import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.Network;
@@ -23,6 +24,9 @@ final class Machine {
 
   /** How many unconfirmed entries fill its memory. */
   int tailEntries = Integer.MAX_VALUE;
+
+  /** Null unless it was restored from a backup. */
+  Origin origin;
 
   boolean destroyed;
   boolean liesAboutSync;

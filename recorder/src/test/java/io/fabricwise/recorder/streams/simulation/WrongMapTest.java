@@ -76,6 +76,21 @@ class WrongMapTest extends Story {
     settle();
   }
 
+  @Test
+  void norIfOneOfTheirFoldersKnowsOfIt() {
+    List<Machine> added = drainTheFounders();
+    added.forEach(Machine::pause);
+
+    founders.forEach(Machine::wipe);
+    List.of(a, b).forEach(founder -> founder.folderMap = cluster.firstMap);
+    founders.forEach(Machine::start);
+    time.runFor(10 * SECOND);
+    assertThat(founders).noneMatch(founder -> founder.node().isReady());
+
+    added.forEach(Machine::resume);
+    settle();
+  }
+
   /** Their files and all that they hear are those of a new cluster. */
   @Test
   @ExpectedToFail(value = "L23", withExceptions = AssertionError.class)

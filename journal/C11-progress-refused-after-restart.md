@@ -8,11 +8,16 @@
 
 **Fix.** The loader takes the best end that it can read, and lets the vote decide. One of any two voters has each acknowledged record, and objects to a mark that passes it. The loader then reads the end again, and sends the line once more.
 
-An answer that rests on a stream's absence, as `why` does in a fabric without counts, stayed `unreachable` after that. Now a node is a witness of absence on the terms on which it votes, as it already was [for lists](C36-restart-beside-a-dead-node.md): a peer vouches for its disk, and it has copied all that the peer which is up holds.
+An answer that rests on a stream's absence, as `why` does in a fabric without counts, stayed `unreachable` after that. Now the restarted node is a witness of absence if a peer vouches for its disk, it has copied all that this peer holds, and it either stopped cleanly or had already seen the third node down.
 
-I first kept it out, because [one kind of snapshot](L30-old-disk-votes.md) passes for a restart. But such a disk votes anyway, so a progress line could already pass the records that it lacks.
+| Who is a witness | One down, another restarted | Simulation |
+|---|---|---|
+| Only a node that has caught up with both peers, as before | `unreachable` | Passes |
+| Any node that may vote | Complete | Seed 2832 of about 3,000 failed |
+| Chosen | Complete | Passes that seed |
 
-**Tests.** `NodeTest#aProgressLineIsTaken*` and `#aFabricWithoutCounts*`, `WitnessTest#itAlsoSaysWhereAStreamEnds` and `#anEmptiedOneDoesNot`.
-`PitfallTest#aNodeWithItsOwnDiskVotesAgain*` asserted the old doubt, and now asserts the right end.
+In that seed a disk was put back to a snapshot from just before its crash. The peers' memory of a disk lags by up to 0.2 s, so it passed for current, and it denied a record that it had acknowledged with the node that was now down. A crash beside a live peer always leaves that doubt, so "incomplete" is then the true answer. The disk's note keeps the doubt across restarts.
 
-**Cost.** In the case of that snapshot, which takes three faults, a read denies records where it used to wait.
+**Tests.** `NodeTest#aProgressLineIsTaken*` and `#aFabricWithoutCounts*`, `WitnessTest#itAlsoSaysWhereAStreamEnds*`, `#orIfItStoppedCleanly` and `#anEmptiedOneDoesNot`, and `OldDiskTest#aSnapshotFromJustBeforeACrash*`.
+
+**Cost.** Two new fields in the disk's note. [The snapshot that passes for a restart](L30-old-disk-votes.md) can now deny records where it used to wait, if it was taken of a stopped node.

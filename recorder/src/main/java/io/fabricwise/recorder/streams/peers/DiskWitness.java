@@ -40,6 +40,8 @@ public final class DiskWitness {
   private final Set<String> blank = new HashSet<>();
   private final Set<String> answered = new HashSet<>();
   private final Set<String> absent = new TreeSet<>();
+  private final Set<String> upAtACrash = new TreeSet<>();
+  private boolean stopped;
   private volatile long stamp;
   private long time;
   private long roseAt;
@@ -78,6 +80,11 @@ public final class DiskWitness {
             "{} was away when this disk was last in use. Unless another peer vouches for it, it votes on a shard only once both others are up, or the missing one is replaced",
             absent);
       }
+      upAtACrash.addAll(note.getUpAtACrashList());
+      if (!note.getStopped()) {
+        host.peers().stream().filter(peer -> !absent.contains(peer)).forEach(upAtACrash::add);
+      }
+      changed = note.getStopped();
       time = note.getClusterTime();
       term = note.getTerm();
       probation = note.getProbationMap();
@@ -134,6 +141,22 @@ public final class DiskWitness {
 
   public boolean isVouchedFor() {
     return vouchedFor && !isRolledBack();
+  }
+
+  /**
+   * The peers' memory lags a moment behind the votes. So a snapshot from just before a crash passes
+   * for current, and may lack votes that were shared with a peer that was up then.
+   */
+  public boolean mayLackVotesSharedWith(String peer) {
+    return upAtACrash.contains(peer);
+  }
+
+  /** After the node's last vote. */
+  public void noteCleanStop() {
+    if (generation > 0 && host.store().room(Lane.STATE).takes(Room.MARKS)) {
+      stopped = true;
+      writeNote();
+    }
   }
 
   /** Notes a peer's generation, and returns the highest that it has ever announced. */
@@ -199,6 +222,9 @@ public final class DiskWitness {
     }
     // Under an old map, a node may not know of all the shards that it has to catch up on.
     boolean whole = caughtUp && host.map().version() >= newestMap;
+    if (whole) {
+      upAtACrash.clear();
+    }
     boolean wrote = replica.writes() != writesNoted || wroteElsewhere;
     boolean aged = generation > 0 && host.now() - roseAt >= IDLE_GENERATION;
     boolean rises =
@@ -220,6 +246,7 @@ public final class DiskWitness {
       saving = true;
       peerGenerations.keySet().retainAll(host.map().names());
       absent.retainAll(host.map().names());
+      upAtACrash.retainAll(host.map().names());
       long written = generation;
       writeNote();
       host.afterSync(
@@ -255,6 +282,8 @@ public final class DiskWitness {
                 .setMapVersion(host.map().version())
                 .putAllPeerGenerations(peerGenerations)
                 .addAllAbsent(absent)
+                .addAllUpAtACrash(upAtACrash)
+                .setStopped(stopped)
                 .setStamp(stamp)
                 .setClusterTime(time)
                 .setTerm(term)

@@ -7,6 +7,7 @@ import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.recorder.cluster.KnownMap;
 import io.fabricwise.recorder.store.Origin;
+import io.fabricwise.recorder.store.StreamStore.Lane;
 import io.fabricwise.recorder.streams.Clocks;
 import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.Network;
@@ -91,6 +92,13 @@ final class Machine {
 
   void kill() {
     stop(false);
+  }
+
+  void stopCleanly() {
+    pause();
+    run.node.noteCleanStop();
+    run.store.sync(Lane.STATE, () -> run.store.sync(Lane.PACKETS, this::kill));
+    time.runUntil(() -> run == null, HOUR, 100);
   }
 
   void cutPower() {

@@ -5,6 +5,7 @@ import static io.fabricwise.recorder.streams.simulation.Batches.batch;
 import static io.fabricwise.recorder.streams.simulation.Batches.record;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -70,6 +71,25 @@ class OldDiskTest extends Story {
     a.restore(snapshot);
 
     assertNoRivalIsTakenAt(2);
+  }
+
+  @Test
+  void aSnapshotFromJustBeforeACrashDeniesNothingHoweverOftenItRestarts() {
+    save(a, entries(1, 1));
+    time.runFor(SECOND);
+    c.diskFull = true;
+    DiskImage snapshot = a.disk.copy();
+    save(a, entries(2, 2));
+    b.kill();
+    a.restore(snapshot);
+    c.diskFull = false;
+
+    for (int starts = 0; starts < 2; starts++) {
+      a.start();
+      time.runFor(5 * SECOND);
+      assertThat(List.of(a, c)).noneMatch(this::isCertain);
+      a.stopCleanly();
+    }
   }
 
   @Test

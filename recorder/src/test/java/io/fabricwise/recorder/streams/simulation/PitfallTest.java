@@ -184,8 +184,8 @@ class PitfallTest extends Story {
 
     save(b, entries(2, 2));
 
-    assertThat(isCertain(b)).isTrue();
-    assertThat(shown(b)).containsExactly(entry(1), entry(2));
+    // Yet nothing can rule out that the disk is old, so where the stream ends stays open.
+    assertThat(isCertain(b)).isFalse();
   }
 
   @Test

@@ -32,8 +32,19 @@ class WitnessTest extends Story {
   }
 
   @Test
-  void itAlsoSaysWhereAStreamEnds() {
-    a.cutPower();
+  void itAlsoSaysWhereAStreamEndsIfItOutlivedThatNode() {
+    time.runFor(SECOND);
+    for (int crashes = 0; crashes < 2; crashes++) {
+      a.cutPower();
+      a.start();
+      time.runFor(5 * SECOND);
+      assertThat(List.of(a, b)).allMatch(this::isCertain);
+    }
+  }
+
+  @Test
+  void orIfItStoppedCleanly() {
+    a.stopCleanly();
     a.start();
     time.runFor(5 * SECOND);
     assertThat(List.of(a, b)).allMatch(this::isCertain);

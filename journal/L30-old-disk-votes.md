@@ -26,7 +26,7 @@ The first fix worked only under load, as a model fixing the rest found. An idle 
 
 **Tests.** `OldDiskTest.norIfNothingWasWritten*` and `aSnapshotOfAnIdleNodeAgesToo`. Both gave one id two contents before.
 
-**Cost.** An idle node syncs its note about once a second for itself and once for each neighbour. Nodes that stop one after another now need the last one in an idle cluster too.
+**Cost.** An idle node syncs its note about once a second for itself and once for each neighbour. Nodes that stop one after another now need the last one in an idle cluster too, as they did under load. `KeepersTest.emptyAndOldDisks*` recorded in just that state, which is the first script's with a snapshot for its copy. It now records after each of two restarts in turn, and still changes the map after both.
 
 **What cannot be fixed.** Take two histories. In one, a and c lose power together, and b dies before they return. In the other, c loses power, a's disk is snapshotted at that moment, a and b acknowledge a record, b dies, and the snapshot is put back. In both, a and c start with the same bytes and hear only each other. So they do the same in both, and a rule that is safe in the second never records in the first: a cluster of three would not survive a power cut that destroys one machine. `OldDiskTest.aSnapshotFromTheMoment*` is expected to fail.
 

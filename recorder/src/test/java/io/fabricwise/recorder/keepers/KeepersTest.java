@@ -93,16 +93,21 @@ class KeepersTest {
                 Files.exists(folder.dataDir(B).resolve("keeper"))
                     && streams(B).map().version() == version + 3);
 
-    // The last founder is gone, and the other two restart together.
+    // The last founder is gone, and each of the other two restarts and vouches for the other.
+    stop(C);
+    for (String name : List.of(A, B)) {
+      stop(name);
+      start(name);
+      await().atMost(LIMIT).until(() -> streams(name).isReady());
+      assertThat(
+              streams(A)
+                  .append(frame(List.of(batch(name, 1, record(1_000, "first")).build())))
+                  .join()
+                  .getRefusalsList())
+          .isEmpty();
+    }
     stopAll();
     start(A, B);
-    await().atMost(LIMIT).until(() -> streams(A).isReady());
-    assertThat(
-            streams(A)
-                .append(frame(List.of(batch("config", 1, record(1_000, "first")).build())))
-                .join()
-                .getRefusalsList())
-        .isEmpty();
     members.add(spare);
     assertThat(members.folder().map().version()).isEqualTo(version + 4);
   }

@@ -26,5 +26,12 @@ each silent peer. A client reads one small file at each handshake.
 **Not done.** A lease, by which a node stops serving when it has not heard its peers lately, would end the reads that a node serves while the others
 are down.
 
-**Still open.** An agent refuses a revoked node only if its folder has learned of that, and does not ask. `GateTest.anAgentLearnsOfRevocations` is
-expected to fail.
+## Agents
+
+An agent refused a revoked node only if its folder had been told.
+
+**Fix.** Its call says how many revocations it knows, and the node adds the others to its next reply, and each new one from then on. The agent keeps them in its folder. It also checks each reply against the certificate that its connection showed, since a handshake refuses only what was revoked before it.
+
+**Tests.** `GateTest.anAgentLearnsOfRevocations` and `andBelievesNoMoreReplies*`. The first was the expected failure, but its `flush` returned before any node had replied. It now waits for the file. I did not run the second without the fix.
+
+**Cost.** A new field, `FrameReply.revoked`, which only agents that ask get. After a node's rotation, agents connect to it anew.

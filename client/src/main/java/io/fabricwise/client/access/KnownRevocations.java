@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
@@ -49,14 +50,20 @@ public final class KnownRevocations {
     return all;
   }
 
+  /** They count at once, and the caller does not wait for the disk. */
+  public void addInBackground(Collection<String> more) {
+    unsaved.addAll(more);
+    new Thread(() -> add(more), "save-revocations").start();
+  }
+
   public synchronized void add(Collection<String> more) {
     SortedSet<String> all = serials();
-    if (!all.addAll(more)) {
+    if (!all.addAll(more) && Collections.disjoint(unsaved, more)) {
       return;
     }
     try {
       PrivateFiles.replace(file, Json.write(new Revoked(all)));
-      unsaved.clear();
+      unsaved.removeAll(all);
     } catch (IOException e) {
       unsaved.addAll(more);
       LOG.log(System.Logger.Level.DEBUG, "The next user will learn the revocations again", e);

@@ -85,6 +85,11 @@ public final class Revocations implements AutoCloseable {
     return serials.contains(serial);
   }
 
+  /** A new set replaces it when it grows. */
+  Set<String> serials() {
+    return serials;
+  }
+
   int count() {
     return serials.size();
   }

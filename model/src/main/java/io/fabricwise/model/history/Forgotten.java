@@ -9,6 +9,8 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.base.Splitter;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Prefix;
+import io.fabricwise.model.Relations;
+import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.Value;
 import java.net.URLDecoder;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -41,6 +44,9 @@ public record Forgotten(List<Range> ranges, boolean unlisted, boolean dated, Lis
   public static final Forgotten UNLISTED = new Forgotten(List.of(), true);
 
   public static final Forgotten DATED = new Forgotten(List.of(), false, true, List.of());
+
+  private static final Set<String> DESCRIBE_APPS =
+      Set.of(Relations.DEPLOY, Relations.RULE, Relations.DECLARATION);
 
   private static final int BLOCK_BITS_V4 = 8;
   private static final int BLOCK_BITS_V6 = 16;
@@ -129,6 +135,12 @@ public record Forgotten(List<Range> ranges, boolean unlisted, boolean dated, Lis
     return dst != null
         && (unlisted
             || ranges.stream().anyMatch(range -> range.contains(new Range(entry.relation(), dst))));
+  }
+
+  /** Whether a sweep keeps every version of such a key, since each can be named as a cause. */
+  public static boolean sparesEveryVersion(String relation, @Nullable Source source) {
+    return (source != null && !(source instanceof Source.Clock))
+        || DESCRIBE_APPS.contains(relation);
   }
 
   /** The unit in which addresses are spared or forgotten. A sweep spares every rack's block. */

@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
  * it counts generations as it writes and its peers remember the highest that they have heard.
  *
  * <p>A peer that remembers no later one vouches for the disk, unless it was away while the disk was
- * last in use. So do all its neighbours together. Nobody vouches for a disk whose files have been copied. A disk that is not vouched
- * for has to catch up with all its peers.
+ * last in use. So do all its neighbours together. Nobody vouches for a disk whose files have been
+ * copied. A disk that is not vouched for has to catch up with all its peers.
  */
 public final class DiskWitness {
   private static final Logger LOG = LoggerFactory.getLogger(DiskWitness.class);
@@ -192,7 +192,8 @@ public final class DiskWitness {
     answered.add(peer);
     boolean wouldKnow =
         closest
-            && ((pong.getMyGeneration() > 0 && !absent.contains(peer)) || haveAllNeighboursAnswered());
+            && ((pong.getMyGeneration() > 0 && !absent.contains(peer))
+                || haveAllNeighboursAnswered());
     vouchedFor |= wouldKnow && generation > 0 && stamp == host.diskStamp();
     suspect &= !isVouchedFor();
     if (isRolledBack() && !known) {

@@ -8,9 +8,16 @@
 
 **Fix.** The loader takes the best end that it can read, and lets the vote decide. One of any two voters has each acknowledged record, and objects to a mark that passes it. The loader then reads the end again, and sends the line once more.
 
-A read of state that a mark covers is complete in that state. **Still open:** an answer that rests on a stream's absence, as `why` does in a fabric without counts, is `unreachable` until the third node returns or is replaced.
-Only the restarted node could vouch for the absence, and [it cannot always tell that its disk is old](L30-old-disk-votes.md). Counting it as a witness would turn that case from a wait into a wrong answer, so I did not.
+An answer that rests on a stream's absence, as `why` does in a fabric without counts, stayed `unreachable` after that. Now the restarted node is a witness of absence if a peer vouches for its disk, it has copied all that this peer holds, and it either stopped cleanly or had already seen the third node down.
 
-**Test.** `NodeTest#aProgressLineIsTakenWithOneNodeDownAndAnotherRestarted`. `#aFabricWithoutCountsIsDiagnosedWithOneNodeDownAndAnotherRestarted` is expected to fail.
+| Who is a witness | One down, another restarted | Simulation |
+|---|---|---|
+| Only a node that has caught up with both peers, as before | `unreachable` | Passes |
+| Any node that may vote | Complete | Seed 2832 of about 3,000 failed |
+| Chosen | Complete | Passes that seed |
 
-**Cost.** None.
+In that seed a disk was put back to a snapshot from just before its crash. The peers' memory of a disk lags by up to 0.2 s, so it passed for current, and it denied a record that it had acknowledged with the node that was now down. A crash beside a live peer always leaves that doubt, so "incomplete" is then the true answer. The disk's note keeps the doubt across restarts.
+
+**Tests.** `NodeTest#aProgressLineIsTaken*` and `#aFabricWithoutCounts*`, `WitnessTest#itAlsoSaysWhereAStreamEnds*`, `#orIfItStoppedCleanly` and `#anEmptiedOneDoesNot`, and `OldDiskTest#aSnapshotFromJustBeforeACrash*`.
+
+**Cost.** Two new fields in the disk's note. [The snapshot that passes for a restart](L30-old-disk-votes.md) can now deny records where it used to wait, if it was taken of a stopped node.

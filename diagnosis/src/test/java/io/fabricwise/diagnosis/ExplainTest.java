@@ -9,7 +9,9 @@ import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Explanation;
 import io.fabricwise.model.answer.Lagging;
 import io.fabricwise.model.answer.Loss;
@@ -28,7 +30,6 @@ import io.fabricwise.model.packet.PacketId;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExplainTest {
   private final TinyFabric fabric = new TinyFabric();
@@ -222,6 +223,13 @@ class ExplainTest {
     assertThat(gone.missing()).containsExactly(new Missing("app", Reason.GAP));
   }
 
+  @Test
+  void whatADeviceHeldBeforeItsFirstRecordIsNotKnown() {
+    assertThat(
+            diagnoser.explain(fabric.through(10), "tor-0", fact("a").key(), instant(-60)).missing())
+        .containsExactly(new Missing("tor-0", Reason.UNRECORDED));
+  }
+
   private void addPackets(String device, int port, Outcome outcome, double second, int count) {
     Flow flow =
         new Flow(
@@ -269,7 +277,6 @@ class ExplainTest {
   }
 
   @Test
-  @ExpectedToFail(value = "W21", withExceptions = AssertionError.class)
   void anEntryThatAnotherLineKeepsIsExplainedByThatLine() {
     RecordId wanted = fabric.derive("app", fact("wanted"), fabric.at(1).addLine(50));
     fabric.derive("tor-0", fact("entry"), wanted);
@@ -277,21 +284,61 @@ class ExplainTest {
     fabric.at(3).removeLine(50);
     fabric.derive("app", fact("wanted"), keeper);
 
-    assertThat(diagnoser.explain(fabric.through(10), "tor-0", fact("entry").key(), null).vertices())
+    assertThat(
+            diagnoser
+                .explain(fabric.through(10), "tor-0", fact("entry").key(), null)
+                .current()
+                .vertices())
         .extracting(Vertex::id)
         .contains(keeper);
   }
 
   @Test
-  @ExpectedToFail(value = "W23", withExceptions = AssertionError.class)
   void whyNamesASwitchOffTheTablesWayThatReportedTheDrops() {
     for (int second = 2; second < 8; second++) {
       fabric.traffic(second, 1_000, 0);
       fabric.count("tor-3", second, Outcome.NO_ROUTE, 1_000);
     }
 
-    assertThat(diagnoser.why(fabric.through(12), Question.of("0", "2")).loss())
-        .extracting(Loss::symptom)
-        .isEqualTo(Outcome.NO_ROUTE);
+    Answer answer = diagnoser.why(fabric.through(12), Question.of("0", "2"));
+
+    assertThat(answer.loss())
+        .extracting(Loss::symptom, Loss::at)
+        .containsExactly(Outcome.NO_ROUTE, List.of("tor-3"));
+    assertThat(answer.context().traffic().dropped()).isEqualTo(6_000);
+  }
+
+  @Test
+  void soDoesItOneThatIsSeveralCablesAway() {
+    for (List<String> cable : List.of(List.of("tor-3", "old-1"), List.of("old-1", "old-2"))) {
+      fabric.insert(
+          cable.getFirst(),
+          Tuple.of("link", Map.of("peer", cable.getLast()), Map.of()),
+          Source.INVENTORY);
+    }
+    for (int second = 2; second < 8; second++) {
+      fabric.traffic(second, 1_000, 0);
+      fabric.count("old-2", second, Outcome.DISCARD, 1_000);
+    }
+
+    assertThat(diagnoser.why(fabric.through(12), Question.of("0", "2")).loss().at())
+        .containsExactly("old-2");
+  }
+
+  @Test
+  void declaredRulesNameTheLineThatKeepsAnEntryWhichCitesAnother() {
+    RuleApp app = new RuleApp(fabric, CauseCase.BLOCKING);
+    app.put(1, CauseCase.line("block", "a"));
+    RecordId keeper = app.put(2, CauseCase.line("block", "b"));
+    RecordId removal = app.remove(3, CauseCase.line("block", "a"));
+    Tuple.Key entry = TinyFabric.deny(rack(2), 0).key();
+
+    Explanation before = diagnoser.explain(fabric.through(10), "tor-2", entry, instant(2.5));
+    Explanation after = diagnoser.explain(fabric.history, "tor-2", entry, null);
+
+    assertThat(before.current()).isNull();
+    assertThat(after.vertices()).isEqualTo(before.vertices());
+    assertThat(after.current().roots()).containsExactly(removal, keeper);
+    assertThat(after.current().complete()).isTrue();
   }
 }

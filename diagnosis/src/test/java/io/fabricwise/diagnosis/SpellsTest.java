@@ -173,6 +173,60 @@ class SpellsTest {
         .containsExactly(tuple(instant(60), 1.0));
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {1, 15})
+  void anOutageOnTwoPathsIsListedWholeThoughTheyWereMendedInTurn(double since) {
+    place(10, 11, "agg-0-0", DISCARD);
+    place(11, 12, "agg-0-1", DISCARD);
+    lift(20, 11, "agg-0-0", DISCARD);
+    lift(21, 12, "agg-0-1", DISCARD);
+
+    assertThat(ask(since, 50).context().earlier())
+        .extracting(Loss::began, Loss::ended, Loss::share, Loss::at)
+        .containsExactly(tuple(instant(11), instant(20), 1.0, List.of("agg-0-0", "agg-0-1")));
+  }
+
+  @Test
+  void andIsTheAnswerIfBothLinesWentBeforeEitherEntry() {
+    RecordId first = place(10, 11, "agg-0-0", DISCARD);
+    RecordId second = place(11, 12, "agg-0-1", DISCARD);
+    RecordId one = fabric.at(20).removeLine(11);
+    RecordId other = fabric.at(20.003).removeLine(12);
+    fabric.at(20.5).underive("agg-0-0", DISCARD, one);
+    fabric.at(21).underive("agg-0-1", DISCARD, other);
+
+    Answer answer = ask(1, 50);
+
+    assertThat(answer.causes()).extracting(RootCause::vertex).containsExactly(first, second);
+    assertThat(answer.loss().share()).isEqualTo(1);
+    assertThat(answer.missing()).isEmpty();
+  }
+
+  @Test
+  void anOutageIsNotHiddenByAChainOfSmallerLosses() {
+    place(10, 11, "tor-0", DISCARD);
+    place(15, 12, "tor-2", deny(HOST, 0));
+    lift(20, 11, "tor-0", DISCARD);
+    place(30, 13, "agg-0-0", DISCARD);
+    lift(40, 12, "tor-2", deny(HOST, 0));
+
+    assertThat(ask(1, 50).context().earlier())
+        .extracting(Loss::began, Loss::ended, Loss::share)
+        .contains(tuple(instant(10), instant(20), 1.0));
+  }
+
+  @Test
+  void norByAnEntryThatGoesOnDenyingTheRest() {
+    place(5, 21, "tor-2", permit(443));
+    place(10, 11, "tor-2", deny(rack(2), 0));
+    lift(60, 21, "tor-2", permit(443));
+    place(70, 21, "tor-2", permit(443));
+
+    assertThat(ask(1, 100).context().earlier())
+        .extracting(Loss::began, Loss::ended, Loss::share)
+        .containsExactly(tuple(instant(60), instant(70), 1.0));
+  }
+
   @Test
   void theEntriesOfOneLineAreOneSpellHoweverTheWindowCutsTheirArrival() {
     RecordId line = place(10, 11, "tor-2", deny(HOST, 0));
@@ -303,6 +357,25 @@ class SpellsTest {
     place(10, 11, "tor-2", route("pinned", Prefix.parse("2001:db8:0:2::7"), "discard", ""));
 
     assertThat(ask(1, 20).loss().share()).isBetween(2e-20, 3e-20);
+  }
+
+  @Test
+  void whatManyHostEntriesLeaveIsTracedOnAsOne() {
+    Prefix v6 = Prefix.parse("2001:db8:0:2::/64");
+    addPrefixes(Prefix.parse("2001:db8::/64"), v6);
+    RecordId quarantine = fabric.at(10).addLine(11);
+    for (int host = 1; host <= 200; host++) {
+      Prefix address = Prefix.parse("2001:db8:0:2:%x::1".formatted(host * 300));
+      fabric.derive("tor-0", route("pinned", address, "discard", ""), quarantine);
+    }
+    RecordId line = place(60, 12, "tor-2", route("pinned", v6, "discard", ""));
+
+    Answer answer = ask(30, 100);
+
+    assertThat(answer.causes()).extracting(RootCause::vertex).containsExactly(line);
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.loss().headers()).singleElement().asString().contains("/64 (but not ");
+    assertThat(answer.context().earlier()).flatExtracting(Loss::headers).hasSize(200);
   }
 
   @Test

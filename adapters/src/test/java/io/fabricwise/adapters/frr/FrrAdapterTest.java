@@ -96,10 +96,10 @@ class FrrAdapterTest {
               Namespaces.listen(network, FrrAdapter.BMP_PORT),
               log::add));
       Path table = Files.write(bench.folder().resolve("table"), table());
-      String router = "exec 3<>/dev/tcp/127.0.0.1/%d; cat %s >&3; exec cat <&3";
-      bench.start(
-          "router.log",
-          Bench.inside(network, "bash", "-c", router.formatted(FrrAdapter.FPM_PORT, table)));
+      String router =
+          "exec 3<>/dev/tcp/127.0.0.1/%d; cat %s >&3; exec cat <&3"
+              .formatted(FrrAdapter.FPM_PORT, table);
+      bench.start("router.log", Bench.inside(network, "bash", "-c", router));
       awaitAllKnown();
       log.clear();
 

@@ -11,6 +11,8 @@ further, ran out, and took that for "there was no route".
 **Fix.** Wherever a replay goes back past a version before which a sweep may have taken some, the answer is incomplete (`expired`). That
 covers citations, entries without a source, and `keep` rules over derived tuples.
 
+That answer at first named no cause. It now names the smallest set of undos that brings back an older line and ran out of versions. It cannot be complete: the entry that the app made of that line is gone, and no rule says what it was.
+
 **Tests.** `HiddenReasonsTest.aReplayThatNeedsAVersionWhichASweepMayHaveTakenSaysSo`.
 
 **Cost.** Such answers are incomplete. No change of format.

@@ -109,13 +109,17 @@ class HiddenReasonsTest extends CauseCase {
     fabric.at(1).add("tor-0", Op.DELETE, ROUTE, Source.INVENTORY);
     // Of this key, the sweep has taken the good version that came before the wrong one.
     Tuple wrong = route("pinned", rack(2), "local", "");
-    fabric.derive("tor-0", wrong, write(10, Op.INSERT, announce("own", "tor-0")));
-    fabric.underive("tor-0", wrong, write(20, Op.DELETE, announce("own", "tor-0")));
+    write(2, Op.INSERT, announce("own", "tor-2"));
+    RecordId edit = write(10, Op.INSERT, announce("own", "tor-0"));
+    fabric.derive("tor-0", wrong, edit);
+    RecordId removal = write(20, Op.DELETE, announce("own", "tor-0"));
+    fabric.underive("tor-0", wrong, removal);
     History swept = new SweptHistory(fabric.through(110), _ -> true, TinyFabric.micros(50));
 
     Answer answer =
         new Diagnoser().why(swept, Question.of("0", "2").during(instant(60), instant(100)));
     assertThat(answer.missing()).contains(new Missing("tor-0", Reason.EXPIRED));
+    assertThat(answer.causes()).extracting(RootCause::vertex).containsExactly(edit, removal);
   }
 
   @Test

@@ -73,7 +73,15 @@ final class WorkingFlows {
     Map<String, Coverage> coverage = scope.history().including(devices, time);
     List<Lack> lacks = new ArrayList<>();
     for (String device : devices) {
-      Coverage known = requireNonNull(coverage.get(device));
+      Coverage whole = requireNonNull(coverage.get(device));
+      // The look back that dated the loss knows which of this flow's own tables are whole.
+      Coverage known =
+          working.basis() == Paths.Basis.EARLIER && time < whole.expiredBefore()
+              ? path.belowFloors()
+                  .stretchAt(time)
+                  .map(stretch -> stretch.coverage(device))
+                  .orElse(whole)
+              : whole;
       known
           .unknownDuring(time, time)
           .filter(Set.of(Reason.LAGGING, Reason.UNREACHABLE, Reason.EXPIRED)::contains)
@@ -114,7 +122,7 @@ final class WorkingFlows {
     if (began == null || began <= flow.from()) {
       return Optional.empty();
     }
-    return flow.tracer(path.tablesAt(began - 1))
+    return flow.tracer(path.belowFloors().tablesAt(began - 1))
         .trace()
         .deliveredLike(failing)
         .map(branch -> new WorkingFlow(Paths.Basis.EARLIER, began - 1, branch));

@@ -16,4 +16,4 @@ the last version of a key that was not recorded again. Freeing those would need 
 
 **Tests.** `SweptCopiesTest.incarnationsOfWhichNothingIsLeftAreFreedAndReadAsExpired`.
 
-**Cost.** An old file whose incarnations have been freed is stored again if it is recorded again. `status` counts no records of freed streams.
+**Cost.** Writers needed a trace of what was freed: see [L43](L43-freed-ids-take-other-content.md). `status` counts no records of freed streams.

@@ -16,6 +16,7 @@ import io.fabricwise.model.Value;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -35,15 +36,18 @@ import org.jspecify.annotations.Nullable;
  * @param dated the reader was told when kept versions were replaced by swept ones, so a select that
  *     asks for removals opens with the very version that was current, or with none
  * @param sweeps when the floor rose, oldest first
+ * @param spent the incarnations whose streams a replica may have freed
  */
-public record Forgotten(List<Range> ranges, boolean unlisted, boolean dated, List<Sweep> sweeps) {
+public record Forgotten(
+    List<Range> ranges, boolean unlisted, boolean dated, List<Sweep> sweeps, Incarnations spent) {
   /** The key field that holds the addresses which an entry is for. */
   public static final String FIELD = "dst";
 
   public static final Forgotten NOTHING = new Forgotten(List.of(), false);
   public static final Forgotten UNLISTED = new Forgotten(List.of(), true);
 
-  public static final Forgotten DATED = new Forgotten(List.of(), false, true, List.of());
+  public static final Forgotten DATED =
+      new Forgotten(List.of(), false, true, List.of(), Incarnations.NONE);
 
   private static final Set<String> DESCRIBE_APPS =
       Set.of(Relations.DEPLOY, Relations.RULE, Relations.DECLARATION);
@@ -92,7 +96,7 @@ public record Forgotten(List<Range> ranges, boolean unlisted, boolean dated, Lis
   }
 
   public Forgotten(List<Range> ranges, boolean unlisted) {
-    this(ranges, unlisted, false, List.of());
+    this(ranges, unlisted, false, List.of(), Incarnations.NONE);
   }
 
   /** Earlier sweeps count as part of the oldest that is kept, which errs towards a lower floor. */
@@ -112,7 +116,12 @@ public record Forgotten(List<Range> ranges, boolean unlisted, boolean dated, Lis
   }
 
   public static Forgotten sweep(long at, long floorBefore) {
-    return new Forgotten(List.of(), false, false, List.of(new Sweep(at, floorBefore)));
+    return new Forgotten(
+        List.of(), false, false, List.of(new Sweep(at, floorBefore)), Incarnations.NONE);
+  }
+
+  public static Forgotten spent(Collection<Long> incarnations) {
+    return new Forgotten(List.of(), false, false, List.of(), Incarnations.of(incarnations));
   }
 
   /** The lowest that the floor, which is now as given, may have been at a time. */
@@ -159,7 +168,8 @@ public record Forgotten(List<Range> ranges, boolean unlisted, boolean dated, Lis
             Stream.concat(ranges.stream(), other.ranges.stream()).toList(),
             unlisted || other.unlisted,
             dated || other.dated,
-            Stream.concat(sweeps.stream(), other.sweeps.stream()).toList());
+            Stream.concat(sweeps.stream(), other.sweeps.stream()).toList(),
+            spent.plus(other.spent));
   }
 
   /** Whether the select asks for removals, and one that it would have found may be in a range. */
@@ -190,13 +200,16 @@ public record Forgotten(List<Range> ranges, boolean unlisted, boolean dated, Lis
     List<String> words = new ArrayList<>(Splitter.on(' ').splitToList(text));
     boolean unlisted = words.remove(UNLISTED_WORD);
     boolean dated = words.remove(DATED_WORD);
+    List<String> spent = words.stream().filter(Incarnations::isWord).toList();
+    words.removeAll(spent);
     Map<Boolean, List<String>> isSweep =
         words.stream().collect(Collectors.partitioningBy(word -> word.contains(SWEEP_SIGN)));
     return new Forgotten(
         requireNonNull(isSweep.get(false)).stream().map(Forgotten::range).toList(),
         unlisted,
         dated,
-        requireNonNull(isSweep.get(true)).stream().map(Forgotten::sweep).toList());
+        requireNonNull(isSweep.get(true)).stream().map(Forgotten::sweep).toList(),
+        Incarnations.parse(spent));
   }
 
   private static Sweep sweep(String word) {
@@ -231,6 +244,7 @@ public record Forgotten(List<Range> ranges, boolean unlisted, boolean dated, Lis
     }
     ranges.forEach(range -> words.add(range.toString()));
     sweeps.forEach(sweep -> words.add(sweep.toString()));
+    words.addAll(spent.words());
     return String.join(" ", words);
   }
 }

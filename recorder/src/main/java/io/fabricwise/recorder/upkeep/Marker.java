@@ -10,7 +10,6 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
-import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Forgotten;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Result;
@@ -33,9 +32,6 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** One node's share of a mark. It throws rather than leave out anything that it cannot read. */
 final class Marker {
-  /** A question looks back a little from the start of its window, and so does a packet. */
-  private static final long MARGIN_MICROS = 2 * Times.SECOND;
-
   private static final long REFRESH_MICROS = 10 * Times.SECOND;
   private static final int SELECTS_AT_ONCE = 512;
 
@@ -84,7 +80,8 @@ final class Marker {
     for (StreamLog log : store.streamsOf(device)) {
       if (log.id().kind() == StreamKind.STATE) {
         long length = log.confirmed().length();
-        old.addRange(log.id(), 1, expiry.firstSince(log.id(), cutoff - MARGIN_MICROS, length));
+        old.addRange(
+            log.id(), 1, expiry.firstSince(log.id(), cutoff - Expiry.MARGIN_MICROS, length));
         all.addRange(log.id(), 1, length + 1);
       }
     }
@@ -121,9 +118,19 @@ final class Marker {
     reply.rest().addAll(held);
     // A replica that missed earlier sweeps now loses what they took, whatever the age is set to
     // today.
-    reply
-        .taken()
-        .put(device, store.sweptCopies().taken(device).plus(new Taken(cutoff, roots.forgotten())));
+    Forgotten forgotten = roots.forgotten().plus(Forgotten.spent(endedBy(device, cutoff)));
+    reply.taken().put(device, store.sweptCopies().taken(device).plus(new Taken(cutoff, forgotten)));
+  }
+
+  /** The incarnations that may be freed after this sweep, which a device's first never is. */
+  private List<Long> endedBy(String device, long cutoff) {
+    List<Long> begun =
+        store.streamsOf(device).stream()
+            .filter(log -> log.id().kind() == StreamKind.STATE && !log.confirmed().isNothing())
+            .filter(log -> log.began() <= cutoff)
+            .map(log -> log.id().incarnation())
+            .toList();
+    return begun.size() < 3 ? List.of() : begun.subList(1, begun.size() - 1);
   }
 
   RecordSet causes(Call.Causes call) throws IOException {
@@ -145,13 +152,13 @@ final class Marker {
             }
           }
           if (byKey.size() >= SELECTS_AT_ONCE) {
-            resolve(byKey, call.atRisk(), cited);
+            resolve(byKey, cited);
           }
         };
     for (Map.Entry<StreamId, Roaring64NavigableMap> stream : call.of().streams().entrySet()) {
       expiry.scan(stream.getKey(), stream.getValue(), reader);
     }
-    resolve(byKey, call.atRisk(), cited);
+    resolve(byKey, cited);
     return cited;
   }
 
@@ -160,16 +167,12 @@ final class Marker {
     return destinations.excludes(cause.key().relation(), cause.key().fields().get(Forgotten.FIELD));
   }
 
-  private void resolve(
-      List<Read.Select> selects, Map<String, Call.Causes.Risk> atRisk, RecordSet cited)
-      throws IOException {
+  private void resolve(List<Read.Select> selects, RecordSet cited) throws IOException {
     List<Result<StateRecord>> results = cluster.readCertain(selects);
     for (int i = 0; i < selects.size(); i++) {
       Read.Select select = selects.get(i);
-      // A young record may be ahead of the device that it cites, whose old versions are all there.
-      long needed = Math.min(select.until(), requireNonNull(atRisk.get(select.device())).cutoff());
-      Coverage coverage = results.get(i).coverage();
-      if (!coverage.reachable() || coverage.completeThrough() < needed) {
+      // The mark does not matter: a version that is still to come is not at risk.
+      if (!results.get(i).coverage().reachable()) {
         throw new IOException("cannot read what was cited of " + select.device());
       }
       results.get(i).items().forEach(version -> cited.add(version.id()));

@@ -4,9 +4,13 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
+import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.wire.Batch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Consecutive JSON lines of one stream, on their way to becoming a batch. */
 final class LineBatch {
@@ -38,6 +42,19 @@ final class LineBatch {
    */
   void followOn(long nextSeq) {
     firstSeq = entries.isEmpty() ? nextSeq : firstSeq;
+  }
+
+  boolean opensStream() {
+    return firstSeq == 1;
+  }
+
+  OptionalLong firstLineAfter(long time) {
+    return LongStream.concat(
+            IntStream.range(0, entries.size())
+                .filter(i -> RecordCodec.time(entries.get(i).toByteArray()) > time)
+                .mapToLong(entryLines::get),
+            marks.stream().filter(mark -> mark.time() > time).mapToLong(Mark::line))
+        .min();
   }
 
   boolean hasOnlyMarks() {

@@ -43,6 +43,7 @@ public final class RecordLoader {
   private final Streams streams;
   private final ClusterHistory history;
   private final RestoreGuard guard;
+  private final FreedIncarnations freed;
   private final Map<String, LineBatch> byDevice = new LinkedHashMap<>();
   private final Map<StreamId, Long> nextSeqs = new HashMap<>();
   private final Set<StreamId> openedByProgress = new HashSet<>();
@@ -61,6 +62,7 @@ public final class RecordLoader {
   private RecordLoader(Streams streams, ClusterHistory history, ResentFeeds resent) {
     this.streams = streams;
     this.history = history;
+    freed = new FreedIncarnations(history);
     guard = new RestoreGuard(streams.origin().orElse(null), history, resent);
   }
 
@@ -178,15 +180,37 @@ public final class RecordLoader {
     List<StreamId> begun = batches.stream().map(LineBatch::stream).toList();
     byDevice.clear();
     bytes = 0;
+    // Any other batch would meet a hole.
+    freed.lookUp(batches.stream().filter(LineBatch::opensStream).map(LineBatch::stream).toList());
     while (!batches.isEmpty()) {
+      batches.forEach(this::refuseWhatFollowsAFreedStream);
       if (refusal != null) {
         long line = refusal.line();
         batches.forEach(batch -> batch.dropFrom(line));
       }
-      batches = send(batches.stream().filter(batch -> batch.lines() > 0).toList());
+      List<LineBatch> toSend = new ArrayList<>();
+      for (LineBatch batch : batches) {
+        if (freed.endOf(batch.stream()).isPresent()) {
+          acknowledged += batch.lines();
+        } else if (batch.lines() > 0) {
+          toSend.add(batch);
+        }
+      }
+      batches = send(toSend);
     }
     // Only the first batch of a stream may say when it began.
     begun.forEach(openedByProgress::remove);
+  }
+
+  private void refuseWhatFollowsAFreedStream(LineBatch batch) {
+    freed
+        .endOf(batch.stream())
+        .ifPresent(
+            end -> batch.firstLineAfter(end).ifPresent(line -> refuseAsSuperseded(batch, line)));
+  }
+
+  private void refuseAsSuperseded(LineBatch batch, long line) {
+    refuse(line, "a later incarnation of " + batch.stream().device() + " has begun", true);
   }
 
   /**
@@ -215,6 +239,12 @@ public final class RecordLoader {
         batch.followOn(requireNonNull(nextSeqs.get(batch.stream())));
         continue;
       }
+      if (why.getWhy() == Refusal.Why.WHY_HOLE) {
+        freed.lookUp(List.of(batch.stream()));
+        if (freed.endOf(batch.stream()).isPresent()) {
+          continue;
+        }
+      }
       switch (why.getWhy()) {
         case WHY_INVALID -> {
           if (batch.hasOnlyMarks() && stillGuessed.contains(batch.stream())) {
@@ -236,11 +266,7 @@ public final class RecordLoader {
                     + " must be seq "
                     + why.getNextSeq(),
                 true);
-        case WHY_SUPERSEDED ->
-            refuse(
-                batch.lineOf(why.getNextSeq()),
-                "a later incarnation of " + batch.stream().device() + " has begun",
-                true);
+        case WHY_SUPERSEDED -> refuseAsSuperseded(batch, batch.lineOf(why.getNextSeq()));
         case WHY_BUSY, UNRECOGNIZED -> refuse(batch.firstLine(), why.getMessage(), false);
       }
     }

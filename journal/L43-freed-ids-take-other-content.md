@@ -1,0 +1,15 @@
+# L43: the ids of a freed incarnation took other content
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** After [C05](C05-streams-are-never-freed.md) had freed `app/2`, another record under `app/2/1` was acknowledged and shown. A line from the middle of such an incarnation, sent again, was refused for a hole.
+
+**Cause.** A freed incarnation left no trace, and so looked like one that had never been recorded.
+
+**Fix.** Stubs list the incarnations that their sweep may free, so the trace travels with every copy and backup. A line for a stream that is listed and gone is acknowledged and not stored, as for a swept id. One that is dated after the next incarnation began is refused.
+
+Taking every absent incarnation below the floor for a freed one would need no trace, but would drop old history that is loaded out of order.
+
+**Tests.** `SweptCopiesTest.incarnationsOfWhichNothingIsLeftAreFreedAndReadAsExpired`.
+
+**Cost.** A few bytes in each stub, for the latest 64 runs of numbers; older ones are forgotten. One read for a request that opens a later incarnation, or meets a hole. Only JSON Lines are checked, since an agent never goes back to an incarnation that old.

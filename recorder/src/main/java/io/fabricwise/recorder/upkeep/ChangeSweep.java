@@ -50,6 +50,7 @@ final class ChangeSweep {
   private final ClusterHistory cluster;
   private final Placement placement;
   private final List<String> sound;
+  private final List<String> behind;
   private final Map<String, Long> cutoffs = new TreeMap<>();
   private final Map<String, Taken> taken = new TreeMap<>();
   private final RecordSet stayed = new RecordSet();
@@ -66,6 +67,8 @@ final class ChangeSweep {
     this.cluster = cluster;
     this.placement = placement;
     this.sound = sound;
+    behind =
+        nodes.others().stream().filter(node -> nodes.isUp(node) && !sound.contains(node)).toList();
   }
 
   /**
@@ -91,7 +94,7 @@ final class ChangeSweep {
           taken.putAll(reply.taken());
         });
     long old = doomed.size() + stubs.size();
-    long thisTime = 31 * old + sound.hashCode();
+    long thisTime = 31 * old + List.of(sound, behind).hashCode();
     boolean isNew = old > 0 && thisTime != lastTime;
     for (RecordSet spared = roots; isNew && spared.size() > 0; ) {
       spared = doomed.take(causesOf(spared));
@@ -100,7 +103,9 @@ final class ChangeSweep {
     doomed.addAll(stubs);
     markNanos = System.nanoTime() - began;
     if (isNew) {
-      sweep();
+      sweep(sound);
+      // One that has run out of room can catch up only once it has been swept.
+      sweep(behind);
     }
     return thisTime;
   }
@@ -185,15 +190,15 @@ final class ChangeSweep {
   }
 
   /** A replica that is away keeps its copy whole until the next sweep. */
-  private void sweep() throws IOException, InterruptedException {
+  private void sweep(List<String> those) throws IOException, InterruptedException {
     long began = System.nanoTime();
     LongAdder removed = new LongAdder();
     askAll(
-        shares(doomed.devices(), this::soundReplicas),
+        shares(doomed.devices(), device -> replicas(device, those)),
         share -> new Call.Sweep(doomed.of(share.devices()), partOf(taken, share)),
         removed::add);
     if (removed.sum() > 0) {
-      for (String node : sound) {
+      for (String node : those) {
         var _ = nodes.ask(node, new Call.Swept());
       }
       LOG.info(
@@ -208,12 +213,12 @@ final class ChangeSweep {
     return Maps.toMap(share.devices(), device -> Objects.requireNonNull(byDevice.get(device)));
   }
 
-  private List<String> soundReplicas(String device) {
-    return placement.nodesOf(device).stream().filter(sound::contains).toList();
+  private List<String> replicas(String device, List<String> among) {
+    return placement.nodesOf(device).stream().filter(among::contains).toList();
   }
 
   private List<String> oneReplica(String device) {
-    return soundReplicas(device).subList(0, 1);
+    return replicas(device, sound).subList(0, 1);
   }
 
   private static List<Share> shares(

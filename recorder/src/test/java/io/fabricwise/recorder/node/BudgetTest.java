@@ -1,6 +1,7 @@
 package io.fabricwise.recorder.node;
 
 import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fabricwise.client.ClusterFolder;
@@ -21,6 +22,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -49,6 +51,49 @@ class BudgetTest {
 
       assertRecordsAgain(cluster);
     }
+  }
+
+  @Test
+  void alsoForANodeThatIsSoFarOverThatItHasFallenBehind() throws Exception {
+    String small = "recorder-2";
+    try (SupervisedCluster cluster = new SupervisedCluster(directory, "")) {
+      StoreOptions usual = cluster.options;
+      // Copies may pass the budget by the reserve.
+      cluster.options =
+          new StoreOptions(
+              usual.disk(),
+              usual.cacheBytes(),
+              usual.tailBytes(),
+              usual.packetBudgetBytes(),
+              usual.countsBudgetBytes(),
+              usual.changesBudgetBytes(),
+              1 << 10,
+              usual.journalFileBytes());
+      fill(cluster, 1);
+      assertThat(
+              cluster
+                  .streams(small)
+                  .refresh(List.of("app-0"), Set.of(StreamKind.STATE), Times.MINUTE)
+                  .join())
+          .isEmpty();
+      restart(cluster, small, "changes.budget = 1MiB");
+      awaitRefusing(cluster, List.of(small));
+      fill(cluster, 1);
+
+      String ages = "changes.age = 1d\ncounts.age = 1d\nmin_stay = 1s\n";
+      restart(cluster, small, ages + "changes.budget = 1MiB");
+      restart(cluster, A, ages);
+      restart(cluster, "recorder-1", ages);
+
+      assertRecordsAgain(cluster);
+    }
+  }
+
+  private static void restart(SupervisedCluster cluster, String node, String settings)
+      throws Exception {
+    cluster.setRetention(settings);
+    cluster.stop(node);
+    cluster.start(node);
   }
 
   @Test

@@ -34,6 +34,7 @@ final class SupervisedCluster implements AutoCloseable {
   final ClusterFolder folder;
   final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
   Clocks clocks = Clocks.SYSTEM;
+  StoreOptions options = StoreOptions.DEFAULTS;
   private final Map<String, Supervisor> running = new TreeMap<>();
 
   SupervisedCluster(Path directory, String retention) throws IOException, InterruptedException {
@@ -72,7 +73,7 @@ final class SupervisedCluster implements AutoCloseable {
         new Supervisor(
             folder.dataDir(name),
             true,
-            onFailure -> new Recorder(folder, name, StoreOptions.DEFAULTS, clocks, onFailure),
+            onFailure -> new Recorder(folder, name, options, clocks, onFailure),
             failures::add);
     running.put(name, node);
     node.start();

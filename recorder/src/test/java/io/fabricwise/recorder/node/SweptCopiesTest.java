@@ -2,6 +2,7 @@ package io.fabricwise.recorder.node;
 
 import static io.fabricwise.model.Times.DAY;
 import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -18,7 +19,9 @@ import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Explanation;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Vertex;
+import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.codec.RecordCodec;
+import io.fabricwise.model.codec.RecordJson;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Lookup;
 import io.fabricwise.model.history.Read;
@@ -96,14 +99,14 @@ class SweptCopiesTest {
   void aReplicaThatMissedASweepGetsItsFloorWithItsLosses() throws Exception {
     try (SupervisedCluster cluster = new SupervisedCluster(directory, "min_stay = 1s")) {
       RecordId first = lines.derive(TOR, policy(1));
-      for (int version = 2; version <= 4; version++) {
-        lines.time = now - 40 * DAY + version;
-        lines.derive(TOR, policy(version));
-      }
-      // Without a mark nothing is old yet.
-      cluster.record(A, lines.take().replaceAll(".*\"progress\".*\n", ""));
+      lines.time = now - 40 * DAY;
+      lines.derive(TOR, policy(2));
+      // A sweep keeps both of these.
+      cluster.record(A, lines.take());
       eventually().until(() -> lookUp(cluster, C, first) instanceof Lookup.Found);
       cluster.stop(C);
+      lines.derive(TOR, policy(3));
+      lines.derive(TOR, policy(4));
       lines.time = now;
       cluster.record(A, lines.take());
       awaitSwept(cluster, A, first);
@@ -213,6 +216,22 @@ class SweptCopiesTest {
       assertThat(cluster.explain(C, versions.get(3)).missing())
           .containsExactly(new Missing(TOR, Reason.EXPIRED));
       long freed = start + 4 * DAY + 1;
+      for (RecordId id : List.of(versions.get(3), versions.get(3).withSeq(2))) {
+        StateRecord again = new StateRecord(id, freed, Op.INSERT, policy(0), "", List.of(), null);
+        cluster.record(C, Json.write(RecordJson.toJson(again)));
+        assertThat(cluster.explain(C, id).missing())
+            .containsExactly(new Missing(TOR, Reason.EXPIRED));
+      }
+      StateRecord late =
+          new StateRecord(versions.get(3), now - DAY, Op.INSERT, policy(0), "", List.of(), null);
+      assertThat(
+              cluster
+                  .ask(C)
+                  .record(Json.write(RecordJson.toJson(late)).getBytes(UTF_8))
+                  .join()
+                  .refusal()
+                  .reason())
+          .contains("a later incarnation");
       for (StreamKind kind : List.of(StreamKind.STATE, StreamKind.COUNTS)) {
         assertThat(
                 cluster.store(C).history(() -> now).coverage(TOR, kind).unknownDuring(freed, freed))

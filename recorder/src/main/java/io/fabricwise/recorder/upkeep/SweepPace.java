@@ -1,0 +1,19 @@
+package io.fabricwise.recorder.upkeep;
+
+import io.fabricwise.model.Times;
+
+/** How long the leader rests between two sweeps. */
+record SweepPace(long ageMicros, long stayMicros) {
+  long leastRestMicros() {
+    return Math.max(Times.SECOND, stayMicros / 8);
+  }
+
+  /**
+   * A mark reads the whole window, so it gets a third of the time at most. But all that comes
+   * during a rest lengthens the next mark and sweep, and so the next rest. So that this cannot run
+   * away, no rest stretches a round beyond the age.
+   */
+  long restMicros(long markMicros, long tookMicros) {
+    return Math.max(leastRestMicros(), Math.min(2 * markMicros, ageMicros - tookMicros));
+  }
+}

@@ -76,7 +76,7 @@ that needed some luck, so I ran the next 4,000 as well. With the known wrong ans
 | 50000000 | 2,000 | `8558dce` | 1,997 | 0 | 2 | 1 |
 | 52000000, published | 2,000 | `eeb3c27` | 1,998 | 0 | 2 | 0 |
 
-The third run's wrong answer is again a bug that changed no record. The fourth's was a new [transient](transients.md#just-after-a-failure),
+The third run's wrong answer is again a bug that changed no record. The fourth's was a new [transient](transients.md),
 after 4,500 development seeds in a row had given none; I fixed it and did not draw again. The fixes were each for one seed in thousands, so these
 totals cannot show them; `HardSeedsTest` does. The lists from 21000000 gave 194 exact, 5 incomplete and 1 wrong, where a
 virtual IP made a permit look too narrow. With that fixed, those from 41000000 gave 197, 2 and 1. Those from 51000000 gave 196, 2 and 2, and are published.

@@ -25,3 +25,19 @@ The rates are those offered, not the most that it can take.
 The surprise is the CPU: 5.9 cores at a twentieth of Tallgrass's changes and a fortieth of its packets.
 In one run the recorders went from 7.2 cores in the first five seconds to 3.0 in the last, so much of
 it is probably compilation, and the rest fixed costs that do not grow with the load.
+
+## Just before release 0.1.0
+
+Medians and ranges of three runs at commit 3426896, alternating with the baseline, on the same kind of machine.
+
+| Figure | 3426896 | Baseline |
+|---|--:|--:|
+| Changes a second | 20,138 | 20,142 |
+| Packets a second | 979,000 | 976,000 |
+| Question wait, p50 | 16.2 ms (15.9 to 16.5) | 21.3 ms (19.9 to 22.6) |
+| Question wait, p99 | 38 ms (38 to 45) | 63 ms (62 to 72) |
+| Recorder cores, all three, compilation included | 5.1 (4.9 to 5.2) | 6.3 (6.1 to 6.4) |
+| Disk for a state record, one copy | 17.0 B | 17.1 B |
+| Disk for a packet, one copy | 2.43 B | 2.44 B |
+| The same packet as a tree of its own, not compressed | 7,834 B | 7,842 B |
+| `./fabricwise demo`, once built | 16.4 s (16.2 to 16.4) | 21.5 s (20.5 to 21.5) |

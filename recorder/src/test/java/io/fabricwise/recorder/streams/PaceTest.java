@@ -29,7 +29,7 @@ class PaceTest {
     List<Batch> batches = Collections.nCopies(megabytes, MEGABYTE);
     pace.onProposed(batches);
     now += SECOND;
-    pace.tick(now);
+    pace.tick(now, false);
     return 4L * pace.bytes * SECOND / pace.interval() / 1_000_000;
   }
 }

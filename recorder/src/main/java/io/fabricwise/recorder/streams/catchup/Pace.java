@@ -25,6 +25,7 @@ public final class Pace {
 
   private long countedSince;
   private long counted;
+  private boolean needed;
   private long bytesASecond;
 
   public Pace(Lane lane, long now) {
@@ -41,7 +42,9 @@ public final class Pace {
     }
   }
 
-  public void tick(long now) {
+  /** While a neighbour is down, the node is {@code needed}: writes wait for what it lacks. */
+  public void tick(long now, boolean needed) {
+    this.needed = needed;
     if (now - countedSince >= SECOND / 4) {
       bytesASecond = counted * SECOND / (now - countedSince);
       counted = 0;
@@ -51,7 +54,7 @@ public final class Pace {
 
   /** The least time from one fetch to the next. */
   public long interval() {
-    return bytesASecond < BUSY_BYTES_A_SECOND
+    return needed || bytesASecond < BUSY_BYTES_A_SECOND
         ? QUICKEST
         : Math.clamp((long) (bytes / SHARE_OF_WRITES * SECOND / bytesASecond), QUICKEST, SLOWEST);
   }

@@ -85,6 +85,7 @@ public final class Surveyor {
   private Set<String> neighbours = Set.of();
   private long uncheckedAt;
   private boolean checking = true;
+  private boolean anyAway;
   private boolean cutOff;
 
   public Surveyor(
@@ -126,7 +127,7 @@ public final class Surveyor {
   }
 
   private void watchForMissedWrites() {
-    boolean anyAway = false;
+    anyAway = false;
     boolean allAway = !neighbours.isEmpty();
     for (String peer : neighbours) {
       Pass pass = requireNonNull(passes.get(peer));
@@ -138,6 +139,10 @@ public final class Surveyor {
     boolean open = host.now() - uncheckedAt <= GRACE || (checking && fetcher.backlog() > 0);
     checking = anyAway || open;
     cutOff = allAway || (cutOff && open);
+  }
+
+  public boolean isANeighbourAway() {
+    return anyAway;
   }
 
   /** Whether a neighbour is out of reach, or was, and what it holds has yet to be made up for. */

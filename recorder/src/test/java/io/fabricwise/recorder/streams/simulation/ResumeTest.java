@@ -5,10 +5,30 @@ import static io.fabricwise.model.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.recorder.streams.Streams;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** A node that is catching up after a pause would be slow to acknowledge. */
 class ResumeTest extends Story {
+  @Test
+  void aStreamThatIsWrittenFasterThanItIsFetchedRejoins() {
+    AtomicBoolean hasMissedOne = new AtomicBoolean();
+    cluster.network.filter =
+        (from, to, message) -> {
+          if (message.hasCopies()) {
+            time.after(50 * MILLISECOND, () -> b.inProcess(node -> node.receive(from, message)));
+          }
+          boolean missed = to.equals(b.name) && message.hasPropose();
+          return message.hasCopies() || (missed && !hasMissedOne.getAndSet(true)) ? null : message;
+        };
+
+    for (int seq = 1; seq <= 200; seq++) {
+      save(c, entries(seq, seq).setClaimed(true));
+    }
+
+    assertThat(b.log(STREAM).entries).hasSizeGreaterThan(198);
+  }
+
   @Test
   void itSendsAgentsElsewhereUntilItHasKeptUp() {
     pause(c);

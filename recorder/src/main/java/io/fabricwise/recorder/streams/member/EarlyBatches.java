@@ -3,13 +3,12 @@ package io.fabricwise.recorder.streams.member;
 import static io.fabricwise.model.Times.MILLISECOND;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.recorder.streams.replica.WireForms;
 import io.fabricwise.wire.Batch;
 import io.fabricwise.wire.peer.Propose;
-import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * The batches that lately met a hole, until a copy fills it. A copy of a busy stream is out of date
@@ -43,8 +42,8 @@ final class EarlyBatches {
   }
 
   /** Oldest first. */
-  List<Early> take(StreamId id) {
-    return Stream.concat(older.removeAll(id).stream(), newer.removeAll(id).stream()).toList();
+  Iterable<Early> of(StreamId id) {
+    return Iterables.concat(older.get(id), newer.get(id));
   }
 
   void tick(long now) {

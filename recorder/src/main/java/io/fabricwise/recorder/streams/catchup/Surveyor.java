@@ -18,6 +18,7 @@ import io.fabricwise.recorder.streams.replica.WireForms;
 import io.fabricwise.wire.peer.Head;
 import io.fabricwise.wire.peer.Heads;
 import io.fabricwise.wire.peer.PeerMessage;
+import io.fabricwise.wire.peer.Ping;
 import io.fabricwise.wire.peer.Survey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -58,6 +59,9 @@ public final class Surveyor {
   private static final class Pass {
     final Patience patience = new Patience(TIMEOUT);
     int nextShard;
+    boolean takesUsForDown;
+
+    /** One of the two takes the other for down. */
     boolean away;
 
     /** The shards that have not been compared since the peer was away. */
@@ -141,6 +145,17 @@ public final class Surveyor {
     cutOff = allAway || (cutOff && open);
   }
 
+  /** A node that was paused or frozen sees no peer go, and learns only so that it missed writes. */
+  public void onPing(String peer, Ping ping) {
+    Pass pass = requireNonNull(passes.get(peer));
+    pass.takesUsForDown = ping.getDownList().contains(host.name());
+    pass.away |= pass.takesUsForDown;
+    if (pass.takesUsForDown) {
+      // The peer's next ping may end that before the next tick.
+      watchForMissedWrites();
+    }
+  }
+
   public boolean isANeighbourAway() {
     return anyAway;
   }
@@ -216,12 +231,13 @@ public final class Surveyor {
   }
 
   private void ask(String peer, Pass pass) {
-    if (pass.away && peers.isUp(peer)) {
+    boolean away = !peers.isUp(peer) || pass.takesUsForDown;
+    if (pass.away && !away) {
       pass.unchecked.addAll(sharedWith(peer));
       pass.surveyId = 0;
       pass.notBefore = host.now();
     }
-    pass.away = !peers.isUp(peer);
+    pass.away = away;
     if (!peers.isUp(peer) || pass.epoch != standing.epoch()) {
       pass.patience.reset();
       pass.notBefore = Math.min(pass.notBefore, host.now() + SECOND);

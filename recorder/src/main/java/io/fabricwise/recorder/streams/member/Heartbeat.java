@@ -129,6 +129,7 @@ final class Heartbeat {
             .setGeneration(witness.generation())
             .putAllLoads(loads.takeReport())
             .putAllLate(rota.late())
+            .addAllDown(down())
             .build();
     peers.pinged(host.name(), ping);
     PeerMessage usual = PeerMessage.newBuilder().setPing(ping).build();
@@ -136,6 +137,10 @@ final class Heartbeat {
     PeerMessage rare =
         PeerMessage.newBuilder().setPing(ping.toBuilder().putAllLoads(loads.latest())).build();
     due.forEach(peer -> host.network().send(peer, Link.STATE, rota.isClosest(peer) ? usual : rare));
+  }
+
+  private List<String> down() {
+    return host.peers().stream().filter(peer -> !peers.isUp(peer)).toList();
   }
 
   /** Pings two peers out of turn, so that one answers though the other has just failed. */
@@ -146,6 +151,7 @@ final class Heartbeat {
             .setSentAt(host.now())
             .setTerm(term.current())
             .setGeneration(witness.generation())
+            .addAllDown(down())
             .build();
     host.peers().stream()
         .filter(peer -> peers.isUp(peer) && rota.isClosest(peer))

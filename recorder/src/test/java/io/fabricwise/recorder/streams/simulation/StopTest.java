@@ -4,8 +4,10 @@ import static io.fabricwise.model.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.recorder.api.Copies;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +57,22 @@ class StopTest extends Story {
     settle();
     time.runFor(SECOND);
     assertThat(whyNotStop()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norOneThatWasPaused(boolean withItsClocks) {
+    List<String> devices = IntStream.range(0, 600).mapToObj(i -> "tor-" + i).toList();
+    time.runFor(3 * SECOND);
+    Runnable stop = withItsClocks ? c::freeze : c::pause;
+    stop.run();
+    time.runFor(SECOND);
+    devices.forEach(device -> save(a, Batches.batch(device, 1, entry(1))));
+    c.resume();
+
+    assertThat(time.runUntil(() -> whyNotStop().isEmpty(), 20 * SECOND, SECOND / 100)).isTrue();
+
+    assertThat(c.memory().logs.size()).isEqualTo(devices.size());
   }
 
   private Optional<String> whyNotStop() {

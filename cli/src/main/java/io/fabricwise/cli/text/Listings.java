@@ -29,6 +29,12 @@ public final class Listings {
       lines.add("The device had never held that key by then. Check that it has all its fields.");
     }
     lines.addAll(new ProofText(explanation.vertices()).trees(explanation.roots(), 0));
+    Explanation current = explanation.current();
+    if (current != null) {
+      lines.add("");
+      lines.add("What had changed of that by then, and what held the key instead:");
+      lines.addAll(of(current));
+    }
     return lines;
   }
 

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Durations;
+import io.fabricwise.diagnosis.read.Known;
+import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.diagnosis.read.Marks;
 import io.fabricwise.diagnosis.read.Proof;
 import io.fabricwise.diagnosis.read.Spellings;
@@ -40,10 +42,12 @@ import org.jspecify.annotations.Nullable;
 public final class Explanations {
   private final Spellings spellings;
   private final Marks marks;
+  private final Ancestry ancestry;
 
   public Explanations(History history) {
     spellings = new Spellings(history);
     marks = new Marks(spellings);
+    ancestry = new Ancestry(marks);
   }
 
   /** A record, or a packet with its whole tree rebuilt from its hops' templates. */
@@ -82,7 +86,7 @@ public final class Explanations {
     }
     Result<StateRecord> result = marks.read(Ancestry.select(new Cause.ByKey(device, key), time));
     Optional<StateRecord> version = last(result, key);
-    Optional<Reason> unknown = result.coverage().unknownDuring(time, time);
+    Optional<Reason> unknown = result.coverage().unseenDuring(time, time);
     if (version.isEmpty() && result.coverage().lives().size() > 1) {
       // It may have been removed before a restart, or have gone with one.
       Result<StateRecord> ever = marks.read(Read.Select.versions(device, key, time));
@@ -93,10 +97,24 @@ public final class Explanations {
               .or(() -> Optional.of(Reason.GAP).filter(_ -> wentUnseen))
               .or(() -> Optional.of(Reason.UNREACHABLE).filter(_ -> !ever.coverage().reachable()));
     }
-    return explanation(
-        null,
-        version.map(StateRecord::id).stream().toList(),
-        unknown.map(reason -> new Missing(device, reason)).stream().toList());
+    Explanation recorded =
+        explanation(
+            null,
+            version.map(StateRecord::id).stream().toList(),
+            unknown.map(reason -> new Missing(device, reason)).stream().toList());
+    return version.isEmpty() ? recorded : withCurrent(recorded, version.get(), time);
+  }
+
+  private Explanation withCurrent(Explanation recorded, StateRecord version, long time) {
+    Known<List<RecordId>> reasons = new CurrentReasons(marks, ancestry, time).of(version);
+    List<Missing> missing = new ArrayList<>(Lack.missing(reasons.lacks()));
+    marks.unreachable().stream()
+        .filter(each -> !recorded.missing().contains(each))
+        .filter(each -> each.reason() != Reason.EXPIRED)
+        .forEach(missing::add);
+    return reasons.value().isEmpty() && missing.isEmpty()
+        ? recorded
+        : recorded.withCurrent(explanation(null, reasons.value(), missing));
   }
 
   private static Optional<StateRecord> last(Result<StateRecord> versions, Tuple.Key key) {
@@ -107,7 +125,7 @@ public final class Explanations {
 
   private Explanation explanation(
       PacketList.@Nullable Item packet, List<RecordId> roots, List<Missing> lacking) {
-    Proof proof = new Ancestry(marks).close(roots);
+    Proof proof = ancestry.close(roots);
     List<Missing> missing = new ArrayList<>(lacking);
     missing.addAll(proof.missing());
     if (packet != null) {
@@ -125,6 +143,6 @@ public final class Explanations {
     List<Vertex> vertices = proof.vertices().stream().map(spellings::asStored).toList();
     return packet == null
         ? Explanation.of(missing, lagging, roots, vertices)
-        : new Explanation(missing, lagging, packet, roots, vertices);
+        : new Explanation(missing, lagging, packet, roots, vertices, null);
   }
 }

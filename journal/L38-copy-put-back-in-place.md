@@ -8,6 +8,8 @@
 
 **Fix.** Each start makes a new file `STAMP`, which holds a random stamp and its own inode and birth time. One that is put back, whether replaced or overwritten, names another inode, and the node draws a new stamp. One rename replaces the file, so a crash never looks like a copy. The time of the last change was not used, since `chown` alters it.
 
-**Tests.** `NodeFilesTest.soHasOneThatIsPutBackInPlace`.
+A model checking the promises saw that a copy made of hard links keeps the inode. So each start also empties the file that it has replaced.
 
-**Cost.** Two syncs at each start. A copy that is taken while the node runs, and put back in place before its next start, is left to its peers to notice.
+**Tests.** `NodeFilesTest.soHasOneThatIsPutBackInPlace` and `andOneThatIsMadeOfHardLinks`.
+
+**Cost.** Three syncs at each start. A copy that is taken while the node runs, and put back in place before its next start, is left to its peers to notice.

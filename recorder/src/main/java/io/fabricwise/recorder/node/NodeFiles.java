@@ -122,8 +122,14 @@ final class NodeFiles implements KnownMap.Disk {
     try (FileChannel written = FileChannel.open(next, StandardOpenOption.WRITE)) {
       written.force(true);
     }
-    Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
-    Disk.LOCAL.syncDirectory(data);
+    try (FileChannel old = original ? FileChannel.open(file, StandardOpenOption.WRITE) : null) {
+      Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+      Disk.LOCAL.syncDirectory(data);
+      // A copy that was made of hard links has this very file.
+      if (old != null) {
+        old.truncate(0).force(true);
+      }
+    }
     return stamp;
   }
 

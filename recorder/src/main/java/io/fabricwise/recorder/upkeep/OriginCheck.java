@@ -2,13 +2,11 @@ package io.fabricwise.recorder.upkeep;
 
 import com.google.common.collect.Sets;
 import io.fabricwise.model.BadInputException;
-import io.fabricwise.model.Placement;
 import io.fabricwise.model.Times;
 import io.fabricwise.recorder.store.Origin;
 import io.fabricwise.recorder.store.Store;
-import io.fabricwise.recorder.streams.Streams;
+import io.fabricwise.recorder.streams.member.StreamNode;
 import java.io.IOException;
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -20,47 +18,37 @@ import org.jspecify.annotations.Nullable;
  * others.
  */
 final class OriginCheck {
-  /** More than are ever empty at once in a cluster that has kept its data. */
-  private static final int ENOUGH_DENIALS = Placement.COPIES;
-
   private final Store store;
-  private final Streams streams;
+  private final StreamNode streams;
   private final Nodes nodes;
   private final Consumer<Throwable> onFailure;
   private final Set<String> withSameBackup = new TreeSet<>();
   private final Set<String> notRestored = new TreeSet<>();
   private boolean over;
 
-  OriginCheck(Store store, Streams streams, Nodes nodes, Consumer<Throwable> onFailure) {
+  OriginCheck(Store store, StreamNode streams, Nodes nodes, Consumer<Throwable> onFailure) {
     this.store = store;
     this.streams = streams;
     this.nodes = nodes;
     this.onFailure = onFailure;
   }
 
-  private boolean isWaiting() {
-    return store.origin().filter(origin -> !origin.agreed()).isPresent();
-  }
-
   long pauseMicros() {
-    return over ? Times.HOUR : isWaiting() ? 50 * Times.MILLISECOND : Times.SECOND;
+    return over ? Times.HOUR : 50 * Times.MILLISECOND;
   }
 
   void step() throws IOException, InterruptedException {
     Origin own = store.origin().orElse(null);
-    List<String> others = nodes.others();
-    over =
-        own == null ? notRestored.size() >= Math.min(ENOUGH_DENIALS, others.size()) : own.agreed();
-    for (String peer : others) {
-      // A node that waits for this check is silent, and sees none as up.
-      if (!over
-          && (own != null || nodes.isUp(peer))
-          && !withSameBackup.contains(peer)
-          && !notRestored.contains(peer)) {
+    over |= own != null && own.agreed();
+    // A node that waits for this check sees no peer as up.
+    for (String peer : own == null ? streams.restoredPeers() : nodes.others()) {
+      if (!over && !withSameBackup.contains(peer) && !notRestored.contains(peer)) {
         hear(peer, own);
       }
     }
-    if (!over && own != null && Sets.union(withSameBackup, notRestored).containsAll(others)) {
+    if (!over
+        && own != null
+        && Sets.union(withSameBackup, notRestored).containsAll(nodes.others())) {
       decide(own);
     }
   }
@@ -72,10 +60,14 @@ final class OriginCheck {
     } catch (IOException downOrOlder) {
       return;
     }
-    if (theirs == null) {
+    if (own == null) {
+      if (theirs != null && theirs.agreed()) {
+        store.agreeOn(theirs);
+        over = true;
+      }
+    } else if (theirs == null) {
       notRestored.add(peer);
-      over = own == null && notRestored.size() >= ENOUGH_DENIALS;
-    } else if (own != null && !theirs.backup().equals(own.backup())) {
+    } else if (!theirs.backup().equals(own.backup())) {
       refuse(
           "%s was restored from the backup of %s, and %s from that of %s"
               .formatted(
@@ -86,7 +78,7 @@ final class OriginCheck {
     } else if (theirs.agreed()) {
       store.agreeOn(theirs);
       over = true;
-    } else if (own != null) {
+    } else {
       withSameBackup.add(peer);
     }
   }

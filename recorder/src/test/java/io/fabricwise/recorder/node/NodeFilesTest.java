@@ -195,6 +195,17 @@ class NodeFilesTest {
     assertThat(new NodeFiles(folder, A).stamp()).isNotEqualTo(stamp);
   }
 
+  @Test
+  void andOneThatIsMadeOfHardLinks() throws IOException {
+    long stamp = new NodeFiles(folder, A).stamp();
+    Path copy = Files.createLink(data.resolve("copy"), data.resolve("STAMP"));
+    assertThat(new NodeFiles(folder, A).stamp()).isEqualTo(stamp);
+
+    Files.move(copy, data.resolve("STAMP"), StandardCopyOption.REPLACE_EXISTING);
+
+    assertThat(new NodeFiles(folder, A).stamp()).isNotEqualTo(stamp);
+  }
+
   private ClusterMap zoned(String zone) {
     return Membership.add(folder.map(), folder.map().members().getFirst().inZone(zone));
   }

@@ -49,6 +49,11 @@ public record FakeStreams(
   }
 
   @Override
+  public CompletableFuture<Void> originSettled() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
   public String self() {
     return names.getFirst();
   }

@@ -1,6 +1,7 @@
 package io.fabricwise.recorder.api.bulk;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.fabricwise.client.access.Grant;
 import io.fabricwise.model.Expired;
@@ -30,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +70,10 @@ public final class RecordLoader {
 
   public static Recorded load(
       Streams streams, ClusterHistory history, ResentFeeds resent, Grant grant, byte[] body) {
+    if (!await(streams.originSettled().thenApply(_ -> true).completeOnTimeout(false, 5, SECONDS))) {
+      return new Recorded(
+          0, new Recorded.Refusal(1, "this node has yet to hear from its cluster", false));
+    }
     RecordLoader loader = new RecordLoader(streams, history, resent);
     var _ = BodyLines.slicesOf(body, grant).allMatch(loader::addAll);
     loader.flush();
@@ -223,7 +229,7 @@ public final class RecordLoader {
     Frame.Builder frame = Frame.newBuilder().setVersion(RecordCodec.VERSION);
     batches.forEach(
         batch -> frame.addBatches(batch.toBatch(openedByProgress.contains(batch.stream()))));
-    FrameReply reply = append(frame.build());
+    FrameReply reply = await(streams.append(frame.build()));
     acknowledged += batches.stream().mapToLong(LineBatch::lines).sum();
     List<LineBatch> refused = new ArrayList<>();
     for (Refusal why : reply.getRefusalsList()) {
@@ -274,9 +280,9 @@ public final class RecordLoader {
   }
 
   /** Not with {@code join}: a node that is stopping never replies, and interrupts instead. */
-  private FrameReply append(Frame frame) {
+  private static <T> T await(Future<T> reply) {
     try {
-      return streams.append(frame).get();
+      return reply.get();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new CancellationException("the node is stopping");

@@ -108,6 +108,7 @@ final class Heartbeat {
         Ping.newBuilder()
             .setRun(run)
             .setCaughtUp(caughtUp)
+            .setRestored(host.store().origin().isPresent())
             .setDiskInDoubt(!witness.isVouchedFor())
             .setWarmingUp(warmingUp)
             .setLacksOnlyRoom(lacksOnlyRoom)
@@ -201,6 +202,7 @@ final class Heartbeat {
             .setYourGeneration(witness.remember(from, ping.getGeneration()))
             .setMyGeneration(witness.generation())
             .setCaughtUp(told.getCaughtUp())
+            .setRestored(host.store().origin().isPresent())
             .setObjectsToStop(stopClaim.isStopping() || needsNeighbours)
             .setMapVersion(host.map().version());
     host.network().send(from, Link.STATE, PeerMessage.newBuilder().setPong(pong).build());

@@ -29,11 +29,14 @@ class PartialRestoreTest {
   }
 
   @Test
-  void allServeOnceTheRestoredNodesHaveAgreed() {
+  void aHostThatWasLeftOutServesOnlyOnceItKnowsTheBackup() {
     cluster.machines.forEach(Machine::start);
     assertThat(time.runUntil(this::anotherServes, 5 * SECOND, SECOND / 100)).isFalse();
 
     restored.origin = restored.origin.asAgreed();
+    assertThat(time.runUntil(this::anotherServes, 5 * SECOND, SECOND / 100)).isFalse();
+
+    others.forEach(machine -> machine.origin = restored.origin);
 
     assertThat(time.runUntil(cluster::allCaughtUp, 5 * SECOND, SECOND / 100)).isTrue();
   }

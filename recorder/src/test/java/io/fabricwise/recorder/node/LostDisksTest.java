@@ -1,0 +1,38 @@
+package io.fabricwise.recorder.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.model.Times;
+import io.fabricwise.model.Tuple;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Two nodes lose a record of a JSON writer that the third never had. */
+class LostDisksTest {
+  private static final String A = "recorder-0";
+  private static final Tuple POLICY = Tuple.of("policy", Map.of(), Map.of());
+
+  @Test
+  @ExpectedToFail(value = "L47", withExceptions = AssertionError.class)
+  void aProgressLineDoesNotVouchForIt(@TempDir Path directory) throws Exception {
+    Lines lines = new Lines(Times.of(Instant.now()) - Times.HOUR);
+    try (SupervisedCluster cluster = new SupervisedCluster(directory, "")) {
+      cluster.stop("recorder-2");
+      lines.derive("app", POLICY);
+      cluster.record(A, lines.take());
+      cluster.stopAll();
+      for (String name : List.of(A, "recorder-1")) {
+        cluster.wipe(name);
+      }
+      cluster.startAll();
+
+      assertThat(cluster.ask(A).record(lines.take().getBytes(UTF_8)).join().refusal()).isNotNull();
+    }
+  }
+}

@@ -7,8 +7,21 @@
 **Cause.** Two live replicas with a version each had no way to settle without the third.
 
 **Fix.** Locks have terms, so the weaker version gives way: see [giving-way.md](giving-way.md). A seed that awaits an operator now checks that a holder has all that was acknowledged, and that everything else recovers.
-Two clones that hold one claim and split the two live replicas still wait for the third. Either version may have been acknowledged with its vote, so no rule that lets a write take one round can decide.
 
 **Test.** `RivalsWithoutOneNodeTest`, `SimulationTest#rivalWritersGoOnWithoutOneNode`, and `RivalsTest#aSuccessorThatRacesAZombieNeedNotWaitForAKilledNode`, which had been deleted and is back unchanged.
 
 **Cost.** A term in each proposal.
+
+## Clones still wait
+
+Two clones hold one claim, so each writes in one round. Say that a holds X, b holds Y, and c is away. Either a and c acknowledged X, or b and c acknowledged Y, or neither did. The disks of a and b are the same in all three histories, so whichever they keep is wrong in one. While two votes in one round acknowledge a write, no rule can decide. `RivalsWithoutOneNodeTest#soDoesOneOfTwoClones` is expected to fail.
+
+Each way out changes what an acknowledgement takes. None was built:
+
+| Way | What it costs |
+|---|---|
+| Two rounds for every write | Twice the syncs and messages, always |
+| One round only with all three votes, as in Fast Paxos | Every write waits for the slowest replica, or takes two rounds whenever one is slow or down. Nodes of 0.1.0 acknowledge on two, so it could begin only after an upgrade |
+| Two rounds only while a replica is known to be down | The load doubles just when a node is missing, and clones that split at the moment of the failure still wait |
+
+It takes a cloned machine and a missing node together, stops only that device, and loses nothing. The others would slow every device.

@@ -12,7 +12,6 @@ store's threads was fatal. The keepers' log folder was never synced.
 of one is opened again, for up to 30 s. The keepers sync their folder.
 
 **Tests.** `RecoveryTest.anUnreadableSectorOfTheJournalIsDamage`, and `LoneNodeTest.aPassingLackOfFileDescriptorsOnlyReopensTheStore`.
+`FolderSyncTest` watches a keeper's syncs with the JVM's flight recorder, and fails if they are taken out. It does not cover a follower's.
 
 **Cost.** None known.
-
-No test in the project shows the sync of the keepers' folder.

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two replicas hold a rival's version each, and the third cannot be waited for. */
 class RivalsWithoutOneNodeTest extends Story {
@@ -70,6 +71,22 @@ class RivalsWithoutOneNodeTest extends Story {
     Device heir = open(agent());
 
     assertThat(heir.incarnation()).isGreaterThan(1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "C13", withExceptions = AssertionError.class)
+  void soDoesOneOfTwoClones() {
+    save(a, batch(DEVICE, 1).setBegan(T));
+    c.kill();
+    time.runFor(SECOND);
+    Batch.Builder original = entries(1, 1).setClaimed(true);
+    apart(
+        () -> {
+          attempt(a, original);
+          attempt(b, batch(DEVICE, 1, RIVAL).setClaimed(true));
+        });
+
+    assertThat(isBusy(insist(a, original))).isFalse();
   }
 
   /** B voted for a version that only C has locked, and gives it up while C is away. */

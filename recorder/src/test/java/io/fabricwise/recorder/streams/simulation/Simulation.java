@@ -232,6 +232,8 @@ final class Simulation {
   private String testName() {
     if (isLarge()) {
       return "promisesHoldInLargeClusters";
+    } else if (shortOfDisk != null && wildClocks) {
+      return "wildClocksAndEarlyExpiryTogether";
     } else if (shortOfDisk != null) {
       return "aNodeThatExpiresEarlyTakesNothingFromTheOthers";
     } else if (wildClocks) {

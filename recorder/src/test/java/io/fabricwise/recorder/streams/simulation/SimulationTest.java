@@ -39,6 +39,13 @@ class SimulationTest {
   }
 
   @Test
+  void wildClocksAndEarlyExpiryTogether() {
+    run(
+        Long.getLong("simulation.seeds", 10),
+        seed -> new Simulation(seed).withWildClocks().withEarlyExpiry());
+  }
+
+  @Test
   void promisesHoldInLargeClusters() {
     run(Long.getLong("simulation.seeds", 15), Simulation::large);
   }

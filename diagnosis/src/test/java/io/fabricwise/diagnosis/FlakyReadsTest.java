@@ -7,10 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.StreamId;
+import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.ForwardingHistory;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Lookup;
+import io.fabricwise.model.history.MemoryHistory;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
@@ -109,5 +115,55 @@ class FlakyReadsTest {
         return;
       }
     }
+  }
+
+  /** Its replica has the source's latest incarnation only, and cannot check with its peers. */
+  @Test
+  void aSourceWhoseEarlierIncarnationsMayBeMissingHasNoKnownFirstState() {
+    MemoryHistory first = new TinyFabric().through(20);
+    MemoryHistory whole = new MemoryHistory();
+    for (String device : first.devices()) {
+      long incarnation = device.equals("tor-0") ? 2 : 1;
+      for (StateRecord each : first.export(device)) {
+        RecordId id = new RecordId(device, incarnation, each.id().seq());
+        whole.add(
+            new StateRecord(
+                id,
+                each.time(),
+                each.op(),
+                each.tuple(),
+                each.rule(),
+                each.causes(),
+                each.source()));
+      }
+      Coverage known = first.coverage(device, StreamKind.STATE);
+      whole.mark(
+          new StreamId(device, incarnation, StreamKind.STATE),
+          known.began(),
+          known.completeThrough());
+    }
+    History behind =
+        new ForwardingHistory<History>(whole) {
+          @Override
+          public <T> List<Result<T>> read(List<? extends Read<? extends T>> reads) {
+            List<Result<T>> results = new ArrayList<>(whole.<T>read(reads));
+            for (int i = 0; i < reads.size(); i++) {
+              Coverage coverage = results.get(i).coverage();
+              if (reads.get(i).device().equals("tor-0")
+                  && reads.get(i).stream() == StreamKind.STATE
+                  && reads.get(i).since() < coverage.began()) {
+                results.set(
+                    i, new Result<>(results.get(i).items(), coverage.unsureOfItsBeginning()));
+              }
+            }
+            return results;
+          }
+        };
+
+    Question question = Question.of("0", "2").during(instant(-600), instant(10));
+
+    assertThat(new Diagnoser().why(whole, question).missing()).isEmpty();
+    assertThat(new Diagnoser().why(behind, question).missing())
+        .containsExactly(new Missing("tor-0", Reason.UNREACHABLE));
   }
 }

@@ -2,6 +2,7 @@ package io.fabricwise.recorder.upkeep;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.diagnosis.read.Citation;
 import io.fabricwise.model.Cause;
@@ -167,17 +168,31 @@ final class Marker {
     return destinations.excludes(cause.key().relation(), cause.key().fields().get(Forgotten.FIELD));
   }
 
+  /** Empties the list. What does not fit into memory together is read in halves. */
   private void resolve(List<Read.Select> selects, RecordSet cited) throws IOException {
+    List<Read.Select> left = resolveThoseThatFit(selects, cited);
+    for (List<Read.Select> half :
+        Lists.partition(left, Math.max(1, Math.ceilDiv(left.size(), 2)))) {
+      resolve(new ArrayList<>(half), cited);
+    }
+  }
+
+  /** Returns the others. */
+  private List<Read.Select> resolveThoseThatFit(List<Read.Select> selects, RecordSet cited)
+      throws IOException {
     List<Result<StateRecord>> results = cluster.readCertain(selects);
+    List<Read.Select> tooLarge = new ArrayList<>();
     for (int i = 0; i < selects.size(); i++) {
-      Read.Select select = selects.get(i);
       // The mark does not matter: a version that is still to come is not at risk.
-      if (!results.get(i).coverage().reachable()) {
-        throw new IOException("cannot read what was cited of " + select.device());
+      if (results.get(i).hasOverflowed() && selects.size() > 1) {
+        tooLarge.add(selects.get(i));
+      } else if (!results.get(i).coverage().reachable()) {
+        throw new IOException("cannot read what was cited of " + selects.get(i).device());
       }
       results.get(i).items().forEach(version -> cited.add(version.id()));
     }
     selects.clear();
+    return tooLarge;
   }
 
   static StreamLog confirmedThrough(Store store, StreamId id, long seq) throws IOException {

@@ -96,6 +96,35 @@ class MarkerTest {
   }
 
   @Test
+  void moreCanBeCitedByKeyThanFitsInMemory() throws IOException {
+    List<Tuple> large =
+        IntStream.range(0, 50)
+            .mapToObj(n -> Tuple.of("policy", Map.of("n", n), Map.of("text", "x".repeat(20_000))))
+            .toList();
+    writeAll("app", large.stream());
+    write(
+        "tor",
+        1,
+        300 * SECOND,
+        NOW,
+        1,
+        large.stream().map(each -> new Cause.ByKey("app", each.key())).toArray(Cause[]::new));
+    RecordSet citing = new RecordSet();
+    citing.add(new RecordId("tor", 1, 1));
+    Call.Causes call =
+        new Call.Causes(
+            citing, Map.of("app", new Call.Causes.Risk(CUTOFF, Map.of(1L, 50L))), Destinations.ANY);
+    Marker marker = marker(EnumSet.allOf(StreamKind.class));
+
+    RecordSet cited =
+        Allowance.current()
+            .part(200_000)
+            .whileCurrent(() -> assertDoesNotThrow(() -> marker.causes(call)));
+
+    assertThat(cited.size()).isEqualTo(50);
+  }
+
+  @Test
   void rewritesAreFoundInMoreFlowsThanFitInMemory() throws IOException {
     Tuple rack =
         Tuple.of(

@@ -225,6 +225,17 @@ class BackupTest {
     String progress = "\"progress\"";
     try (SupervisedCluster cluster = new SupervisedCluster(target)) {
       cluster.record(A, String.join("\n", ofTwoApps) + "\n" + idle);
+      // These began after the backup, each with a progress line.
+      Instant lost =
+          new Restore(shared.resolve("all"), (_, _) -> {}).summary().takenAt().plusMillis(1);
+      cluster.record(A, ofTwoApps.getFirst() + "\n" + line.formatted("new", lost, progress));
+      cluster.record(
+          A,
+          feed.lines()
+              .filter(each -> each.contains("\"device\":\"app-4\""))
+              .findFirst()
+              .orElseThrow());
+      cluster.record(A, line.formatted("app-4", lost, progress).replace(":1,", ":2,"));
       cluster.stop(A);
 
       cluster.record("recorder-1", line.formatted("app-1", Instant.now(), progress));

@@ -3,10 +3,12 @@ package io.fabricwise.recorder.api.bulk;
 import com.google.common.collect.Maps;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
+import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.recorder.query.ClusterHistory;
 import io.fabricwise.recorder.store.Origin;
 import io.fabricwise.recorder.store.ResentFeeds;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RestoreGuard {
   static final String REASON =
-      "this cluster was restored from a backup that may lack records of this incarnation: begin a new one with a record, or send the feed again, starting no later than the backup's last record";
+      "this cluster was restored from a backup that may lack records of this incarnation: begin a new one with a record, or send the feed again, starting no later than the backup's last record. If it began after the backup, leave out its progress lines up to its first record";
 
   enum Verdict {
     PASSES,
@@ -69,11 +71,26 @@ final class RestoreGuard {
       resentAt.put(stream, line);
       return Verdict.PASSES;
     }
+    if (origin.lengthOf(stream) < 0
+        && time < origin.restoredAt()
+        && followsAResend(origin, stream)) {
+      resentAt.put(stream, line);
+      return Verdict.PASSES;
+    }
     return unlessResumed(
         origin,
         stream,
         life -> time <= life.completeThrough() || origin.hasResumed(stream, life),
         time < origin.takenAt());
+  }
+
+  /** A stream that began after the backup has no end to go back to, so its feed speaks for it. */
+  private boolean followsAResend(Origin origin, StreamId stream) {
+    return !resentAt.isEmpty()
+        || origin.lengths().getOrDefault(stream.device(), Map.of()).keySet().stream()
+            .max(Comparator.naturalOrder())
+            .filter(last -> resent.contains(new StreamId(stream.device(), last, StreamKind.STATE)))
+            .isPresent();
   }
 
   private Verdict unlessResumed(

@@ -13,3 +13,5 @@
 **Cost.** One more round trip for each stream whose start has expired, and one more block read for each piece of counts or packets that is copied; not measured. A node that needs a skip while a holder is down waits for it, by default two minutes at most. One new protobuf field.
 
 **Not done.** A stream still has a floor and no holes. If no holder has the hole, which takes two nodes short of room, or one and a lost one, the skip still expires the older entries here. They read as `expired`.
+`RecoveryTest.aHoleThatNoPeerCanFillCostsOnlyTheHole` shows it, and is expected to fail. Two ways were worked out on paper, and neither was built. A hole as an empty extent needs
+holes in coverage, copies, backups and the trimming of packet files, and the time from which the hole runs, which blocks that are out of order do not give. Keeping the old extents for questions alone would help only on that one replica, and be in no backup.

@@ -40,7 +40,7 @@ public final class SpentStreams {
         StreamView view = streams.get(i).view();
         long ended = streams.get(i + 1).began();
         boolean isCovered =
-            floorOf(view.stream()) == 0
+            (floorOf(view.stream()) == 0 && view.catalog().length() == 0)
                 || (!view.stream().id().equals(witness.id())
                     && (kind != StreamKind.STATE || ended <= floorOf(witness)));
         if (ended < endedBefore

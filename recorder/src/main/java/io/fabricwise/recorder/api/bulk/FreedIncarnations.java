@@ -3,13 +3,14 @@ package io.fabricwise.recorder.api.bulk;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.Incarnations;
 import io.fabricwise.model.history.Result;
 import io.fabricwise.recorder.query.ClusterHistory;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
 
 /**
  * Finds the streams of one request that retention has freed. Their ids stay expired, so a line for
@@ -18,8 +19,13 @@ import java.util.OptionalLong;
 final class FreedIncarnations {
   private final ClusterHistory history;
 
-  /** When the next incarnation began, for each stream that has been asked about and is freed. */
-  private final Map<StreamId, OptionalLong> ends = new HashMap<>();
+  /**
+   * @param end when the next incarnation began
+   * @param isListed false if it may also be one that was never recorded
+   */
+  record Freed(long end, boolean isListed) {}
+
+  private final Map<StreamId, Optional<Freed>> ends = new HashMap<>();
 
   FreedIncarnations(ClusterHistory history) {
     this.history = history;
@@ -43,20 +49,24 @@ final class FreedIncarnations {
     }
   }
 
-  /** Empty unless the stream has been looked up, and has been freed. */
-  OptionalLong endOf(StreamId stream) {
-    return ends.getOrDefault(stream, OptionalLong.empty());
+  /** Empty unless the stream has been looked up, and may have been freed. */
+  Optional<Freed> of(StreamId stream) {
+    return ends.getOrDefault(stream, Optional.empty());
   }
 
-  private static OptionalLong endIfFreed(long incarnation, Coverage coverage) {
+  private static Optional<Freed> endIfFreed(long incarnation, Coverage coverage) {
+    Incarnations spent = coverage.forgotten().spent();
+    boolean isListed = spent.contains(incarnation);
     return coverage.lives().stream()
         .filter(life -> life.incarnation() >= incarnation)
-        .limit(1)
+        .findFirst()
+        .filter(next -> next.incarnation() > incarnation)
+        // A device's first is never freed.
         .filter(
-            next ->
-                next.incarnation() > incarnation
-                    && coverage.forgotten().spent().contains(incarnation))
-        .mapToLong(Coverage.Life::began)
-        .findFirst();
+            _ ->
+                isListed
+                    || (incarnation < spent.unlistedBelow()
+                        && incarnation > coverage.lives().getFirst().incarnation()))
+        .map(next -> new Freed(next.began(), isListed));
   }
 }

@@ -183,14 +183,14 @@ public final class RecordLoader {
     // Any other batch would meet a hole.
     freed.lookUp(batches.stream().filter(LineBatch::opensStream).map(LineBatch::stream).toList());
     while (!batches.isEmpty()) {
-      batches.forEach(this::refuseWhatFollowsAFreedStream);
+      batches.forEach(this::checkIfFreed);
       if (refusal != null) {
         long line = refusal.line();
         batches.forEach(batch -> batch.dropFrom(line));
       }
       List<LineBatch> toSend = new ArrayList<>();
       for (LineBatch batch : batches) {
-        if (freed.endOf(batch.stream()).isPresent()) {
+        if (freed.of(batch.stream()).isPresent()) {
           acknowledged += batch.lines();
         } else if (batch.lines() > 0) {
           toSend.add(batch);
@@ -202,11 +202,19 @@ public final class RecordLoader {
     begun.forEach(openedByProgress::remove);
   }
 
-  private void refuseWhatFollowsAFreedStream(LineBatch batch) {
-    freed
-        .endOf(batch.stream())
-        .ifPresent(
-            end -> batch.firstLineAfter(end).ifPresent(line -> refuseAsSuperseded(batch, line)));
+  /** Refuses the lines of a freed stream that cannot be taken for ones that are sent again. */
+  private void checkIfFreed(LineBatch batch) {
+    FreedIncarnations.Freed gone = freed.of(batch.stream()).orElse(null);
+    if (gone != null && gone.isListed()) {
+      batch.firstLineAfter(gone.end()).ifPresent(line -> refuseAsSuperseded(batch, line));
+    } else if (gone != null && batch.lines() > 0) {
+      refuse(
+          batch.firstLine(),
+          "the incarnations of "
+              + batch.stream().device()
+              + " from that time have expired: leave their lines out",
+          true);
+    }
   }
 
   private void refuseAsSuperseded(LineBatch batch, long line) {
@@ -241,7 +249,7 @@ public final class RecordLoader {
       }
       if (why.getWhy() == Refusal.Why.WHY_HOLE) {
         freed.lookUp(List.of(batch.stream()));
-        if (freed.endOf(batch.stream()).isPresent()) {
+        if (freed.of(batch.stream()).isPresent()) {
           continue;
         }
       }

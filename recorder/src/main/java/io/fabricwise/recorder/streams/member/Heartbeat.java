@@ -108,6 +108,7 @@ final class Heartbeat {
         Ping.newBuilder()
             .setRun(run)
             .setCaughtUp(caughtUp)
+            .setRestored(host.store().origin().isPresent())
             .setDiskInDoubt(!witness.isVouchedFor())
             .setWarmingUp(warmingUp)
             .setLacksOnlyRoom(lacksOnlyRoom)
@@ -129,6 +130,7 @@ final class Heartbeat {
             .setGeneration(witness.generation())
             .putAllLoads(loads.takeReport())
             .putAllLate(rota.late())
+            .addAllDown(down())
             .build();
     peers.pinged(host.name(), ping);
     PeerMessage usual = PeerMessage.newBuilder().setPing(ping).build();
@@ -136,6 +138,10 @@ final class Heartbeat {
     PeerMessage rare =
         PeerMessage.newBuilder().setPing(ping.toBuilder().putAllLoads(loads.latest())).build();
     due.forEach(peer -> host.network().send(peer, Link.STATE, rota.isClosest(peer) ? usual : rare));
+  }
+
+  private List<String> down() {
+    return host.peers().stream().filter(peer -> !peers.isUp(peer)).toList();
   }
 
   /** Pings two peers out of turn, so that one answers though the other has just failed. */
@@ -146,6 +152,7 @@ final class Heartbeat {
             .setSentAt(host.now())
             .setTerm(term.current())
             .setGeneration(witness.generation())
+            .addAllDown(down())
             .build();
     host.peers().stream()
         .filter(peer -> peers.isUp(peer) && rota.isClosest(peer))
@@ -195,6 +202,7 @@ final class Heartbeat {
             .setYourGeneration(witness.remember(from, ping.getGeneration()))
             .setMyGeneration(witness.generation())
             .setCaughtUp(told.getCaughtUp())
+            .setRestored(host.store().origin().isPresent())
             .setObjectsToStop(stopClaim.isStopping() || needsNeighbours)
             .setMapVersion(host.map().version());
     host.network().send(from, Link.STATE, PeerMessage.newBuilder().setPong(pong).build());

@@ -6,7 +6,7 @@
 
 **Cause.** A probe tries ARP only when its host's cache runs out, and then without a broadcast.
 
-**Fix.** A change to a flow that takes ARP counts as tried only once it has stood for a minute, or if no probes were arriving before it (`NeighbourCaches`). No wait would show `no-flood`, so the adapter reads it, over OpenFlow 1.0, and
+**Fix.** A change to a flow that takes ARP counts as tried only once it has stood for a minute, or if no probes were being sent before it (`NeighbourCaches`). No wait would show `no-flood`, so the adapter reads it, over OpenFlow 1.0, and
 records it as selective while ARP may be flooded.
 
 **Tests.** `BlindSpotsTest.probesSpeakForAChangeToArpOnlyOnceTheirHostsHaveHadToAskAgain` and the two after it, and `OriginsTest.aPortThatFloodsNothingIsSelectiveWhileArpMayBeFlooded`.

@@ -6,4 +6,8 @@
 
 **Cause.** The protocol was that of the first deny that the trace met.
 
-**Still open.** `BlindSpotsTest.aLossIsNotOfOneProtocolIfASecondFaultLiesBehindIt` is expected to fail.
+**Fix.** If replay finds a further cause that is enough alone, and that the trace did not meet, it lies behind that deny. The loss then names no protocol (`OtherProtocols`).
+
+**Cost.** Two drops of TCP in a row are given as a loss of all protocols, with both lines quoted. Earlier spells are not replayed, so they keep the first deny's protocol.
+
+**Test.** `BlindSpotsTest.aLossIsNotOfOneProtocolIfASecondFaultLiesBehindIt`.

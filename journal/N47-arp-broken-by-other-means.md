@@ -6,4 +6,8 @@
 
 **Cause.** Lost probes were taken to mean that their hosts had forgotten their neighbours. And only changes of ARP's flows counted, not those of their ports and groups.
 
-**Still open.** `BlindSpotsTest.probesThatWereLostHaveNotThereforeForgottenTheirNeighbours` is expected to fail.
+**Fix.** Only hosts that sent no probe in the minute before count as having asked again. The adapter also records each port by which ARP can leave a bridge, directly or by a group, so that losing one is a change to ARP.
+
+**Cost.** A healthy pair is incomplete for a minute after any link that carries ARP fails or returns, and after ARP is mended.
+
+**Tests.** `BlindSpotsTest.probesThatWereLostHaveNotThereforeForgottenTheirNeighbours` and `OriginsTest.aLinkOrABucketThatArpLosesIsAChangeToArp`.

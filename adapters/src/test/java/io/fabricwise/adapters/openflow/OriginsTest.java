@@ -545,6 +545,25 @@ class OriginsTest {
         .matches(record -> record.op().adds() && record.tuple().find("selective") != null);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLinkOrABucketThatArpLosesIsAChangeToArp(boolean link) throws Exception {
+    startHealthy();
+    rig.ovs.ofctl("add-group", "a", "group_id=2,type=indirect,bucket=output:2");
+    rig.program("a", List.of(TO_B, "arp,in_port=1,actions=group:2"));
+    rig.awaitRecorded();
+
+    if (link) {
+      rig.ovs.ofctl("mod-port", "a", "2", "no-forward");
+    } else {
+      rig.ovs.ofctl("mod-group", "a", "group_id=2,type=indirect,bucket=output:9");
+    }
+    rig.awaitRecorded();
+
+    assertThat(rig.live.history.export("a"))
+        .anyMatch(record -> record.op().removes() && record.tuple().find("discovery") != null);
+  }
+
   @Test
   void aDropOfAUdpPortIsNotHiddenByAFlowForTheSameTcpPort() throws Exception {
     startHealthy();

@@ -2,13 +2,11 @@ package io.fabricwise.diagnosis.answer;
 
 import io.fabricwise.diagnosis.loss.Scope;
 import io.fabricwise.diagnosis.loss.counts.Probes;
-import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.packet.Counts;
-import io.fabricwise.model.packet.Outcome;
 import java.util.List;
 
 /**
@@ -40,11 +38,11 @@ final class NeighbourCaches {
       }
       if (end >= span.since()
           && end - change.time() < LIFETIME
-          && wereArriving(scope, probes, changes.get(first).time())) {
+          && wereSent(scope, probes, changes.get(first).time())) {
         return List.of(
             new Answer.Unseen(
                 List.of(change.device()),
-                "whether ARP works since its flows changed at %s, as the probes' hosts had no need of it"
+                "whether ARP works since its way changed at %s, as the probes' hosts had no need of it"
                     .formatted(Times.format(change.time())),
                 latest
                     ? "ask again a minute after that"
@@ -55,12 +53,10 @@ final class NeighbourCaches {
     return List.of();
   }
 
-  /** If they were not, their arrival shows that their hosts have asked since. */
-  private static boolean wereArriving(Scope scope, Probes probes, long time) {
-    Read.Traffic before =
-        new Read.Traffic(probes.receiver(), scope.pair(), time - Durations.PULL_BACK, time);
+  /** Lost probes may well have known their neighbours. Only hosts that sent none have asked since. */
+  private static boolean wereSent(Scope scope, Probes probes, long time) {
+    Read.Traffic before = new Read.Traffic(probes.sender(), scope.pair(), time - LIFETIME, time);
     return scope.history().<Counts.PairRow>read(List.of(before)).getFirst().items().stream()
-        .anyMatch(
-            row -> row.to() <= time && row.outcome() == Outcome.DELIVERED && row.packets() > 0);
+        .anyMatch(row -> row.to() <= time && row.packets() > 0);
   }
 }

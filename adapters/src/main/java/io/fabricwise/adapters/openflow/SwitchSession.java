@@ -54,9 +54,11 @@ final class SwitchSession implements AdapterLoop.Session {
 
   @Override
   public void run(Supplier<Device> opener) throws IOException, InterruptedException {
-    try (Connection connection = Connection.open(address)) {
-      News whole = new News();
-      subscribe(connection, whole);
+    News whole = new News();
+    try (Connection connection = Connection.open(address);
+        OldSettings old = new OldSettings(address, subscribe(connection, whole), SILENCE_LIMIT)) {
+      OldSettings.Values settings = old.read();
+      whole.oldSettings = settings;
       finishRound(connection, whole);
       refreshFiles();
       long opening = agent.now();
@@ -74,6 +76,8 @@ final class SwitchSession implements AdapterLoop.Session {
       log.accept(device.name() + ": recording, from " + flows + " flows");
       boolean groupsChanged = whole.groupsChanged;
       Set<Integer> evicting = whole.evicting;
+      long settingsRead = 0;
+      boolean busy = false;
       for (boolean first = true; ; first = false) {
         News news = new News();
         news.groupsChanged = groupsChanged;
@@ -87,6 +91,14 @@ final class SwitchSession implements AdapterLoop.Session {
         long asked = agent.now();
         boolean listed = finishRound(connection, news);
         evicting = news.evicting;
+        // A table's setting is changed ahead of the flows that rely on it.
+        if ((!news.isEmpty() && !busy) || asked - settingsRead > BRIEF_MICROS) {
+          settingsRead = asked;
+          OldSettings.Values now = old.read();
+          news.oldSettings = now.equals(settings) ? null : now;
+          settings = now;
+        }
+        busy = !news.isEmpty();
         if (news.hidesAState() && agent.now() - heard > BRIEF_MICROS) {
           throw new IOException(
               "an entry came and went while it was not watched, which leaves a gap");
@@ -108,7 +120,8 @@ final class SwitchSession implements AdapterLoop.Session {
     }
   }
 
-  private void subscribe(Connection connection, News news)
+  /** Returns the switch's greeting. */
+  private byte[] subscribe(Connection connection, News news)
       throws IOException, InterruptedException {
     connection.send(Messages.bare(Messages.HELLO));
     byte[] hello = await(connection, Messages.HELLO, news);
@@ -122,6 +135,7 @@ final class SwitchSession implements AdapterLoop.Session {
     connection.send(Messages.listPorts());
     connection.send(Messages.monitorFlows());
     news.groupsChanged = true;
+    return hello;
   }
 
   /**

@@ -13,6 +13,7 @@ import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Loss;
@@ -61,7 +62,7 @@ record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled
               .changes(worked, Math.min(until, run.began() + Durations.PULL_BACK)));
     }
     Instant ended = loss == null ? null : loss.ended();
-    if (loss == null || ended != null || (run == null && loss.share() < 1)) {
+    if (loss == null || ended != null || (run == null && isPartial(loss))) {
       long good = ended == null ? 0 : Times.of(ended);
       Probes probes = scope.counts().probes();
       if (!scope.counts().showArrival(good, losses.countedUntil())) {
@@ -82,6 +83,9 @@ record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled
           new CaveatRecords(scope, ancestry, losses.span())
               .changes(
                   losses.span().since(), Math.min(until, Times.of(began) + Durations.PULL_BACK)));
+      if (ended == null) {
+        lacks.addAll(new CaveatRecords(scope, ancestry, until).unsettled(until));
+      }
     }
     lacks.addAll(more.lacks());
     List<Answer.Unseen> unproven = new ArrayList<>();
@@ -103,6 +107,10 @@ record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled
                 .toList(),
             listed.stream().distinct().limit(LISTED).toList()),
         lacks);
+  }
+
+  private static boolean isPartial(Loss loss) {
+    return loss.share() < 1 || !loss.headers().isEmpty();
   }
 
   private static boolean isRecent(Scope scope, @Nullable Instant time) {
@@ -155,10 +163,13 @@ record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled
     if (openFault == null
         || !caveats.changes(Times.of(openFault) + Durations.PULL_BACK, span.until()).isEmpty()) {
       long from = openFault == null ? span.since() : Math.max(span.since(), Times.of(openFault));
+      List<StateRecord> arp =
+          caveats.discoveryChanges(new Scope.Span(from - NeighbourCaches.LIFETIME, span.until()));
       List<Answer.Unseen> unprobed =
           Stream.of(
                   ProbeReach.unprobed(scope, probes, span),
                   ProbeReach.pause(scope, probes, new Scope.Span(from, span.until())),
+                  NeighbourCaches.untried(scope, probes, new Scope.Span(from, span.until()), arp),
                   ProbeReach.outdated(scope, probes, span))
               .flatMap(List::stream)
               .toList();

@@ -73,3 +73,18 @@ The review was not repeated afterwards. It also found that the judge accepts a c
 
 The oracle joins a dead member's loss and a pinned route's into one leak, so a pin that comes later turns an earlier transient into a fault (70006476, 70006637).
 Splitting them would settle several of the known misses. The others are in [accuracy](../docs/accuracy.md#results).
+
+## The run before the fixes
+
+`sim generate --count 300 --seed 70000000`, on a draft of commit 22d5a76, gave 112 wrong answers of 12,000, in 13 incidents. Afterwards 96.4% were complete (96.7% with no delay), and live 94.3%.
+The differential led to a true cause in 268 of 273 incidents, and 129 answers were right by another reading. At f1cb109 none of those 13 seeds gives a wrong answer.
+
+The wrong answers were complete, and 108 of the 112 are wrong in their causes. None was wrong because it called a fault `no_fault`.
+
+| What is wrong | Seeds | Kinds | Answers |
+|---|---|---|--:|
+| A dead next hop is blamed on one change too many | 70000040, 70000070, 70000079, 70000157, 70000187, 70000247 | `keeps_dead_member`, `mutation`, `healthy` | 81 |
+| Just after overlapping failures, a cause or a place is left out | 70000038, 70000152, 70000283 | `widens_match`, `switch_down`, `repaired` | 11 |
+| One of two changes that would each end the loss is left out | 70000033, 70000258 | `table_full`, `no_traffic` | 10 |
+| A missing route is blamed on too many changes | 70000069 | `replays_removed_line` | 8 |
+| A change is taken for the repair | 70000254 | `flapping` | 2 |

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 final class BridgePorts {
   private static final Pattern PORT =
       Pattern.compile("\\d+: ([^\\s:@]+).* (mtu \\d+) master (\\S+) state (\\S+)[^\\\\]*(.*)");
+  private static final Pattern CABLED = Pattern.compile("^\\d+: ([^\\s:@]+)\\S* <\\S*LOWER_UP");
   private static final Pattern SETTING = Pattern.compile("\\w+ (on|off)\\b");
 
   private record Port(String name, String bridge, String state, Set<String> settings) {}
@@ -41,6 +42,25 @@ final class BridgePorts {
         .stream()
         .filter(ports -> ports.size() > 1)
         .flatMap(BridgePorts::oddAmong);
+  }
+
+  static Stream<String> bridges(List<String> links) {
+    return links.stream().flatMap(line -> PORT.matcher(line).results()).map(port -> port.group(3));
+  }
+
+  /**
+   * Those that may be a server's, left off its bridge.
+   *
+   * @param interfaces the lines of {@code ip -oneline link}
+   */
+  static Stream<String> stray(List<String> interfaces, Set<String> routed) {
+    return interfaces.stream()
+        .filter(line -> !line.contains(" master ") && !line.contains("LOOPBACK"))
+        .flatMap(line -> CABLED.matcher(line).results())
+        .map(link -> link.group(1))
+        .filter(name -> !routed.contains(name))
+        .filter(name -> interfaces.stream().noneMatch(child -> child.contains("@" + name + ":")))
+        .map(name -> name + " has a cable, but is on no bridge and has no route");
   }
 
   private static Stream<String> oddAmong(List<Port> ports) {

@@ -117,6 +117,31 @@ class KernelListingTest {
   }
 
   @Test
+  void besideARacksBridgeACabledPortThatBelongsToNothingIsSelective() {
+    String links =
+        """
+        == XDP
+        1: lo: <LOOPBACK,UP,LOWER_UP> mtu 65536
+        2: up: <UP,LOWER_UP> mtu 1500
+        3: hosts: <UP,LOWER_UP> mtu 1500
+        4: swp1: <UP,LOWER_UP> mtu 1500 master hosts state UP
+        5: swp2@if9: <UP,LOWER_UP> mtu 1500 state UP
+        6: empty: <NO-CARRIER,UP> mtu 1500
+        7: trunk: <UP,LOWER_UP> mtu 1500
+        8: mgmt@trunk: <UP,LOWER_UP> mtu 1500
+        == ROUTE
+        fe80::/64 dev swp2 proto kernel metric 256
+        local fe80::1 dev swp2 table local proto kernel metric 0
+        multicast ff00::/8 dev swp2 table local proto kernel metric 256
+        """;
+    String bridged = "== BRIDGE_PORT\n4: swp1: <UP> mtu 1500 master hosts state forwarding\n";
+
+    assertThat(selective(USUAL + links)).isEmpty();
+    assertThat(selective(USUAL + links + bridged))
+        .containsExactly("bridge port swp2 has a cable, but is on no bridge and has no route");
+  }
+
+  @Test
   void theSwitchsOwnChainsCountWhereTheyCouldStopTheNeighbourDiscoveryOfItsRacks() {
     KernelListing listing =
         new KernelListing(

@@ -9,6 +9,9 @@
 **Fix.** A change to a flow that takes ARP counts as tried only once it has stood for a minute, or if no probes were being sent before it (`NeighbourCaches`). No wait would show `no-flood`, so the adapter reads it, over OpenFlow 1.0, and
 records it as selective while ARP may be flooded.
 
+CI then failed by chance: in the lab, a fault was repaired within a minute of an earlier one that had changed such a flow and put it back. Now a state that the probes have tried before, within 15 minutes, needs no
+new trial (`aChangeThatPutsBackWhatTheProbesHadTriedNeedsNoNewTrial`, written with the fix).
+
 **Tests.** `BlindSpotsTest.probesSpeakForAChangeToArpOnlyOnceTheirHostsHaveHadToAskAgain` and the two after it, and `OriginsTest.aPortThatFloodsNothingIsSelectiveWhileArpMayBeFlooded`.
 
 **Cost.** A healthy pair is incomplete for a minute after such a flow changes, or is first recorded beside running probes. `no-flood` beside `NORMAL` leaves it incomplete for good. A third connection to each bridge.

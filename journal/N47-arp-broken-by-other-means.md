@@ -8,6 +8,6 @@
 
 **Fix.** Only hosts that sent no probe in the minute before count as having asked again. The adapter also records each port by which ARP can leave a bridge, directly or by a group, so that losing one is a change to ARP.
 
-**Cost.** A healthy pair is incomplete for a minute after any link that carries ARP fails or returns, and after ARP is mended.
+**Cost.** A healthy pair is incomplete for a minute after any link that carries ARP fails.
 
-**Tests.** `BlindSpotsTest.probesThatWereLostHaveNotThereforeForgottenTheirNeighbours` and `OriginsTest.aLinkOrABucketThatArpLosesIsAChangeToArp`.
+**Tests.** The second was not seen to fail without the fix. `BlindSpotsTest.probesThatWereLostHaveNotThereforeForgottenTheirNeighbours` and `OriginsTest.aLinkOrABucketThatArpLosesIsAChangeToArp`.

@@ -13,7 +13,6 @@ import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.read.Lack;
-import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Loss;
@@ -163,13 +162,11 @@ record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled
     if (openFault == null
         || !caveats.changes(Times.of(openFault) + Durations.PULL_BACK, span.until()).isEmpty()) {
       long from = openFault == null ? span.since() : Math.max(span.since(), Times.of(openFault));
-      List<StateRecord> arp =
-          caveats.discoveryChanges(new Scope.Span(from - NeighbourCaches.LIFETIME, span.until()));
       List<Answer.Unseen> unprobed =
           Stream.of(
                   ProbeReach.unprobed(scope, probes, span),
                   ProbeReach.pause(scope, probes, new Scope.Span(from, span.until())),
-                  NeighbourCaches.untried(scope, probes, new Scope.Span(from, span.until()), arp),
+                  NeighbourCaches.untried(scope, probes, new Scope.Span(from, span.until()), caveats),
                   ProbeReach.outdated(scope, probes, span))
               .flatMap(List::stream)
               .toList();

@@ -1,13 +1,22 @@
 package io.fabricwise.diagnosis.answer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.hash.Hashing;
 import io.fabricwise.diagnosis.loss.Scope;
 import io.fabricwise.diagnosis.loss.counts.Probes;
+import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.packet.Counts;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A host that knows its neighbours sends no ARP. So probes that arrive say nothing of a change to
@@ -15,42 +24,83 @@ import java.util.List;
  */
 final class NeighbourCaches {
   /** Linux trusts a neighbour for up to 45 s, and then uses it for 8 s more while it asks. */
-  static final long LIFETIME = Times.MINUTE;
+  private static final long LIFETIME = Times.MINUTE;
 
   /** Changes this close together are one, since a host asks three times, a second apart. */
   private static final long TOGETHER = 2 * Times.SECOND;
 
+  /**
+   * A stretch of time in which ARP's way stayed the same.
+   *
+   * @param way the same for any two with the same entries
+   * @param first the first of the changes that led to it; null for the oldest
+   * @param last the last of them
+   */
+  private record Stretch(
+      long way, @Nullable StateRecord first, @Nullable StateRecord last, long end) {}
+
   private NeighbourCaches() {}
 
-  /**
-   * The first change whose result held during a span, and did not last until the probes tried it.
-   *
-   * @param changes in order, from a {@link #LIFETIME} before the span to its end
-   */
+  /** The first way that ARP had during a span, and that the probes have never had to try. */
   static List<Answer.Unseen> untried(
-      Scope scope, Probes probes, Scope.Span span, List<StateRecord> changes) {
-    for (int first = 0, last = 0; last < changes.size(); last++) {
-      StateRecord change = changes.get(last);
-      boolean latest = last == changes.size() - 1;
-      long end = latest ? span.until() : changes.get(last + 1).time();
-      if (!latest && end - change.time() < TOGETHER) {
-        continue;
-      }
-      if (end >= span.since()
-          && end - change.time() < LIFETIME
-          && wereSent(scope, probes, changes.get(first).time())) {
+      Scope scope, Probes probes, Scope.Span span, CaveatRecords caveats) {
+    long from = span.since() - Durations.DEFAULT_WINDOW;
+    List<Stretch> stretches =
+        stretches(caveats.discovery(new Scope.Span(from, span.until())), from, span.until());
+    for (Stretch stretch : stretches) {
+      StateRecord change = stretch.last();
+      if (change != null
+          && stretch.end() >= span.since()
+          && stretches.stream()
+              .noneMatch(same -> same.way() == stretch.way() && wasTried(scope, probes, same))) {
         return List.of(
             new Answer.Unseen(
                 List.of(change.device()),
                 "whether ARP works since its way changed at %s, as the probes' hosts had no need of it"
                     .formatted(Times.format(change.time())),
-                latest
+                stretch.end() == span.until()
                     ? "ask again a minute after that"
                     : "ask about the time after the next change"));
       }
-      first = last + 1;
     }
     return List.of();
+  }
+
+  private static List<Stretch> stretches(List<StateRecord> records, long from, long until) {
+    List<Stretch> stretches = new ArrayList<>();
+    Map<List<Object>, Long> held = new HashMap<>();
+    long way = 0;
+    StateRecord first = null;
+    StateRecord last = null;
+    for (StateRecord record : records) {
+      long entry =
+          record.op().adds()
+              ? Hashing.murmur3_128().hashString(record.device() + record.tuple(), UTF_8).asLong()
+              : 0;
+      long before =
+          requireNonNullElse(held.put(List.of(record.device(), record.tuple().key()), entry), 0L);
+      // A restart records them all again.
+      if (entry != before && record.time() > from) {
+        if (last == null || record.time() - last.time() >= TOGETHER) {
+          stretches.add(new Stretch(way, first, last, record.time()));
+          first = record;
+        }
+        last = record;
+      }
+      way += entry - before;
+    }
+    stretches.add(new Stretch(way, first, last, until));
+    return stretches;
+  }
+
+  private static boolean wasTried(Scope scope, Probes probes, Stretch stretch) {
+    StateRecord first = stretch.first();
+    StateRecord last = stretch.last();
+    if (first == null || last == null) {
+      // With no entries at all, the records had not begun.
+      return stretch.way() != 0;
+    }
+    return stretch.end() - last.time() >= LIFETIME || !wereSent(scope, probes, first.time());
   }
 
   /** Lost probes may well have known their neighbours. Only hosts that sent none have asked since. */

@@ -165,6 +165,7 @@ public final class ChangeSearch {
 
     Writers writers = new Writers(history, devices, filter.device(), Math.max(1, from), to);
     searched = writers;
+    writers.leftOut().ifPresent(device -> missing.add(new Missing(device, Reason.TOO_LARGE)));
     Window window = window(writers, Math.max(1, from), Math.max(1, to), now);
     long end = Times.of(window.until());
     Predicate<StateRecord> earlyEnough =

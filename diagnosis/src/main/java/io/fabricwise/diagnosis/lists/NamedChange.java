@@ -69,8 +69,10 @@ final class NamedChange {
   /**
    * When it can have caused loss: from when it was made until it was undone, or now. For a line
    * that is its latest edit, and the one before. Refuses a change that is not recorded.
+   *
+   * @param lookBack how much to cover of a line's life that may be as long as the records
    */
-  Known<Optional<Window>> life(History history, List<String> devices) {
+  Known<Optional<Window>> life(History history, List<String> devices, long lookBack) {
     Known<Optional<RecordId>> latest =
         id != null ? Known.fully(Optional.of(id)) : latest(history, devices);
     if (latest.value().isEmpty()) {
@@ -79,7 +81,7 @@ final class NamedChange {
     Ancestry.Link link = new Ancestry(history).records(List.of(latest.value().get())).getFirst();
     return switch (link) {
       case Ancestry.Link.To(StateRecord record) ->
-          life(history, restatements.sameChange(record.id()).stream().findFirst().orElse(record));
+          life(history, restatements.sameChange(record.id()).stream().findFirst().orElse(record), lookBack);
       case Ancestry.Link.Broken(Missing why) -> {
         require(
             why.reason() == Reason.EXPIRED || why.reason() == Reason.UNREACHABLE,
@@ -90,7 +92,7 @@ final class NamedChange {
     };
   }
 
-  private Known<Optional<Window>> life(History history, StateRecord change) {
+  private Known<Optional<Window>> life(History history, StateRecord change, long lookBack) {
     require(
         change.causes().isEmpty() || change.op().isBase(),
         "%s is no change, but follows from one: 'explain' shows which",
@@ -106,12 +108,12 @@ final class NamedChange {
         until = Math.min(until, version.time());
       }
     }
-    // A line that was there from the start is of interest for what was done to it since.
+    // A line that was there from the start is mostly of interest for what was done to it since.
     boolean original = since <= found.coverage().began() + Durations.TRANSIENT;
     boolean takenBack = !original && since < change.time() && change.op().removes();
     return Known.fully(
         Optional.of(
-            Window.of(original ? change.time() : since, takenBack ? change.time() : until)));
+            Window.of(original ? Math.max(since, change.time() - lookBack) : since, takenBack ? change.time() : until)));
   }
 
   private Known<Optional<RecordId>> latest(History history, List<String> devices) {

@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis.lists;
 
+import java.util.Optional;
+import io.fabricwise.model.Glob;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.model.Relations;
@@ -43,8 +45,9 @@ final class Writers {
   private final SortedSet<String> readWhole = new TreeSet<>();
   private final SortedSet<String> apps = new TreeSet<>();
   private final boolean small;
+  private final Optional<String> leftOut;
 
-  /** {@code wanted} is read whole, whatever it is. */
+  /** The devices that match {@code wanted} are read whole, whatever they are. */
   Writers(History history, List<String> devices, String wanted, long since, long until) {
     this.history = history;
     this.until = until;
@@ -59,9 +62,9 @@ final class Writers {
     small = devices.size() <= MAX_DEVICES && records() <= MAX_RECORDS;
     readWhole.addAll(small ? devices : withoutARole(devices));
     readWhole.addAll(repositories);
-    if (devices.contains(wanted)) {
-      readWhole.add(wanted);
-    }
+    List<String> named = devices.stream().filter(each -> Glob.matches(wanted, each)).sorted().toList();
+    named.stream().limit(MAX_DEVICES).forEach(readWhole::add);
+    leftOut = named.stream().filter(each -> !readWhole.contains(each)).findFirst();
     readCoverage(readWhole);
   }
 
@@ -73,6 +76,11 @@ final class Writers {
 
   boolean readsAll() {
     return small;
+  }
+
+  /** The first of the wanted devices that were too many to read, if any were. */
+  Optional<String> leftOut() {
+    return leftOut;
   }
 
   boolean hasRepository() {

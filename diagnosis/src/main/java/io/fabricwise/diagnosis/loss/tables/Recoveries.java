@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.loss.tables;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.read.Ancestry;
@@ -23,7 +24,7 @@ public final class Recoveries {
 
   /** Whether what began a leak cites the record that ended it, and so really came after that. */
   public boolean isOnlyClocks(Leak leak) {
-    List<StateRecord> revived = revived(leak);
+    List<StateRecord> revived = leak.revivals();
     return revived.stream().anyMatch(Origins::isRecovery)
         && revived.equals(origins(leak.begunBy()));
   }
@@ -33,7 +34,7 @@ public final class Recoveries {
     if (!isBriefAndOnTwoDevices(leak)) {
       return false;
     }
-    List<StateRecord> recoveries = origins(revived(leak));
+    List<StateRecord> recoveries = origins(leak.revivals());
     return recoveries.stream().anyMatch(Origins::isRecovery)
         && recoveries.equals(origins(leak.begunBy()));
   }
@@ -55,19 +56,16 @@ public final class Recoveries {
   }
 
   private static boolean isBriefAndOnTwoDevices(Leak leak) {
-    Entry death = Leak.death(leak.branch());
-    return death != null
+    return Leak.death(leak.branch()) != null
         && Transients.isShort(leak.from(), leak)
-        && leak.begunBy().stream()
-            .anyMatch(each -> !each.device().equals(requireNonNull(death.id()).device()));
+        && Stream.of(leak.branch(), leak.lastBranch())
+            .map(Leak::death)
+            .allMatch(death -> death != null && isBegunElsewhere(leak, death));
   }
 
-  /** The record that took away the entry which called the next hop down, if that ended the leak. */
-  private static List<StateRecord> revived(Leak leak) {
-    Entry death = Leak.death(leak.branch());
-    return leak.endedBy().stream()
-        .filter(each -> death != null && each.tuple().key().equals(death.tuple().key()))
-        .toList();
+  private static boolean isBegunElsewhere(Leak leak, Entry death) {
+    String device = requireNonNull(death.id()).device();
+    return leak.begunBy().stream().anyMatch(each -> !each.device().equals(device));
   }
 
   private List<StateRecord> origins(List<StateRecord> records) {

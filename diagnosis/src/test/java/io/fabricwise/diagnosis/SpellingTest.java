@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -52,6 +53,15 @@ class SpellingTest {
     assertThat(askSince(1).causes()).extracting(RootCause::vertex).containsExactly(line);
     assertThat(askSince(1).loss().ended()).isEqualTo(instant(20));
     assertThat(askSince(1).vertices()).extracting(Vertex::tuple).contains(discard(added));
+    assertThat(askSince(50).verdict()).isEqualTo(Verdict.NO_FAULT);
+  }
+
+  @Test
+  @ExpectedToFail(value = "W09", withExceptions = AssertionError.class)
+  void soDoesOneWithHostBitsBeforeTheWindow() {
+    fabric.derive("tor-0", discard("10.0.2.0/24"), fabric.at(10).addLine(12));
+    fabric.underive("tor-0", discard("10.0.2.1/24"), fabric.at(20).removeLine(12));
+
     assertThat(askSince(50).verdict()).isEqualTo(Verdict.NO_FAULT);
   }
 

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.fabricwise.diagnosis.TinyFabric.PAIR;
 import static io.fabricwise.diagnosis.TinyFabric.deny;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
@@ -203,6 +204,41 @@ class SpellsTest {
   }
 
   @Test
+  void anOutageThatIsRolledOutIsNotDatedFromTheLossThatItHides() {
+    place(10, 11, "tor-2", deny(HOST, 0));
+    RecordId line = place(70, 12, "agg-0-0", DISCARD);
+    fabric.at(70.02).derive("agg-0-1", DISCARD, line);
+    RecordId repair = lift(80, 12, "agg-0-0", DISCARD);
+    fabric.at(80.02).underive("agg-0-1", DISCARD, repair);
+
+    assertThat(ask(1, 100).context().earlier())
+        .extracting(Loss::began, Loss::ended, Loss::share)
+        .containsExactly(tuple(instant(70), instant(80.02), 1.0));
+  }
+
+  @Test
+  void anOutageThatARepairHasBegunToLessenIsListedWhole() {
+    Tuple hijack = route("pinned", rack(2), "next", "tor-1");
+    place(10, 11, "tor-1", DISCARD);
+    RecordId line = place(10, 12, "agg-0-0", hijack);
+    fabric.derive("agg-0-1", hijack, line);
+    lift(20, 12, "agg-0-0", hijack);
+
+    assertThat(ask(1, 25).context().earlier())
+        .extracting(Loss::began, Loss::ended, Loss::share)
+        .containsExactly(tuple(instant(10), instant(20), 1.0));
+  }
+
+  @Test
+  @ExpectedToFail(value = "W04", withExceptions = AssertionError.class)
+  void anOutageHasItsOwnBeginningAlsoIfTheWindowHoldsTheQuarantines() {
+    place(10, 11, "tor-2", deny(HOST, 0));
+    place(300, 12, "tor-0", DISCARD);
+
+    assertThat(ask(1, 400).loss().began()).isEqualTo(instant(300));
+  }
+
+  @Test
   void anOutageIsNotHiddenByAChainOfSmallerLosses() {
     place(10, 11, "tor-0", DISCARD);
     place(15, 12, "tor-2", deny(HOST, 0));
@@ -327,6 +363,30 @@ class SpellsTest {
     assertThat(ask(1, 40).causes()).extracting(RootCause::vertex).containsExactly(removal);
     assertThat(ask(1, 40).missing()).isEmpty();
     assertThat(ask(1, 40).loss().share()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"tor-0, acl", "tor-2, acl", "tor-0, route"})
+  void alsoIfItIsBlocked(String device, String relation) {
+    listPrefixes(Prefix.parse("2001:db8::/64"), Prefix.parse("2001:db8:0:2::/64"));
+    Map<String, ?> all = Map.of("name", "v6", "priority", 1, "src", Prefix.ANY_V6, "dst", Prefix.ANY_V6, "port", 0);
+    place(10, 11, device, relation.equals("acl") ? Tuple.of("acl", all, Map.of("action", "deny")) : route("main", Prefix.ANY_V6, "discard", ""));
+
+    assertThat(ask(1, 20).verdict()).isEqualTo(Verdict.NO_FAULT);
+    assertThat(ask(1, 20).context().unused()).extracting(Loss::symptom).containsExactly(Outcome.NO_ROUTE);
+  }
+
+  @Test
+  void norDoesItHalveAnOutageFromBeforeItWasRouted() {
+    Prefix v6 = Prefix.parse("2001:db8:0:2::/64");
+    listPrefixes(Prefix.parse("2001:db8::/64"), v6);
+    place(10, 12, "tor-0", DISCARD);
+    lift(20, 12, "tor-0", DISCARD);
+    fabric.at(30);
+    routeEverywhere(v6, 2);
+
+    assertThat(ask(1, 50).loss()).isEqualTo(ask(1, 25).loss());
+    assertThat(ask(1, 50).loss().share()).isEqualTo(1);
   }
 
   @Test

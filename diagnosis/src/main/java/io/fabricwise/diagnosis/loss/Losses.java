@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.loss;
 
+import io.fabricwise.diagnosis.trace.Branch;
 import com.google.common.collect.Range;
 import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.counts.Run;
@@ -67,6 +68,7 @@ public final class Losses {
   private final List<Leak> lasting = new ArrayList<>();
   private final List<Leak> transients = new ArrayList<>();
 
+  private final List<Leak> startUp = new ArrayList<>();
   private final List<Leak> unused = new ArrayList<>();
   private final List<Doubt> doubts = new ArrayList<>();
   private final List<Lack> doubtsOfStart;
@@ -167,9 +169,7 @@ public final class Losses {
         Known<Boolean> starting = first.includes(whole, until);
         Known<Boolean> passing =
             starting.value() ? Known.fully(false) : rerouting.include(whole, span.since(), until);
-        if (!starting.value()) {
-          (passing.value() ? transients : lasting).add(leak);
-        }
+        (starting.value() ? startUp : passing.value() ? transients : lasting).add(leak);
         doubts.add(new Doubt(leak, starting.lacks()));
         doubts.add(new Doubt(leak, passing.lacks()));
       }
@@ -456,6 +456,23 @@ public final class Losses {
     return new Known<>(
         idle,
         undecided ? then.lacks(earlier.since(), Math.min(since, earlier.until())) : List.of());
+  }
+
+  /** The flow classes that share the pair's packets at a moment. One that is starting has none. */
+  public List<PathHistory> inServiceAt(long time) {
+    return scope.paths().paths().stream()
+        .filter(path -> !path.during(time, time).isEmpty())
+        .filter(path -> !path.at(time).passing().isEmpty() || !losesOnlyToStartUp(path, time))
+        .toList();
+  }
+
+  private boolean losesOnlyToStartUp(PathHistory path, long time) {
+    Set<Site> starting =
+        startUp.stream()
+            .filter(leak -> leak.path().equals(path) && leak.covers(time))
+            .map(Leak::site)
+            .collect(Collectors.toSet());
+    return path.at(time).failing().stream().map(Branch::site).allMatch(starting::contains);
   }
 
   public Scope scope() {

@@ -1,5 +1,11 @@
 package io.fabricwise.diagnosis.loss.tables;
 
+import org.jspecify.annotations.Nullable;
+import io.fabricwise.rules.forwarding.Entry;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.diagnosis.trace.Probe;
+import io.fabricwise.diagnosis.trace.TableSource;
+import io.fabricwise.diagnosis.trace.Trace;
 import io.fabricwise.diagnosis.read.Marks;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.model.Relations;
@@ -13,11 +19,12 @@ import java.util.stream.Collectors;
 
 /**
  * An address family that two racks are listed with, and that was never put into service between
- * them. Their packets use the other family, so its missing routes are no loss.
+ * them. Their packets use the other family, so its missing routes are no loss, and nor is an entry that blocks it.
  */
-final class UnroutedFamily {
+public final class UnroutedFamily {
   private static final Set<String> ROUTES =
       Set.of(Relations.ROUTE, Relations.FLOW, Relations.REJECTED);
+  private static final Set<String> DROPS = Set.of("deny", "discard");
 
   private UnroutedFamily() {}
 
@@ -42,7 +49,7 @@ final class UnroutedFamily {
     PathHistory.Phase last = path.at(path.until());
     return !last.dark()
         && last.passing().isEmpty()
-        && neverHadARoute(history, last.failing(), path.until())
+        && neverHadARoute(history, path)
         && !Onset.of(history, path, path.until(), _ -> phase -> phase.passing().isEmpty())
             .followsDelivery()
         && isUnroutedBack(history, path);
@@ -50,13 +57,41 @@ final class UnroutedFamily {
 
   private static boolean isUnroutedBack(Marks history, PathHistory there) {
     long time = there.until();
-    PathHistory.Phase back = new PathHistory(history, there.flow().reversed(), time, time).at(time);
-    return back.passing().isEmpty() && neverHadARoute(history, back.failing(), time);
+    PathHistory back = new PathHistory(history, there.flow().reversed(), time, time);
+    return back.at(time).passing().isEmpty() && neverHadARoute(history, back);
   }
 
-  /** A removed route's last version is kept, so this holds however long ago one went. */
-  private static boolean neverHadARoute(Marks history, List<Branch> failing, long until) {
-    if (!failing.stream().allMatch(branch -> branch.outcome() == Outcome.NO_ROUTE)) {
+  /** Where a flow class would end at its last moment, were no entry there to drop it. */
+  public static Trace unblocked(PathHistory path) {
+    TableSource recorded = path.tablesAt(path.until());
+    return path.flow()
+        .tracer(
+            new TableSource() {
+              @Override
+              public void load(List<Probe> probes) {
+                recorded.load(probes);
+              }
+
+              @Override
+              public @Nullable List<Entry> atHand(Probe probe) {
+                List<Entry> all = recorded.atHand(probe);
+                return all == null ? null : all.stream().filter(entry -> !drops(entry.tuple())).toList();
+              }
+            })
+        .trace();
+  }
+
+  private static boolean drops(Tuple entry) {
+    return DROPS.contains(String.valueOf(entry.find("action")));
+  }
+
+  /** A sweep keeps a removed route's last version, so this holds however long ago one went. */
+  private static boolean neverHadARoute(Marks history, PathHistory path) {
+    Trace trace = unblocked(path);
+    List<Branch> failing = trace.failing();
+    long until = path.until();
+    if (failing.size() != trace.reached().endings().size()
+        || !failing.stream().allMatch(branch -> branch.outcome() == Outcome.NO_ROUTE)) {
       return false;
     }
     List<Read.Select> misses =
@@ -73,6 +108,6 @@ final class UnroutedFamily {
             .distinct()
             .toList();
     return !misses.isEmpty()
-        && history.<StateRecord>read(misses).stream().allMatch(found -> found.items().isEmpty());
+        && history.<StateRecord>read(misses).stream().flatMap(found -> found.items().stream()).allMatch(version -> version.op().removes() || drops(version.tuple()));
   }
 }

@@ -6,6 +6,8 @@ import static io.fabricwise.model.Times.MILLISECOND;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.recorder.cluster.KnownMap;
+import io.fabricwise.recorder.store.Origin;
+import io.fabricwise.recorder.store.StreamStore.Lane;
 import io.fabricwise.recorder.streams.Clocks;
 import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.Network;
@@ -24,6 +26,9 @@ final class Machine {
   /** How many unconfirmed entries fill its memory. */
   int tailEntries = Integer.MAX_VALUE;
 
+  /** Null unless it was restored from a backup. */
+  Origin origin;
+
   boolean destroyed;
   boolean liesAboutSync;
   long wallError;
@@ -32,7 +37,7 @@ final class Machine {
   private final Timeline time;
 
   /** The map in the folder that it was set up with, which outlives its disk. */
-  private ClusterMap folderMap;
+  ClusterMap folderMap;
 
   /** Changes when its data is put back file by file, and not when a snapshot of the disk is. */
   long diskStamp = 1;
@@ -87,6 +92,13 @@ final class Machine {
 
   void kill() {
     stop(false);
+  }
+
+  void stopCleanly() {
+    pause();
+    run.node.noteCleanStop();
+    run.store.sync(Lane.STATE, () -> run.store.sync(Lane.PACKETS, this::kill));
+    time.runUntil(() -> run == null, HOUR, 100);
   }
 
   void cutPower() {

@@ -19,3 +19,7 @@ the moments at which it and the spell took more packets, and groups those by the
 
 Splitting at every growth of the lost headers was rejected. Of two faults in one window, the causes of the second alone do not bring the pair back, which is what an answer promises and what the random histories check.
 Anchoring the split at the window's start was the first design. It failed as soon as the outage itself was older than the window.
+
+**Still open.** If both faults began in the window, the loss that the answer is about still has the first one's beginning and the second one's share. `SpellsTest.anOutageHasItsOwnBeginningAlsoIfTheWindowHoldsTheQuarantines`
+is expected to fail. The random checkers demand just that beginning, and causes whose undoing ends all of the loss, so a split needs that definition changed first. It was not tried again.
+It is also why an answer can depend on `--since`: of 1,935 questions that were asked again from another start, 43 gave another beginning, and some of those other causes.

@@ -16,4 +16,7 @@ At first only `why` and the lists of pairs did so. `tuples`, `explain`, `packets
 **Cost.** A select that finds an IPv6 or host entry is followed by one for removals; not measured. No format changed.
 
 Making spellings one key in the store was rejected: live sets and sweeps fingerprint a key's stored bytes. Rewriting them at intake would have left a stored key that its own writer's next removal no longer matched.
-One case is left to keep IPv4 fabrics at one read: a plain IPv4 network that is removed before the window with host bits set, as `10.0.2.1/24`.
+
+**Still open.** A plain IPv4 network that is removed before the window with host bits set, as `10.0.2.1/24`. `SpellingTest.soDoesOneWithHostBitsBeforeTheWindow` is expected to fail.
+Finding it takes a read of removals after every select of routes. Such a read cannot use a live set and opens every version, so it was judged too dear for every IPv4 question, without being measured.
+A store that kept respelled removals in its live sets would find them at no cost, but that changes what a select means to older nodes.

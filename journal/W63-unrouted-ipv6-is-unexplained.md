@@ -11,6 +11,8 @@ a removed route's last version, so a family that once had one stays a loss howev
 
 Treating the place as an unused port was rejected: IPv4 that loses its route on the same switch has the same place, and would have been hidden with it.
 
+Two cases were missed: see [W79](W79-blocked-unrouted-family.md) and [W80](W80-outage-halves-once-ipv6-is-routed.md).
+
 **Test.** `SpellsTest.anAddressFamilyThatWasNeverRoutedIsListedAndIsNoLoss`. The two after it keep the rule narrow, and passed before.
 
 **Cost.** Such a pair takes up to five more short traces; not measured. If its hosts do send in that family, the counted drops are `unexplained`, and only a question about an address seeks a cause.

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.loss.tables;
 
+import io.fabricwise.model.Source;
 import static io.fabricwise.diagnosis.loss.tables.PathHistory.Phase.NO_SHARE;
 
 import io.fabricwise.diagnosis.read.Ancestry;
@@ -17,11 +18,13 @@ import java.util.stream.Collectors;
  * afterwards. Each holds all that was lost in it.
  */
 public final class Surges {
+  private final Ancestry ancestry;
   private final Spell spell;
   private final PairPaths paths;
   private final NavigableSet<Long> edges;
 
-  private Surges(Spell spell, long lastWhole) {
+  private Surges(Ancestry ancestry, Spell spell, long lastWhole) {
+    this.ancestry = ancestry;
     this.spell = spell;
     paths = new PairPaths(spell.leaks().stream().map(Leak::path).distinct().toList());
     edges =
@@ -35,7 +38,7 @@ public final class Surges {
    * The latest of them, latest first. The spell's own repair, after {@code lastWhole}, ends none.
    */
   public static List<Spell> of(Ancestry ancestry, Spell spell, long lastWhole, int most) {
-    Surges surges = new Surges(spell, lastWhole);
+    Surges surges = new Surges(ancestry, spell, lastWhole);
     List<Spell> found = new ArrayList<>();
     long before = lastWhole;
     for (long end : surges.edges.reversed()) {
@@ -48,12 +51,21 @@ public final class Surges {
     return found;
   }
 
-  /** Not if a transient takes the packets first, or routing only spreads them otherwise. */
+  /** Not if a transient takes the packets first, or a failure only spreads them otherwise. */
   private boolean fallsAt(long time) {
     return lost(time) < lost(time - 1) - NO_SHARE
         && lostAnywhere(time) < lostAnywhere(time - 1) - NO_SHARE
         && (!spell.sitesAt(time).containsAll(spell.sitesAt(time - 1))
-            || !headers(time).contains(headers(time - 1)));
+            || !headers(time).contains(headers(time - 1))
+            || Origins.of(ancestry, changesAt(time)).value().stream().map(StateRecord::source).anyMatch(source -> source instanceof Source.Line || source instanceof Source.Deploy));
+  }
+
+  private List<StateRecord> changesAt(long time) {
+    return paths
+        .during(time, time)
+        .filter(phase -> phase.from() == time)
+        .flatMap(phase -> phase.changes().stream())
+        .toList();
   }
 
   private Spell endingAt(long end) {
@@ -63,12 +75,7 @@ public final class Surges {
             .takeWhile(time -> lost(time) > left)
             .reduce((_, earlier) -> earlier)
             .orElseThrow();
-    List<StateRecord> endedBy =
-        paths
-            .during(end, end)
-            .filter(phase -> phase.from() == end)
-            .flatMap(phase -> phase.changes().stream())
-            .toList();
+    List<StateRecord> endedBy = changesAt(end);
     return new Spell(
         spell.leaks().stream()
             .filter(leak -> leak.overlaps(rise, end - 1))

@@ -162,9 +162,13 @@ class ReroutingTest {
     RecordId cut = fabric.at(5).link(Op.INSERT, "agg-0-0", "spine-0-0");
     fabric.at(5.1).underive("tor-0", member(2, "agg-0-0"), cut);
     RecordId back =
-        fabric.at(20).add("monitor", Op.DELETE,
-            Tuple.of("link_down", Map.of("a", "agg-0-0", "b", "spine-0-0"), Map.of()),
-            new Source.Event("link_up", List.of("agg-0-0", "spine-0-0"), ""));
+        fabric
+            .at(20)
+            .add(
+                "monitor",
+                Op.DELETE,
+                Tuple.of("link_down", Map.of("a", "agg-0-0", "b", "spine-0-0"), Map.of()),
+                new Source.Event("link_up", List.of("agg-0-0", "spine-0-0"), ""));
     fabric.at(20.01).derive("tor-0", member(2, "agg-0-0"), back);
     fabric.at(20.02).underive("agg-0-0", TinyFabric.portDown("spine-0-0"), back);
     fabric.at(20.03).underive("spine-0-0", TinyFabric.portDown("agg-0-0"), back);
@@ -177,7 +181,8 @@ class ReroutingTest {
     Tuple down = Tuple.of("link_down", Map.of("a", "agg-0-0", "b", "spine-0-0"), Map.of());
     List<String> ends = List.of("agg-0-0", "spine-0-0");
     RecordId cut = fabric.at(5).link(Op.INSERT, "agg-0-0", "spine-0-0");
-    RecordId back = fabric.at(6).add("monitor", Op.DELETE, down, new Source.Event("link_up", ends, ""));
+    RecordId back =
+        fabric.at(6).add("monitor", Op.DELETE, down, new Source.Event("link_up", ends, ""));
     fabric.underive("agg-0-0", TinyFabric.portDown("spine-0-0"), back);
     fabric.at(6.01).underive("spine-0-0", TinyFabric.portDown("agg-0-0"), back);
 

@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A prefix is the same prefix however it is written. */
 class SpellingTest {

@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.fabricwise.diagnosis.TinyFabric.PAIR;
 import static io.fabricwise.diagnosis.TinyFabric.deny;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
@@ -30,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which loss is one spell, when it began, and which headers it takes. */
 class SpellsTest {
@@ -369,11 +369,20 @@ class SpellsTest {
   @CsvSource({"tor-0, acl", "tor-2, acl", "tor-0, route"})
   void alsoIfItIsBlocked(String device, String relation) {
     listPrefixes(Prefix.parse("2001:db8::/64"), Prefix.parse("2001:db8:0:2::/64"));
-    Map<String, ?> all = Map.of("name", "v6", "priority", 1, "src", Prefix.ANY_V6, "dst", Prefix.ANY_V6, "port", 0);
-    place(10, 11, device, relation.equals("acl") ? Tuple.of("acl", all, Map.of("action", "deny")) : route("main", Prefix.ANY_V6, "discard", ""));
+    Map<String, ?> all =
+        Map.of("name", "v6", "priority", 1, "src", Prefix.ANY_V6, "dst", Prefix.ANY_V6, "port", 0);
+    place(
+        10,
+        11,
+        device,
+        relation.equals("acl")
+            ? Tuple.of("acl", all, Map.of("action", "deny"))
+            : route("main", Prefix.ANY_V6, "discard", ""));
 
     assertThat(ask(1, 20).verdict()).isEqualTo(Verdict.NO_FAULT);
-    assertThat(ask(1, 20).context().unused()).extracting(Loss::symptom).containsExactly(Outcome.NO_ROUTE);
+    assertThat(ask(1, 20).context().unused())
+        .extracting(Loss::symptom)
+        .containsExactly(Outcome.NO_ROUTE);
   }
 
   @Test

@@ -81,7 +81,10 @@ final class NamedChange {
     Ancestry.Link link = new Ancestry(history).records(List.of(latest.value().get())).getFirst();
     return switch (link) {
       case Ancestry.Link.To(StateRecord record) ->
-          life(history, restatements.sameChange(record.id()).stream().findFirst().orElse(record), lookBack);
+          life(
+              history,
+              restatements.sameChange(record.id()).stream().findFirst().orElse(record),
+              lookBack);
       case Ancestry.Link.Broken(Missing why) -> {
         require(
             why.reason() == Reason.EXPIRED || why.reason() == Reason.UNREACHABLE,
@@ -113,7 +116,9 @@ final class NamedChange {
     boolean takenBack = !original && since < change.time() && change.op().removes();
     return Known.fully(
         Optional.of(
-            Window.of(original ? Math.max(since, change.time() - lookBack) : since, takenBack ? change.time() : until)));
+            Window.of(
+                original ? Math.max(since, change.time() - lookBack) : since,
+                takenBack ? change.time() : until)));
   }
 
   private Known<Optional<RecordId>> latest(History history, List<String> devices) {

@@ -1,9 +1,8 @@
 package io.fabricwise.diagnosis.lists;
 
-import java.util.Optional;
-import io.fabricwise.model.Glob;
 import static java.util.Objects.requireNonNull;
 
+import io.fabricwise.model.Glob;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.answer.Lagging;
@@ -17,6 +16,8 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -42,7 +43,7 @@ final class Writers {
   private final Set<String> everListed = new HashSet<>();
   private final SortedSet<String> repositories;
   private final SortedSet<String> controlPlane = new TreeSet<>();
-  private final SortedSet<String> readWhole = new TreeSet<>();
+  private final NavigableSet<String> readWhole = new TreeSet<>();
   private final SortedSet<String> apps = new TreeSet<>();
   private final boolean small;
   private final Optional<String> leftOut;
@@ -62,7 +63,8 @@ final class Writers {
     small = devices.size() <= MAX_DEVICES && records() <= MAX_RECORDS;
     readWhole.addAll(small ? devices : withoutARole(devices));
     readWhole.addAll(repositories);
-    List<String> named = devices.stream().filter(each -> Glob.matches(wanted, each)).sorted().toList();
+    List<String> named =
+        devices.stream().filter(each -> Glob.matches(wanted, each)).sorted().toList();
     named.stream().limit(MAX_DEVICES).forEach(readWhole::add);
     leftOut = named.stream().filter(each -> !readWhole.contains(each)).findFirst();
     readCoverage(readWhole);

@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.loss;
 
-import io.fabricwise.diagnosis.trace.Branch;
 import com.google.common.collect.Range;
 import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.counts.Run;
@@ -20,6 +19,7 @@ import io.fabricwise.diagnosis.loss.tables.Transients;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.answer.Missing;

@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.loss.tables;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.read.Ancestry;
@@ -10,6 +9,7 @@ import io.fabricwise.model.history.Reason;
 import io.fabricwise.rules.forwarding.Entry;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Leaks that a recovery began: routing took a link or switch back into use because it was up, while

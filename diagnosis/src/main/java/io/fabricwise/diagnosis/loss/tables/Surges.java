@@ -1,10 +1,10 @@
 package io.fabricwise.diagnosis.loss.tables;
 
-import io.fabricwise.model.Source;
 import static io.fabricwise.diagnosis.loss.tables.PathHistory.Phase.NO_SHARE;
 
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.trace.Branch;
+import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.rules.forwarding.HeaderSet;
 import java.util.ArrayList;
@@ -57,7 +57,10 @@ public final class Surges {
         && lostAnywhere(time) < lostAnywhere(time - 1) - NO_SHARE
         && (!spell.sitesAt(time).containsAll(spell.sitesAt(time - 1))
             || !headers(time).contains(headers(time - 1))
-            || Origins.of(ancestry, changesAt(time)).value().stream().map(StateRecord::source).anyMatch(source -> source instanceof Source.Line || source instanceof Source.Deploy));
+            || Origins.of(ancestry, changesAt(time)).value().stream()
+                .map(StateRecord::source)
+                .anyMatch(
+                    source -> source instanceof Source.Line || source instanceof Source.Deploy));
   }
 
   private List<StateRecord> changesAt(long time) {

@@ -1,25 +1,26 @@
 package io.fabricwise.diagnosis.loss.tables;
 
-import org.jspecify.annotations.Nullable;
-import io.fabricwise.rules.forwarding.Entry;
-import io.fabricwise.model.Tuple;
+import io.fabricwise.diagnosis.read.Marks;
+import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Probe;
 import io.fabricwise.diagnosis.trace.TableSource;
 import io.fabricwise.diagnosis.trace.Trace;
-import io.fabricwise.diagnosis.read.Marks;
-import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Tuple;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.packet.Outcome;
+import io.fabricwise.rules.forwarding.Entry;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An address family that two racks are listed with, and that was never put into service between
- * them. Their packets use the other family, so its missing routes are no loss, and nor is an entry that blocks it.
+ * them. Their packets use the other family, so its missing routes are no loss, and nor is an entry
+ * that blocks it.
  */
 public final class UnroutedFamily {
   private static final Set<String> ROUTES =
@@ -75,7 +76,9 @@ public final class UnroutedFamily {
               @Override
               public @Nullable List<Entry> atHand(Probe probe) {
                 List<Entry> all = recorded.atHand(probe);
-                return all == null ? null : all.stream().filter(entry -> !drops(entry.tuple())).toList();
+                return all == null
+                    ? null
+                    : all.stream().filter(entry -> !drops(entry.tuple())).toList();
               }
             })
         .trace();
@@ -108,6 +111,8 @@ public final class UnroutedFamily {
             .distinct()
             .toList();
     return !misses.isEmpty()
-        && history.<StateRecord>read(misses).stream().flatMap(found -> found.items().stream()).allMatch(version -> version.op().removes() || drops(version.tuple()));
+        && history.<StateRecord>read(misses).stream()
+            .flatMap(found -> found.items().stream())
+            .allMatch(version -> version.op().removes() || drops(version.tuple()));
   }
 }

@@ -2,15 +2,25 @@ package io.fabricwise.adapters.config;
 
 import com.google.common.base.CharMatcher;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Follows a value over several lines by its quotes, brackets or tags, whatever its indent. */
+/**
+ * Follows a value over several lines, whatever their indent, until what its first line left open is
+ * closed. If that never happens, the sign was a character of a secret.
+ */
 final class LongValue {
-  private static final Pattern ASSIGNED = Pattern.compile("[\"']?\\s*+[:=]\\s*+(.*)");
+  /** So that a file full of signs that are never closed is still read quickly. */
+  private static final int MOST_LINES = 1_000;
+
+  private static final Pattern ASSIGNS = Pattern.compile("[\"']?\\s*+(:=|=>|[:=])\\s*+");
+  private static final Pattern TAG = Pattern.compile("<([\\w:.-]++)$");
   private static final Pattern HERE_DOCUMENT = Pattern.compile("<<[-~]?\\s*+[\"']?(\\w+)");
   private static final Pattern QUOTE = Pattern.compile("\"\"\"|'''|[\"'`]");
+  private static final Pattern QUOTED =
+      Pattern.compile("\"\"\".*?\"\"\"|(?<!\")\"(?!\"\")[^\"]*+\"|(?<!')'(?!'')[^']*+'");
   private static final CharMatcher OPENING = CharMatcher.anyOf("[{(");
   private static final CharMatcher CLOSING = CharMatcher.anyOf("]})");
 
@@ -19,52 +29,58 @@ final class LongValue {
   /**
    * The number of the value's last line.
    *
-   * @param rest what follows the keyword on the line {@code first}
+   * @param start where the keyword ends on the line {@code first}
    */
-  static int end(List<String> lines, int first, String rest) {
-    Matcher assigned = ASSIGNED.matcher(rest);
-    if (assigned.matches() && assigned.group(1).isBlank()) {
+  static int end(List<String> lines, int first, int start) {
+    String rest = lines.get(first).substring(start);
+    Matcher tag = TAG.matcher(lines.get(first).substring(0, start));
+    Matcher assigns = ASSIGNS.matcher(rest);
+    if (tag.find()) {
+      String closing = "</" + tag.group(1);
+      return rest.contains(closing) || rest.contains("/>")
+          ? first
+          : until(lines, first, line -> line.contains(closing));
+    } else if (assigns.matches()) {
       int next = until(lines, first, line -> !line.isBlank());
-      return next < lines.size() ? endOf(lines, next, lines.get(next).strip()) : first;
-    } else if (assigned.matches()) {
-      return endOf(lines, first, assigned.group(1).strip());
-    } else if (rest.strip().equals(">")) {
-      return until(lines, first, line -> line.contains("</"));
+      return next == first ? first : endOf(lines, next, lines.get(next).strip(), true);
     }
-    // With no sign of assignment, a secret may itself begin with a bracket or a quote.
-    return rest.strip().length() == 1 || rest.endsWith(" \\")
-        ? endOf(lines, first, rest.strip())
-        : first;
+    boolean assigned = assigns.lookingAt();
+    return endOf(lines, first, assigned ? rest.substring(assigns.end()) : rest, assigned);
   }
 
-  private static int endOf(List<String> lines, int first, String value) {
+  /** A router's password may hold any character, so only an assignment opens in mid-word. */
+  private static int endOf(List<String> lines, int first, String value, boolean assigned) {
+    String open = unquoted(value).stripTrailing();
     Matcher here = HERE_DOCUMENT.matcher(value);
-    Matcher quote = QUOTE.matcher(value);
-    if (here.lookingAt()) {
+    Optional<String> quote = QUOTE.matcher(open).results().map(each -> each.group()).findFirst();
+    if (here.find()) {
       return until(lines, first, line -> line.strip().equals(here.group(1)));
-    } else if (quote.lookingAt() && !value.substring(quote.end()).contains(quote.group())) {
-      int last = until(lines, first, line -> line.contains(quote.group()));
-      return last < lines.size() ? last : first;
-    } else if (value.endsWith("\\")) {
+    } else if (!assigned && !open.matches("(.*\\s)?\\W")) {
+      return first;
+    } else if (quote.isPresent()) {
+      return until(lines, first, line -> line.contains(quote.get()));
+    } else if (open.endsWith("\\")) {
       return until(lines, first, line -> !line.stripTrailing().endsWith("\\"));
     }
-    int last = first;
-    int depth = OPENING.indexIn(value) == 0 ? depth(value) : 0;
-    while (depth > 0 && ++last < lines.size()) {
-      depth += depth(lines.get(last));
-    }
-    return last;
+    int[] depth = {depth(value)};
+    return depth[0] > 0 ? until(lines, first, line -> (depth[0] += depth(line)) <= 0) : first;
+  }
+
+  private static String unquoted(String text) {
+    return QUOTED.matcher(text).replaceAll("x");
   }
 
   private static int depth(String text) {
-    return OPENING.countIn(text) - CLOSING.countIn(text);
+    String bare = unquoted(text);
+    return OPENING.countIn(bare) - CLOSING.countIn(bare);
   }
 
   private static int until(List<String> lines, int first, Predicate<String> isLast) {
-    int last = first + 1;
-    while (last < lines.size() && !isLast.test(lines.get(last))) {
-      last++;
+    for (int last = first + 1; last < Math.min(lines.size(), first + MOST_LINES); last++) {
+      if (isLast.test(lines.get(last))) {
+        return last;
+      }
     }
-    return last;
+    return first;
   }
 }

@@ -99,7 +99,7 @@ public final class Secrets {
                   || OPENS_BLOCK.matcher(COMMENT.matcher(rest).replaceFirst("")).matches();
           int column = line.startsWith("- ", indent) ? indent + 2 : indent;
           blockIndent = goesOn ? column : Integer.MAX_VALUE;
-          valueEnd = Math.max(valueEnd, LongValue.end(lines, masked.size(), rest));
+          valueEnd = Math.max(valueEnd, LongValue.end(lines, masked.size(), start));
         }
         masked.add(
             opens || line.substring(start).isBlank()

@@ -155,7 +155,7 @@ class KernelListingTest {
             \t\tjump bans
             \t}
             \tchain bans {
-            \t\tip6 saddr fd00::100/124 drop
+            \t\tip6 saddr fd00::100/124 meta l4proto != tcp drop
             \t}
             }
             """);
@@ -165,7 +165,9 @@ class KernelListingTest {
     assertThat(listing.selective("leaf", v6))
         .extracting(entry -> entry.text("text"), entry -> entry.find("prefix"))
         .containsExactly(
-            tuple("nftables inet f bans: ip6 saddr fd00::100/124 drop", Prefix.ANY_V6));
+            tuple(
+                "nftables inet f bans: ip6 saddr fd00::100/124 meta l4proto != tcp drop",
+                Prefix.ANY_V6));
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.fabricwise.recorder.streams.Clocks;
 import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.Network;
 import io.fabricwise.recorder.streams.member.StreamNode;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -22,6 +23,7 @@ final class Machine {
   DiskImage disk = new DiskImage();
   long syncTime = 2 * MILLISECOND;
   boolean diskFull;
+  boolean cannotSaveMaps;
 
   /** How many unconfirmed entries fill its memory. */
   int tailEntries = Integer.MAX_VALUE;
@@ -150,6 +152,9 @@ final class Machine {
   private KnownMap knownMap() {
     KnownMap.Disk files =
         map -> {
+          if (cannotSaveMaps) {
+            throw new IOException("No space left on device");
+          }
           disk.map = map;
           folderMap = map;
         };

@@ -75,6 +75,20 @@ class StopTest extends Story {
     assertThat(c.memory().logs.size()).isEqualTo(devices.size());
   }
 
+  @Test
+  void aNodeThatCannotSaveTheMapIsNotReadyUntilItHas() {
+    save(a, entries(1, 1));
+    c.cannotSaveMaps = true;
+    cluster.changes.add().start();
+    time.runFor(5 * SECOND);
+    assertThat(c.node().keepsUp()).isFalse();
+    assertThat(whyNotStop()).isPresent();
+
+    c.cannotSaveMaps = false;
+    settle();
+    assertThat(c.node().keepsUp()).isTrue();
+  }
+
   private Optional<String> whyNotStop() {
     return Copies.shortfall(a.node(), _ -> true, name -> !name.equals(a.name))
         .or(() -> outcome(a.node().claimStop()));

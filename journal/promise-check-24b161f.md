@@ -43,7 +43,7 @@ With seed 77411, after the fixes of W60 and W61: `crashes` and `retention` on th
 
 ## Corrections to the checkers
 
-No promise was changed. Nobody else has agreed to these yet. The checkers as they were also called P20, P22, P56, P58, P60, P67 and P71 broken, and P10 in nine more cases.
+No promise was changed. A second model read the changes and agreed with all eight. It found that two other checks of P60 then passed without testing their claim, since a fabric without probes never gives `no_fault`. They now want a loss, or a reason other than `unmodelled`, and have not been run since. The checkers as they were also called P20, P22, P56, P58, P60, P67 and P71 broken, and P10 in nine more cases.
 
 | Promise | The checker | Why that was wrong | It now |
 |---|---|---|---|

@@ -208,7 +208,7 @@ def ovs_outages(part):
         elif calm and answer and reasons(answer) == {"unmodelled"}:
             part.fact("P60", what, ["cause" if causes else "unknown", causes], got)
         else:
-            excused = gap and answer
+            excused = gap and answer and reasons(answer) - {"unmodelled"}
             part.fact("P60", what, expected, expected if excused else answer.get("missing"))
 
     adapter = start()
@@ -262,9 +262,7 @@ def ovs_outages(part):
     switches.do("ovs-vsctl del-port agg agg.tor-1")
     need(lambda: not switches.delivers(), "the loss")
     noticed = wait_for(
-        lambda: (
-            ask(cluster, "a", "why", src=1, dst=2, since=iso(since)).get("verdict") != "no_fault"
-        ),
+        lambda: ask(cluster, "a", "why", src=1, dst=2, since=iso(since)).get("loss") is not None,
         8,
     )
     part.fact("P60", "a deleted receiving port is noticed", True, noticed)

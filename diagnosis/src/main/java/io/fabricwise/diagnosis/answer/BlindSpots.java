@@ -166,7 +166,8 @@ record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled
           Stream.of(
                   ProbeReach.unprobed(scope, probes, span),
                   ProbeReach.pause(scope, probes, new Scope.Span(from, span.until())),
-                  NeighbourCaches.untried(scope, probes, new Scope.Span(from, span.until()), caveats),
+                  NeighbourCaches.untried(
+                      scope, probes, new Scope.Span(from, span.until()), caveats),
                   ProbeReach.outdated(scope, probes, span))
               .flatMap(List::stream)
               .toList();

@@ -103,7 +103,9 @@ final class NeighbourCaches {
     return stretch.end() - last.time() >= LIFETIME || !wereSent(scope, probes, first.time());
   }
 
-  /** Lost probes may well have known their neighbours. Only hosts that sent none have asked since. */
+  /**
+   * Lost probes may well have known their neighbours. Only hosts that sent none have asked since.
+   */
   private static boolean wereSent(Scope scope, Probes probes, long time) {
     Read.Traffic before = new Read.Traffic(probes.sender(), scope.pair(), time - LIFETIME, time);
     return scope.history().<Counts.PairRow>read(List.of(before)).getFirst().items().stream()

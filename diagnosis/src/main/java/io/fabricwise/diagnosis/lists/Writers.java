@@ -2,6 +2,7 @@ package io.fabricwise.diagnosis.lists;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fabricwise.model.Glob;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.answer.Lagging;
@@ -15,6 +16,8 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -40,11 +43,12 @@ final class Writers {
   private final Set<String> everListed = new HashSet<>();
   private final SortedSet<String> repositories;
   private final SortedSet<String> controlPlane = new TreeSet<>();
-  private final SortedSet<String> readWhole = new TreeSet<>();
+  private final NavigableSet<String> readWhole = new TreeSet<>();
   private final SortedSet<String> apps = new TreeSet<>();
   private final boolean small;
+  private final Optional<String> leftOut;
 
-  /** {@code wanted} is read whole, whatever it is. */
+  /** The devices that match {@code wanted} are read whole, whatever they are. */
   Writers(History history, List<String> devices, String wanted, long since, long until) {
     this.history = history;
     this.until = until;
@@ -59,9 +63,10 @@ final class Writers {
     small = devices.size() <= MAX_DEVICES && records() <= MAX_RECORDS;
     readWhole.addAll(small ? devices : withoutARole(devices));
     readWhole.addAll(repositories);
-    if (devices.contains(wanted)) {
-      readWhole.add(wanted);
-    }
+    List<String> named =
+        devices.stream().filter(each -> Glob.matches(wanted, each)).sorted().toList();
+    named.stream().limit(MAX_DEVICES).forEach(readWhole::add);
+    leftOut = named.stream().filter(each -> !readWhole.contains(each)).findFirst();
     readCoverage(readWhole);
   }
 
@@ -73,6 +78,11 @@ final class Writers {
 
   boolean readsAll() {
     return small;
+  }
+
+  /** The first of the wanted devices that were too many to read, if any were. */
+  Optional<String> leftOut() {
+    return leftOut;
   }
 
   boolean hasRepository() {

@@ -16,3 +16,7 @@ citations are resolved 4,096 at a time. Nothing more is read for a caller who ha
 
 **Cost.** Sizing each record that is read (not measured). The limit follows the heap, so nodes with different heaps can differ on `too_large`.
 `tuples` no longer uses the cache of selects, and while a node of 0.1.0 takes part it is read from upgraded replicas only.
+
+**Still open.** The allowance counts what a request reads, and not what diagnosis builds from it. Sixteen questions at once, each replaying 190 lines over 990 spines, still end a node with 1 GiB of heap, in two runs of two.
+One alone takes 8 s. A model found that by running the original case again, which had not been done. `checks/known-bugs/C02-questions-exhaust-the-heap.py` shows it. Not tried: charging the replay's states to the allowance, or
+admitting fewer questions on a small heap.

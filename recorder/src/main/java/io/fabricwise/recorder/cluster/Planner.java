@@ -111,12 +111,15 @@ public final class Planner {
   }
 
   /**
-   * The old node then deletes its copy, so what it shared with either other must still be there.
+   * The old node then drops its copy, so what it shared with either other must be on both, and they
+   * must have stopped voting with it.
    */
   private Optional<String> heirOfBoth(Shard shard, Move move) {
     boolean intact =
         shard.nodes().stream()
-            .allMatch(node -> node.equals(move.to()) || !report(node).diskInDoubt());
+            .filter(node -> !node.equals(move.to()))
+            .map(this::report)
+            .allMatch(other -> !other.diskInDoubt() && other.mapVersion() >= shard.epoch());
     return intact ? emptiest(shard, move.to()) : Optional.empty();
   }
 

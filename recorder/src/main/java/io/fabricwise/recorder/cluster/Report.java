@@ -7,7 +7,7 @@ import java.util.Set;
  * What one node has last heard from a member.
  *
  * @param silentMicros for how long it has not answered; 0 if it is up
- * @param diskInDoubt its disk may be empty or old, and it has not yet made up for that
+ * @param diskInDoubt its disk may be empty or old, or lack what a neighbour that is not lost has
  * @param warmingUp it has started lately, and could not yet take over a neighbour's work
  * @param lacksOnlyRoom it has nothing left to copy, but no room for new records
  * @param mapVersion the map that it was acting on

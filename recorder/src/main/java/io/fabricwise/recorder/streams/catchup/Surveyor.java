@@ -156,6 +156,15 @@ public final class Surveyor {
     }
   }
 
+  /** With a neighbour that is back, or that is away and not yet lost. */
+  public boolean hasYetToCompare() {
+    return host.now() - uncheckedAt <= GRACE
+        || (anyAway
+            && neighbours.stream()
+                .anyMatch(
+                    peer -> requireNonNull(passes.get(peer)).away && !Ledger.isLost(peer, host.map())));
+  }
+
   public boolean isANeighbourAway() {
     return anyAway;
   }

@@ -90,7 +90,8 @@ final class Heartbeat {
     stopClaim.start(Sets.filter(host.map().neighboursOf(host.name()), peers::isUp), done);
   }
 
-  void tick(boolean caughtUp, boolean lacksOnlyRoom, boolean mayHaveMissedWrites) {
+  /** {@code behind}: a neighbour that is not lost may hold something that it has yet to copy. */
+  void tick(boolean caughtUp, boolean lacksOnlyRoom, boolean mayHaveMissedWrites, boolean behind) {
     needsNeighbours = mayHaveMissedWrites;
     rota.followMap();
     clockCheck.tick();
@@ -109,7 +110,7 @@ final class Heartbeat {
             .setRun(run)
             .setCaughtUp(caughtUp)
             .setRestored(host.store().origin().isPresent())
-            .setDiskInDoubt(!witness.isVouchedFor())
+            .setDiskInDoubt(!witness.isVouchedFor() || behind)
             .setWarmingUp(warmingUp)
             .setLacksOnlyRoom(lacksOnlyRoom)
             .setStopping(stopClaim.isStopping())

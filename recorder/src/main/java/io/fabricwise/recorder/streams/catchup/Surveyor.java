@@ -162,7 +162,8 @@ public final class Surveyor {
         || (anyAway
             && neighbours.stream()
                 .anyMatch(
-                    peer -> requireNonNull(passes.get(peer)).away && !Ledger.isLost(peer, host.map())));
+                    peer ->
+                        requireNonNull(passes.get(peer)).away && !Ledger.isLost(peer, host.map())));
   }
 
   public boolean isANeighbourAway() {

@@ -8,7 +8,7 @@
 
 **Fix.** Stubs list the incarnations that their sweep may free, so the trace travels with every copy and backup. A line for a stream that is listed and gone is acknowledged and not stored, as for a swept id. One that is dated after the next incarnation began is refused.
 
-Only the latest 64 runs of numbers are listed, which a model testing this fix passed with a writer that numbers its starts by the time. The stubs now also say below which number the list was cut. A line for an absent incarnation there is refused: it may be new, and to acknowledge it would lose it.
+Only the latest 64 are listed, which a model testing this fix passed with a writer that numbers its starts by the time. The stubs now also say below which number the list was cut. A line for an absent incarnation there is refused: it may be new, and to acknowledge it would lose it.
 
 Taking every absent incarnation below the floor for a freed one would need no trace, but would drop old history that is loaded out of order.
 

@@ -11,9 +11,11 @@ import java.util.stream.Stream;
 
 /**
  * Consecutive records that had expired when their device was exported. Recording this line keeps
- * the later ids in their places, and shows the device's state up to {@code time} as expired.
+ * the later ids in their places, and shows the device's state up to {@code through} as expired.
+ *
+ * @param through later than {@code time}, since a version lasts until it is replaced
  */
-public record Expired(RecordId first, long lastSeq, long time) {
+public record Expired(RecordId first, long lastSeq, long time, long through) {
   public static final String OP = "expired";
 
   /** Each is stored as a record, so a short line must not stand for any number of them. */
@@ -26,6 +28,17 @@ public record Expired(RecordId first, long lastSeq, long time) {
         lastSeq >= first.seq() && lastSeq - first.seq() < MOST_RECORDS,
         "an expired line stands for 1 to %s records",
         MOST_RECORDS);
+    require(through >= time, "an expired line's through must not be before its time");
+  }
+
+  /** The run of one record that {@linkplain #standsIn stands in} for an expired one. */
+  public static Expired of(StateRecord standIn) {
+    long through =
+        standIn.op() == Op.EXPIRED
+            ? standIn.tuple().number("floor") - 1
+            : Gaps.read(standIn.tuple()).to();
+    return new Expired(
+        standIn.id(), standIn.id().seq(), standIn.time(), Math.max(through, standIn.time()));
   }
 
   /** Whether this is a sweep's stub, or one of these {@link #records}. */
@@ -47,7 +60,7 @@ public record Expired(RecordId first, long lastSeq, long time) {
                 "from",
                 at,
                 "to",
-                at,
+                Times.format(through),
                 "reason",
                 OP,
                 MARKER,
@@ -64,7 +77,7 @@ public record Expired(RecordId first, long lastSeq, long time) {
 
   public static Expired fromJson(JsonNode line) {
     require(
-        line.size() == 6
+        line.size() == (line.path("through").isTextual() ? 7 : 6)
             && Stream.of("incarnation", "first_seq", "last_seq")
                 .map(line::path)
                 .allMatch(
@@ -74,14 +87,15 @@ public record Expired(RecordId first, long lastSeq, long time) {
                             && number.longValue() > 0)
             && line.path("device").isTextual()
             && line.path("time").isTextual(),
-        "an expired line has a device, incarnation, first_seq, last_seq and time");
+        "an expired line has a device, incarnation, first_seq, last_seq and time, and may have through");
     return new Expired(
         new RecordId(
             StreamId.checkDeviceName(line.get("device").asText()),
             line.get("incarnation").longValue(),
             line.get("first_seq").longValue()),
         line.get("last_seq").longValue(),
-        Times.parse(line.get("time").asText()));
+        Times.parse(line.get("time").asText()),
+        Times.parse(line.get(line.has("through") ? "through" : "time").asText()));
   }
 
   public JsonNode toJson() {
@@ -91,6 +105,7 @@ public record Expired(RecordId first, long lastSeq, long time) {
         .put("incarnation", first.incarnation())
         .put("first_seq", first.seq())
         .put("last_seq", lastSeq)
+        .put("through", Times.format(through))
         .put("time", Times.format(time))
         .put("op", OP);
   }

@@ -16,7 +16,6 @@ import io.fabricwise.model.Value;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -120,8 +119,8 @@ public record Forgotten(
         List.of(), false, false, List.of(new Sweep(at, floorBefore)), Incarnations.NONE);
   }
 
-  public static Forgotten spent(Collection<Long> incarnations) {
-    return new Forgotten(List.of(), false, false, List.of(), Incarnations.of(incarnations));
+  public static Forgotten spent(Map<Long, Long> lengths) {
+    return new Forgotten(List.of(), false, false, List.of(), Incarnations.of(lengths));
   }
 
   /** The lowest that the floor, which is now as given, may have been at a time. */

@@ -2,66 +2,59 @@ package io.fabricwise.model.history;
 
 import static io.fabricwise.model.Checks.require;
 
-import com.google.common.collect.ImmutableRangeSet;
-import com.google.common.collect.Range;
+import com.google.common.collect.ImmutableSortedMap;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Numbers of one device's incarnations. Every stub repeats them, so only the latest runs stay.
+ * Some of one device's incarnations. Every stub repeats them, so only the latest stay.
  *
+ * @param lengths how many records each had, by its number
  * @param unlistedBelow any lower number may have been among them; 0 while all are listed
  */
-public record Incarnations(ImmutableRangeSet<Long> numbers, long unlistedBelow) {
-  public Incarnations(ImmutableRangeSet<Long> numbers) {
-    this(numbers, 0);
-  }
+public record Incarnations(ImmutableSortedMap<Long, Long> lengths, long unlistedBelow) {
+  static final Incarnations NONE = of(Map.of());
 
-  static final Incarnations NONE = new Incarnations(ImmutableRangeSet.of());
-
-  private static final int MOST_RUNS = 64;
+  private static final int MOST_LISTED = 64;
   private static final String SIGN = "#";
-  private static final String BELOW = SIGN + "<";
-  private static final Pattern WORD = Pattern.compile(SIGN + "(\\d{1,18})\\+(\\d{1,9})");
+
+  /** A number and its length, the bound, or a run of numbers whose lengths were not kept. */
+  private static final Pattern WORD =
+      Pattern.compile(SIGN + "(?:<(\\d{1,18})|(\\d{1,18})([:+])(\\d{1,18}))");
 
   public Incarnations {
-    List<Range<Long>> runs = numbers.asRanges().asList();
-    if (runs.size() > MOST_RUNS) {
-      numbers = ImmutableRangeSet.copyOf(runs.subList(runs.size() - MOST_RUNS, runs.size()));
-      unlistedBelow =
-          Math.max(unlistedBelow, runs.get(runs.size() - MOST_RUNS - 1).upperEndpoint());
+    if (lengths.size() > MOST_LISTED) {
+      long lastDropped = lengths.keySet().asList().get(lengths.size() - MOST_LISTED - 1);
+      lengths = lengths.tailMap(lastDropped, false);
+      unlistedBelow = Math.max(unlistedBelow, lastDropped + 1);
     }
   }
 
-  static Incarnations of(Collection<Long> numbers) {
-    return new Incarnations(
-        ImmutableRangeSet.unionOf(
-            numbers.stream().map(each -> Range.closedOpen(each, each + 1)).toList()));
-  }
-
-  public boolean contains(long incarnation) {
-    return numbers.contains(incarnation);
+  static Incarnations of(Map<Long, Long> lengths) {
+    return new Incarnations(ImmutableSortedMap.copyOf(lengths), 0);
   }
 
   Incarnations plus(Incarnations other) {
-    return other.numbers.isEmpty()
-        ? this
-        : new Incarnations(
-            numbers.union(other.numbers), Math.max(unlistedBelow, other.unlistedBelow));
+    if (other.equals(NONE) || other.equals(this)) {
+      return this;
+    }
+    Map<Long, Long> both = new HashMap<>(lengths);
+    other.lengths.forEach((number, length) -> both.merge(number, length, Math::max));
+    return new Incarnations(
+        ImmutableSortedMap.copyOf(both), Math.max(unlistedBelow, other.unlistedBelow));
   }
 
-  /** Each is a run's first number and its length, such as {@code #2+5}, or else {@code #<900}. */
+  /** Such as {@code #<900} and {@code #900:12}. */
   List<String> words() {
     List<String> words = new ArrayList<>();
     if (unlistedBelow > 0) {
-      words.add(BELOW + unlistedBelow);
+      words.add(SIGN + "<" + unlistedBelow);
     }
-    for (Range<Long> run : numbers.asRanges()) {
-      words.add(SIGN + run.lowerEndpoint() + "+" + (run.upperEndpoint() - run.lowerEndpoint()));
-    }
+    lengths.forEach((number, length) -> words.add(SIGN + number + ":" + length));
     return words;
   }
 
@@ -70,18 +63,23 @@ public record Incarnations(ImmutableRangeSet<Long> numbers, long unlistedBelow) 
   }
 
   static Incarnations parse(List<String> words) {
-    List<Range<Long>> runs = new ArrayList<>();
+    Map<Long, Long> lengths = new HashMap<>();
     long unlistedBelow = 0;
     for (String word : words) {
-      if (word.matches(BELOW + "\\d{1,18}")) {
-        unlistedBelow = Long.parseLong(word.substring(BELOW.length()));
+      Matcher parts = WORD.matcher(word);
+      require(parts.matches(), "'%s' names no incarnations", word);
+      if (parts.group(1) != null) {
+        unlistedBelow = Math.max(unlistedBelow, Long.parseLong(parts.group(1)));
         continue;
       }
-      Matcher run = WORD.matcher(word);
-      require(run.matches(), "'%s' is no run of incarnations", word);
-      long first = Long.parseLong(run.group(1));
-      runs.add(Range.closedOpen(first, first + Long.parseLong(run.group(2))));
+      long number = Long.parseLong(parts.group(2));
+      long count = Long.parseLong(parts.group(4));
+      if (parts.group(3).equals(":")) {
+        lengths.put(number, count);
+      } else {
+        unlistedBelow = Math.max(unlistedBelow, number + count);
+      }
     }
-    return new Incarnations(ImmutableRangeSet.unionOf(runs), unlistedBelow);
+    return new Incarnations(ImmutableSortedMap.copyOf(lengths), unlistedBelow);
   }
 }

@@ -51,7 +51,7 @@ final class GapSummary {
 
     StateRecord record() {
       if (expired) {
-        return new Expired(id, id.seq(), time).records().getFirst();
+        return new Expired(id, id.seq(), time, Math.max(time, to)).records().getFirst();
       }
       return kind == null
           ? new StateRecord(id, time, Op.RESTATED, Gaps.RESTATED, "", List.of(), null)
@@ -80,7 +80,7 @@ final class GapSummary {
     last = event.id();
     StreamKind kind = event.kind();
     if (event.expired()) {
-      lastExpired = event;
+      lastExpired = lastExpired == null || event.to() >= lastExpired.to() ? event : lastExpired;
     } else if (kind == StreamKind.STATE) {
       openGap = openGap == null || event.from() < openGap.from() ? event : openGap;
     } else if (kind != null) {
@@ -158,7 +158,7 @@ final class GapSummary {
         : new View(
             recordsOf(firstGap, firstRestated, openGap),
             holes.isEmpty() ? Map.of() : holes,
-            lastExpired == null ? 0 : lastExpired.time() + 1);
+            lastExpired == null ? 0 : Math.max(lastExpired.time(), lastExpired.to()) + 1);
   }
 
   private static List<StateRecord> recordsOf(@Nullable Event... events) {

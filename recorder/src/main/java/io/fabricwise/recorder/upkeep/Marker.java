@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** One node's share of a mark. It throws rather than leave out anything that it cannot read. */
@@ -124,14 +125,16 @@ final class Marker {
   }
 
   /** The incarnations that may be freed after this sweep, which a device's first never is. */
-  private List<Long> endedBy(String device, long cutoff) {
-    List<Long> begun =
+  private Map<Long, Long> endedBy(String device, long cutoff) {
+    List<StreamLog> begun =
         store.streamsOf(device).stream()
             .filter(log -> log.id().kind() == StreamKind.STATE && !log.confirmed().isNothing())
             .filter(log -> log.began() <= cutoff)
-            .map(log -> log.id().incarnation())
             .toList();
-    return begun.size() < 3 ? List.of() : begun.subList(1, begun.size() - 1);
+    return begun.stream()
+        .limit(Math.max(0, begun.size() - 1))
+        .skip(1)
+        .collect(Collectors.toMap(log -> log.id().incarnation(), log -> log.confirmed().length()));
   }
 
   RecordSet causes(Call.Causes call) throws IOException {

@@ -1,46 +1,48 @@
 package io.fabricwise.recorder.api;
 
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+import static io.fabricwise.model.Times.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
-import java.util.EnumSet;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import io.fabricwise.model.Expired;
-import io.fabricwise.recorder.api.bulk.Exporter;
-import io.fabricwise.recorder.query.FakeStreams;
-import io.fabricwise.model.history.Forgotten;
-import io.fabricwise.wire.FrameReply;
 import io.fabricwise.client.access.Grant;
-import java.io.IOException;
-import io.fabricwise.model.codec.Json;
-import java.util.List;
-import java.util.Map;
-import io.fabricwise.recorder.store.Mark;
-import io.fabricwise.model.Op;
-import java.nio.file.Path;
-import io.fabricwise.model.codec.RecordCodec;
-import io.fabricwise.model.RecordId;
-import io.fabricwise.model.codec.RecordJson;
-import io.fabricwise.recorder.api.bulk.RecordLoader;
-import io.fabricwise.model.api.Recorded;
-import io.fabricwise.wire.Refusal;
-import org.roaringbitmap.longlong.Roaring64NavigableMap;
 import io.fabricwise.client.access.Role;
+import io.fabricwise.model.Expired;
+import io.fabricwise.model.Op;
+import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
-import io.fabricwise.recorder.store.Store;
-import io.fabricwise.recorder.store.StoreOptions;
-import java.util.stream.Stream;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
-import io.fabricwise.recorder.store.StreamLog;
-import io.fabricwise.recorder.streams.Streams;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static io.fabricwise.model.Times.SECOND;
+import io.fabricwise.model.api.Recorded;
+import io.fabricwise.model.codec.Json;
+import io.fabricwise.model.codec.RecordCodec;
+import io.fabricwise.model.codec.RecordJson;
+import io.fabricwise.model.history.Forgotten;
+import io.fabricwise.recorder.api.bulk.Exporter;
+import io.fabricwise.recorder.api.bulk.RecordLoader;
+import io.fabricwise.recorder.query.FakeStreams;
+import io.fabricwise.recorder.store.Mark;
+import io.fabricwise.recorder.store.Store;
+import io.fabricwise.recorder.store.StoreOptions;
+import io.fabricwise.recorder.store.StreamLog;
+import io.fabricwise.recorder.streams.Streams;
+import io.fabricwise.wire.FrameReply;
+import io.fabricwise.wire.Refusal;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
+
 /** Of a device's three incarnations the second, which had two records, has been freed. */
 class BulkAfterSweepsTest {
   private static final long FLOOR = 500 * SECOND;
@@ -62,7 +64,11 @@ class BulkAfterSweepsTest {
     write(store, List.of(version(3, 1, 300), version(3, 2, 400), version(3, 3, 450)), 1_000);
     store
         .expiry()
-        .sweep(new StreamId("app", 3, StreamKind.STATE), Roaring64NavigableMap.bitmapOf(1), FLOOR, Forgotten.spent(List.of(2L)));
+        .sweep(
+            new StreamId("app", 3, StreamKind.STATE),
+            Roaring64NavigableMap.bitmapOf(1),
+            FLOOR,
+            Forgotten.spent(Map.of(2L, 2L)));
   }
 
   @AfterEach
@@ -71,24 +77,26 @@ class BulkAfterSweepsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "L49", withExceptions = AssertionError.class)
   void onlyALineThatTheFreedIncarnationHadIsTakenForOneSentAgain() {
     assertThat(record(version(2, 2, 200)).refusal()).isNull();
     assertThat(record(version(2, 3, 200)).acknowledged()).isZero();
   }
 
   @Test
-  @ExpectedToFail(value = "L50", withExceptions = AssertionError.class)
   void anExportThatIsRecordedAgainHasExpiredAsFarAsItsSource() throws IOException {
     List<StateRecord> standIns =
-        exported().filter(run -> run.first().incarnation() == 3).flatMap(run -> run.records().stream()).toList();
+        exported()
+            .filter(run -> run.first().incarnation() == 3)
+            .flatMap(run -> run.records().stream())
+            .toList();
 
     try (Store copy = Store.open(directory.resolve("new"), StoreOptions.DEFAULTS, _ -> {})) {
       write(copy, standIns, 1_000);
     }
 
     try (Store copy = Store.open(directory.resolve("new"), StoreOptions.DEFAULTS, _ -> {})) {
-      assertThat(copy.history(() -> 0).coverage("app", StreamKind.STATE).expiredBefore()).isEqualTo(FLOOR);
+      assertThat(copy.history(() -> 0).coverage("app", StreamKind.STATE).expiredBefore())
+          .isEqualTo(FLOOR);
     }
   }
 
@@ -114,10 +122,18 @@ class BulkAfterSweepsTest {
 
   private static StateRecord version(long incarnation, long seq, long second) {
     Tuple policy = Tuple.of("policy", Map.of(), Map.of("since", second));
-    return new StateRecord(new RecordId("app", incarnation, seq), second * SECOND, Op.INSERT, policy, "", List.of(), null);
+    return new StateRecord(
+        new RecordId("app", incarnation, seq),
+        second * SECOND,
+        Op.INSERT,
+        policy,
+        "",
+        List.of(),
+        null);
   }
 
-  private static void write(Store into, List<StateRecord> records, long throughSecond) throws IOException {
+  private static void write(Store into, List<StateRecord> records, long throughSecond)
+      throws IOException {
     StreamLog log = into.create(records.getFirst().id().stream(), records.getFirst().time());
     log.append(records.stream().map(RecordCodec::encode).map(ByteString::copyFrom).toList());
     log.mark(new Mark(log.length(), throughSecond * SECOND));

@@ -216,12 +216,11 @@ class SweptCopiesTest {
       assertThat(cluster.explain(C, versions.get(3)).missing())
           .containsExactly(new Missing(TOR, Reason.EXPIRED));
       long freed = start + 4 * DAY + 1;
-      for (RecordId id : List.of(versions.get(3), versions.get(3).withSeq(2))) {
-        StateRecord again = new StateRecord(id, freed, Op.INSERT, policy(0), "", List.of(), null);
-        cluster.record(C, Json.write(RecordJson.toJson(again)));
-        assertThat(cluster.explain(C, id).missing())
-            .containsExactly(new Missing(TOR, Reason.EXPIRED));
-      }
+      RecordId id = versions.get(3);
+      StateRecord again = new StateRecord(id, freed, Op.INSERT, policy(0), "", List.of(), null);
+      cluster.record(C, Json.write(RecordJson.toJson(again)));
+      assertThat(cluster.explain(C, id).missing())
+          .containsExactly(new Missing(TOR, Reason.EXPIRED));
       StateRecord late =
           new StateRecord(versions.get(3), now - DAY, Op.INSERT, policy(0), "", List.of(), null);
       assertThat(

@@ -111,7 +111,11 @@ public final class Exporter {
           endRun();
         }
         run =
-            new Expired(run == null ? record.id() : run.first(), record.id().seq(), record.time());
+            new Expired(
+                run == null ? record.id() : run.first(),
+                record.id().seq(),
+                record.time(),
+                Math.max(run == null ? 0 : run.through(), Expired.of(record).through()));
       }
       case Lookup.Found<StateRecord>(StateRecord record) -> {
         endRun();

@@ -11,19 +11,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the streams of one request that retention has freed. Their ids stay expired, so a line for
- * one can only be a line that is sent again.
+ * Finds the streams of one request that retention has freed. Their ids stay expired, so only a line
+ * that is sent again can be acknowledged.
  */
 final class FreedIncarnations {
   private final ClusterHistory history;
 
   /**
    * @param end when the next incarnation began
-   * @param isListed false if it may also be one that was never recorded
+   * @param length how many records it had; null if it is too old to be listed
    */
-  record Freed(long end, boolean isListed) {}
+  record Freed(long end, @Nullable Long length) {}
 
   private final Map<StreamId, Optional<Freed>> ends = new HashMap<>();
 
@@ -56,7 +57,7 @@ final class FreedIncarnations {
 
   private static Optional<Freed> endIfFreed(long incarnation, Coverage coverage) {
     Incarnations spent = coverage.forgotten().spent();
-    boolean isListed = spent.contains(incarnation);
+    Long length = spent.lengths().get(incarnation);
     return coverage.lives().stream()
         .filter(life -> life.incarnation() >= incarnation)
         .findFirst()
@@ -64,9 +65,9 @@ final class FreedIncarnations {
         // A device's first is never freed.
         .filter(
             _ ->
-                isListed
+                length != null
                     || (incarnation < spent.unlistedBelow()
                         && incarnation > coverage.lives().getFirst().incarnation()))
-        .map(next -> new Freed(next.began(), isListed));
+        .map(next -> new Freed(next.began(), length));
   }
 }

@@ -211,14 +211,17 @@ public final class RecordLoader {
   /** Refuses the lines of a freed stream that cannot be taken for ones that are sent again. */
   private void checkIfFreed(LineBatch batch) {
     FreedIncarnations.Freed gone = freed.of(batch.stream()).orElse(null);
-    if (gone != null && gone.isListed()) {
-      batch.firstLineAfter(gone.end()).ifPresent(line -> refuseAsSuperseded(batch, line));
-    } else if (gone != null && batch.lines() > 0) {
+    if (gone == null || batch.lines() == 0) {
+      return;
+    }
+    batch.firstLineAfter(gone.end()).ifPresent(line -> refuseAsSuperseded(batch, line));
+    Long length = gone.length();
+    if (length == null || (!batch.hasOnlyMarks() && batch.nextSeq() - 1 > length)) {
       refuse(
-          batch.firstLine(),
-          "the incarnations of "
+          length == null ? batch.firstLine() : batch.lineOf(length + 1),
+          "this incarnation of "
               + batch.stream().device()
-              + " from that time have expired: leave their lines out",
+              + " has expired, and takes no more records: leave its lines out",
           true);
     }
   }

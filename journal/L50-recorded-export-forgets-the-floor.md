@@ -8,6 +8,6 @@
 
 **Fix.** The line also has `through`, from its stub's floor. The gaps that stand in for the records keep it as their end, and it becomes the device's floor.
 
-**Tests.** `BulkAfterSweepsTest.anExportThatIsRecordedAgainHasExpiredAsFarAsItsSource`.
+**Tests.** `BulkAfterSweepsTest.anExportThatIsRecordedAgainHasExpiredAsFarAsItsSource`. `LoneNodeTest` had expected the copy to know a time that its source called expired, which was this bug. It now expects the source's floor.
 
 **Cost.** One more field in that line. An export that lacks it is recorded as before.

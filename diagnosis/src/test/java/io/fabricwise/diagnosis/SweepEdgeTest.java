@@ -99,6 +99,19 @@ class SweepEdgeTest {
         .containsExactly(new Missing("tor-0", Reason.EXPIRED));
   }
 
+  @Test
+  void aPairIsNotSaidToHaveNeverWorkedIfSweepsHideWhetherItDid() {
+    // A line of the first state, which was late to take effect.
+    RecordId line = new RecordId("config", 1, 4);
+    fabric.at(1).derive("tor-2", deny(rack(2), 0), line);
+    churn("tor-0");
+    Question now = Question.of("0", "2").during(instant(19), instant(20));
+
+    assertThat(askWithSwept("none", now).missing()).isEmpty();
+    assertThat(askWithSwept("tor-0", now).missing())
+        .containsExactly(new Missing("tor-0", Reason.EXPIRED));
+  }
+
   private List<RecordId> undrainOntoADeny() {
     fabric.underive("tor-0", member(2, "agg-0-1"), fabric.at(1).addLine(20));
     RecordId deny = fabric.at(2).addLine(12);

@@ -271,6 +271,7 @@ class FeedsTest {
                   CauseRelation.SINGLE,
                   true,
                   true,
+                  false,
                   List.of(),
                   List.of(),
                   List.of(),

@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis.causes;
 
+import io.fabricwise.diagnosis.control.Conformance;
+import static java.util.Objects.requireNonNull;
 import io.fabricwise.diagnosis.control.BugDetector;
 import io.fabricwise.diagnosis.control.Change;
 import io.fabricwise.diagnosis.control.ControlHistory;
@@ -94,6 +96,7 @@ final class DeployAudit {
           .forEach(
               (rival, freed) ->
                   trusted.putIfAbsent(rival, freed.stream().map(Fact::place).toList()));
+      world.reliance().rivals().forEach((rival, freed) -> past.reads().<Fact>completeEach(List.copyOf(freed), fact -> judgeDisplaced(fact, rival)));
       trusted.forEach(
           (rule, places) ->
               untried(rule, world)
@@ -117,6 +120,20 @@ final class DeployAudit {
     past.reads().<Change.Deploy>completeEach(deploys, deploy -> judge(nextInLog(deploy), deploy));
     take(samples);
     take(samples.stream().filter(this::showsNothing).flatMap(this::elsewhere).toList());
+  }
+
+  /** What a rule had put on a key, before an undone deploy took it over, may have been a bug's. */
+  private void judgeDisplaced(Fact freed, Rulebook.Named rival) {
+    StateRecord record = past.recordOf(freed);
+    StateRecord taken = record == null ? null : past.restatements(record).getFirst();
+    StateRecord displaced = taken == null ? null : past.previous(taken);
+    if (displaced != null
+        && displaced.op().adds()
+        && rival.equals(past.rulebook().ruleOf(displaced))
+        && !(bugs.at(freed.place(), displaced.time()) instanceof Conformance.Broken)) {
+      // It was sound when it was made, and may have been kept for too long.
+      bugs.at(freed.place(), requireNonNull(taken).time() - 1);
+    }
   }
 
   /** The fault may have left the rule nothing to do on these switches when the deploy came. */

@@ -68,7 +68,8 @@ final class OtherTimings {
         cuts.addAll(reads.complete(() -> cutsAfter(died, trial)));
       } else if (trial.delivered()
           && past.deviations().fullTables().isEmpty()
-          && reads.complete(() -> basis.onlyRestores(trial))) {
+          && reads.complete(() -> basis.onlyRestores(trial))
+          && !(past.deviations().isSlow() && reads.complete(() -> basis.leavesItsOwnWork(trial)))) {
         return List.of();
       }
       if (stated == 0 || !cuts.isEmpty() || revives(trial)) {

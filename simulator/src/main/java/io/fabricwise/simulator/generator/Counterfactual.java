@@ -21,6 +21,7 @@ record Counterfactual(
   boolean cures(Reading reading) {
     Timeline rerun = oracle.without(undos, reading.pace());
     return faults(rerun, reading).noneMatch(leak -> leak.span().contains(moment) || isReal(leak))
+        && !shortensNothing(rerun)
         && !(reading.doubtfulInReruns() && (hidesTheFault(rerun) || onlyDelays()))
         && !(reading.isSupposed() && reading.doubtfulInReruns() && onlyShortens(rerun));
   }
@@ -76,6 +77,17 @@ record Counterfactual(
         || leaks.stream()
             .filter(leak -> !oracle.timeline().isSure(leak))
             .anyMatch(leak -> rerun.leaksAt(moment).stream().anyMatch(leak::beginsLike));
+  }
+
+  /** A leak that another fault cut short is only longer without that, though a transient then. */
+  private boolean shortensNothing(Timeline rerun) {
+    return leaks.stream()
+        .filter(real -> !oracle.timeline().isSure(real))
+        .anyMatch(
+            real ->
+                rerun.leaksAt(moment).stream()
+                    .anyMatch(
+                        leak -> leak.beginsLike(real) && leak.span().to() >= real.span().to()));
   }
 
   private List<Way> passing(Timeline rerun) {

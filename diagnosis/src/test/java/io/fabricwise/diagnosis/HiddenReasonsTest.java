@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis;
 
+import io.fabricwise.model.Prefix;
+import java.util.ArrayList;
 import static io.fabricwise.diagnosis.TinyFabric.deny;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
@@ -129,5 +131,28 @@ class HiddenReasonsTest extends CauseCase {
     fabric.derive("tor-0", route("pinned", rack(2), "discard", ""), edit, used);
 
     assertComplete(why(), SINGLE, edit);
+  }
+
+  @Test
+  void aFaultyLineThatWasEditedAndRevertedIsStillTheCause() {
+    List<RecordId> texts = new ArrayList<>();
+    Tuple held = null;
+    for (String dst : List.of("10.0.2.0/24", "10.0.2.0/25", "10.0.2.0/24")) {
+      RecordId text =
+          fabric
+              .at(10 * (texts.size() + 1))
+              .insert(
+                  "config",
+                  Tuple.of("block", Map.of("name", "b"), Map.of("dst", Prefix.parse(dst))),
+                  new Source.Line("net.conf", 7, "r" + texts.size(), "ops", dst));
+      if (held != null) {
+        fabric.underive("tor-2", held, text);
+      }
+      held = TinyFabric.deny(Prefix.parse(dst), 0);
+      fabric.derive("tor-2", held, text);
+      texts.add(text);
+    }
+
+    assertComplete(why(), SINGLE, texts.getFirst());
   }
 }

@@ -1,5 +1,10 @@
 package io.fabricwise.diagnosis;
 
+import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.Source;
+import io.fabricwise.model.Op;
+import static io.fabricwise.model.answer.CauseRelation.SINGLE;
 import static io.fabricwise.model.answer.CauseRelation.EACH_SUFFICIENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -61,5 +66,27 @@ class SettledChangesTest extends CauseCase {
     RecordId widened = app.put(20, filter("block", 500, "10.0.0.0/16", "deny"));
 
     assertConfirmed(why(), EACH_SUFFICIENT, added, widened);
+  }
+
+  @Test
+  void anEditThatWasTakenBackIsNoRepair() {
+    RuleApp app = new RuleApp(fabric, FILTERS);
+    RecordId added = app.put(10, filter("block", 500, "10.0.2.0/24", "deny"));
+    app.put(20, filter("block", 500, "10.0.2.0/25", "deny"));
+    app.put(30, filter("block", 500, "10.0.2.0/24", "deny"));
+
+    assertConfirmed(why(), SINGLE, added);
+    assertThat(why().context().repair()).isNull();
+  }
+
+  @Test
+  void aDoubtIsNotPutDownToAMonitorThatHasLeft() {
+    fabric.at(2).add("inventory", Op.DELETE, Tuple.of("monitor", Map.of("device", "monitor"), Map.of()), Source.INVENTORY);
+    fabric.silence("monitor");
+    RuleApp app = new RuleApp(fabric, BLOCKING, false, false);
+    app.put(10, line("block", "a"));
+    app.put(20, line("block", "b"));
+
+    assertThat(whySince(5).missing()).containsExactly(new Missing("tor-2", Reason.IN_FLIGHT));
   }
 }

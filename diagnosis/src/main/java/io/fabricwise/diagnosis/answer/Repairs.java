@@ -56,15 +56,25 @@ final class Repairs {
         versions(history, record.device(), record.tuple().key(), record.time() - 1, until);
     Optional<StateRecord> before =
         versions.stream().filter(each -> each.time() < record.time()).findFirst();
-    // A line that had no earlier text is undone by any other.
+    // A line that had no earlier text is undone by any other that stands.
     return versions.stream()
         .filter(later -> later.time() > record.time())
         .filter(
             later ->
                 before.isPresent()
                     ? Objects.equals(Fact.heldAfter(later), Fact.heldAfter(before.get()))
-                    : !Objects.equals(Fact.heldAfter(later), Fact.heldAfter(record)))
+                    : !Objects.equals(Fact.heldAfter(later), Fact.heldAfter(record))
+                        && !isTakenBack(later, record, versions))
         .findFirst();
+  }
+
+  /** Edits that lead back to a faulty text cancel out, and leave the first fault as the cause. */
+  private static boolean isTakenBack(
+      StateRecord edit, StateRecord fault, List<StateRecord> versions) {
+    return versions.stream()
+        .dropWhile(each -> !each.equals(edit))
+        .takeWhile(each -> each.op().adds())
+        .anyMatch(each -> each.tuple().equals(fault.tuple()));
   }
 
   private static List<StateRecord> versions(

@@ -52,7 +52,7 @@ record Counterfactual(
             leak ->
                 rerun.isFault(
                     leak,
-                    reading.doubtfulInReruns() || isReal(leak) ? Status.DOUBTFUL : Status.FAULT))
+                    reading.doubtfulInReruns() || (isReal(leak) && !nowEnds(rerun, leak)) ? Status.DOUBTFUL : Status.FAULT))
         .filter(leak -> !(reading.pace() == Pace.EARLY && awaitsNewRerouting(leak)));
   }
 
@@ -82,16 +82,22 @@ record Counterfactual(
   /** A leak that another fault cut short is only longer without that, though a transient then. */
   private boolean shortensNothing(Timeline rerun) {
     return leaks.stream()
-        .filter(real -> !oracle.timeline().isSure(real))
+        .filter(real -> oracle.timeline().status(real) == Status.DOUBTFUL)
         .anyMatch(
             real ->
                 rerun.leaksAt(moment).stream()
                     .anyMatch(
-                        leak -> leak.beginsLike(real) && leak.span().to() >= real.span().to()));
+                        leak -> leak.beginsLike(real) && leak.span().to() > real.span().to()));
   }
 
   private List<Way> passing(Timeline rerun) {
     return rerun.lostAt(moment, leak -> !leak.site().isSilent());
+  }
+
+  /** Whether rerouting only moved a real leak, and ends the rerun's. */
+  private boolean nowEnds(Timeline rerun, Leak leak) {
+    return !rerun.movesOn(leak)
+        && leaks.stream().filter(leak::isShifted).allMatch(oracle.timeline()::movesOn);
   }
 
   /** Whether it is one of the real leaks, which may come at another time. */

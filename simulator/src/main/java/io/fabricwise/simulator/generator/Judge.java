@@ -106,7 +106,7 @@ public final class Judge {
     }
     Ruling ruling = byAnyReading(window, answer);
     if (ruling.grade() != Grade.WRONG
-        || answer.context().earlier().stream().noneMatch(spell -> spell.ended() == null)) {
+        || answer.context().earlier().stream().noneMatch(spell -> stands(spell, window))) {
       return ruling;
     }
     // Loss that was there already is a spell of its own, which the answer lists as going on.
@@ -114,6 +114,17 @@ public final class Judge {
         .besideStandingLoss(window)
         .map(others -> new Judge(scenario, others, clock).byAnyReading(window, answer))
         .orElse(ruling);
+  }
+
+  /** Whether a listed spell is that of a leak which lasts all through the window. */
+  private boolean stands(Loss spell, Span window) {
+    return spell.ended() == null
+        && oracle.timeline().leaksAt(window.from()).stream()
+            .filter(leak -> leak.span().to() >= window.to())
+            .anyMatch(
+                leak ->
+                    leak.site().outcome().equals(spell.symptom().word())
+                        && spell.at().containsAll(leak.site().places()));
   }
 
   private Ruling byAnyReading(Span window, Answer answer) {

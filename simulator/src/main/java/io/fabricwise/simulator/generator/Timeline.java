@@ -189,6 +189,11 @@ final class Timeline {
     return isFault(leak, Status.FAULT);
   }
 
+  /** Whether another leak begins as this one ends. */
+  boolean movesOn(Leak leak) {
+    return leaks.stream().anyMatch(next -> next.span().from() == leak.span().to());
+  }
+
   /** Whether it has only transients at a place. */
   boolean passesAt(Site site) {
     return leaks.stream()

@@ -1,6 +1,7 @@
 package io.fabricwise.recorder.api.bulk;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.fabricwise.client.access.Grant;
 import io.fabricwise.model.Expired;
@@ -30,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,7 @@ public final class RecordLoader {
   private final Streams streams;
   private final ClusterHistory history;
   private final RestoreGuard guard;
+  private final FreedIncarnations freed;
   private final Map<String, LineBatch> byDevice = new LinkedHashMap<>();
   private final Map<StreamId, Long> nextSeqs = new HashMap<>();
   private final Set<StreamId> openedByProgress = new HashSet<>();
@@ -61,11 +64,16 @@ public final class RecordLoader {
   private RecordLoader(Streams streams, ClusterHistory history, ResentFeeds resent) {
     this.streams = streams;
     this.history = history;
+    freed = new FreedIncarnations(history);
     guard = new RestoreGuard(streams.origin().orElse(null), history, resent);
   }
 
   public static Recorded load(
       Streams streams, ClusterHistory history, ResentFeeds resent, Grant grant, byte[] body) {
+    if (!await(streams.originSettled().thenApply(_ -> true).completeOnTimeout(false, 5, SECONDS))) {
+      return new Recorded(
+          0, new Recorded.Refusal(1, "this node has yet to hear from its cluster", false));
+    }
     RecordLoader loader = new RecordLoader(streams, history, resent);
     var _ = BodyLines.slicesOf(body, grant).allMatch(loader::addAll);
     loader.flush();
@@ -178,15 +186,45 @@ public final class RecordLoader {
     List<StreamId> begun = batches.stream().map(LineBatch::stream).toList();
     byDevice.clear();
     bytes = 0;
+    // Any other batch would meet a hole.
+    freed.lookUp(batches.stream().filter(LineBatch::opensStream).map(LineBatch::stream).toList());
     while (!batches.isEmpty()) {
+      batches.forEach(this::checkIfFreed);
       if (refusal != null) {
         long line = refusal.line();
         batches.forEach(batch -> batch.dropFrom(line));
       }
-      batches = send(batches.stream().filter(batch -> batch.lines() > 0).toList());
+      List<LineBatch> toSend = new ArrayList<>();
+      for (LineBatch batch : batches) {
+        if (freed.of(batch.stream()).isPresent()) {
+          acknowledged += batch.lines();
+        } else if (batch.lines() > 0) {
+          toSend.add(batch);
+        }
+      }
+      batches = send(toSend);
     }
     // Only the first batch of a stream may say when it began.
     begun.forEach(openedByProgress::remove);
+  }
+
+  /** Refuses the lines of a freed stream that cannot be taken for ones that are sent again. */
+  private void checkIfFreed(LineBatch batch) {
+    FreedIncarnations.Freed gone = freed.of(batch.stream()).orElse(null);
+    if (gone != null && gone.isListed()) {
+      batch.firstLineAfter(gone.end()).ifPresent(line -> refuseAsSuperseded(batch, line));
+    } else if (gone != null && batch.lines() > 0) {
+      refuse(
+          batch.firstLine(),
+          "the incarnations of "
+              + batch.stream().device()
+              + " from that time have expired: leave their lines out",
+          true);
+    }
+  }
+
+  private void refuseAsSuperseded(LineBatch batch, long line) {
+    refuse(line, "a later incarnation of " + batch.stream().device() + " has begun", true);
   }
 
   /**
@@ -199,7 +237,7 @@ public final class RecordLoader {
     Frame.Builder frame = Frame.newBuilder().setVersion(RecordCodec.VERSION);
     batches.forEach(
         batch -> frame.addBatches(batch.toBatch(openedByProgress.contains(batch.stream()))));
-    FrameReply reply = append(frame.build());
+    FrameReply reply = await(streams.append(frame.build()));
     acknowledged += batches.stream().mapToLong(LineBatch::lines).sum();
     List<LineBatch> refused = new ArrayList<>();
     for (Refusal why : reply.getRefusalsList()) {
@@ -214,6 +252,12 @@ public final class RecordLoader {
         noteEnd(batch.stream(), extent.coverage());
         batch.followOn(requireNonNull(nextSeqs.get(batch.stream())));
         continue;
+      }
+      if (why.getWhy() == Refusal.Why.WHY_HOLE) {
+        freed.lookUp(List.of(batch.stream()));
+        if (freed.of(batch.stream()).isPresent()) {
+          continue;
+        }
       }
       switch (why.getWhy()) {
         case WHY_INVALID -> {
@@ -236,11 +280,7 @@ public final class RecordLoader {
                     + " must be seq "
                     + why.getNextSeq(),
                 true);
-        case WHY_SUPERSEDED ->
-            refuse(
-                batch.lineOf(why.getNextSeq()),
-                "a later incarnation of " + batch.stream().device() + " has begun",
-                true);
+        case WHY_SUPERSEDED -> refuseAsSuperseded(batch, batch.lineOf(why.getNextSeq()));
         case WHY_BUSY, UNRECOGNIZED -> refuse(batch.firstLine(), why.getMessage(), false);
       }
     }
@@ -248,9 +288,9 @@ public final class RecordLoader {
   }
 
   /** Not with {@code join}: a node that is stopping never replies, and interrupts instead. */
-  private FrameReply append(Frame frame) {
+  private static <T> T await(Future<T> reply) {
     try {
-      return streams.append(frame).get();
+      return reply.get();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new CancellationException("the node is stopping");

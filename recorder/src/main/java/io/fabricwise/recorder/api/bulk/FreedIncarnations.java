@@ -1,0 +1,72 @@
+package io.fabricwise.recorder.api.bulk;
+
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.StreamId;
+import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.Incarnations;
+import io.fabricwise.model.history.Result;
+import io.fabricwise.recorder.query.ClusterHistory;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Finds the streams of one request that retention has freed. Their ids stay expired, so a line for
+ * one can only be a line that is sent again.
+ */
+final class FreedIncarnations {
+  private final ClusterHistory history;
+
+  /**
+   * @param end when the next incarnation began
+   * @param isListed false if it may also be one that was never recorded
+   */
+  record Freed(long end, boolean isListed) {}
+
+  private final Map<StreamId, Optional<Freed>> ends = new HashMap<>();
+
+  FreedIncarnations(ClusterHistory history) {
+    this.history = history;
+  }
+
+  /** Makes one read for all of them. */
+  void lookUp(Collection<StreamId> streams) {
+    List<StreamId> unknown =
+        streams.stream()
+            .filter(each -> each.incarnation() > 1 && !ends.containsKey(each))
+            .distinct()
+            .toList();
+    if (unknown.isEmpty()) {
+      return;
+    }
+    List<Result<StateRecord>> found =
+        history.read(
+            unknown.stream().map(each -> ClusterHistory.coverageOf(each.device(), 0)).toList());
+    for (int i = 0; i < unknown.size(); i++) {
+      ends.put(unknown.get(i), endIfFreed(unknown.get(i).incarnation(), found.get(i).coverage()));
+    }
+  }
+
+  /** Empty unless the stream has been looked up, and may have been freed. */
+  Optional<Freed> of(StreamId stream) {
+    return ends.getOrDefault(stream, Optional.empty());
+  }
+
+  private static Optional<Freed> endIfFreed(long incarnation, Coverage coverage) {
+    Incarnations spent = coverage.forgotten().spent();
+    boolean isListed = spent.contains(incarnation);
+    return coverage.lives().stream()
+        .filter(life -> life.incarnation() >= incarnation)
+        .findFirst()
+        .filter(next -> next.incarnation() > incarnation)
+        // A device's first is never freed.
+        .filter(
+            _ ->
+                isListed
+                    || (incarnation < spent.unlistedBelow()
+                        && incarnation > coverage.lives().getFirst().incarnation()))
+        .map(next -> new Freed(next.began(), isListed));
+  }
+}

@@ -12,5 +12,5 @@
 
 **Cost.** It is also `in_flight` where there never was a way round, for windows that end within 5 s of the failure.
 
-Three other seeds were the oracle's mistakes, and it was corrected. In 82000021 it did not know that a standing deny is a spell of its own. In 83000030 it took an undo for a cure
-although the leak then only lasted longer. In 84000012 it could not read a leak as moved by rerouting unless the failure had begun it.
+Four other seeds were the oracle's mistakes, and it was corrected. In 82000021 it did not know that a standing deny is a spell of its own. In 83000030 it took an undo for a cure
+although the leak then only lasted longer. In 84000012 it could not read a leak as moved by rerouting unless the failure had begun it. In 91000089 it let packets into a port that was shut at the receiving end.

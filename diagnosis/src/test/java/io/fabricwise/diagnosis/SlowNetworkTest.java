@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis;
 
+import io.fabricwise.model.history.History;
 import static io.fabricwise.diagnosis.TinyFabric.deny;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
@@ -174,6 +175,22 @@ class SlowNetworkTest {
     switchLetsGo(401, unblocked);
 
     assertThat(why(300, 500).missing()).containsExactly(new Missing("app", Reason.IN_FLIGHT));
+  }
+
+  @Test
+  void norIfTheMomentWasReadBeforeTheRestart() {
+    deploy(1, "1.1");
+    block(2, 1);
+    RecordId unblocked = appLetsGo(11, fabric.at(10).removeLine(99));
+    History cached = new CachedHistory(fabric.through(399));
+    Question question = Question.of("0", "2").during(instant(0), instant(300));
+    new Diagnoser().why(cached, question);
+    fabric.at(400).restart("app", 399.5);
+    switchLetsGo(401, unblocked);
+    fabric.through(500);
+
+    assertThat(new Diagnoser().why(cached, question).missing())
+        .containsExactly(new Missing("app", Reason.IN_FLIGHT));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.causes;
 
+import io.fabricwise.diagnosis.control.RecordedState;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.control.App;
@@ -132,8 +133,9 @@ final class InFlight {
   /** A new process may have sent what the old one never would have. */
   private boolean hasRestarted(Conformance.Late late, StateRecord next) {
     String app = late.rule().app().device();
-    return past.state().incarnationAt(app, past.time())
-        != past.state().incarnationAt(app, next.time());
+    // A read of the moment, which a node may have cached, need not know of later incarnations.
+    RecordedState then = past.at(next.time()).state();
+    return then.incarnationAt(app, past.time()) != then.incarnationAt(app, next.time());
   }
 
   /** Whether a missing output is the app's reaction to one of the causes. */

@@ -1,5 +1,6 @@
 package io.fabricwise.simulator.generator;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -73,7 +74,7 @@ final class Timeline {
             state.walk().between(src, dst).stream()
                 .filter(way -> !apart.contains(way.headers()))
                 .toList();
-        reached = ways.stream().flatMap(way -> way.path().stream()).collect(Collectors.toSet());
+        reached = ways.stream().flatMap(way -> Stream.concat(way.path().stream(), Stream.of(way.deadPeer()))).collect(Collectors.toSet());
         for (Arrival arrival : state.changed()) {
           if (before.contains(arrival.device()) || reached.contains(arrival.device())) {
             origins.add(arrival.origin());

@@ -6,7 +6,8 @@
 
 **Cause.** Such a bug shows only once routing has had its time, so the loss is diagnosed again 5 s later. By then a second failure had closed the way round, and undoing the bug ended nothing.
 
-**Fix.** If that later search finds a deploy whose undoing moves the loss, an answer that names only failures is `in_flight`.
+**Fix.** If that later search finds a deploy whose undoing moves the loss, and the first did not, an answer that names only failures is `in_flight`.
+Without the second condition `HardSeedsTest` lost a complete answer.
 
 **Tests.** `HardMomentsTest` (83000027). The seed was seen to fail by the generator, and the test was not run before the fix.
 

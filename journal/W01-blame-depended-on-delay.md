@@ -25,4 +25,4 @@ I first meant to leave the complete answer, with the version in `context.untried
 records. But without statements it would say for ever that the repair is on its way.
 
 **Again.** On a real node, the case of the restart later gave a complete answer once more, if the question had also been asked before the restart. Whether the app had restarted was taken from
-a read of the window's end, which need not know of later incarnations. It is now read through the time at which the output came. `SlowNetworkTest.norIfTheMomentWasReadBeforeTheRestart` shows it.
+a read of the window's end, which need not know of later incarnations. It is now read through the time at which the output came. `SlowNetworkTest.norIfTheMomentWasReadBeforeTheRestart` was not run before the fix; the repro was, and failed.

@@ -8,6 +8,6 @@
 
 **Fix.** A monitor is excused once it has left.
 
-**Tests.** `SettledChangesTest.aDoubtIsNotPutDownToAMonitorThatHasLeft`, seen to fail without the fix.
+**Tests.** `SettledChangesTest.aDoubtIsNotPutDownToAMonitorThatHasLeft`. It was not seen to fail: it passed on an older build without the fix. The report's repro passes.
 
 **Cost.** None.

@@ -1,7 +1,5 @@
 package io.fabricwise.diagnosis;
 
-import io.fabricwise.model.Prefix;
-import java.util.ArrayList;
 import static io.fabricwise.diagnosis.TinyFabric.deny;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
@@ -11,6 +9,7 @@ import static io.fabricwise.model.answer.CauseRelation.SINGLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.model.Op;
+import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
@@ -20,6 +19,7 @@ import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Reason;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;

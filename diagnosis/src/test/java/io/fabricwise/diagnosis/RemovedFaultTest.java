@@ -1,17 +1,17 @@
 package io.fabricwise.diagnosis;
 
-import io.fabricwise.model.history.Reason;
-import io.fabricwise.model.answer.Missing;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.fabricwise.diagnosis.TinyFabric.route;
 import static io.fabricwise.diagnosis.TinyFabric.deny;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
+import static io.fabricwise.diagnosis.TinyFabric.route;
 import static io.fabricwise.model.answer.CauseRelation.EACH_SUFFICIENT;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.history.Reason;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -65,7 +65,10 @@ class RemovedFaultTest extends CauseCase {
     follow(20.1, Op.DERIVE, "tor-2", moved);
     follow(20.2, Op.UNDERIVE, "agg-0-0", moved);
     RecordId removal = write(30, Op.DELETE, "tor-2");
-    fabric.at(31).by("pin").derive("tor-0", route("pinned", rack(2), "next", "agg-0-0"), fabric.addLine(40));
+    fabric
+        .at(31)
+        .by("pin")
+        .derive("tor-0", route("pinned", rack(2), "next", "agg-0-0"), fabric.addLine(40));
     follow(32, Op.UNDERIVE, "tor-2", removal);
 
     assertThat(why().missing()).extracting(Missing::reason).containsExactly(Reason.IN_FLIGHT);

@@ -1,17 +1,17 @@
 package io.fabricwise.diagnosis;
 
-import io.fabricwise.model.history.Reason;
-import io.fabricwise.model.answer.Missing;
-import io.fabricwise.model.Source;
-import io.fabricwise.model.Op;
-import static io.fabricwise.model.answer.CauseRelation.SINGLE;
 import static io.fabricwise.model.answer.CauseRelation.EACH_SUFFICIENT;
+import static io.fabricwise.model.answer.CauseRelation.SINGLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fabricwise.model.Op;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.RootCause;
+import io.fabricwise.model.history.Reason;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -81,7 +81,13 @@ class SettledChangesTest extends CauseCase {
 
   @Test
   void aDoubtIsNotPutDownToAMonitorThatHasLeft() {
-    fabric.at(2).add("inventory", Op.DELETE, Tuple.of("monitor", Map.of("device", "monitor"), Map.of()), Source.INVENTORY);
+    fabric
+        .at(2)
+        .add(
+            "inventory",
+            Op.DELETE,
+            Tuple.of("monitor", Map.of("device", "monitor"), Map.of()),
+            Source.INVENTORY);
     fabric.silence("monitor");
     RuleApp app = new RuleApp(fabric, BLOCKING, false, false);
     app.put(10, line("block", "a"));

@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis;
 
-import io.fabricwise.model.history.History;
 import static io.fabricwise.diagnosis.TinyFabric.deny;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
@@ -15,6 +14,7 @@ import io.fabricwise.model.answer.CauseRelation;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.RootCause;
+import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Reason;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

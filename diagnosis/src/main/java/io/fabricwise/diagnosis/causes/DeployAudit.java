@@ -1,9 +1,10 @@
 package io.fabricwise.diagnosis.causes;
 
-import io.fabricwise.diagnosis.control.Conformance;
 import static java.util.Objects.requireNonNull;
+
 import io.fabricwise.diagnosis.control.BugDetector;
 import io.fabricwise.diagnosis.control.Change;
+import io.fabricwise.diagnosis.control.Conformance;
 import io.fabricwise.diagnosis.control.ControlHistory;
 import io.fabricwise.diagnosis.control.DeclaredRule;
 import io.fabricwise.diagnosis.control.Derivation;
@@ -96,7 +97,13 @@ final class DeployAudit {
           .forEach(
               (rival, freed) ->
                   trusted.putIfAbsent(rival, freed.stream().map(Fact::place).toList()));
-      world.reliance().rivals().forEach((rival, freed) -> past.reads().<Fact>completeEach(List.copyOf(freed), fact -> judgeDisplaced(fact, rival)));
+      world
+          .reliance()
+          .rivals()
+          .forEach(
+              (rival, freed) ->
+                  past.reads()
+                      .<Fact>completeEach(List.copyOf(freed), fact -> judgeDisplaced(fact, rival)));
       trusted.forEach(
           (rule, places) ->
               untried(rule, world)

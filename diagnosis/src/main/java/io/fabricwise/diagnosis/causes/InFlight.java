@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.causes;
 
-import io.fabricwise.diagnosis.control.RecordedState;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.control.App;
@@ -8,6 +7,7 @@ import io.fabricwise.diagnosis.control.BatchedReads;
 import io.fabricwise.diagnosis.control.Change;
 import io.fabricwise.diagnosis.control.Conformance;
 import io.fabricwise.diagnosis.control.ControlHistory;
+import io.fabricwise.diagnosis.control.RecordedState;
 import io.fabricwise.diagnosis.control.Statements;
 import io.fabricwise.diagnosis.replay.Counterfactual;
 import io.fabricwise.model.StateRecord;

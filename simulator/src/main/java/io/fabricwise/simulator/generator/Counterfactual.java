@@ -52,7 +52,9 @@ record Counterfactual(
             leak ->
                 rerun.isFault(
                     leak,
-                    reading.doubtfulInReruns() || (isReal(leak) && !nowEnds(rerun, leak)) ? Status.DOUBTFUL : Status.FAULT))
+                    reading.doubtfulInReruns() || (isReal(leak) && !nowEnds(rerun, leak))
+                        ? Status.DOUBTFUL
+                        : Status.FAULT))
         .filter(leak -> !(reading.pace() == Pace.EARLY && awaitsNewRerouting(leak)));
   }
 

@@ -1,6 +1,5 @@
 package io.fabricwise.simulator.generator;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -31,6 +30,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What became of one pair's packets at every moment of one run. */
 final class Timeline {
@@ -74,7 +74,10 @@ final class Timeline {
             state.walk().between(src, dst).stream()
                 .filter(way -> !apart.contains(way.headers()))
                 .toList();
-        reached = ways.stream().flatMap(way -> Stream.concat(way.path().stream(), Stream.of(way.deadPeer()))).collect(Collectors.toSet());
+        reached =
+            ways.stream()
+                .flatMap(way -> Stream.concat(way.path().stream(), Stream.of(way.deadPeer())))
+                .collect(Collectors.toSet());
         for (Arrival arrival : state.changed()) {
           if (before.contains(arrival.device()) || reached.contains(arrival.device())) {
             origins.add(arrival.origin());

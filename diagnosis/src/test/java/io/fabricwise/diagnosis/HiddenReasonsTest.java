@@ -9,6 +9,7 @@ import static io.fabricwise.model.answer.CauseRelation.SINGLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.model.Op;
+import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
@@ -18,6 +19,7 @@ import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Reason;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -133,5 +135,28 @@ class HiddenReasonsTest extends CauseCase {
     fabric.derive("tor-0", route("pinned", rack(2), "discard", ""), edit, used);
 
     assertComplete(why(), SINGLE, edit);
+  }
+
+  @Test
+  void aFaultyLineThatWasEditedAndRevertedIsStillTheCause() {
+    List<RecordId> texts = new ArrayList<>();
+    Tuple held = null;
+    for (String dst : List.of("10.0.2.0/24", "10.0.2.0/25", "10.0.2.0/24")) {
+      RecordId text =
+          fabric
+              .at(10 * (texts.size() + 1))
+              .insert(
+                  "config",
+                  Tuple.of("block", Map.of("name", "b"), Map.of("dst", Prefix.parse(dst))),
+                  new Source.Line("net.conf", 7, "r" + texts.size(), "ops", dst));
+      if (held != null) {
+        fabric.underive("tor-2", held, text);
+      }
+      held = TinyFabric.deny(Prefix.parse(dst), 0);
+      fabric.derive("tor-2", held, text);
+      texts.add(text);
+    }
+
+    assertComplete(why(), SINGLE, texts.getFirst());
   }
 }

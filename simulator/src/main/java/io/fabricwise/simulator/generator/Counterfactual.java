@@ -21,6 +21,7 @@ record Counterfactual(
   boolean cures(Reading reading) {
     Timeline rerun = oracle.without(undos, reading.pace());
     return faults(rerun, reading).noneMatch(leak -> leak.span().contains(moment) || isReal(leak))
+        && !shortensNothing(rerun)
         && !(reading.doubtfulInReruns() && (hidesTheFault(rerun) || onlyDelays()))
         && !(reading.isSupposed() && reading.doubtfulInReruns() && onlyShortens(rerun));
   }
@@ -51,7 +52,9 @@ record Counterfactual(
             leak ->
                 rerun.isFault(
                     leak,
-                    reading.doubtfulInReruns() || isReal(leak) ? Status.DOUBTFUL : Status.FAULT))
+                    reading.doubtfulInReruns() || (isReal(leak) && !nowEnds(rerun, leak))
+                        ? Status.DOUBTFUL
+                        : Status.FAULT))
         .filter(leak -> !(reading.pace() == Pace.EARLY && awaitsNewRerouting(leak)));
   }
 
@@ -78,8 +81,25 @@ record Counterfactual(
             .anyMatch(leak -> rerun.leaksAt(moment).stream().anyMatch(leak::beginsLike));
   }
 
+  /** A leak that another fault cut short is only longer without that, though a transient then. */
+  private boolean shortensNothing(Timeline rerun) {
+    return leaks.stream()
+        .filter(real -> oracle.timeline().status(real) == Status.DOUBTFUL)
+        .anyMatch(
+            real ->
+                rerun.leaksAt(moment).stream()
+                    .anyMatch(
+                        leak -> leak.beginsLike(real) && leak.span().to() > real.span().to()));
+  }
+
   private List<Way> passing(Timeline rerun) {
     return rerun.lostAt(moment, leak -> !leak.site().isSilent());
+  }
+
+  /** Whether rerouting only moved a real leak, and ends the rerun's. */
+  private boolean nowEnds(Timeline rerun, Leak leak) {
+    return !rerun.movesOn(leak)
+        && leaks.stream().filter(leak::isShifted).allMatch(oracle.timeline()::movesOn);
   }
 
   /** Whether it is one of the real leaks, which may come at another time. */

@@ -30,6 +30,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What became of one pair's packets at every moment of one run. */
 final class Timeline {
@@ -73,7 +74,10 @@ final class Timeline {
             state.walk().between(src, dst).stream()
                 .filter(way -> !apart.contains(way.headers()))
                 .toList();
-        reached = ways.stream().flatMap(way -> way.path().stream()).collect(Collectors.toSet());
+        reached =
+            ways.stream()
+                .flatMap(way -> Stream.concat(way.path().stream(), Stream.of(way.deadPeer())))
+                .collect(Collectors.toSet());
         for (Arrival arrival : state.changed()) {
           if (before.contains(arrival.device()) || reached.contains(arrival.device())) {
             origins.add(arrival.origin());
@@ -187,6 +191,11 @@ final class Timeline {
   /** Whether it is a fault by any reading. */
   boolean isSure(Leak leak) {
     return isFault(leak, Status.FAULT);
+  }
+
+  /** Whether another leak begins as this one ends. */
+  boolean movesOn(Leak leak) {
+    return leaks.stream().anyMatch(next -> next.span().from() == leak.span().to());
   }
 
   /** Whether it has only transients at a place. */

@@ -11,3 +11,7 @@
 **Tests.** `BudgetTest`, `StopTest.aNodeWithoutRoomCountsOnlyWhileItLacksNothing`.
 
 **Cost.** Restarting a node beside one that is over its budget holds records back until it returns. Refusing that would make the advice to shorten the ages impossible to follow.
+
+**A rest, on a fast machine.** A model ran the original case again, and it failed three times of three. Its 6,000 records now came within 2 s. A device is swept only up to 2 s before its last mark, and a full cluster takes no later mark, so the
+burst stayed for good. While a node is full, a device that wrote in those 2 s is now swept to its end. Such a device's state at its last mark then reads as `expired`, which can make an answer about a switch that has long been dead incomplete.
+Test: `BudgetTest.alsoIfABurstJustBeforeTheLastMarkUsedUpTheBudget`. Only the original case was seen to fail without the fix.

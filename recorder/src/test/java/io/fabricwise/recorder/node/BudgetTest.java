@@ -54,6 +54,24 @@ class BudgetTest {
   }
 
   @Test
+  void alsoIfABurstJustBeforeTheLastMarkUsedUpTheBudget() throws Exception {
+    String time = "\"time\":\"" + Instant.now().minusSeconds(10 * 86_400) + "\"";
+    try (SupervisedCluster cluster = new SupervisedCluster(directory, "changes.budget = 1MiB")) {
+      cluster.record(A, notes(1).replaceAll("\"time\":\"[^\"]*\"", time));
+      awaitRefusing(cluster, cluster.folder.names());
+
+      for (String node : cluster.folder.names()) {
+        restart(
+            cluster, node, "changes.budget = 1MiB\nchanges.age = 1d\ncounts.age = 1d\nmin_stay = 1s");
+      }
+
+      for (String node : cluster.folder.names()) {
+        eventually().until(() -> cluster.store(node).hasRoom(Lane.STATE));
+      }
+    }
+  }
+
+  @Test
   void alsoForANodeThatIsSoFarOverThatItHasFallenBehind() throws Exception {
     String small = "recorder-2";
     try (SupervisedCluster cluster = new SupervisedCluster(directory, "")) {
@@ -146,6 +164,10 @@ class BudgetTest {
   }
 
   private void fill(SupervisedCluster cluster, int devices) {
+    cluster.record(A, notes(devices));
+  }
+
+  private String notes(int devices) {
     Random random = new Random(1);
     for (int i = 0; i < 5_000; i++) {
       byte[] noise = new byte[400];
@@ -157,7 +179,7 @@ class BudgetTest {
               Map.of("name", "n"),
               Map.of("text", Base64.getEncoder().encodeToString(noise))));
     }
-    cluster.record(A, lines.take());
+    return lines.take();
   }
 
   private static void awaitRefusing(SupervisedCluster cluster, List<String> nodes) {

@@ -379,7 +379,7 @@ class RetentionTest {
       Status.Retention retention = cluster.status(A).retention();
       assertThat(retention.changes()).isNull();
       assertThat(retention.counts()).isNull();
-      assertThat(cluster.store(A).expiry().cutoffs(Long.MAX_VALUE, HOUR).get("app"))
+      assertThat(cluster.store(A).expiry().cutoffs(Long.MAX_VALUE, HOUR, false).get("app"))
           .isLessThan(now - 399 * DAY);
     }
   }

@@ -62,7 +62,9 @@ class BudgetTest {
 
       for (String node : cluster.folder.names()) {
         restart(
-            cluster, node, "changes.budget = 1MiB\nchanges.age = 1d\ncounts.age = 1d\nmin_stay = 1s");
+            cluster,
+            node,
+            "changes.budget = 1MiB\nchanges.age = 1d\ncounts.age = 1d\nmin_stay = 1s");
       }
 
       for (String node : cluster.folder.names()) {

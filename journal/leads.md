@@ -1,0 +1,63 @@
+# Leads, and what became of them
+
+Suspected faults that had not been shown. One that proved real has an id and a file of its own. Each was followed by a model.
+
+## Replication
+
+**A keeper's disk that is put back by under 0.2 s, just after a vote.** Real by reading, and not reproduced. It is the keepers' form of the rest of L30, whose journal file covers it: the peers' memory of a disk always lags its votes, and waiting for it only shortens the moment.
+
+**A new cluster that took no write for 90 s.** Not reproduced. Every new cluster in the real-node tests of the recorder and the commands took writes, with a load average of 60 to 150 on 32 cores. Nothing was run to provoke it, and no cause was found.
+
+## Store, retention and agent
+
+**An emptied node refills from a peer that once dropped its packets.** Not so since L24: an empty replica skips only to the lowest floor among the holders, and waits for each that is not lost. `EarlyExpiryTest.anEmptiedNodeCopiesFromThePeerThatHasTheMost` is this case.
+
+**`device retire` deletes a spool's sound records.** Read, not run. It records an ordinary later incarnation, so the spool meets the same refusal as in a takeover: what is dated before the retirement is saved (`LedgerTest.aLeftoverSpoolIsSavedUpToATakeoverAndFailsOneFlush`). What a cut-off device spooled after its retirement was never acknowledged, is dropped with a warning, and fails a `flush`.
+
+**A dead connection for packets is kept.** Not so since C27: agents and peers open every connection through `Channels.to`, which sets keep-alive pings. `ChannelsTest` now shows that such a connection is given up.
+
+**The changed key in `RetentionTest` hides a needless `unrecorded`.** It does not. In the old fixture the route cited one version of a key that the app then derived again from inputs which owe nothing to the line, and the route stayed. So either the new version still supports the route, and undoing the line cures nothing, or the route is stale. Without rules the records cannot tell which. A small copy of that fixture names the line, with the app as `unrecorded`.
+
+**`Outbox` has two jobs.** Left whole. It is one state machine under one lock, and its backlog, marks, salvage, refusals and metering are classes of their own already. What a refusal does changes six of its fields.
+
+**A young window about a lagging switch named the app as `expired`.** Read, not run. When no replay ends the loss, `MissingData` names every consulted device whose past is unknown at any time, since the cause may lie there. A lagging switch can keep every replay from ending the loss, so a swept app is named beside it. The answer is incomplete either way; the further name may be needless.
+
+**Real, and fixed:** a backup during a sweep (L40), sweeps changing causes (W57), wide keys (L41), a sound progress line called bad (C37), `BODY_BYTES` (C38), L28 in `why` (W85), and large cited records (C48).
+
+**An export during a sweep.** Read, not run. `export` reads a device in pages from any replica, as a backup did before L40, so it could hold a removed entry without its removal.
+
+## Losses and lists
+
+**`impact` omits a change that another fault hid for its whole life.** Left as it is. Such a change lost no packet by itself, and `why` about the same window does not name it either, so the list agrees with `why` as promised. Only a shorter window that ends during the change's life names it, as one of two causes that are each enough. Judged from the code; not reproduced.
+
+**Real, and fixed:** a respelled route (W62); unrouted IPv6 (W63, W79, W80); `loss.at` and `symptom` by `since` (W64; where `began` differs too, it is W04's rest); `impact` of a repository's first line (W71); `changes --device` with a pattern (W72); an outage during a hijack's repair (in W77).
+
+**Random histories, seed 420081 (plain, late, undeclared), not fixed here.** A guilty line is edited to another guilty value, with a 3 ms break in the loss. The edit is named and confirmed, but undoing it leaves an eighth lost. Seeds 420002 and 420043 (slow) are flagged too. In the first, which was read, the checker's truth leaves out the loss of a slow reroute, so I believe that the checker is wrong.
+
+## Causes
+
+`BatchedReads.versions` does not have W34's mistake: it reads through a `Query` for one key, which matches whole keys only.
+
+Random history 108 with `slow` is the checker's mistake. A link fails beside an older deny, and rerouting takes 6.3 s, so it is no transient. At the spell's last moment both must be undone, as the answer says. The checker looked only at settled states.
+
+Seed 191 with `keep` is the checker's mistake too; see W67's file.
+
+## Adapters
+
+**N16 for the files of the FRR and OpenFlow adapters.** Not real now, by reading: both read their files through `ConfigWatcher`, which vouches only through its last look. No separate repro was run.
+
+**N17 for iBGP and IPv6.** Real, and fixed: see N17's file. The tests use iBGP, `redistribute kernel` and a `network` line under IPv6, in virtual time. No real IPv6 BGP fabric was run.
+
+**N17's old removal that is still listed.** No bug. The manual makes a removal that would have covered the fault on the same switch a joint cause, and this answer is incomplete and unconfirmed.
+
+**A line under a new heading keeps its old author.** Real, and fixed as N34.
+
+**A file that never rests restarts the config watcher.** Not tried. By reading, a file that is written more often than every 50 ms stops the marks, and then ends the incarnation after 2 s, at most once a minute in the long run. That is a stall with gaps, and no wrong answer.
+
+**Probes queued for many dead racks fill the send buffers and invent loss.** Not tried, and likely real: `Prober.send` counts a datagram as sent although a full buffer made `send` return 0. By estimate it takes some 60 dead racks on the probe's own link.
+
+**A kernel route is excused by its prefix alone.** Not tried. By reading it is so: a plain kernel route for a part of a rack is harmless if the recorded table has that prefix, whatever its next hop. It needs the kernel and zebra to disagree.
+
+**Running all real cases at once.** `-Dreal.cases=.`, as the manual gives it, meets the tests' default limit of 10 minutes. Give `-Dtest.seconds=7200`.
+
+**RealFrrTest[8] (HIJACK, missing UNMODELLED after the repair)**: NOT reproduced in repeated hijacks on busy cores, cause not found, nothing changed. Guess by reading: the selective 'for a moment' caveat of RecordedTable.admitSkipped, or the kernel's copy of the half route; N09's dating is not ruled out.

@@ -32,7 +32,7 @@ Suspected faults that had not been shown. One that proved real has an id and a f
 
 **Real, and fixed:** a respelled route (W62); unrouted IPv6 (W63, W79, W80); `loss.at` and `symptom` by `since` (W64; where `began` differs too, it is W04's rest); `impact` of a repository's first line (W71); `changes --device` with a pattern (W72); an outage during a hijack's repair (in W77).
 
-**Random histories, seed 420081 (plain, late, undeclared), not fixed here.** A guilty line is edited to another guilty value, with a 3 ms break in the loss. The edit is named and confirmed, but undoing it leaves an eighth lost. Seeds 420002 and 420043 (slow) are flagged too. In the first, which was read, the checker's truth leaves out the loss of a slow reroute, so I believe that the checker is wrong.
+**Random histories, seed 420081 (plain, late, undeclared), not fixed here.** A guilty line is edited to another guilty value, with a 3 ms break in the loss. The edit is named and confirmed, but undoing it leaves an eighth lost. Seeds 420002 and 420043 (slow) are flagged too. In the first, which was read, the checker's truth leaves out the loss of a slow reroute, so a model believe that the checker is wrong.
 
 ## Causes
 

@@ -63,7 +63,7 @@ def need(holds, what):
 class Cluster:
     """Real nodes on loopback ports, in a folder of their own."""
 
-    def __init__(self, folder, names, settings={}, options=()):
+    def __init__(self, folder, names, settings=None, options=()):
         self.dir, self.processes = folder, {}
         self.ports = {name: free_port() for name in names}
         self.run(
@@ -73,7 +73,7 @@ class Cluster:
             check=True,
         )
         with open(f"{folder}/fabricwise.conf", "w") as file:
-            file.writelines(f"{name} = {value}\n" for name, value in settings.items())
+            file.writelines(f"{name} = {value}\n" for name, value in (settings or {}).items())
         self.tls = self.credential(folder)
 
     @staticmethod

@@ -6,12 +6,12 @@
 
 **Cause.** Such a bug shows only once routing has had its time, so the loss is diagnosed again 5 s later. By then a second failure had closed the way round, and undoing the bug ended nothing.
 
-**Fix.** If that later search finds a deploy whose undoing moves the loss, and the first did not, an answer that names only failures is `in_flight`.
+**Still open. Tried and undone:** if that later search found a deploy whose undoing moves the loss, and the first did not, an answer that named only failures was `in_flight`.
 Without the second condition `HardSeedsTest` lost a complete answer.
 
-**Tests.** `HardMomentsTest` (83000027). The seed was seen to fail by the generator, and the test was not run before the fix.
+With it, `LossListsTest` still lost a complete `impact` (seed 41000038), since the rule also doubts a failure that never had a way round.
 
-**Cost.** It is also `in_flight` where there never was a way round, for windows that end within 5 s of the failure.
+**Test.** `HardMomentsTest.aBugThatKeepsAMemberIsNamed*`, which is expected to fail.
 
 Four other seeds were the oracle's mistakes, and it was corrected. In 82000021 it did not know that a standing deny is a spell of its own. In 83000030 it took an undo for a cure
 although the leak then only lasted longer. In 84000012 it could not read a leak as moved by rerouting unless the failure had begun it. In 91000089 it let packets into a port that was shut at the receiving end.

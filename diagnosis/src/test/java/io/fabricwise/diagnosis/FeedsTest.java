@@ -271,7 +271,6 @@ class FeedsTest {
                   CauseRelation.SINGLE,
                   true,
                   true,
-                  false,
                   List.of(),
                   List.of(),
                   List.of(),

@@ -1,16 +1,29 @@
-# L47: after two lost disks, a progress line vouches for the lost records
+# L47: after two lost disks, a progress line vouched for the lost records
 
-**Found by** a model reviewing release 0.1.0, by reading. **Still open.**
+**Found by** a model reviewing release 0.1.0, by reading.
 
-**How it shows.** Two nodes acknowledge a JSON writer's record while the third is down, and both lose their disks. The writer's next progress line is acknowledged, and the device then reads as complete without that record. The writer's next record is refused as a hole. Agents are safe, since their marks name the last seq.
+**How it showed.** Two nodes acknowledge a JSON writer's record while the third is down, and both lose their disks. The writer's next progress line is acknowledged, and the device then reads as complete without that record. The writer's next record is refused as a hole. Agents are safe, since their marks name the last seq.
 
 **Cause.** A progress line names no seq, and follows whatever the cluster holds.
 
-**Test.** `LostDisksTest.aProgressLineDoesNotVouchForIt` is expected to fail.
+**Fix.** The nodes find out that a shard lost two disks (`Losses`), and the voters then refuse such a line.
 
-**No fix was built.** These were considered:
+- **Finding out.** A node that knows its own disk to be lost surveys both peers before it votes. Their answers now say which generation they remember of each node, and their own if nobody has vouched for it. A peer that answers with less than it was remembered to have *before it was asked* has lost its disk too. If the memory arrives after the answer, the peer is asked again, since it may only have written on. So one lost disk never counts as two, even when all nodes restart.
+- **Keeping it.** The shard and the time go into the disk's note, and into every answer to a survey of that shard. So refills and moves take it along.
+- **Refusing.** A stream is whole again once its writer has sent the record with which it ends. Voters remember that in memory, and once its mark has passed the time of the loss, the stream shows it by itself.
+- **A trial first.** Refusing at the vote is not enough. The survivor may not know yet, and would write the mark and then pass it on like any sole copy. So a mark whose place is a guess is first only judged (`trial_mark`). Older nodes take that for an empty batch.
+- **From the start.** Founders raise their generation before they report that they have caught up. They used to wait for the first write, and a survivor that left before it remembered nothing.
 
-| Way | What stands against it |
+| Other way | Why not |
 |---|---|
-| Every progress line names its seq | Ends the kind, but refuses every writer that follows the docs of 0.1.0 |
-| Treat the shard as [restored](L26-restore-reuses-ids.md) | The likeliest way. Two emptied nodes must first agree that they were empty together, and each stream's length then must be stored and follow the shard through moves |
+| Every progress line names its seq | Refuses every writer that follows the docs of 0.1.0 |
+| Take a peer that is not vouched for as having lost its disk | One emptied node and a restart of the others would shut writers out |
+| Ask for a certain end before every such line | Brings back [C11](C11-progress-refused-after-restart.md) |
+
+**A wrong step.** At first any batch that ended the stream counted as the writer's. The second round of a replica's own proposal looks just the same, and `GuessedEndTest` caught it.
+
+**Tests.** `LostDisksTest`, which failed before, and `GuessedEndTest`, which uses the new field and so could not run before.
+
+**Cost.** One more round between the nodes, without a write, for a request with a progress line that follows no record; not measured. After such a loss, JSON writers on those shards must send their last record again, even if none of theirs was lost, and their incarnations must begin with a record from then on. New fields in `Batch`, `Survey`, `Heads` and the disk's note.
+
+**What no rule can see.** If no node remembers a later state of either disk, as when every disk is emptied, the nodes cannot tell that anything was lost: see [L23](L23-emptied-founders.md) and [L30](L30-old-disk-votes.md).

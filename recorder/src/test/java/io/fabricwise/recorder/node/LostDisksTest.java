@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two nodes lose a record of a JSON writer that the third never had. */
 class LostDisksTest {
@@ -19,13 +18,13 @@ class LostDisksTest {
   private static final Tuple POLICY = Tuple.of("policy", Map.of(), Map.of());
 
   @Test
-  @ExpectedToFail(value = "L47", withExceptions = AssertionError.class)
   void aProgressLineDoesNotVouchForIt(@TempDir Path directory) throws Exception {
     Lines lines = new Lines(Times.of(Instant.now()) - Times.HOUR);
     try (SupervisedCluster cluster = new SupervisedCluster(directory, "")) {
       cluster.stop("recorder-2");
       lines.derive("app", POLICY);
-      cluster.record(A, lines.take());
+      String lost = lines.take();
+      cluster.record(A, lost);
       cluster.stopAll();
       for (String name : List.of(A, "recorder-1")) {
         cluster.wipe(name);
@@ -33,6 +32,10 @@ class LostDisksTest {
       cluster.startAll();
 
       assertThat(cluster.ask(A).record(lines.take().getBytes(UTF_8)).join().refusal()).isNotNull();
+
+      cluster.record(A, lost);
+      lines.time += Times.SECOND;
+      cluster.record(A, lines.take());
     }
   }
 }

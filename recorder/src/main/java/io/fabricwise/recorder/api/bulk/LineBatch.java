@@ -15,16 +15,19 @@ import java.util.stream.LongStream;
 /** Consecutive JSON lines of one stream, on their way to becoming a batch. */
 final class LineBatch {
   private final StreamId stream;
+  private final boolean followsAGuess;
   private long firstSeq;
   private final List<ByteString> entries = new ArrayList<>();
   private final List<Long> entryLines = new ArrayList<>();
   private final List<Mark> marks = new ArrayList<>();
   private long firstTime;
   private int linesWithEntries;
+  private boolean passedTrial;
 
   private record Mark(long line, long time) {}
 
-  LineBatch(StreamId stream, long firstSeq) {
+  LineBatch(StreamId stream, long firstSeq, boolean followsAGuess) {
+    this.followsAGuess = followsAGuess;
     this.stream = stream;
     this.firstSeq = firstSeq;
   }
@@ -42,6 +45,16 @@ final class LineBatch {
    */
   void followOn(long nextSeq) {
     firstSeq = entries.isEmpty() ? nextSeq : firstSeq;
+    passedTrial = false;
+  }
+
+  /** Whether its marks rest on a guess that two replicas have yet to agree with. */
+  boolean needsTrial() {
+    return followsAGuess && hasOnlyMarks() && !passedTrial;
+  }
+
+  void notePassedTrial() {
+    passedTrial = true;
   }
 
   boolean opensStream() {
@@ -119,7 +132,8 @@ final class LineBatch {
         .setIncarnation(stream.incarnation())
         .setFirstSeq(firstSeq)
         .addAllEntries(entries)
-        .setCompleteThrough(completeThrough())
+        .setCompleteThrough(needsTrial() ? 0 : completeThrough())
+        .setTrialMark(needsTrial() ? completeThrough() : 0)
         .setBegan(streamIsNew ? firstTime : 0)
         .build();
   }

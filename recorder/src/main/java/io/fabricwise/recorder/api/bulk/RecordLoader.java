@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.api.bulk;
 
+import static java.util.function.Predicate.not;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -56,6 +57,9 @@ public final class RecordLoader {
   /** Those whose end could not be checked with the peers when the guess was refused. */
   private final Set<StreamId> stillGuessed = new HashSet<>();
 
+  /** The streams of which a line has given a seq. */
+  private final Set<StreamId> numbered = new HashSet<>();
+
   private long lines;
   private int bytes;
   private long acknowledged;
@@ -98,6 +102,7 @@ public final class RecordLoader {
           when !passes(guard.check(run.records().getLast(), number), number) -> {}
       case Line.Absent(Expired run) -> {
         List<StateRecord> records = run.records();
+        numbered.add(run.first().stream());
         LineBatch batch =
             batch(run.first().stream(), run.first().seq(), open -> open.takes(records.getFirst()));
         // They differ only in their ids, which are not stored.
@@ -107,6 +112,7 @@ public final class RecordLoader {
         bytes += entry.length * records.size();
       }
       case Line.Entry(StateRecord record, byte[] entry) -> {
+        numbered.add(record.id().stream());
         LineBatch batch =
             batch(record.id().stream(), record.id().seq(), open -> open.takes(record));
         batch.add(number, record.time(), entry);
@@ -137,8 +143,8 @@ public final class RecordLoader {
 
   /**
    * A progress line with no record before it in this request follows whatever is recorded. A guess
-   * at that is safe: one of any two voters has each acknowledged record, and objects to a mark that
-   * passes it.
+   * at that is tried first: one of any two voters has each acknowledged record, or knows that it may
+   * be lost, and objects to a mark that passes it.
    */
   private void guessEnds(List<Line> slice) {
     Set<StreamId> seen = new HashSet<>();
@@ -178,7 +184,7 @@ public final class RecordLoader {
         || (open != null && !(open.stream().equals(stream) && fits.test(open)))) {
       flush();
     }
-    return byDevice.computeIfAbsent(stream.device(), _ -> new LineBatch(stream, firstSeq));
+    return byDevice.computeIfAbsent(stream.device(), _ -> new LineBatch(stream, firstSeq, !numbered.contains(stream)));
   }
 
   private void flush() {
@@ -202,7 +208,16 @@ public final class RecordLoader {
           toSend.add(batch);
         }
       }
-      batches = send(toSend);
+      List<LineBatch> onTrial = toSend.stream().filter(LineBatch::needsTrial).toList();
+      if (onTrial.isEmpty()) {
+        batches = send(toSend);
+        toSend.removeAll(Set.copyOf(batches));
+        acknowledged += toSend.stream().mapToLong(LineBatch::lines).sum();
+      } else {
+        Set<LineBatch> failed = Set.copyOf(send(onTrial));
+        onTrial.stream().filter(not(failed::contains)).forEach(LineBatch::notePassedTrial);
+        batches = toSend;
+      }
     }
     // Only the first batch of a stream may say when it began.
     begun.forEach(openedByProgress::remove);
@@ -241,11 +256,9 @@ public final class RecordLoader {
     batches.forEach(
         batch -> frame.addBatches(batch.toBatch(openedByProgress.contains(batch.stream()))));
     FrameReply reply = await(streams.append(frame.build()));
-    acknowledged += batches.stream().mapToLong(LineBatch::lines).sum();
     List<LineBatch> refused = new ArrayList<>();
     for (Refusal why : reply.getRefusalsList()) {
       LineBatch batch = batches.get(why.getBatch());
-      acknowledged -= batch.lines();
       refused.add(batch);
       if (why.getWhy() == Refusal.Why.WHY_INVALID && guessed.remove(batch.stream())) {
         ClusterHistory.Extent extent = history.extent(batch.stream().device());

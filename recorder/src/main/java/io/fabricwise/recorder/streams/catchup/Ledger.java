@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.streams.catchup;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.ClusterMap.Move;
 import io.fabricwise.model.ClusterMap.Shard;
@@ -64,6 +66,7 @@ final class Ledger {
 
   private final Map<String, Trust> surveyed = new HashMap<>();
   private final Map<String, List<Debt>> debts = new HashMap<>();
+  private final Set<String> withoutDisk = new HashSet<>();
   private boolean predecessorWasLost;
 
   Ledger(String self, Shard shard) {
@@ -171,8 +174,17 @@ final class Ledger {
     surveyed.put(peer, trust);
   }
 
+  /** Notes that a surveyed peer has lost its disk, and says how many have yet to make up for one. */
+  int noteLostDisk(String peer) {
+    if (!isAtLeast(peer, Trust.TRUST_CAUGHT_UP)) {
+      withoutDisk.add(peer);
+    }
+    return withoutDisk.size();
+  }
+
   void forget(String peer) {
     surveyed.remove(peer);
+    withoutDisk.remove(peer);
     List.copyOf(debts.keySet()).forEach(device -> drop(device, debt -> debt.peer().equals(peer)));
   }
 

@@ -71,6 +71,7 @@ public final class Surveyor {
     long surveyId;
     long notBefore = Long.MIN_VALUE;
     long epoch;
+    long leastGeneration;
     List<Integer> shards = List.of();
   }
 
@@ -83,6 +84,7 @@ public final class Surveyor {
   private final Adopter adopter;
   private final Fetcher fetcher;
   private final Term term;
+  private final Losses losses;
   private final Map<String, Pass> passes = new LinkedHashMap<>();
   private final ArrayDeque<Lag> lags = new ArrayDeque<>();
 
@@ -99,7 +101,9 @@ public final class Surveyor {
       Standing standing,
       Adopter adopter,
       Fetcher fetcher,
-      Term term) {
+      Term term,
+      Losses losses) {
+    this.losses = losses;
     this.term = term;
     this.host = host;
     this.replica = replica;
@@ -224,6 +228,7 @@ public final class Surveyor {
         lags.add(new Lag(from, id, goal, host.now() + GRACE));
       }
     }
+    losses.onHeads(from, heads, pass.leastGeneration, counted);
     long rest = Math.clamp(heads.getHeadsCount() * INTERVAL_FOR_A_HEAD, PAGE_INTERVAL, SECOND);
     if (!standing.unsurveyed(from, 1).isEmpty()) {
       rest = 0;
@@ -266,12 +271,13 @@ public final class Surveyor {
         || !owed.equals(pass.shards)) {
       pass.epoch = standing.epoch();
       pass.askedAt = host.now();
+      pass.leastGeneration = losses.leastGeneration(peer);
       pass.surveyId = host.random().nextLong();
       pass.shards = owed.isEmpty() ? nextPage(peer, pass) : owed;
     }
     if (!pass.shards.isEmpty()) {
       Survey.Builder survey =
-          Survey.newBuilder().setId(pass.surveyId).setRun(standing.run()).addAllShards(pass.shards);
+          Survey.newBuilder().setId(pass.surveyId).setRun(standing.run()).addAllShards(pass.shards).setCatchingUp(!standing.hasCaughtUp());
       host.network().send(peer, Link.STATE, PeerMessage.newBuilder().setSurvey(survey).build());
     }
   }

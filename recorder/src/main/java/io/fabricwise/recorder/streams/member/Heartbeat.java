@@ -108,7 +108,7 @@ final class Heartbeat {
     Ping report =
         Ping.newBuilder()
             .setRun(run)
-            .setCaughtUp(caughtUp)
+            .setCaughtUp(caughtUp && !witness.isFounding())
             .setRestored(host.store().origin().isPresent())
             .setDiskInDoubt(!witness.isVouchedFor() || behind)
             .setWarmingUp(warmingUp)

@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.streams.peers;
 
+import java.util.Collections;
 import static io.fabricwise.model.Times.SECOND;
 
 import io.fabricwise.recorder.store.StreamStore.Lane;
@@ -58,6 +59,7 @@ public final class DiskWitness {
   private boolean news;
   private long term;
   private Map<String, Long> probation;
+  private Map<Integer, Long> losses;
   private volatile boolean wasRolledBack;
 
   public DiskWitness(Host host, Replica replica) {
@@ -88,6 +90,7 @@ public final class DiskWitness {
       time = note.getClusterTime();
       term = note.getTerm();
       probation = note.getProbationMap();
+      losses = note.getLostBeforeMap();
       peerGenerations.putAll(note.getPeerGenerationsMap());
     } catch (IOException e) {
       throw new UncheckedIOException("the disk's note is damaged", e);
@@ -96,6 +99,20 @@ public final class DiskWitness {
 
   public long generation() {
     return syncedGeneration;
+  }
+
+  /** Whether its pings have yet to give the other founders something to remember it by. */
+  public boolean isFounding() {
+    return syncedGeneration == 0 && host.map().version() == 1;
+  }
+
+  /** The highest generation that each peer has announced. */
+  public Map<String, Long> rememberedOfPeers() {
+    return Collections.unmodifiableMap(peerGenerations);
+  }
+
+  public long rememberedByPeers() {
+    return highestRemembered;
   }
 
   /** A peer remembers a later state of this disk, and the node has not yet made up for it. */
@@ -228,9 +245,10 @@ public final class DiskWitness {
     }
     boolean wrote = replica.writes() != writesNoted || wroteElsewhere;
     boolean aged = generation > 0 && host.now() - roseAt >= IDLE_GENERATION;
+    boolean founds = whole && generation == 0 && host.map().version() == 1;
     boolean rises =
         (whole || isVouchedFor())
-            && (wrote || aged || isRolledBack() || (suspect && newestMap > 0));
+            && (wrote || aged || isRolledBack() || (suspect && newestMap > 0) || founds);
     boolean concernsAll = rises && (wroteElsewhere || generation == 0 || isRolledBack());
     if (rises) {
       roseAt = host.now();
@@ -275,6 +293,15 @@ public final class DiskWitness {
     writeNote();
   }
 
+  public Map<Integer, Long> savedLosses() {
+    return losses;
+  }
+
+  public void saveLosses(Map<Integer, Long> lostBefore) {
+    losses = new TreeMap<>(lostBefore);
+    writeNote();
+  }
+
   private void writeNote() {
     host.store()
         .writeNote(
@@ -289,6 +316,7 @@ public final class DiskWitness {
                 .setClusterTime(time)
                 .setTerm(term)
                 .putAllProbation(probation)
+                .putAllLostBefore(losses)
                 .build()
                 .toByteArray());
   }

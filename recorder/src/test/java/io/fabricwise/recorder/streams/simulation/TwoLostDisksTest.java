@@ -73,6 +73,19 @@ class TwoLostDisksTest extends Story {
     assertThat(heir.isStopped()).isFalse();
   }
 
+  @Test
+  void theLossIsKnownEvenIfTheSurvivorLeftBeforeTheFirstWrite() {
+    c.stopCleanly();
+    save(a, entries(1, 1));
+    List.of(a, b).forEach(Machine::wipe);
+    cluster.checkers.forgetWhatWasTold();
+    List.of(a, b, c).forEach(Machine::start);
+    settle();
+
+    assertThat(refusal(c, Batches.batch(DEVICE, 1).setTrialMark(time.now())).getMessage())
+        .contains("two disks");
+  }
+
   private void loseWhatFollows(Device device, Runnable heal) {
     device.onRestart(restarts::add);
     device.insert(tuple(2), null);

@@ -1,0 +1,120 @@
+package io.fabricwise.recorder.streams.catchup;
+
+import static io.fabricwise.model.Times.SECOND;
+
+import io.fabricwise.recorder.store.StreamLog;
+import io.fabricwise.recorder.streams.peers.DiskWitness;
+import io.fabricwise.wire.peer.Heads;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.WeakHashMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shards of which two holders have been without their disks at once. Any of their streams may
+ * lack its last acknowledged records, and only its writer can tell.
+ *
+ * <p>A node finds that out as it catches up, before it votes, and every survey of the shard passes
+ * it on. So one of any two voters knows.
+ */
+public final class Losses {
+  /** Until cluster time is known. */
+  private static final long UNDATED = Long.MAX_VALUE;
+
+  /** A record may be dated this far ahead of the moment at which it is saved. */
+  private static final long AHEAD = SECOND;
+
+  private final String self;
+  private final DiskWitness witness;
+  private final Standing standing;
+  private final LongSupplier clusterTime;
+
+  /** For each such shard, a time before which all the lost records are dated. */
+  private final Map<Integer, Long> lostBefore;
+
+  /** The highest generation of each node that any peer has said it remembers. */
+  private final Map<String, Long> remembered = new HashMap<>();
+
+  /** The peers that answered with a disk that nobody had vouched for, and its generation. */
+  private final Map<String, Long> unvouched = new TreeMap<>();
+
+  private final Set<StreamLog> endsNamed = Collections.newSetFromMap(new WeakHashMap<>());
+
+  public Losses(String self, DiskWitness witness, Standing standing, LongSupplier clusterTime) {
+    this.self = self;
+    this.witness = witness;
+    this.standing = standing;
+    this.clusterTime = clusterTime;
+    lostBefore = new TreeMap<>(witness.savedLosses());
+  }
+
+  /** The stream's writer has sent the record with which it ends here, so it lacks none. */
+  public void noteEndNamed(StreamLog log) {
+    endsNamed.add(log);
+  }
+
+  /** Whether a mark at the stream's end could pass over records that are lost. */
+  public boolean mayPassLostRecords(int shard, @Nullable StreamLog log, long markTime) {
+    Long lost = lostBefore.get(shard);
+    if (lost == null || log == null) {
+      return lost != null;
+    }
+    long whole = Math.max(log.mark().time(), log.lastTime() - 1);
+    return markTime > whole && whole < lost && !endsNamed.contains(log);
+  }
+
+  /** Adds to the answer to a survey of shards. */
+  void describe(List<Integer> shards, boolean askerIsCatchingUp, Heads.Builder heads) {
+    shards.stream()
+        .filter(lostBefore::containsKey)
+        .forEach(shard -> heads.putLostBefore(shard, lostBefore.getOrDefault(shard, UNDATED)));
+    if (askerIsCatchingUp) {
+      heads.putAllRemembered(witness.rememberedOfPeers());
+      heads.putRemembered(self, witness.rememberedByPeers());
+      if (!witness.isVouchedFor()) {
+        heads.setUnvouchedGeneration(witness.generation());
+      }
+    }
+  }
+
+  /** A peer that is asked now, and answers with a lower generation, has lost its disk. */
+  long leastGeneration(String peer) {
+    return remembered.getOrDefault(peer, 0L);
+  }
+
+  /**
+   * @param least what {@link #leastGeneration} said when the peer was asked
+   * @param counted the shards on which this node catches up by the answer
+   */
+  void onHeads(String from, Heads heads, long least, Set<Integer> counted) {
+    Map<Integer, Long> before = Map.copyOf(lostBefore);
+    heads.getLostBeforeMap().forEach((shard, time) -> lostBefore.merge(shard, time, Math::max));
+    if (heads.hasUnvouchedGeneration() && heads.getUnvouchedGeneration() < least) {
+      for (int shard : counted) {
+        if (standing.isSecondLostDisk(from, shard)) {
+          lostBefore.put(shard, UNDATED);
+        }
+      }
+    } else if (heads.hasUnvouchedGeneration() && !counted.isEmpty()) {
+      unvouched.merge(from, heads.getUnvouchedGeneration(), Math::min);
+    }
+    heads.getRememberedMap().forEach((node, last) -> remembered.merge(node, last, Math::max));
+    // It may only have written on since it answered, which a second answer shows.
+    for (String peer : List.copyOf(unvouched.keySet())) {
+      if (unvouched.getOrDefault(peer, 0L) < leastGeneration(peer)) {
+        unvouched.remove(peer);
+        standing.doubtDiskOf(peer);
+      }
+    }
+    long now = clusterTime.getAsLong();
+    lostBefore.replaceAll((_, time) -> time == UNDATED && now != 0 ? now + AHEAD : time);
+    if (!lostBefore.equals(before)) {
+      witness.saveLosses(lostBefore);
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package io.fabricwise.recorder.streams.simulation;
+
+import static io.fabricwise.model.Times.SECOND;
+import static io.fabricwise.recorder.streams.simulation.Batches.batch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.wire.Batch;
+import io.fabricwise.wire.Refusal;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A writer's progress line names no seq, so a node guesses where the stream ends and tries that. */
+class GuessedEndTest extends Story {
+  @BeforeEach
+  void allHoldTheFirstRecord() {
+    save(a, entries(1, 1));
+    time.runFor(SECOND);
+  }
+
+  @Test
+  void aTrialWritesNothing() {
+    save(a, trialAfter(1));
+    settle();
+
+    assertThat(List.of(a, b, c)).allMatch(each -> each.log(STREAM).mark.time() == 0);
+  }
+
+  @Test
+  void aGuessThatFallsShortFails() {
+    save(a, entries(2, 2));
+
+    assertThat(refusal(c, trialAfter(1)).getWhy()).isEqualTo(Refusal.Why.WHY_INVALID);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"abc", "cab", "acb", "cba"})
+  void afterTwoLostDisksEveryGuessFailsInWhateverOrderTheNodesReturn(String order) {
+    loseTheSecondRecord();
+    for (char name : order.toCharArray()) {
+      List.of(a, b, c).get(name - 'a').start();
+      time.runFor(5 * SECOND);
+    }
+    settle();
+
+    assertRefusedByAnyTwo();
+    assertThat(refusal(a, trialAfter(0).setIncarnation(2)).getMessage()).contains("two disks");
+  }
+
+  @Test
+  void evenIfOnlyOneOfThemReachesTheSurvivor() {
+    loseTheSecondRecord();
+    cluster.network.cut(b.name, c.name);
+    cluster.network.cut(c.name, b.name);
+    List.of(a, b, c).forEach(Machine::start);
+    time.runFor(10 * SECOND);
+
+    assertThat(refusal(a, trialAfter(1)).getMessage()).contains("two disks");
+  }
+
+  @Test
+  void orIfTheyAreOldAndNotEmpty() {
+    DiskImage oldA = a.disk.copy();
+    DiskImage oldB = b.disk.copy();
+    time.runFor(3 * SECOND);
+    loseTheSecondRecord();
+    a.restore(oldA);
+    b.restore(oldB);
+    List.of(a, b, c).forEach(Machine::start);
+    settle();
+
+    assertRefusedByAnyTwo();
+  }
+
+  @Test
+  void theLossIsRememberedThroughRestartsAndRefills() {
+    loseTheSecondRecord();
+    List.of(a, b, c).forEach(Machine::start);
+    settle();
+    time.runFor(5 * SECOND);
+    List.of(a, b, c).forEach(Machine::cutPower);
+    List.of(a, b, c).forEach(Machine::start);
+    settle();
+    emptyEachInTurn();
+
+    assertRefusedByAnyTwo();
+  }
+
+  @Test
+  void aWriterThatSendsItsLastRecordAgainGoesOnForGood() {
+    loseTheSecondRecord();
+    List.of(a, b, c).forEach(Machine::start);
+    settle();
+    time.runFor(5 * SECOND);
+
+    save(a, entries(2, 2));
+    save(a, trialAfter(2));
+    save(a, batch(DEVICE, 3).setCompleteThrough(a.node().now()));
+    emptyEachInTurn();
+
+    save(a, trialAfter(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"abc", "cab", "acb", "cba", "bac", "bca"})
+  void oneLostDiskIsNoReasonToRefuseEvenIfAllRestart(String order) {
+    List.of(b, c).forEach(Machine::cutPower);
+    a.wipe();
+    for (char name : order.toCharArray()) {
+      List.of(a, b, c).get(name - 'a').start();
+      time.runFor(3 * SECOND);
+    }
+    settle();
+    emptyEachInTurn();
+
+    save(a, trialAfter(1));
+  }
+
+  private void loseTheSecondRecord() {
+    c.kill();
+    save(a, entries(2, 2));
+    List.of(a, b).forEach(Machine::wipe);
+    cluster.checkers.forgetWhatWasTold();
+  }
+
+  private void emptyEachInTurn() {
+    for (Machine machine : List.of(a, b, c)) {
+      machine.wipe();
+      machine.start();
+      settle();
+      time.runFor(SECOND);
+    }
+  }
+
+  private void assertRefusedByAnyTwo() {
+    for (Machine away : List.of(a, b, c)) {
+      away.pause();
+      time.runFor(SECOND);
+      assertThat(refusal(away == a ? b : a, trialAfter(1)).getMessage()).contains("two disks");
+      away.resume();
+      settle();
+    }
+  }
+
+  private Batch.Builder trialAfter(long seq) {
+    return batch(DEVICE, seq + 1).setTrialMark(time.now());
+  }
+}

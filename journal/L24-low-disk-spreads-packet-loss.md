@@ -12,6 +12,21 @@
 
 **Cost.** One more round trip for each stream whose start has expired, and one more block read for each piece of counts or packets that is copied; not measured. A node that needs a skip while a holder is down waits for it, by default two minutes at most. One new protobuf field.
 
-**Not done.** A stream still has a floor and no holes. If no holder has the hole, which takes two nodes short of room, or one and a lost one, the skip still expires the older entries here. They read as `expired`.
-`RecoveryTest.aHoleThatNoPeerCanFillCostsOnlyTheHole` shows it, and is expected to fail. Two ways were worked out on paper, and neither was built. A hole as an empty extent needs
-holes in coverage, copies, backups and the trimming of packet files, and the time from which the hole runs, which blocks that are out of order do not give. Keeping the old extents for questions alone would help only on that one replica, and be in no backup.
+## A hole that no holder can fill
+
+That takes two nodes short of room, or one and a lost one. A stream had a floor and no holes, so the skip still expired the older entries here, which were the last copy.
+
+**Fix.** A catalog now lists its `Holes`, and a skip adds one. It begins at the replica's confirmed mark: that is how far the replica vouched without the missing entries anyway, so blocks that are out of order do not matter.
+Reads find the span `expired`, copies and backups stop at a hole and carry its times, and it joins the floor when what precedes it expires. A damaged block that no peer has any more becomes a hole too, where it used to take all before it.
+After a crash, the hole also takes the blocks of the last half second, whose confirmation had not been saved: the peers no longer have the hash that would show them to be the acknowledged ones.
+
+The entries before a hole must be sealed, and the protocol's thread must not wait for the sealer. So a skip over an unsealed tail only asks for that, and the copy is fetched again.
+
+| Other way | Why not |
+|---|---|
+| A hole as an empty extent | Coverage would have to read the catalog's pages from the disk |
+| A placeholder for each missing block, like a stub | Grows with what is missing, and older nodes could not copy it |
+
+**Tests.** `RecoveryTest.aHoleThatNoPeerCanFillCostsOnlyTheHole`, which failed before, `HolesTest`, `EarlyExpiryTest.andCostsNothingThatCameBefore` and `BackupTest.packetsFromBeforeAHole*`.
+
+**Cost.** A new kind of journal record, and the holes at the end of a manifest, both written only where there is a hole. One new field in `Copy`, and in a backup's pages. A skip can take one more fetch. Beyond 256 holes in a stream, the part before the oldest expires.

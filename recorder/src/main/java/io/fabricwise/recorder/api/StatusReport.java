@@ -88,7 +88,7 @@ final class StatusReport {
   private static @Nullable Instant expiredBefore(List<Result<Object>> results) {
     return results.stream()
         .flatMap(result -> result.coverage().holes().stream())
-        .filter(hole -> hole.reason() == Reason.EXPIRED)
+        .filter(Coverage.Hole::isFloor)
         .map(hole -> Times.instant(hole.to()))
         .max(Comparator.naturalOrder())
         .orElse(null);

@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.backup;
 
+import java.util.Comparator;
 import static io.fabricwise.model.Checks.require;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -54,6 +55,9 @@ public final class Backup {
 
   private static final Duration PAUSE = Duration.ofMillis(250);
   private static final Duration SECOND_OPINION = Duration.ofSeconds(10);
+
+  private static final Comparator<Page> LEAST_EXPIRED =
+      Comparator.comparingLong(Page::firstSeq).thenComparingLong(page -> -page.expiredFrom());
 
   private final ClusterFolder cluster;
   private final ClusterApi anyNode;
@@ -229,16 +233,16 @@ public final class Backup {
             "to",
             Long.toString(head.length()));
     byte[] best = get(sources, "page", parameters, () -> checkNotFreed(device, head));
-    long first = Page.decode(best).firstSeq();
+    Page start = Page.decode(best);
     for (String node : cluster.map().shardOf(device).holders()) {
-      if (first == from) {
+      if (start.firstSeq() == from) {
         break;
       }
       byte[] other = pageOf(node, parameters);
-      long itsFirst = other == null ? first : Page.decode(other).firstSeq();
-      if (other != null && itsFirst < first) {
+      Page its = other == null ? start : Page.decode(other);
+      if (other != null && LEAST_EXPIRED.compare(its, start) < 0) {
         best = other;
-        first = itsFirst;
+        start = its;
       }
     }
     return best;

@@ -15,6 +15,7 @@ import java.util.List;
 /**
  * Consecutive entries of one stream. They travel and are saved as a compressed {@link Batch}.
  *
+ * @param expiredFrom the entries that have expired just before it are not needed before this time
  * @param expiredBefore the entries that have expired lie before this time; 0 if it is not known
  * @param edition pages of state belong together only if it is the same
  */
@@ -22,6 +23,7 @@ record Page(
     long incarnation,
     StreamKind kind,
     long firstSeq,
+    long expiredFrom,
     long expiredBefore,
     List<ByteString> entries,
     long edition) {
@@ -34,7 +36,7 @@ record Page(
       long firstSeq,
       long expiredBefore,
       List<ByteString> entries) {
-    this(incarnation, kind, firstSeq, expiredBefore, entries, 0);
+    this(incarnation, kind, firstSeq, 0, expiredBefore, entries, 0);
   }
 
   static Page decode(byte[] bytes) {
@@ -50,6 +52,7 @@ record Page(
         batch.getIncarnation(),
         StreamKind.values()[batch.getKindValue()],
         batch.getFirstSeq(),
+        batch.getBegan(),
         batch.getCompleteThrough(),
         batch.getEntriesList(),
         batch.getClaimToken());
@@ -61,6 +64,7 @@ record Page(
             .setIncarnation(incarnation)
             .setKindValue(kind.ordinal())
             .setFirstSeq(firstSeq)
+            .setBegan(expiredFrom)
             .setCompleteThrough(expiredBefore)
             .addAllEntries(entries)
             .setClaimToken(edition)

@@ -181,12 +181,12 @@ public final class Restore {
       }
       packets.forEach(
           options.packetBudgetBytes(), (log, page) -> write(store, log, page, firstSeqs));
-      heads.forEach(
-          (log, head) -> {
-            skipExpired(log, head.length(), 0);
-            log.mark(head.mark());
-            log.confirm(new StreamLog.Confirmed(log.length(), head.mark()));
-          });
+      for (Map.Entry<StreamLog, Head> each : heads.entrySet()) {
+        StreamLog log = each.getKey();
+        skipExpired(store, log, each.getValue().length(), 0, 0);
+        log.mark(each.getValue().mark());
+        log.confirm(new StreamLog.Confirmed(log.length(), log.mark()));
+      }
       // Every replica gets these same stubs, so there is nothing to compare.
       store
           .sweptCopies()
@@ -254,21 +254,17 @@ public final class Restore {
   /** Notes in {@code firstSeqs} the oldest entry that each stream was given. */
   private void write(Store store, StreamLog log, Page page, Map<StreamLog, Long> firstSeqs)
       throws IOException {
-    if (skipExpired(log, page.firstSeq() - 1, page.expiredBefore())) {
-      firstSeqs.remove(log);
-    }
+    skipExpired(store, log, page.firstSeq() - 1, page.expiredFrom(), page.expiredBefore());
     if (append(store, log, page)) {
       firstSeqs.putIfAbsent(log, page.firstSeq());
     }
   }
 
   /** The hash there may be anything, as long as it is the same on every node. */
-  private static boolean skipExpired(StreamLog log, long through, long expiredBefore) {
-    if (through <= log.length()) {
-      return false;
+  private static void skipExpired(Store store, StreamLog log, long through, long from, long before) throws IOException {
+    while (through > log.length() && !log.skipTo(through, 0, from, before)) {
+      store.expiry().sealTail(log.id());
     }
-    log.skipTo(through, 0, expiredBefore);
-    return true;
   }
 
   private boolean append(Store store, StreamLog log, Page page) throws IOException {

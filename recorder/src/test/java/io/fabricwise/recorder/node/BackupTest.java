@@ -1,5 +1,9 @@
 package io.fabricwise.recorder.node;
 
+import io.fabricwise.recorder.store.LocalHistory;
+import io.fabricwise.model.packet.PacketId;
+import io.fabricwise.model.history.Lookup;
+import io.fabricwise.model.history.Reason;
 import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -159,6 +163,57 @@ class BackupTest {
         assertThat(store.history(() -> 0).coverage(device, StreamKind.PACKETS).expiredBefore())
             .isBetween(began, began + Times.SECOND);
       }
+    }
+  }
+
+  @Test
+  void packetsFromBeforeAHoleSurviveAReturnARefillAndARestore() throws Exception {
+    long began = (Times.of(Instant.now()) / Times.SECOND - 60) * Times.SECOND;
+    Coverage.Hole hole =
+        new Coverage.Hole(began + 5 * Times.SECOND + 1, began + 10 * Times.SECOND + 1, Reason.EXPIRED);
+    try (SupervisedCluster cluster = new SupervisedCluster(directory.resolve("source"), "")) {
+      saveBlockEverywhere(cluster, began, 1, cluster.folder.names());
+      cluster.stop("recorder-2");
+      saveBlockEverywhere(cluster, began, 2, List.of(A, "recorder-1"));
+      for (String node : List.of(A, "recorder-1")) {
+        cluster.store(node).flush();
+        cluster.store(node).expiry().expire(StreamKind.PACKETS, began + 15 * Times.SECOND, 0);
+      }
+      cluster.startAll();
+      saveBlockEverywhere(cluster, began, 3, cluster.folder.names());
+      assertKeepsAllBut(hole, cluster.store("recorder-2"));
+
+      cluster.stop(A);
+      cluster.wipe(A);
+      cluster.startAll();
+      assertKeepsAllBut(hole, cluster.store(A));
+
+      new Backup(cluster.folder, directory.resolve("backup"), EnumSet.allOf(StreamKind.class), (_, _) -> {}).take();
+    }
+    ClusterFolder target = LocalCluster.create(directory.resolve("target"), 1);
+    restore(directory.resolve("backup"), target);
+
+    try (Store store = Store.open(target.dataDir(A), StoreOptions.DEFAULTS, _ -> {})) {
+      assertKeepsAllBut(hole, store);
+    }
+  }
+
+  /** The blocks are 10 s apart, and each has a mark 5 s after it. */
+  private static void saveBlockEverywhere(SupervisedCluster cluster, long began, int seq, List<String> nodes) {
+    long time = began + (seq - 1) * 10 * Times.SECOND;
+    Batch batch =
+        Batches.batch("tor", seq, Batches.packetBlock(time, 1)).setKind(Kind.KIND_PACKETS).setBegan(began).setCompleteThrough(time + 5 * Times.SECOND).build();
+    eventually().until(() -> cluster.streams(A).append(Batches.frame(List.of(batch))).join().getRefusalsCount() == 0);
+    for (String node : nodes) {
+      eventually().until(() -> cluster.store(node).history(() -> 0).coverage("tor", StreamKind.PACKETS).completeThrough() > time);
+    }
+  }
+
+  private static void assertKeepsAllBut(Coverage.Hole hole, Store store) {
+    LocalHistory history = store.history(() -> 0);
+    assertThat(history.coverage("tor", StreamKind.PACKETS).holes()).containsExactly(hole);
+    for (int block : List.of(1, 3)) {
+      assertThat(history.packet(new PacketId("tor", 1, block, 0))).isInstanceOf(Lookup.Found.class);
     }
   }
 

@@ -19,7 +19,7 @@ class ExpiredResendTest {
   void aBlockFromAfterTheFloorIsNotOneOfThoseThatExpired(@TempDir Path folder) throws IOException {
     try (StoreRig rig = new StoreRig(folder)) {
       StreamLog log = rig.store.create(new StreamId("tor-1", 1, StreamKind.PACKETS), HOUR);
-      log.skipTo(5, 1234, 3 * HOUR);
+      log.skipTo(5, 1234, 0, 3 * HOUR);
       ByteString old = packetBlock(2 * HOUR, 1);
 
       assertThat(Acceptor.firstDifference(log, 1, List.of(old, old))).isZero();

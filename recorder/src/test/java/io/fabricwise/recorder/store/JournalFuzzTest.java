@@ -80,10 +80,11 @@ class JournalFuzzTest extends FuzzSuite {
               ByteString.copyFrom(
                   new Stub(6 * SECOND, 5, 77, SECOND, Forgotten.parse("route=100.0.0.0/8"), 0)
                       .entry())));
-      counts.skipTo(9, 99, 0);
+      counts.skipTo(9, 99, 0, 0);
       counts.append(List.of(ShelfFuzzTest.counts(100 * SECOND)));
       StoreRig.markAndConfirm(counts, 200 * SECOND);
       counts.mark(counts.mark());
+      rig.skip(counts, 20, 300 * SECOND);
       rig.sync();
       rig.store.create(new StreamId("gone", 1, StreamKind.STATE), SECOND).discard();
       rig.store.writeNote(new byte[] {1, 2, 3});

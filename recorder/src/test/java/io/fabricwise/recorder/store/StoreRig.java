@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.store;
 
+import java.time.Duration;
+import static org.awaitility.Awaitility.await;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -78,6 +80,12 @@ final class StoreRig implements AutoCloseable {
   static void markAndConfirm(StreamLog log, long time) {
     log.mark(new Mark(log.length(), time));
     log.confirm(new StreamLog.Confirmed(log.length(), log.mark()));
+  }
+
+  /** Asks again, as a node would, until the sealer has made way. The hash there is 1234. */
+  void skip(StreamLog log, long seq, long expiredBefore) {
+    sync();
+    await().atMost(60, SECONDS).pollInSameThread().pollDelay(Duration.ZERO).pollInterval(Duration.ofMillis(5)).until(() -> log.skipTo(seq, 1234, 0, expiredBefore));
   }
 
   static List<ByteString> readAll(StreamLog log) {

@@ -148,7 +148,7 @@ class TrafficHistoryTest {
   void entriesThatWereSkippedCountAsExpired() throws IOException {
     addPackets(SECOND);
     confirm(2 * SECOND);
-    rig.log(PACKETS).skipTo(50, 1234, 0);
+    rig.skip(rig.log(PACKETS), 50, 0);
     confirm(60 * SECOND);
     rig.sync();
     rig.cutPowerAndRestart();
@@ -165,11 +165,12 @@ class TrafficHistoryTest {
     confirm(70 * SECOND);
     rig.restart();
 
-    assertThat(rig.log(PACKETS).read(1, 51, 1000))
+    assertThat(rig.log(PACKETS).read(2, 51, 1000))
         .isEqualTo(
             new StreamLog.Suffix(
                 51,
                 1234,
+                2 * SECOND + 1,
                 ((StoredStream) rig.log(PACKETS)).catalog().reach(),
                 List.of(packetBlocks.getLast())));
     assertThat(
@@ -193,7 +194,7 @@ class TrafficHistoryTest {
 
     try (StoreRig copy = new StoreRig(directory)) {
       StreamLog log = copy.store.create(COUNTS, SECOND);
-      log.skipTo(left.firstSeq() - 1, left.hashBefore(), left.expiredBefore());
+      log.skipTo(left.firstSeq() - 1, left.hashBefore(), 0, left.expiredBefore());
       log.append(left.entries());
       StoreRig.markAndConfirm(log, 120 * SECOND);
       copy.sync();

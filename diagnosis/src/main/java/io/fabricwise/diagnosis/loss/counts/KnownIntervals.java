@@ -18,7 +18,7 @@ final class KnownIntervals {
     List<Coverage.Hole> holes = new ArrayList<>();
     for (Coverage.Hole hole : stream.holes()) {
       holes.add(
-          hole.reason() == Reason.EXPIRED ? hole : whole(hole.from(), hole.to(), hole.reason()));
+          hole.isFloor() ? hole : whole(hole.from(), hole.to(), hole.reason()));
     }
     List<Coverage.Life> lives = new ArrayList<>();
     long closed = 0;

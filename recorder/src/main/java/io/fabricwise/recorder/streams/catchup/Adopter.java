@@ -87,8 +87,8 @@ public final class Adopter {
 
   Rest adopt(Copy copy, Tail votes) {
     long withdrawals = replica.withdrawals();
-    if (!StreamEnd.NONE.covers(StreamEnd.confirmed(copy.getHead()))) {
-      adoptConfirmed(copy);
+    if (!StreamEnd.NONE.covers(StreamEnd.confirmed(copy.getHead())) && !adoptConfirmed(copy)) {
+      return Rest.MORE;
     }
     boolean conflicts = copy.hasTail() && !offerTail(copy, votes);
     // The tail was cut to follow what this replica held, so after a withdrawal it must ask again.
@@ -98,14 +98,15 @@ public final class Adopter {
     return conflicts ? Rest.CONFLICTS : copy.getComplete() ? Rest.NOTHING : Rest.MORE;
   }
 
-  private void adoptConfirmed(Copy copy) {
+  /** False if the copy has to be fetched again, since the store cannot skip to it yet. */
+  private boolean adoptConfirmed(Copy copy) {
     Head head = copy.getHead();
     StreamId id = WireForms.id(head);
     StreamLog log = replica.find(id);
     if (log != null && log.began() != head.getBegan()) {
       if (!log.confirmed().isNothing()) {
         reportSplit(id);
-        return;
+        return true;
       }
       replica.discard(log);
       log = null;
@@ -117,7 +118,9 @@ public final class Adopter {
         && log.canExpire()
         && log.confirmed().length() < copy.getFirstSeq() - 1) {
       replica.truncate(log, new Mark(log.confirmed().length(), 0));
-      log.skipTo(copy.getFirstSeq() - 1, copy.getHashAfterExpired(), copy.getExpiredBefore());
+      if (!log.skipTo(copy.getFirstSeq() - 1, copy.getHashAfterExpired(), copy.getExpiredFrom(), copy.getExpiredBefore())) {
+        return false;
+      }
     }
     adoptEntries(log, copy.getFirstSeq(), copy.getEntriesList());
     long length = head.getConfirmedLength();
@@ -126,11 +129,12 @@ public final class Adopter {
         replica.confirm(log, length, Mark.NONE);
       } else if (log.confirmed().length() == length) {
         reportSplit(id);
-        return;
+        return true;
       }
     }
     adoptMark(log, new Mark(head.getConfirmedMarkSeq(), head.getConfirmedMarkTime()));
     replica.yieldToConfirmed(requireNonNull(replica.device(id.device())));
+    return true;
   }
 
   private void adoptEntries(StreamLog log, long firstSeq, List<ByteString> entries) {

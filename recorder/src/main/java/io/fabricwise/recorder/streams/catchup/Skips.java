@@ -13,16 +13,15 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Decides when this replica may skip counts or packets that have expired on a peer. A skip also
- * expires all that the replica holds of the stream, and that peer may merely be short of disk. So
- * it waits until every other holder has said that it cannot fill the hole, or is lost.
+ * Decides when this replica may skip counts or packets that have expired on a peer. That peer may
+ * merely be short of disk, so it waits until every other holder has said that it cannot fill the hole, or is lost.
  */
 final class Skips {
   /** How often a peer that cannot help yet is asked again, which also asks the others again. */
   private static final long RETRY = SECOND;
 
   /** A peer holds the entries after {@code floor}, through {@code length}. */
-  private record Span(long floor, long length, long heardAt) {}
+  private record Span(long floor, long length, long heardAt, long expiredFrom) {}
 
   private final Host host;
   private final Replica replica;
@@ -50,9 +49,9 @@ final class Skips {
           .computeIfAbsent(id, _ -> new HashMap<>())
           .merge(
               peer,
-              new Span(floor, copy.getHead().getLength(), host.now()),
+              new Span(floor, copy.getHead().getLength(), host.now(), copy.getExpiredFrom()),
               (old, now) ->
-                  old.floor() > end(id) ? new Span(old.floor(), now.length(), now.heardAt()) : now);
+                  old.floor() > end(id) ? new Span(old.floor(), now.length(), now.heardAt(), old.expiredFrom()) : now);
     }
     return hole;
   }
@@ -79,6 +78,17 @@ final class Skips {
       }
     }
     return true;
+  }
+
+  /** The copy, with the best that any holder knows of when its hole begins. */
+  Copy dated(StreamId id, Copy copy) {
+    long from =
+        spans.getOrDefault(id, Map.of()).values().stream()
+            .filter(span -> span.floor() >= copy.getFirstSeq() - 1)
+            .mapToLong(Span::expiredFrom)
+            .max()
+            .orElse(0);
+    return from > copy.getExpiredFrom() ? copy.toBuilder().setExpiredFrom(from).build() : copy;
   }
 
   boolean isWorthAsking(String peer, StreamId id) {

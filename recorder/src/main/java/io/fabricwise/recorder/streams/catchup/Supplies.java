@@ -161,6 +161,7 @@ public final class Supplies {
       if (suffix.firstSeq() > first) {
         copy.setFirstSeq(suffix.firstSeq())
             .setHashAfterExpired(suffix.hashBefore())
+            .setExpiredFrom(suffix.expiredFrom())
             .setExpiredBefore(suffix.expiredBefore());
       }
       copy.addAllEntries(suffix.entries());

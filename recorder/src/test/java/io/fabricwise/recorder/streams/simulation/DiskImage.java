@@ -54,7 +54,6 @@ final class DiskImage {
     }
 
     void skipTo(long length, long hash) {
-      Collections.fill(entries, null);
       while (entries.size() < length) {
         entries.add(null);
         hashes.add(hash);

@@ -70,6 +70,27 @@ class EarlyExpiryTest extends Story {
   }
 
   @Test
+  void andCostsNothingThatCameBefore() {
+    saveBlocks(1, 3);
+    Runnable heal = cluster.isolate(b);
+    saveBlocks(4, 6);
+    a.expireEarly();
+    c.expireEarly();
+    saveBlocks(7, 7);
+
+    heal.run();
+    settle();
+
+    assertThat(held(b)).containsExactly(block(1), block(2), block(3), block(7));
+
+    a.wipe();
+    a.start();
+    settle();
+
+    assertThat(held(a)).isEqualTo(held(b));
+  }
+
+  @Test
   void aPeerThatIsLostIsNotWaitedFor() {
     cluster.changes.start();
     saveBlocks(1, 1);

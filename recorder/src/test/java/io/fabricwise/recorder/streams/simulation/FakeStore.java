@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.streams.simulation;
 
+import java.util.Objects;
 import static io.fabricwise.model.Checks.check;
 
 import com.google.protobuf.ByteString;
@@ -228,7 +229,7 @@ final class FakeStore implements StreamStore {
       // Short reads make copies of small streams come in several pieces, as large ones do.
       long last = Math.min(toSeq, first + time.between(0, Math.min(maxBytes / 64, 40)));
       List<ByteString> entries =
-          first > last ? List.of() : List.copyOf(log.entries.subList(first - 1, (int) last));
+          first > last ? List.of() : log.entries.subList(first - 1, (int) last).stream().takeWhile(Objects::nonNull).toList();
       return new Suffix(first, log.hashes.get(first - 1), entries);
     }
 
@@ -289,9 +290,13 @@ final class FakeStore implements StreamStore {
     }
 
     @Override
-    public void skipTo(long length, long hash, long expiredBefore) {
+    public boolean skipTo(long length, long hash, long expiredFrom, long expiredBefore) {
       check(log.confirmed.length() == length() && length > length(), "%s: bad skip", id);
+      if (length() > 0 && log.entries.getLast() != null && time.chance(0.5)) {
+        return false;
+      }
       change(each -> each.skipTo(length, hash));
+      return true;
     }
 
     @Override

@@ -275,7 +275,8 @@ class FeedsTest {
                   List.of(),
                   List.of(),
                   List.of(),
-                  Optional.empty());
+                  Optional.empty(),
+                  List.of());
             });
 
     assertThat(blamingTheFirstState.why(fabric.through(600), WHY).verdict())

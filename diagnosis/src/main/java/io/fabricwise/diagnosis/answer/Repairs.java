@@ -12,7 +12,6 @@ import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,17 +24,21 @@ final class Repairs {
   /** Where all the causes must be undone, that is the last of those changes, and else the first. */
   static Optional<StateRecord> made(
       History history, Ancestry ancestry, Findings findings, long until) {
-    List<StateRecord> undoings = new ArrayList<>();
-    for (RootCause cause : findings.causes()) {
-      Ancestry.found(ancestry.records(List.of(cause.vertex()))).stream()
-          .flatMap(record -> undoing(history, ancestry, cause, record, until).stream())
-          .forEach(undoings::add);
-    }
+    List<StateRecord> undoings =
+        findings.causes().stream()
+            .flatMap(cause -> of(history, ancestry, cause, until).stream())
+            .toList();
     return findings.relation() == CauseRelation.EACH_SUFFICIENT
         ? undoings.stream()
             .max(StateRecord.ORDER)
             .filter(_ -> undoings.size() == findings.causes().size())
         : undoings.stream().min(StateRecord.ORDER);
+  }
+
+  static Optional<StateRecord> of(History history, Ancestry ancestry, RootCause cause, long until) {
+    return Ancestry.found(ancestry.records(List.of(cause.vertex()))).stream()
+        .findFirst()
+        .flatMap(record -> undoing(history, ancestry, cause, record, until));
   }
 
   private static Optional<StateRecord> undoing(

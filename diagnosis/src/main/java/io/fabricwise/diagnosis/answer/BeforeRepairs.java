@@ -1,0 +1,130 @@
+package io.fabricwise.diagnosis.answer;
+
+import io.fabricwise.diagnosis.loss.Incidents.Explained;
+import io.fabricwise.diagnosis.loss.tables.Spell;
+import io.fabricwise.diagnosis.read.Ancestry;
+import io.fabricwise.diagnosis.read.Known;
+import io.fabricwise.diagnosis.trace.Findings;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.answer.CauseRelation;
+import io.fabricwise.model.answer.RootCause;
+import io.fabricwise.model.history.History;
+import io.fabricwise.model.history.Reason;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+
+/**
+ * A spell that a repair ended has the repair half applied at its last moment. Where that blurs the
+ * causes, and brought no new one, they are those from just before the repair was made.
+ *
+ * @param repair the change that ended the spell
+ * @param explainer explains the spell at one of its moments
+ */
+record BeforeRepairs(
+    History history,
+    Ancestry ancestry,
+    Spell spell,
+    StateRecord repair,
+    long until,
+    LongFunction<Known<Explained>> explainer) {
+
+  Known<Explained> explain(Known<Explained> last) {
+    return beforeAll(last).orElseGet(() -> beforeTheLast(last));
+  }
+
+  /**
+   * Any one repair of joint causes ends the loss. When several are on their way at once, the last
+   * moment shows whichever was about to arrive.
+   */
+  private Optional<Known<Explained>> beforeAll(Known<Explained> last) {
+    Findings findings = last.value().findings();
+    List<RootCause> passing = passing(findings);
+    if (passing.isEmpty() && findings.takenBack().size() < 2) {
+      return Optional.empty();
+    }
+    Known<Explained> earlier = last;
+    for (Optional<Long> first = firstSignOfRepair(findings);
+        first.isPresent();
+        first = firstSignOfRepair(earlier.value().findings())) {
+      earlier = explainer.apply(first.get() - 1);
+    }
+    Findings then = earlier.value().findings();
+    boolean same =
+        then.relation() == CauseRelation.JOINT
+            && !isInFlight(earlier)
+            && findings.causes().stream()
+                .allMatch(cause -> then.causes().contains(cause) || passing.contains(cause))
+            && then.causes().stream()
+                .allMatch(
+                    cause ->
+                        findings.causes().contains(cause)
+                            || undoing(cause).filter(this::isInTheSpell).isPresent())
+            && passing.stream().allMatch(entry -> followsARepair(entry, then));
+    return same && earlier != last ? Optional.of(earlier) : Optional.empty();
+  }
+
+  private Optional<Long> firstSignOfRepair(Findings findings) {
+    return Stream.concat(
+            findings.takenBack().stream().map(StateRecord::time),
+            passing(findings).stream().map(entry -> Times.of(entry.time())))
+        .filter(time -> time <= findings.moment() && !spell.at(time - 1).isEmpty())
+        .min(Long::compare);
+  }
+
+  /** The entries that nobody made, and that came after the last repair or have gone again. */
+  private List<RootCause> passing(Findings findings) {
+    return findings.causes().stream()
+        .filter(cause -> cause instanceof RootCause.Entry)
+        .filter(entry -> isSlowness(entry) || undoing(entry).isPresent())
+        .toList();
+  }
+
+  private boolean followsARepair(RootCause entry, Findings findings) {
+    return Repairs.made(history, ancestry, findings, until)
+        .filter(first -> first.time() < Times.of(entry.time()))
+        .isPresent();
+  }
+
+  private boolean isInTheSpell(StateRecord change) {
+    return change.time() <= spell.ended();
+  }
+
+  private Optional<StateRecord> undoing(RootCause cause) {
+    return Repairs.of(history, ancestry, cause, until);
+  }
+
+  private Known<Explained> beforeTheLast(Known<Explained> last) {
+    Findings findings = last.value().findings();
+    boolean slow = findings.causes().stream().anyMatch(this::isSlowness);
+    if (!slow && !isInFlight(last)) {
+      return last;
+    }
+    long before =
+        Repairs.made(history, ancestry, findings, until)
+                .map(first -> Math.min(first.time(), repair.time()))
+                .orElse(repair.time())
+            - 1;
+    if (spell.at(before).isEmpty()) {
+      return last;
+    }
+    Known<Explained> earlier = explainer.apply(before);
+    boolean agrees =
+        !isInFlight(earlier)
+            && Set.copyOf(earlier.value().findings().causes())
+                .equals(Set.copyOf(findings.causes()));
+    return slow || agrees ? earlier : last;
+  }
+
+  /** An entry that nobody made, and that came after the repair, shows only that it was slow. */
+  private boolean isSlowness(RootCause cause) {
+    return cause instanceof RootCause.Entry && Times.of(cause.time()) > repair.time();
+  }
+
+  private static boolean isInFlight(Known<?> found) {
+    return found.lacks().stream().anyMatch(lack -> lack.missing().reason() == Reason.IN_FLIGHT);
+  }
+}

@@ -3,6 +3,9 @@ package io.fabricwise.adapters.config;
 import static io.fabricwise.model.Checks.require;
 
 import com.google.common.collect.Sets;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -13,6 +16,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -36,8 +41,20 @@ final class FolderSource implements ConfigSource {
     }
   }
 
+  /** Enough of a file's content to tell whether a later version begins with it. */
+  private record Beginning(int length, HashCode hash) {
+    static Beginning of(byte[] content, int length) {
+      return new Beginning(length, Hashing.murmur3_128().hashBytes(content, 0, length));
+    }
+  }
+
   private final Path root;
   private final Map<String, Stamp> given = new TreeMap<>();
+  private final Map<String, Beginning> contents = new HashMap<>();
+
+  /** The files whose latest edit has not been given. */
+  private final Set<String> keptBack = new HashSet<>();
+
   private final Runnable pause;
   private Set<String> restless = Set.of();
   private @Nullable Listing last;
@@ -67,7 +84,7 @@ final class FolderSource implements ConfigSource {
     }
 
     restless = changing;
-    look = new Look(look.written(), changing.isEmpty());
+    look = new Look(look.written(), keptBack.isEmpty());
     return edits;
   }
 
@@ -83,6 +100,7 @@ final class FolderSource implements ConfigSource {
    *     >FILE}
    */
   private Set<String> look(List<Edit> edits, boolean patient) throws IOException {
+    keptBack.clear();
     Listing before = last;
     Listing listing = list();
     last = listing;
@@ -108,13 +126,44 @@ final class FolderSource implements ConfigSource {
           if (before == null
               || (Objects.equals(first.get(file), second.get(file))
                   && !(patient && !restless.contains(file) && isEmptied(file, edit)))) {
-            edits.add(edit);
-            given.compute(file, (_, _) -> first.get(file));
+            give(edit, first.get(file), edits);
+            return;
+          }
+          changing.add(file);
+          Edit grown = restless.contains(file) ? grown(edit) : null;
+          if (grown == null) {
+            keptBack.add(file);
           } else {
-            changing.add(file);
+            give(grown, first.get(file), edits);
           }
         });
     return changing;
+  }
+
+  private void give(Edit edit, @Nullable Stamp stamp, List<Edit> edits) {
+    edits.add(edit);
+    given.compute(edit.file(), (_, _) -> stamp);
+    byte[] content = edit.content();
+    contents.compute(
+        edit.file(), (_, _) -> content == null ? null : Beginning.of(content, content.length));
+  }
+
+  /**
+   * The whole lines of a file that is being written, if it still has all that was given of it, as a
+   * log does. Otherwise null, since what is yet to be written would pass for removed.
+   */
+  private @Nullable Edit grown(Edit edit) {
+    byte[] content = edit.content();
+    Beginning was = contents.getOrDefault(edit.file(), Beginning.of(new byte[0], 0));
+    if (content == null
+        || content.length < was.length()
+        || !was.equals(Beginning.of(content, was.length()))) {
+      return null;
+    }
+    int whole = Math.max(was.length(), Bytes.lastIndexOf(content, (byte) '\n') + 1);
+    boolean inOneLine = whole == was.length() && whole < content.length;
+    return inOneLine ? null : new Edit(
+        edit.file(), Arrays.copyOf(content, whole), edit.lineRevision(), edit.removal());
   }
 
   private boolean isEmptied(String file, Edit edit) {

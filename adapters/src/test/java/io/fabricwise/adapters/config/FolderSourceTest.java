@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,6 +52,44 @@ class FolderSourceTest {
 
     assertThat(source.edits()).isEmpty();
     assertThat(saves).isEqualTo(before + 1);
+  }
+
+  private FolderSource writtenDuringEachPause(IntFunction<String> content) throws IOException {
+    Runnable write =
+        () -> {
+          try {
+            Files.writeString(folder.resolve("restless"), content.apply(++saves));
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        };
+    FolderSource source = new FolderSource(folder, write);
+    write.run();
+    source.edits();
+    source.edits();
+    return source;
+  }
+
+  @Test
+  void aFileThatKeepsGrowingIsGivenInWholeLinesAndHoldsNothingUp() throws IOException {
+    FolderSource source = writtenDuringEachPause(n -> "line\n".repeat(n) + "li");
+
+    for (int call = 0; call < 3; call++) {
+      int before = saves;
+      assertThat(source.edits())
+          .singleElement()
+          .satisfies(edit -> assertThat(edit.content()).asString().endsWith("line\n"));
+      assertThat(source.lastLook().whole()).isTrue();
+      assertThat(saves).isEqualTo(before + 1);
+    }
+  }
+
+  @Test
+  void aFileThatKeepsLosingLinesMayBeHalfWrittenAndIsKeptBack() throws IOException {
+    FolderSource source = writtenDuringEachPause(n -> "line\n".repeat(100 - n));
+
+    assertThat(source.edits()).isEmpty();
+    assertThat(source.lastLook().whole()).isFalse();
   }
 
   @Test

@@ -69,14 +69,20 @@ class OriginsTest {
     rig.awaitRecorded();
   }
 
-  /** Asks until the present loss has lasted long enough to be a fault. */
+  /**
+   * Asks until the present loss has lasted long enough to be a fault. A window that is pulled back
+   * for another device than the bridges may still end in an earlier one.
+   */
   private Answer why() {
-    rig.awaitRecorded();
+    long changed = rig.awaitRecorded();
     return await()
         .atMost(Duration.ofSeconds(30))
         .until(
             () -> rig.live.why(PAIR),
-            answer -> answer.loss() != null && answer.loss().ended() == null);
+            answer ->
+                Times.of(answer.window().until()) >= changed
+                    && answer.loss() != null
+                    && answer.loss().ended() == null);
   }
 
   /** A window that ends about now is pulled back to what is known, or else names who is behind. */

@@ -6,8 +6,10 @@
 
 **Cause.** The protocol was that of the first deny that the trace met.
 
-**Fix.** If replay finds a further cause that is enough alone, and that the trace did not meet, it lies behind that deny. The loss then names no protocol (`OtherProtocols`).
+**First fix.** If replay found a further cause behind that deny, the loss named no protocol. That gave two drops of TCP in a row as a loss of all protocols, and left earlier spells, which are not replayed, with the first deny's protocol.
 
-**Cost.** Two drops of TCP in a row are given as a loss of all protocols, with both lines quoted. Earlier spells are not replayed, so they keep the first deny's protocol.
+**Fix.** The stopped packets are traced again for each protocol that a deny names, and once for all the others, over tables without the other protocols' denies (`OtherProtocols`). The DNS block now reads as port 53 for TCP and for UDP.
 
-**Test.** `BlindSpotsTest.aLossIsNotOfOneProtocolIfASecondFaultLiesBehindIt`.
+**Cost.** Three or more further traces for a loss that has such a deny, and none otherwise.
+
+**Tests.** `BlindSpotsTest.aLossIsNotOfOneProtocolIfASecondFaultLiesBehindIt`, and `twoDeniesOfOneProtocolLoseNoOther` with the three after it, which failed with the first fix.

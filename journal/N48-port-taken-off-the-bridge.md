@@ -6,8 +6,14 @@
 
 **Cause.** Only the bridge's present ports were compared.
 
-**Fix.** Where a rack's gateway is a bridge, an interface that has a carrier, no master, no child and no route is selective. Remembering the bridge's ports would also catch one that is deleted or moved to another bridge in use, but would forget at the adapter's next start, and would flag every virtual machine that has ended. Those two cases are listed among what the adapter does not see.
+**Fix.** Where a rack's gateway is a bridge, or a VLAN of one, three kinds of port are selective:
 
-**Test.** `KernelListingTest.besideARacksBridgeACabledPortThatBelongsToNothingIsSelective`, which failed before.
+- one that has a carrier, no master, no child and no route;
+- one of any other bridge. Nothing says whose server is behind it, just as for a port with other VLANs. Remembering where it was would miss a move that is older than the adapter;
+- one that was on the rack's bridge and no longer exists. Only memory can show that, so it is forgotten when the adapter begins again. From then on nothing on the switch tells it from a server that never was.
 
-**Cost.** On such a switch, an unnumbered uplink over which no route is learned makes `no_fault` incomplete.
+The first fix had only the first kind, and missed a gateway on a VLAN of the bridge.
+
+**Tests.** `KernelListingTest.besideARacksBridgeACabledPortThatBelongsToNothingIsSelective`, which failed before, and the two after it, which were written with the fix.
+
+**Cost.** On such a switch, `no_fault` is incomplete beside a second bridge, an unnumbered uplink over which no route is learned, or a virtual machine that has ended, unless `--harmless` names them.

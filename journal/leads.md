@@ -52,11 +52,7 @@ Seed 191 with `keep` is the checker's mistake too; see W67's file.
 
 **A line under a new heading keeps its old author.** Real, and fixed as N34.
 
-**A file that never rests restarts the config watcher.** Not tried. By reading, a file that is written more often than every 50 ms stops the marks, and then ends the incarnation after 2 s, at most once a minute in the long run. That is a stall with gaps, and no wrong answer.
-
-**Probes queued for many dead racks fill the send buffers and invent loss.** Not tried, and likely real: `Prober.send` counts a datagram as sent although a full buffer made `send` return 0. By estimate it takes some 60 dead racks on the probe's own link.
-
-**A kernel route is excused by its prefix alone.** Not tried. By reading it is so: a plain kernel route for a part of a rack is harmless if the recorded table has that prefix, whatever its next hop. It needs the kernel and zebra to disagree.
+**Real, and fixed:** a full send buffer (N51), a kernel route that leads elsewhere (N52), a file that never rests (N53), and a gateway's ARP (N54).
 
 **Running all real cases at once.** `-Dreal.cases=.`, as the manual gives it, meets the tests' default limit of 10 minutes. Give `-Dtest.seconds=7200`.
 

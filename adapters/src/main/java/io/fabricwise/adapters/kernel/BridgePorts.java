@@ -7,7 +7,9 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multisets;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,7 @@ final class BridgePorts {
   private static final Pattern PORT =
       Pattern.compile("\\d+: ([^\\s:@]+).* (mtu \\d+) master (\\S+) state (\\S+)[^\\\\]*(.*)");
   private static final Pattern CABLED = Pattern.compile("^\\d+: ([^\\s:@]+)\\S* <\\S*LOWER_UP");
+  private static final Pattern INTERFACE = Pattern.compile("^\\d+: ([^\\s:@]+)(?:@([^\\s:]+))?: ");
   private static final Pattern SETTING = Pattern.compile("\\w+ (on|off)\\b");
 
   private record Port(String name, String bridge, String state, Set<String> settings) {}
@@ -44,16 +47,54 @@ final class BridgePorts {
         .flatMap(BridgePorts::oddAmong);
   }
 
-  static Stream<String> bridges(List<String> links) {
-    return links.stream().flatMap(line -> PORT.matcher(line).results()).map(port -> port.group(3));
-  }
-
   /**
-   * Those that may be a server's, left off its bridge.
+   * Those that may be a server's, and are not on the bridge that has its rack's gateway.
    *
    * @param interfaces the lines of {@code ip -oneline link}
+   * @param gateways the interfaces that have a route into one of the switch's racks
    */
-  static Stream<String> stray(List<String> interfaces, Set<String> routed) {
+  static Stream<String> stray(
+      List<String> links,
+      List<String> interfaces,
+      Set<String> gateways,
+      Set<String> routed,
+      FormerPorts former) {
+    Map<String, String> parents = new HashMap<>();
+    interfaces.stream()
+        .flatMap(line -> INTERFACE.matcher(line).results())
+        .forEach(link -> parents.put(link.group(1), link.group(2)));
+    // A gateway may be a VLAN of the bridge. The two ends of a veth pair are each other's parent.
+    Set<String> belowGateways = new HashSet<>();
+    for (String name : gateways) {
+      while (name != null && belowGateways.add(name)) {
+        name = parents.get(name);
+      }
+    }
+    List<Port> ports =
+        links.stream()
+            .flatMap(line -> PORT.matcher(line).results())
+            .map(match -> port(match, Map.of()))
+            .toList();
+    List<Port> ofRacks = ports.stream().filter(it -> belowGateways.contains(it.bridge())).toList();
+    List<String> bridges = ofRacks.stream().map(Port::bridge).distinct().toList();
+    return Streams.concat(
+        former.deleted(ofRacks.stream().map(Port::name).toList(), parents.keySet()).stream()
+            .map(name -> name + " has gone from a rack's bridge"),
+        ports.stream().flatMap(port -> misplaced(port, bridges)),
+        bridges.isEmpty() ? Stream.of() : unattached(interfaces, routed));
+  }
+
+  private static Stream<String> misplaced(Port port, List<String> racksBridges) {
+    return racksBridges.stream()
+        .filter(bridge -> !bridge.equals(port.bridge()))
+        .limit(1)
+        .map(
+            bridge ->
+                "%s is on %s, and not on %s, which has a rack"
+                    .formatted(port.name(), port.bridge(), bridge));
+  }
+
+  private static Stream<String> unattached(List<String> interfaces, Set<String> routed) {
     return interfaces.stream()
         .filter(line -> !line.contains(" master ") && !line.contains("LOOPBACK"))
         .flatMap(line -> CABLED.matcher(line).results())

@@ -17,10 +17,12 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KernelListingTest {
   private static final Inventory INVENTORY =
@@ -49,7 +51,7 @@ class KernelListingTest {
 
   private static List<String> selective(String listing) {
     return new KernelListing(listing)
-        .selective("leaf", INVENTORY).stream().map(entry -> entry.text("text")).toList();
+        .selective("leaf", INVENTORY, new FormerPorts()).stream().map(entry -> entry.text("text")).toList();
   }
 
   @Test
@@ -141,6 +143,68 @@ class KernelListingTest {
         .containsExactly("bridge port swp2 has a cable, but is on no bridge and has no route");
   }
 
+  private static final String TWO_BRIDGES =
+      """
+      == XDP
+      3: hosts@br0: <UP,LOWER_UP> mtu 1500
+      4: swp1: <UP,LOWER_UP> mtu 1500 master br0 state UP
+      5: swp2@if9: <UP,LOWER_UP> mtu 1500 master br1 state UP
+      6: br0: <UP,LOWER_UP> mtu 1500
+      7: br1: <UP,LOWER_UP> mtu 1500
+      == ROUTE
+      192.0.2.0/24 dev br1 proto kernel scope link
+      198.51.100.0/24 dev hosts proto kernel scope link
+      == BRIDGE_PORT
+      4: swp1: <UP,LOWER_UP> mtu 1500 master br0 state forwarding
+      5: swp2@if9: <UP,LOWER_UP> mtu 1500 master br1 state forwarding
+      """;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"hosts", "br0"})
+  void besideARacksBridgeAPortOfAnotherIsSelective(String gateway) {
+    assertThat(selective(TWO_BRIDGES)).isEmpty();
+
+    assertThat(selective(USUAL.replace("dev hosts", "dev " + gateway) + TWO_BRIDGES))
+        .containsExactly("bridge port swp2 is on br1, and not on br0, which has a rack");
+  }
+
+  @Test
+  void aPortThatIsDeletedFromARacksBridgeIsSelectiveUntilItIsBack() {
+    String both = USUAL + TWO_BRIDGES.replace("master br1", "master br0");
+    String one = both.replaceAll("5: swp2.*\n", "");
+    FormerPorts former = new FormerPorts();
+    Function<String, List<String>> look =
+        text ->
+            new KernelListing(text)
+                .selective("leaf", INVENTORY, former).stream()
+                    .map(entry -> entry.text("text"))
+                    .toList();
+
+    assertThat(look.apply(both)).isEmpty();
+    assertThat(look.apply(one)).containsExactly("bridge port swp2 has gone from a rack's bridge");
+    assertThat(look.apply(one)).hasSize(1);
+    assertThat(look.apply(both)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "leaf:up, 10.1.2.96/27 via 10.255.0.0 dev up proto bgp, spine",
+    "leaf:up, 10.1.2.96/27 nexthop via 10.255.0.0 dev up nexthop dev mgmt, (outside) spine",
+    "leaf:up, blackhole 10.1.2.96/27 proto bgp, (nowhere)",
+    "leaf:7, 10.1.2.96/27 via 10.255.0.0 dev up, (somewhere)",
+    "leaf, 10.1.2.96/27 via 10.255.0.0 dev up, (somewhere)"
+  })
+  void aRouteSaysWhereItLeads(String end, String route, String leadsTo) {
+    String text = "rack 1 10.1.1.0/24 leaf\nrack 2 10.1.2.0/24 spine\nlink spine:1 " + end;
+    Inventory cabled = Inventory.parse("fabric.txt", text.getBytes(UTF_8));
+
+    assertThat(
+            new KernelListing(USUAL + "== ROUTE\n" + route)
+                .selective("leaf", cabled, new FormerPorts()))
+        .extracting(entry -> entry.text("leads_to"))
+        .containsExactly(leadsTo);
+  }
+
   @Test
   void theSwitchsOwnChainsCountWhereTheyCouldStopTheNeighbourDiscoveryOfItsRacks() {
     KernelListing listing =
@@ -161,8 +225,8 @@ class KernelListingTest {
             """);
     Inventory v6 = Inventory.parse("fabric.txt", "rack 1 fd00::/64 leaf".getBytes(UTF_8));
 
-    assertThat(listing.selective("leaf", INVENTORY)).isEmpty();
-    assertThat(listing.selective("leaf", v6))
+    assertThat(listing.selective("leaf", INVENTORY, new FormerPorts())).isEmpty();
+    assertThat(listing.selective("leaf", v6, new FormerPorts()))
         .extracting(entry -> entry.text("text"), entry -> entry.find("prefix"))
         .containsExactly(
             tuple(

@@ -4,7 +4,6 @@ import io.fabricwise.diagnosis.loss.Scope;
 import io.fabricwise.diagnosis.loss.counts.Probes;
 import io.fabricwise.diagnosis.loss.tables.FlowClass;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
-import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.RecordedTables;
 import io.fabricwise.diagnosis.trace.TableSource;
 import io.fabricwise.model.Prefix;
@@ -233,24 +232,15 @@ final class ProbeReach {
     if (!(entry.find("prefix") instanceof Prefix prefix)) {
       return true;
     }
-    return flows(scope, lastHeld).stream().anyMatch(flow -> concerns(flow.headers(), prefix))
+    // A host also needs its gateway's ARP, and nothing says which of the rack's addresses that has.
+    boolean discovery = entry.find(Relations.DISCOVERY) != null;
+    return flows(scope, lastHeld).stream()
+            .anyMatch(flow -> concerns((discovery ? flow.whole() : flow).headers(), prefix))
         && !(TRUE.equals(entry.find(Relations.ROUTE))
-            && hasRoute(scope, onSwitch, prefix, lastHeld));
+            && KernelRoutes.isCopy(scope, onSwitch, entry, prefix, lastHeld));
   }
 
   private static boolean concerns(HeaderSpace headers, Prefix prefix) {
     return headers.src().overlaps(prefix) || headers.dst().overlaps(prefix);
-  }
-
-  /** A kernel is listed only now and then, so its copy is seen to go a little later. */
-  private static boolean hasRoute(Scope scope, String device, Prefix dst, long until) {
-    KeyFilter filter = KeyFilter.ALL.where("dst", dst);
-    long from = until - Durations.PULL_BACK;
-    return !scope
-        .history()
-        .<StateRecord>read(List.of(new Read.Select(device, Relations.ROUTE, filter, from, until)))
-        .getFirst()
-        .items()
-        .isEmpty();
   }
 }

@@ -43,10 +43,13 @@ public interface Lab {
     return answer.loss() != null
         && answer.loss().began() != null
         && answer.loss().began().isAfter(start)
-        && answer.missing().stream()
-            .noneMatch(
-                missing ->
-                    missing.reason() == Reason.IN_FLIGHT || missing.reason() == Reason.LAGGING);
+        && !awaitsRecords(answer);
+  }
+
+  private static boolean awaitsRecords(Answer answer) {
+    return answer.missing().stream()
+        .anyMatch(
+            missing -> missing.reason() == Reason.IN_FLIGHT || missing.reason() == Reason.LAGGING);
   }
 
   static Answer ask(ClusterApi api, Question question) throws IOException, InterruptedException {
@@ -83,10 +86,11 @@ public interface Lab {
         && answer.missing().stream().allMatch(missing -> missing.reason() == Reason.UNMODELLED);
   }
 
-  /** Whether the loss has ended in the tables, and probes have arrived since. */
+  /** Whether the loss has ended in the tables, probes have arrived since, and no record is awaited. */
   static boolean showsRepair(Answer answer) {
     return answer.loss() != null
         && answer.loss().ended() != null
-        && answer.context().unseen().isEmpty();
+        && answer.context().unseen().isEmpty()
+        && !awaitsRecords(answer);
   }
 }

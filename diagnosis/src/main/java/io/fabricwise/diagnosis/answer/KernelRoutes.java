@@ -20,12 +20,28 @@ final class KernelRoutes {
   private KernelRoutes() {}
 
   /**
-   * Whether the table had a route for the same prefix that led the same way. A kernel is listed
-   * only now and then, so its copy is seen to go a little later.
+   * Whether the table had a route for the same prefix that led the same way. Either of the two may
+   * be heard of a little before the other.
+   *
+   * @param last the latest record of the listed route up to {@code until}
    */
-  static boolean isCopy(Scope scope, String device, Tuple listed, Prefix dst, long lastHeld) {
+  static boolean isCopy(
+      Scope scope, String device, StateRecord added, StateRecord last, long until) {
+    Tuple listed = added.tuple();
+    if (!isPlainRoute(listed) || !(listed.find("prefix") instanceof Prefix dst)) {
+      return false;
+    }
+    long ended = last.op().adds() ? until : last.time();
+    long lastListed =
+        last.tuple().find(Relations.LAST_LISTED) instanceof Value.Int(long time)
+            ? Math.min(time, ended)
+            : ended;
+    Scope.Span span =
+        new Scope.Span(
+            lastListed - Durations.PULL_BACK,
+            Math.max(ended, Math.min(scope.history().now(), heardBy(added))));
     Set<String> recorded = new HashSet<>();
-    for (Tuple route : held(scope, device, Relations.ROUTE, "dst", dst, lastHeld)) {
+    for (Tuple route : held(scope, device, Relations.ROUTE, "dst", dst, span)) {
       String action = text(route, "action");
       Value via = route.find("via");
       switch (action) {
@@ -36,7 +52,7 @@ final class KernelRoutes {
         case "next" -> recorded.add(text(route, "via"));
         case "group" -> {
           if (via != null) {
-            held(scope, device, Relations.MEMBER, "group", via, lastHeld)
+            held(scope, device, Relations.MEMBER, "group", via, span)
                 .forEach(member -> recorded.add(text(member, "next")));
           }
         }
@@ -51,19 +67,32 @@ final class KernelRoutes {
     return !recorded.isEmpty() && recorded.containsAll(ways);
   }
 
+  /** Whether the table's own record of a listed route may be yet to come. */
+  static boolean isAwaited(Scope scope, String device, StateRecord added) {
+    return isPlainRoute(added.tuple()) && scope.history().mark(device) < heardBy(added);
+  }
+
+  private static long heardBy(StateRecord added) {
+    return added.time() + Durations.PULL_BACK;
+  }
+
+  private static boolean isPlainRoute(Tuple entry) {
+    return entry.find(Relations.ROUTE) instanceof Value.Bool(boolean plain) && plain;
+  }
+
   private static String text(Tuple tuple, String field) {
     return Objects.toString(tuple.find(field), "");
   }
 
   private static List<Tuple> held(
-      Scope scope, String device, String relation, String field, Value value, long until) {
+      Scope scope, String device, String relation, String field, Value value, Scope.Span span) {
     Read.Select read =
         new Read.Select(
             device,
             relation,
             KeyFilter.ALL.where(field, value),
-            until - Durations.PULL_BACK,
-            until);
+            span.since(),
+            span.until());
     return scope.history().<StateRecord>read(List.of(read)).getFirst().items().stream()
         .map(StateRecord::tuple)
         .toList();

@@ -223,9 +223,9 @@ final class ProbeReach {
 
   /**
    * Whether an {@code unmodelled} entry could treat some of the pair's packets otherwise than the
-   * probes. A kernel's route that the switch's own table holds has been traced, and so does not.
+   * probes.
    */
-  static boolean isSelective(Scope scope, String onSwitch, Tuple entry, long lastHeld) {
+  static boolean isSelective(Scope scope, Tuple entry, long lastHeld) {
     if (!TRUE.equals(entry.find(Relations.SELECTIVE))) {
       return false;
     }
@@ -235,9 +235,7 @@ final class ProbeReach {
     // A host also needs its gateway's ARP, and nothing says which of the rack's addresses that has.
     boolean discovery = entry.find(Relations.DISCOVERY) != null;
     return flows(scope, lastHeld).stream()
-            .anyMatch(flow -> concerns((discovery ? flow.whole() : flow).headers(), prefix))
-        && !(TRUE.equals(entry.find(Relations.ROUTE))
-            && KernelRoutes.isCopy(scope, onSwitch, entry, prefix, lastHeld));
+            .anyMatch(flow -> concerns((discovery ? flow.whole() : flow).headers(), prefix));
   }
 
   private static boolean concerns(HeaderSpace headers, Prefix prefix) {

@@ -80,6 +80,18 @@ class SettledChangesTest extends CauseCase {
   }
 
   @Test
+  void norIsAnEditThatNothingShowsToHelp() {
+    Source line = new Source.Line("net.conf", 12, "r1", "ops", "deny");
+    Tuple noted = Tuple.of("block", Map.of("name", "b"), Map.of("ticket", "NET-2"));
+    RecordId added = fabric.at(10).insert("config", line("block", "b"), line);
+    fabric.derive("tor-2", TinyFabric.deny(TinyFabric.rack(2), 0), added);
+    fabric.at(20).insert("config", noted, line);
+
+    assertThat(why().causes()).extracting(RootCause::vertex).containsExactly(added);
+    assertThat(why().context().repair()).isNull();
+  }
+
+  @Test
   void aDoubtIsNotPutDownToAMonitorThatHasLeft() {
     fabric
         .at(2)

@@ -350,6 +350,25 @@ class SpellsTest {
     assertThat(ask(20, 40).causes()).extracting(RootCause::vertex).containsExactly(second);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRepairOfBothFamiliesLeavesTheOutageWhole(boolean oneLine) {
+    Prefix v6 = Prefix.parse("2001:db8:0:2::/64");
+    addPrefixes(Prefix.parse("2001:db8::/64"), v6);
+    Tuple other = route("pinned", v6, "discard", "");
+    RecordId first = place(10, 11, "tor-0", DISCARD);
+    RecordId second = oneLine ? first : fabric.addLine(12);
+    fabric.derive("tor-0", other, second);
+    RecordId repair = fabric.at(30).removeLine(11);
+    RecordId rest = oneLine ? repair : fabric.removeLine(12);
+    fabric.at(30.1).underive("tor-0", DISCARD, repair);
+    fabric.at(30.2).underive("tor-0", other, rest);
+
+    assertThat(ask(1, 60).loss().share()).isEqualTo(1);
+    assertThat(ask(1, 60).causes()).extracting(RootCause::vertex).containsOnly(first, second);
+    assertThat(ask(1, 60).context().earlier()).isEmpty();
+  }
+
   @Test
   void anAddressFamilyThatWasNeverRoutedIsListedAndIsNoLoss() {
     listPrefixes(Prefix.parse("2001:db8::/64"), Prefix.parse("2001:db8:0:2::/64"));

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Finds the change that undoes a loss's causes, before it has reached all the switches. */
 final class Repairs {
@@ -24,10 +25,22 @@ final class Repairs {
   /** Where all the causes must be undone, that is the last of those changes, and else the first. */
   static Optional<StateRecord> made(
       History history, Ancestry ancestry, Findings findings, long until) {
+    return made(findings, cause -> of(history, ancestry, cause, until));
+  }
+
+  /**
+   * The same for a loss that goes on. A new text for a line counts only if replay has shown that it
+   * will help, which is when the findings are of a moment before it.
+   */
+  static Optional<StateRecord> onItsWay(
+      History history, Ancestry ancestry, Findings findings, long until) {
+    return made(findings, cause -> of(history, ancestry, cause, findings.moment(), until));
+  }
+
+  private static Optional<StateRecord> made(
+      Findings findings, Function<RootCause, Optional<StateRecord>> undoing) {
     List<StateRecord> undoings =
-        findings.causes().stream()
-            .flatMap(cause -> of(history, ancestry, cause, until).stream())
-            .toList();
+        findings.causes().stream().flatMap(cause -> undoing.apply(cause).stream()).toList();
     return findings.relation() == CauseRelation.EACH_SUFFICIENT
         ? undoings.stream()
             .max(StateRecord.ORDER)
@@ -36,13 +49,18 @@ final class Repairs {
   }
 
   static Optional<StateRecord> of(History history, Ancestry ancestry, RootCause cause, long until) {
+    return of(history, ancestry, cause, 0, until);
+  }
+
+  private static Optional<StateRecord> of(
+      History history, Ancestry ancestry, RootCause cause, long newTextsAfter, long until) {
     return Ancestry.found(ancestry.records(List.of(cause.vertex()))).stream()
         .findFirst()
-        .flatMap(record -> undoing(history, ancestry, cause, record, until));
+        .flatMap(record -> undoing(history, ancestry, cause, record, newTextsAfter, until));
   }
 
   private static Optional<StateRecord> undoing(
-      History history, Ancestry ancestry, RootCause cause, StateRecord record, long until) {
+      History history, Ancestry ancestry, RootCause cause, StateRecord record, long newTextsAfter, long until) {
     if (cause instanceof RootCause.Controller app && !app.textBefore().equals(app.textAfter())) {
       // A later version keeps a bug, unless it gives the rule its old text again. Where the text
       // says nothing, only going back to the old version is a repair.
@@ -67,6 +85,7 @@ final class Repairs {
                 before.isPresent()
                     ? Objects.equals(Fact.heldAfter(later), Fact.heldAfter(before.get()))
                     : !Objects.equals(Fact.heldAfter(later), Fact.heldAfter(record))
+                        && (later.op().removes() || later.time() > newTextsAfter)
                         && !isTakenBack(later, record, versions))
         .findFirst();
   }

@@ -1,0 +1,5 @@
+/** Keeps the questions of one process within its heap. It never alters a complete answer. */
+@NullMarked
+package io.fabricwise.diagnosis.memory;
+
+import org.jspecify.annotations.NullMarked;

@@ -19,7 +19,7 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 CHECKOUT = HERE.parents[1]
 LIMIT_SECONDS = 420
-ID = r"[CLNTW]\d\d"
+ID = r"[CLNTW]\d{2,3}"
 EXPECTED = "fails, as expected"
 OUTCOMES = {0: "PASSES", 1: EXPECTED}
 

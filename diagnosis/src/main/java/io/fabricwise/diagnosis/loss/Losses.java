@@ -1,8 +1,10 @@
 package io.fabricwise.diagnosis.loss;
 
 import com.google.common.collect.Range;
+import com.google.common.collect.Sets;
 import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.counts.Run;
+import io.fabricwise.diagnosis.loss.counts.SharedDrops;
 import io.fabricwise.diagnosis.loss.counts.SomeHeaders;
 import io.fabricwise.diagnosis.loss.counts.UnexplainedLoss;
 import io.fabricwise.diagnosis.loss.counts.UnusedPorts;
@@ -33,11 +35,13 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All the loss in one window, from the tables and the counts together, and which is the latest. */
@@ -130,9 +134,16 @@ public final class Losses {
 
   /** In order, so that the answer is about the last. */
   private List<Spell> spells(Scope.Span span) {
-    Set<Site> idle = unused.stream().map(Leak::site).collect(Collectors.toSet());
+    Set<Site> idle = unused.stream().map(Leak::site).collect(Collectors.toCollection(HashSet::new));
     StandingLoss standing =
-        StandingLoss.find(scope.paths(), ancestry, lasting, idle, span.since(), until).orElse(null);
+        StandingLoss.find(scope.paths(), ancestry, lasting, idle, span.since(), until)
+            .flatMap(
+                found ->
+                    idle.addAll(unusedBehindAFault(found.sites(), span.since()))
+                        ? StandingLoss.find(scope.paths(), ancestry, lasting, idle, span.since(), until)
+                        : Optional.of(found))
+            .filter(found -> !mayDropNothing(found.others().getLast(), found.sites(), idle))
+            .orElse(null);
     if (standing == null) {
       return Spell.of(lasting);
     }
@@ -145,6 +156,29 @@ public final class Losses {
                 && onset(spells.getLast(), _ -> idle).followsDelivery());
     spells.add(background ? 0 : spells.size(), standing.spell());
     return spells;
+  }
+
+  /** Those of some sites that the window's packets never reach, and that earlier ones passed. */
+  private Set<Site> unusedBehindAFault(Set<Site> sites, long start) {
+    Set<Site> own = lasting.stream().map(Leak::site).collect(Collectors.toSet());
+    Set<Site> hidden = Sets.difference(sites, own);
+    Set<Site> idle = new HashSet<>();
+    for (PathHistory path : hidden.isEmpty() ? List.<PathHistory>of() : scope.paths().paths()) {
+      Stream.iterate(path, Objects::nonNull, later -> later.earlier().orElse(null))
+          .filter(then -> then.leaks().stream().map(Leak::site).anyMatch(hidden::contains))
+          .findFirst()
+          .ifPresent(then -> idle.addAll(unusedBefore(then, own, start).value()));
+    }
+    return idle;
+  }
+
+  private boolean mayDropNothing(Spell spell, Set<Site> older, Set<Site> idle) {
+    return SharedDrops.mayBeOlder(
+        spell.leaks(),
+        older,
+        counts,
+        () -> Objects.requireNonNullElse(onset(spell, _ -> idle).time(), spell.began()),
+        Math.min(spell.ended(), PairCounts.closedBy(until)));
   }
 
   private void sort(Scope.Span span) {
@@ -354,7 +388,7 @@ public final class Losses {
             spell,
             earlier -> {
               Known<Set<Site>> found =
-                  first.from() > since ? Known.fully(Set.of()) : unusedBefore(earlier, own);
+                  first.from() > since ? Known.fully(Set.of()) : unusedBefore(earlier, own, since);
               lacks.addAll(found.lacks());
               idle.addAll(found.value());
               return idle;
@@ -428,7 +462,7 @@ public final class Losses {
   /**
    * A fault that takes all the packets leaves only earlier traffic to show which ports they use.
    */
-  private Known<Set<Site>> unusedBefore(PathHistory earlier, Set<Site> own) {
+  private Known<Set<Site>> unusedBefore(PathHistory earlier, Set<Site> own, long since) {
     List<Leak> shut =
         earlier.leaks().stream()
             .filter(

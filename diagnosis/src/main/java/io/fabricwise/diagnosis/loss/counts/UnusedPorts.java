@@ -126,10 +126,11 @@ public final class UnusedPorts {
 
   /** Whether the leak is an ACL's on some ports only, and has not been seen to drop anything. */
   public static boolean mayBeUnused(Leak leak, PairCounts counts, long until) {
-    return leak.site().outcome() == Outcome.ACL_DENY
-        && !counts.areProbes()
-        && isOnSomePorts(leak)
-        && counts.lostTo(List.of(leak), until) == 0;
+    return !counts.areProbes() && deniesSomePorts(leak) && counts.lostTo(List.of(leak), until) == 0;
+  }
+
+  static boolean deniesSomePorts(Leak leak) {
+    return leak.site().outcome() == Outcome.ACL_DENY && isOnSomePorts(leak);
   }
 
   private static boolean isOnSomePorts(Leak leak) {

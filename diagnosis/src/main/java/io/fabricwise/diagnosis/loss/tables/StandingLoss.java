@@ -19,9 +19,10 @@ import org.jspecify.annotations.Nullable;
  * in it was set off: a quarantined host, or all that a default deny takes. They are a spell of
  * their own, since that spell has no end and would swallow every later one.
  *
+ * @param sites where they were lost before the others
  * @param others the spells of the other headers, in order
  */
-public record StandingLoss(Spell spell, List<Spell> others) {
+public record StandingLoss(Spell spell, Set<Site> sites, List<Spell> others) {
   /** What all the pair's flow classes did over {@code [from, ...]}. */
   private record Moment(long from, List<PathHistory.Phase> phases, HeaderSet listed) {
     List<Branch> failing(Set<Site> harmless) {
@@ -32,12 +33,25 @@ public record StandingLoss(Spell spell, List<Spell> others) {
     }
 
     /** Those of some headers that are not known to have got anywhere. */
-    HeaderSet stillLost(HeaderSet headers) {
+    HeaderSet stillLost(HeaderSet headers, Set<Site> harmless) {
       HeaderSet lost = headers.intersection(listed);
       for (PathHistory.Phase phase : phases) {
-        lost = phase.dark() ? lost : lost.minus(phase.passing());
+        List<Branch> unsent =
+            phase.failing().stream().filter(branch -> harmless.contains(branch.site())).toList();
+        lost = phase.dark() ? lost : lost.minus(phase.passing()).minus(Branch.sent(unsent));
       }
       return lost;
+    }
+
+    /**
+     * Whether it loses the standing headers, and beside them only ones that have been let through
+     * since, as when an allow-list grows. If one was shut again, all else must be as it was too.
+     */
+    boolean losesOnlyWhatWasOpenedToo(HeaderSet standing, HeaderSet atTheEnd, Set<Site> harmless) {
+      List<Branch> failing = failing(harmless);
+      HeaderSet lost = Branch.sent(failing);
+      return sitesOf(new Part.Only(standing).of(failing)).equals(sitesOf(failing))
+          && (!lost.minus(standing).overlaps(atTheEnd) || lost.contains(atTheEnd));
     }
 
     List<StateRecord> changes() {
@@ -65,25 +79,34 @@ public record StandingLoss(Spell spell, List<Spell> others) {
     if (now == null) {
       return Optional.empty();
     }
-    HeaderSet standing = Branch.sent(now.failing(unused));
+    HeaderSet atTheEnd = Branch.sent(now.failing(unused));
+    HeaderSet standing = atTheEnd;
     // The latest time when only those were lost, and the change that then lost more.
     Moment alone = null;
     long setOff = since + 1;
     Moment later = null;
     HeaderSet tried = HeaderSet.NONE;
+    // For when they never were alone, since others were let through only as the loss began.
+    Optional<StandingLoss> withOpened = Optional.empty();
     for (; now != null; later = now, now = at(paths, now.from() - 1)) {
-      HeaderSet lost = now.stillLost(standing);
+      HeaderSet lost = now.stillLost(standing, unused);
       if (lost.isEmpty()) {
-        return Optional.empty();
+        return withOpened;
       }
       alone = lost.contains(standing) ? alone : null;
       standing = lost;
-      if (now.phases().stream().noneMatch(PathHistory.Phase::dark)
-          && standing.contains(Branch.sent(now.failing(unused)))) {
+      List<Branch> failing = now.failing(unused);
+      boolean lit = now.phases().stream().noneMatch(PathHistory.Phase::dark);
+      if (lit && standing.contains(Branch.sent(failing))) {
         alone = now;
         if (later != null && !standing.contains(Branch.sent(later.failing(unused)))) {
           setOff = Math.min(setOff, madeAt(ancestry, later));
         }
+      } else if (lit
+          && withOpened.isEmpty()
+          && now.from() < setOff
+          && now.losesOnlyWhatWasOpenedToo(standing, atTheEnd, unused)) {
+        withOpened = split(paths, lasting, Branch.sent(failing), failing, until);
       }
       if (alone != null && now.from() < setOff && !standing.equals(tried)) {
         tried = standing;
@@ -99,7 +122,11 @@ public record StandingLoss(Spell spell, List<Spell> others) {
         paths.paths().stream().allMatch(path -> path.backAt(path.flow().from()).isPresent());
     return alone != null && fromTheStart
         ? split(paths, lasting, standing, alone.failing(unused), until)
-        : Optional.empty();
+        : withOpened;
+  }
+
+  private static Set<Site> sitesOf(List<Branch> failing) {
+    return failing.stream().map(Branch::site).collect(Collectors.toSet());
   }
 
   /** Null if no flow class existed then, or one cannot be traced that far back. */
@@ -132,13 +159,12 @@ public record StandingLoss(Spell spell, List<Spell> others) {
   private static Optional<StandingLoss> split(
       PairPaths paths, List<Leak> lasting, HeaderSet standing, List<Branch> alone, long until) {
     Part old = new Part.Only(standing);
-    Part rest =
-        new Part.AllBut(standing, alone.stream().map(Branch::site).collect(Collectors.toSet()));
+    Part rest = new Part.AllBut(standing, sitesOf(alone));
     List<Leak> own = leaks(paths, lasting, old, until);
     List<Spell> others = Spell.of(leaks(paths, lasting, rest, until), rest);
     return others.isEmpty() || own.stream().noneMatch(Leak::isOpen)
         ? Optional.empty()
-        : Optional.of(new StandingLoss(Spell.of(own, old).getLast(), others));
+        : Optional.of(new StandingLoss(Spell.of(own, old).getLast(), sitesOf(alone), others));
   }
 
   /** The stretches of the lasting leaks in which they lose some of a part. */

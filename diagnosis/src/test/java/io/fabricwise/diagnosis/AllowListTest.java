@@ -1,0 +1,149 @@
+package io.fabricwise.diagnosis;
+
+import static io.fabricwise.diagnosis.TinyFabric.instant;
+import static io.fabricwise.diagnosis.TinyFabric.rack;
+import static io.fabricwise.model.answer.CauseRelation.EACH_SUFFICIENT;
+import static io.fabricwise.model.answer.CauseRelation.JOINT;
+import static io.fabricwise.model.answer.CauseRelation.SINGLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.model.Prefix;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.Loss;
+import io.fabricwise.model.answer.RootCause;
+import io.fabricwise.model.answer.Verdict;
+import io.fabricwise.model.packet.Outcome;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Filters on single ports, beside others that lose packets by design. */
+class AllowListTest extends CauseCase {
+  private static final String FILTERS =
+      """
+      relation filter(name: text | priority: int, port: int, action: text).
+      place: acl(@"tor-2", N, R, 0.0.0.0/0, 10.0.2.0/24, P, A) :- filter(@"config", N, R, P, A).
+      """;
+
+  private static Tuple filter(String name, int priority, int port, String action) {
+    return Tuple.of(
+        "filter",
+        Map.of("name", name),
+        Map.of("priority", priority, "port", port, "action", action));
+  }
+
+  private static Tuple permit(String name, int port) {
+    return filter(name, 600, port, "permit");
+  }
+
+  /** Returns the default deny. */
+  private static RecordId allowTheWeb(RuleApp app, double seconds) {
+    app.put(seconds, permit("https", 443));
+    app.put(seconds, permit("http", 80));
+    return app.put(seconds, filter("default", 1, 0, "deny"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 5", "2, 5", "2, 50"})
+  void aMistypedPermitIsNamed(double listed, double since) {
+    RuleApp app = new RuleApp(fabric, FILTERS);
+    RecordId deny = allowTheWeb(app, listed);
+    RecordId edit = app.put(20, permit("https", 433));
+
+    Answer answer = whySince(since);
+
+    assertThat(answer.verdict()).isEqualTo(Verdict.CAUSE);
+    assertConfirmed(answer, JOINT, deny, edit);
+    assertThat(answer.loss().began()).isBetween(instant(20), instant(21));
+    assertThat(answer.loss().headers()).containsExactly("10.0.0.0/24 to 10.0.2.0/24, port 443");
+  }
+
+  @Test
+  void onceItIsMendedItsOutageIsListed() {
+    RuleApp app = new RuleApp(fabric, FILTERS);
+    allowTheWeb(app, 2);
+    app.put(20, permit("https", 433));
+    app.put(30, permit("https", 443));
+
+    assertThat(whySince(5).context().earlier())
+        .flatExtracting(Loss::headers)
+        .containsExactly("10.0.0.0/24 to 10.0.2.0/24, port 443");
+  }
+
+  @Test
+  void aLaterPermitForAnotherPortHidesNoRemoval() {
+    RuleApp app = new RuleApp(fabric, FILTERS);
+    RecordId deny = allowTheWeb(app, 0);
+    RecordId removal = app.remove(20, permit("https", 443));
+    app.put(30, permit("ssh", 22));
+
+    assertConfirmed(whySince(5), JOINT, deny, removal);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {20, 30})
+  void everyRemovedPermitIsNamedWithTheDeny(double secondAt) {
+    RuleApp app = new RuleApp(fabric, FILTERS);
+    RecordId deny = allowTheWeb(app, 0);
+    app.put(0, permit("ssh", 22));
+    RecordId first = app.remove(20, permit("https", 443));
+    RecordId second = app.remove(secondAt, permit("http", 80));
+
+    assertConfirmed(whySince(5), EACH_SUFFICIENT, deny, first, second);
+  }
+
+  private RecordId shut(double seconds, String device, int port) {
+    RecordId line = fabric.at(seconds).addLine(100 + port);
+    Map<String, Object> key =
+        Map.of("name", "p" + port, "priority", 5, "src", Prefix.ANY_V4, "dst", rack(2), "port", port);
+    fabric.derive(device, Tuple.of("acl", key, Map.of("action", "deny")), line);
+    return line;
+  }
+
+  private void drop(String device, int from, int to, long ofAThousand) {
+    for (int second = from; second < to; second++) {
+      fabric.traffic(second, 1_000, 1_000 - ofAThousand);
+      if (ofAThousand > 0) {
+        fabric.count(device, second, Outcome.ACL_DENY, ofAThousand);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {5, 50})
+  void anUnusedPortIsNoSecondOutage(double since) {
+    shut(0, "tor-2", 23);
+    RecordId line = shut(20, "tor-0", 0);
+    drop("tor-0", 0, 20, 0);
+    drop("tor-0", 20, 105, 1_000);
+
+    assertComplete(whySince(since), SINGLE, line);
+    assertThat(whySince(since).context().earlier()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {15, 50})
+  void aDenyThatAddsNoDropsDoesNotTakeAnOlderOnesBlame(double since) {
+    RecordId guilty = shut(10, "tor-2", 5432);
+    shut(20, "tor-2", 23);
+    drop("tor-2", 0, 10, 0);
+    drop("tor-2", 10, 105, 90);
+
+    assertThat(whySince(since).causes()).extracting(RootCause::vertex).contains(guilty);
+  }
+
+  @Test
+  void oneThatAddsMostOfThemIsTheAnswer() {
+    shut(10, "tor-2", 5432);
+    RecordId line = shut(20, "tor-2", 443);
+    drop("tor-2", 0, 10, 0);
+    drop("tor-2", 10, 20, 10);
+    drop("tor-2", 20, 105, 900);
+
+    assertComplete(whySince(50), SINGLE, line);
+  }
+}

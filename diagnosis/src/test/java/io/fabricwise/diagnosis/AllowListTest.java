@@ -99,7 +99,8 @@ class AllowListTest extends CauseCase {
   private RecordId shut(double seconds, String device, int port) {
     RecordId line = fabric.at(seconds).addLine(100 + port);
     Map<String, Object> key =
-        Map.of("name", "p" + port, "priority", 5, "src", Prefix.ANY_V4, "dst", rack(2), "port", port);
+        Map.of(
+            "name", "p" + port, "priority", 5, "src", Prefix.ANY_V4, "dst", rack(2), "port", port);
     fabric.derive(device, Tuple.of("acl", key, Map.of("action", "deny")), line);
     return line;
   }

@@ -64,7 +64,7 @@ record BeforeRepairs(
                         findings.causes().contains(cause)
                             || undoing(cause).filter(this::isInTheSpell).isPresent())
             && passing.stream().allMatch(entry -> followsARepair(entry, then));
-    return same && earlier != last ? Optional.of(earlier) : Optional.empty();
+    return same && then.moment() < findings.moment() ? Optional.of(earlier) : Optional.empty();
   }
 
   private Optional<Long> firstSignOfRepair(Findings findings) {

@@ -88,11 +88,7 @@ final class KernelRoutes {
       Scope scope, String device, String relation, String field, Value value, Scope.Span span) {
     Read.Select read =
         new Read.Select(
-            device,
-            relation,
-            KeyFilter.ALL.where(field, value),
-            span.since(),
-            span.until());
+            device, relation, KeyFilter.ALL.where(field, value), span.since(), span.until());
     return scope.history().<StateRecord>read(List.of(read)).getFirst().items().stream()
         .map(StateRecord::tuple)
         .toList();

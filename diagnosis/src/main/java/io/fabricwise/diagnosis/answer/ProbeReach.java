@@ -235,7 +235,7 @@ final class ProbeReach {
     // A host also needs its gateway's ARP, and nothing says which of the rack's addresses that has.
     boolean discovery = entry.find(Relations.DISCOVERY) != null;
     return flows(scope, lastHeld).stream()
-            .anyMatch(flow -> concerns((discovery ? flow.whole() : flow).headers(), prefix));
+        .anyMatch(flow -> concerns((discovery ? flow.whole() : flow).headers(), prefix));
   }
 
   private static boolean concerns(HeaderSpace headers, Prefix prefix) {

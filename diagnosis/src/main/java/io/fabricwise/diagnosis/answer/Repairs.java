@@ -60,7 +60,12 @@ final class Repairs {
   }
 
   private static Optional<StateRecord> undoing(
-      History history, Ancestry ancestry, RootCause cause, StateRecord record, long newTextsAfter, long until) {
+      History history,
+      Ancestry ancestry,
+      RootCause cause,
+      StateRecord record,
+      long newTextsAfter,
+      long until) {
     if (cause instanceof RootCause.Controller app && !app.textBefore().equals(app.textAfter())) {
       // A later version keeps a bug, unless it gives the rule its old text again. Where the text
       // says nothing, only going back to the old version is a repair.

@@ -140,7 +140,8 @@ public final class Losses {
             .flatMap(
                 found ->
                     idle.addAll(unusedBehindAFault(found.sites(), span.since()))
-                        ? StandingLoss.find(scope.paths(), ancestry, lasting, idle, span.since(), until)
+                        ? StandingLoss.find(
+                            scope.paths(), ancestry, lasting, idle, span.since(), until)
                         : Optional.of(found))
             .filter(found -> !mayDropNothing(found.others().getLast(), found.sites(), idle))
             .orElse(null);

@@ -86,7 +86,9 @@ public interface Lab {
         && answer.missing().stream().allMatch(missing -> missing.reason() == Reason.UNMODELLED);
   }
 
-  /** Whether the loss has ended in the tables, probes have arrived since, and no record is awaited. */
+  /**
+   * Whether the loss has ended in the tables, probes have arrived since, and no record is awaited.
+   */
   static boolean showsRepair(Answer answer) {
     return answer.loss() != null
         && answer.loss().ended() != null

@@ -101,15 +101,22 @@ final class PaperBgp {
     Prefix rack = fabric.rack(path.origin());
     List<String> peers =
         (atSpine ? fabric.leaves : fabric.spines)
-            .stream().filter(peer -> paths.contains(new Path(router, peer, path.origin()))).toList();
-    if (offered || sessions.contains(atSpine ? List.of(path.peer(), router) : List.of(router, path.peer()))) {
+            .stream()
+                .filter(peer -> paths.contains(new Path(router, peer, path.origin())))
+                .toList();
+    if (offered
+        || sessions.contains(
+            atSpine ? List.of(path.peer(), router) : List.of(router, path.peer()))) {
       soon(router + " bmp", () -> fabric.bmp(router, update(path, offered)));
     }
     soon(
         router + " fpm",
-        peers.isEmpty() ? () -> fabric.drop(router, rack) : () -> fabric.learn(router, rack, peers));
+        peers.isEmpty()
+            ? () -> fabric.drop(router, rack)
+            : () -> fabric.learn(router, rack, peers));
     if (atSpine) {
-      fabric.leaves.forEach(leaf -> soon(leaf, () -> review(new Path(leaf, router, path.origin()))));
+      fabric.leaves.forEach(
+          leaf -> soon(leaf, () -> review(new Path(leaf, router, path.origin()))));
     }
   }
 

@@ -89,7 +89,8 @@ public final class BackupApi implements AutoCloseable {
                 id.incarnation(),
                 id.kind(),
                 suffix.firstSeq(),
-                suffix.expiredFrom(), suffix.expiredBefore(),
+                suffix.expiredFrom(),
+                suffix.expiredBefore(),
                 suffix.entries(),
                 edition)
             .encode());

@@ -108,8 +108,10 @@ final class PacketsByAge {
               page.incarnation(),
               page.kind(),
               page.firstSeq() + from,
-              page.expiredFrom(), page.expiredBefore(),
-              blocks.subList(from, place.given), 0));
+              page.expiredFrom(),
+              page.expiredBefore(),
+              blocks.subList(from, place.given),
+              0));
       if (place.given < blocks.size()) {
         place.nextEnd = endOf(blocks.get(place.given));
       } else {

@@ -261,7 +261,8 @@ public final class Restore {
   }
 
   /** The hash there may be anything, as long as it is the same on every node. */
-  private static void skipExpired(Store store, StreamLog log, long through, long from, long before) throws IOException {
+  private static void skipExpired(Store store, StreamLog log, long through, long from, long before)
+      throws IOException {
     while (through > log.length() && !log.skipTo(through, 0, from, before)) {
       store.expiry().sealTail(log.id());
     }

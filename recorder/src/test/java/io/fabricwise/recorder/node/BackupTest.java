@@ -1,9 +1,5 @@
 package io.fabricwise.recorder.node;
 
-import io.fabricwise.recorder.store.LocalHistory;
-import io.fabricwise.model.packet.PacketId;
-import io.fabricwise.model.history.Lookup;
-import io.fabricwise.model.history.Reason;
 import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,8 +20,12 @@ import io.fabricwise.model.Tuple;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.codec.RecordJson;
 import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.Lookup;
+import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.packet.PacketId;
 import io.fabricwise.recorder.backup.Backup;
 import io.fabricwise.recorder.backup.Restore;
+import io.fabricwise.recorder.store.LocalHistory;
 import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.store.StoreOptions;
 import io.fabricwise.recorder.streams.Clocks;
@@ -170,7 +170,8 @@ class BackupTest {
   void packetsFromBeforeAHoleSurviveAReturnARefillAndARestore() throws Exception {
     long began = (Times.of(Instant.now()) / Times.SECOND - 60) * Times.SECOND;
     Coverage.Hole hole =
-        new Coverage.Hole(began + 5 * Times.SECOND + 1, began + 10 * Times.SECOND + 1, Reason.EXPIRED);
+        new Coverage.Hole(
+            began + 5 * Times.SECOND + 1, began + 10 * Times.SECOND + 1, Reason.EXPIRED);
     try (SupervisedCluster cluster = new SupervisedCluster(directory.resolve("source"), "")) {
       saveBlockEverywhere(cluster, began, 1, cluster.folder.names());
       cluster.stop("recorder-2");
@@ -188,7 +189,12 @@ class BackupTest {
       cluster.startAll();
       assertKeepsAllBut(hole, cluster.store(A));
 
-      new Backup(cluster.folder, directory.resolve("backup"), EnumSet.allOf(StreamKind.class), (_, _) -> {}).take();
+      new Backup(
+              cluster.folder,
+              directory.resolve("backup"),
+              EnumSet.allOf(StreamKind.class),
+              (_, _) -> {})
+          .take();
     }
     ClusterFolder target = LocalCluster.create(directory.resolve("target"), 1);
     restore(directory.resolve("backup"), target);
@@ -199,13 +205,30 @@ class BackupTest {
   }
 
   /** The blocks are 10 s apart, and each has a mark 5 s after it. */
-  private static void saveBlockEverywhere(SupervisedCluster cluster, long began, int seq, List<String> nodes) {
+  private static void saveBlockEverywhere(
+      SupervisedCluster cluster, long began, int seq, List<String> nodes) {
     long time = began + (seq - 1) * 10 * Times.SECOND;
     Batch batch =
-        Batches.batch("tor", seq, Batches.packetBlock(time, 1)).setKind(Kind.KIND_PACKETS).setBegan(began).setCompleteThrough(time + 5 * Times.SECOND).build();
-    eventually().until(() -> cluster.streams(A).append(Batches.frame(List.of(batch))).join().getRefusalsCount() == 0);
+        Batches.batch("tor", seq, Batches.packetBlock(time, 1))
+            .setKind(Kind.KIND_PACKETS)
+            .setBegan(began)
+            .setCompleteThrough(time + 5 * Times.SECOND)
+            .build();
+    eventually()
+        .until(
+            () ->
+                cluster.streams(A).append(Batches.frame(List.of(batch))).join().getRefusalsCount()
+                    == 0);
     for (String node : nodes) {
-      eventually().until(() -> cluster.store(node).history(() -> 0).coverage("tor", StreamKind.PACKETS).completeThrough() > time);
+      eventually()
+          .until(
+              () ->
+                  cluster
+                          .store(node)
+                          .history(() -> 0)
+                          .coverage("tor", StreamKind.PACKETS)
+                          .completeThrough()
+                      > time);
     }
   }
 

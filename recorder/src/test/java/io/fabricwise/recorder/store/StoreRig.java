@@ -1,15 +1,15 @@
 package io.fabricwise.recorder.store;
 
-import java.time.Duration;
-import static org.awaitility.Awaitility.await;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.recorder.store.StreamStore.Lane;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -85,7 +85,12 @@ final class StoreRig implements AutoCloseable {
   /** Asks again, as a node would, until the sealer has made way. The hash there is 1234. */
   void skip(StreamLog log, long seq, long expiredBefore) {
     sync();
-    await().atMost(60, SECONDS).pollInSameThread().pollDelay(Duration.ZERO).pollInterval(Duration.ofMillis(5)).until(() -> log.skipTo(seq, 1234, 0, expiredBefore));
+    await()
+        .atMost(60, SECONDS)
+        .pollInSameThread()
+        .pollDelay(Duration.ZERO)
+        .pollInterval(Duration.ofMillis(5))
+        .until(() -> log.skipTo(seq, 1234, 0, expiredBefore));
   }
 
   static List<ByteString> readAll(StreamLog log) {

@@ -17,8 +17,7 @@ final class KnownIntervals {
   static Coverage of(Coverage stream) {
     List<Coverage.Hole> holes = new ArrayList<>();
     for (Coverage.Hole hole : stream.holes()) {
-      holes.add(
-          hole.isFloor() ? hole : whole(hole.from(), hole.to(), hole.reason()));
+      holes.add(hole.isFloor() ? hole : whole(hole.from(), hole.to(), hole.reason()));
     }
     List<Coverage.Life> lives = new ArrayList<>();
     long closed = 0;

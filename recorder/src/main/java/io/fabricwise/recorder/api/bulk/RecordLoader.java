@@ -1,8 +1,8 @@
 package io.fabricwise.recorder.api.bulk;
 
-import static java.util.function.Predicate.not;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.function.Predicate.not;
 
 import io.fabricwise.client.access.Grant;
 import io.fabricwise.model.Expired;
@@ -143,8 +143,8 @@ public final class RecordLoader {
 
   /**
    * A progress line with no record before it in this request follows whatever is recorded. A guess
-   * at that is tried first: one of any two voters has each acknowledged record, or knows that it may
-   * be lost, and objects to a mark that passes it.
+   * at that is tried first: one of any two voters has each acknowledged record, or knows that it
+   * may be lost, and objects to a mark that passes it.
    */
   private void guessEnds(List<Line> slice) {
     Set<StreamId> seen = new HashSet<>();
@@ -184,7 +184,8 @@ public final class RecordLoader {
         || (open != null && !(open.stream().equals(stream) && fits.test(open)))) {
       flush();
     }
-    return byDevice.computeIfAbsent(stream.device(), _ -> new LineBatch(stream, firstSeq, !numbered.contains(stream)));
+    return byDevice.computeIfAbsent(
+        stream.device(), _ -> new LineBatch(stream, firstSeq, !numbered.contains(stream)));
   }
 
   private void flush() {

@@ -118,7 +118,11 @@ public final class Adopter {
         && log.canExpire()
         && log.confirmed().length() < copy.getFirstSeq() - 1) {
       replica.truncate(log, new Mark(log.confirmed().length(), 0));
-      if (!log.skipTo(copy.getFirstSeq() - 1, copy.getHashAfterExpired(), copy.getExpiredFrom(), copy.getExpiredBefore())) {
+      if (!log.skipTo(
+          copy.getFirstSeq() - 1,
+          copy.getHashAfterExpired(),
+          copy.getExpiredFrom(),
+          copy.getExpiredBefore())) {
         return false;
       }
     }

@@ -1,7 +1,5 @@
 package io.fabricwise.recorder.streams.catchup;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.ClusterMap.Move;
 import io.fabricwise.model.ClusterMap.Shard;
@@ -15,8 +13,10 @@ import io.fabricwise.wire.peer.Rank;
 import io.fabricwise.wire.peer.Trust;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
@@ -174,7 +174,9 @@ final class Ledger {
     surveyed.put(peer, trust);
   }
 
-  /** Notes that a surveyed peer has lost its disk, and says how many have yet to make up for one. */
+  /**
+   * Notes that a surveyed peer has lost its disk, and says how many have yet to make up for one.
+   */
   int noteLostDisk(String peer) {
     if (!isAtLeast(peer, Trust.TRUST_CAUGHT_UP)) {
       withoutDisk.add(peer);

@@ -14,7 +14,8 @@ import java.util.Map;
 
 /**
  * Decides when this replica may skip counts or packets that have expired on a peer. That peer may
- * merely be short of disk, so it waits until every other holder has said that it cannot fill the hole, or is lost.
+ * merely be short of disk, so it waits until every other holder has said that it cannot fill the
+ * hole, or is lost.
  */
 final class Skips {
   /** How often a peer that cannot help yet is asked again, which also asks the others again. */
@@ -51,7 +52,9 @@ final class Skips {
               peer,
               new Span(floor, copy.getHead().getLength(), host.now(), copy.getExpiredFrom()),
               (old, now) ->
-                  old.floor() > end(id) ? new Span(old.floor(), now.length(), now.heardAt(), old.expiredFrom()) : now);
+                  old.floor() > end(id)
+                      ? new Span(old.floor(), now.length(), now.heardAt(), old.expiredFrom())
+                      : now);
     }
     return hole;
   }

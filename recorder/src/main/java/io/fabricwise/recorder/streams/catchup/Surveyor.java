@@ -277,7 +277,11 @@ public final class Surveyor {
     }
     if (!pass.shards.isEmpty()) {
       Survey.Builder survey =
-          Survey.newBuilder().setId(pass.surveyId).setRun(standing.run()).addAllShards(pass.shards).setCatchingUp(!standing.hasCaughtUp());
+          Survey.newBuilder()
+              .setId(pass.surveyId)
+              .setRun(standing.run())
+              .addAllShards(pass.shards)
+              .setCatchingUp(!standing.hasCaughtUp());
       host.network().send(peer, Link.STATE, PeerMessage.newBuilder().setSurvey(survey).build());
     }
   }

@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.streams.peers;
 
-import java.util.Collections;
 import static io.fabricwise.model.Times.SECOND;
 
 import io.fabricwise.recorder.store.StreamStore.Lane;
@@ -11,6 +10,7 @@ import io.fabricwise.wire.peer.DiskNote;
 import io.fabricwise.wire.peer.Pong;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;

@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.streams.simulation;
 
-import java.util.Objects;
 import static io.fabricwise.model.Checks.check;
 
 import com.google.protobuf.ByteString;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -229,7 +229,11 @@ final class FakeStore implements StreamStore {
       // Short reads make copies of small streams come in several pieces, as large ones do.
       long last = Math.min(toSeq, first + time.between(0, Math.min(maxBytes / 64, 40)));
       List<ByteString> entries =
-          first > last ? List.of() : log.entries.subList(first - 1, (int) last).stream().takeWhile(Objects::nonNull).toList();
+          first > last
+              ? List.of()
+              : log.entries.subList(first - 1, (int) last).stream()
+                  .takeWhile(Objects::nonNull)
+                  .toList();
       return new Suffix(first, log.hashes.get(first - 1), entries);
     }
 

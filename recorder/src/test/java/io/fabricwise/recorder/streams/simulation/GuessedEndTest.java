@@ -12,7 +12,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A writer's progress line names no seq, so a node guesses where the stream ends and tries that. */
+/**
+ * A writer's progress line names no seq, so a node guesses where the stream ends and tries that.
+ */
 class GuessedEndTest extends Story {
   @BeforeEach
   void allHoldTheFirstRecord() {
@@ -39,10 +41,7 @@ class GuessedEndTest extends Story {
   @ValueSource(strings = {"abc", "cab", "acb", "cba"})
   void afterTwoLostDisksEveryGuessFailsInWhateverOrderTheNodesReturn(String order) {
     loseTheSecondRecord();
-    for (char name : order.toCharArray()) {
-      List.of(a, b, c).get(name - 'a').start();
-      time.runFor(5 * SECOND);
-    }
+    startInTurn(order, 5 * SECOND);
     settle();
 
     assertRefusedByAnyTwo();
@@ -108,14 +107,18 @@ class GuessedEndTest extends Story {
   void oneLostDiskIsNoReasonToRefuseEvenIfAllRestart(String order) {
     List.of(b, c).forEach(Machine::cutPower);
     a.wipe();
-    for (char name : order.toCharArray()) {
-      List.of(a, b, c).get(name - 'a').start();
-      time.runFor(3 * SECOND);
-    }
+    startInTurn(order, 3 * SECOND);
     settle();
     emptyEachInTurn();
 
     save(a, trialAfter(1));
+  }
+
+  private void startInTurn(String order, long pause) {
+    for (int i = 0; i < order.length(); i++) {
+      List.of(a, b, c).get(order.charAt(i) - 'a').start();
+      time.runFor(pause);
+    }
   }
 
   private void loseTheSecondRecord() {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Namespaces, programs and a scratch folder, all of which are gone once it is closed. */
@@ -175,10 +176,15 @@ public final class Bench implements AutoCloseable {
 
   public static void await(String what, Condition condition)
       throws IOException, InterruptedException {
+    await(() -> what, condition);
+  }
+
+  static void await(Supplier<String> what, Condition condition)
+      throws IOException, InterruptedException {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     while (!condition.holds()) {
       if (System.nanoTime() > deadline) {
-        throw new IOException("gave up waiting for " + what);
+        throw new IOException("gave up waiting for " + what.get());
       }
       Thread.sleep(20);
     }

@@ -2,6 +2,7 @@ package io.fabricwise.adapters.lab;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fabricwise.adapters.Caveats;
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.model.answer.Answer;
@@ -65,22 +66,36 @@ public interface Lab {
   static Question awaitNoFault(Asked recorders, Question question)
       throws IOException, InterruptedException {
     AtomicReference<Question> probed = new AtomicReference<>();
+    AtomicReference<Answer> last = new AtomicReference<>();
     Bench.await(
-        "the tables and the probes to be recorded",
+        () -> "the tables and the probes to be recorded: " + summary(requireNonNull(last.get())),
         () -> {
           Answer whole = recorders.why(question);
           Question recent = question.during(whole.window().until().minus(PROBED), null);
           probed.set(recent);
-          return showsNoLoss(whole) && recorders.why(recent).verdict() == Verdict.NO_FAULT;
+          Answer judged = showsNoLoss(whole) ? recorders.why(recent) : whole;
+          last.set(judged);
+          return showsNoLoss(whole) && judged.verdict() == Verdict.NO_FAULT;
         });
     return requireNonNull(probed.get());
   }
 
-  /** Whether the tables are known to have delivered throughout the window. */
+  private static String summary(Answer answer) {
+    return "%s, loss %s, missing %s".formatted(answer.window(), answer.loss(), answer.missing());
+  }
+
+  /**
+   * Whether the tables are known to have delivered throughout the window. A gap in a kernel's
+   * listing says nothing of them, and no wait would close it.
+   */
   static boolean showsNoLoss(Answer answer) {
     return answer.loss() == null
         && answer.context().unmodelled().isEmpty()
-        && answer.missing().stream().allMatch(missing -> missing.reason() == Reason.UNMODELLED);
+        && answer.missing().stream()
+            .allMatch(
+                missing ->
+                    missing.reason() == Reason.UNMODELLED
+                        || (missing.reason() == Reason.GAP && Caveats.isKernel(missing.device())));
   }
 
   /** Whether the loss has ended in the tables, and probes have arrived since. */

@@ -162,8 +162,9 @@ final class FolderSource implements ConfigSource {
     }
     int whole = Math.max(was.length(), Bytes.lastIndexOf(content, (byte) '\n') + 1);
     boolean inOneLine = whole == was.length() && whole < content.length;
-    return inOneLine ? null : new Edit(
-        edit.file(), Arrays.copyOf(content, whole), edit.lineRevision(), edit.removal());
+    return inOneLine
+        ? null
+        : new Edit(edit.file(), Arrays.copyOf(content, whole), edit.lineRevision(), edit.removal());
   }
 
   private boolean isEmptied(String file, Edit edit) {

@@ -51,7 +51,9 @@ class KernelListingTest {
 
   private static List<String> selective(String listing) {
     return new KernelListing(listing)
-        .selective("leaf", INVENTORY, new FormerPorts()).stream().map(entry -> entry.text("text")).toList();
+        .selective("leaf", INVENTORY, new FormerPorts()).stream()
+            .map(entry -> entry.text("text"))
+            .toList();
   }
 
   @Test

@@ -207,7 +207,7 @@ class BackupTest {
   /** The blocks are 10 s apart, and each has a mark 5 s after it. */
   private static void saveBlockEverywhere(
       SupervisedCluster cluster, long began, int seq, List<String> nodes) {
-    long time = began + (seq - 1) * 10 * Times.SECOND;
+    long time = began + (seq - 1L) * 10 * Times.SECOND;
     Batch batch =
         Batches.batch("tor", seq, Batches.packetBlock(time, 1))
             .setKind(Kind.KIND_PACKETS)

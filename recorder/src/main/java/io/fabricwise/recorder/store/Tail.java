@@ -142,6 +142,22 @@ final class Tail {
   }
 
   void add(ByteString entry) {
+    put(entry);
+    setLastHash(StreamHash.next(hash, bytes, start(lastSeq()), entry.size()));
+  }
+
+  /** For a stub whose hash has been read already. */
+  void add(ByteString entry, long hashThere) {
+    put(entry);
+    setLastHash(hashThere);
+  }
+
+  private void setLastHash(long hashThere) {
+    hash = hashThere;
+    slots[(count - 1) * SLOTS + HASH] = hash;
+  }
+
+  private void put(ByteString entry) {
     int at = end(lastSeq());
     int start = at + CodedOutputStream.computeUInt32SizeNoTag(entry.size());
     int end = start + entry.size();
@@ -158,8 +174,6 @@ final class Tail {
     }
     entry.copyTo(ByteBuffer.wrap(bytes, start, entry.size()));
     slots[count * SLOTS + BOUNDS] = (long) start << 32 | end;
-    hash = StreamHash.next(hash, bytes, start, entry.size());
-    slots[count * SLOTS + HASH] = hash;
     size = end;
     count++;
   }

@@ -96,6 +96,31 @@ class SweptCopiesTest {
   }
 
   @Test
+  void aRefillCopiesLittleForRecordsThatWereSwept() throws Exception {
+    int records = 5_000;
+    try (SupervisedCluster cluster = new SupervisedCluster(directory, "min_stay = 1s")) {
+      List<RecordId> ids = new ArrayList<>();
+      for (int version = 0; version < records; version++) {
+        ids.add(lines.derive(TOR, policy(version)));
+      }
+      lines.time = now;
+      cluster.record(A, lines.take());
+      for (String node : List.of(A, B, C)) {
+        awaitSwept(cluster, node, ids.get(records - 3));
+        awaitSwept(cluster, node, ids.get(1));
+      }
+
+      cluster.stop(C);
+      cluster.wipe(C);
+      cluster.startAll();
+
+      assertThat(cluster.streams(C).gauges().copiedBytes()).isBetween(1L, 20L * records);
+      awaitSwept(cluster, C, ids.get(records / 2));
+      assertThat(lookUp(cluster, C, ids.getLast())).isInstanceOf(Lookup.Found.class);
+    }
+  }
+
+  @Test
   void aReplicaThatMissedASweepGetsItsFloorWithItsLosses() throws Exception {
     try (SupervisedCluster cluster = new SupervisedCluster(directory, "min_stay = 1s")) {
       RecordId first = lines.derive(TOR, policy(1));

@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.streams.catchup;
 
+import io.fabricwise.recorder.streams.replica.Repeats;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -126,7 +127,7 @@ public final class Adopter {
         return false;
       }
     }
-    adoptEntries(log, copy.getFirstSeq(), copy.getEntriesList());
+    adoptEntries(log, copy.getFirstSeq(), Repeats.unpack(copy.getEntriesList()));
     long length = head.getConfirmedLength();
     if (log.confirmed().length() <= length && length <= log.length()) {
       if (log.hashAt(length) == head.getConfirmedHash()) {

@@ -1,5 +1,13 @@
 package io.fabricwise.recorder.streams.catchup;
 
+import io.fabricwise.recorder.store.shelf.ShelfException;
+import io.fabricwise.recorder.streams.replica.Entries;
+import static java.util.Objects.requireNonNull;
+import io.fabricwise.model.StreamKind;
+import java.util.OptionalLong;
+import io.fabricwise.wire.peer.Trust;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.ListMultimap;
 import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.MINUTE;
 import static io.fabricwise.model.Times.SECOND;
@@ -22,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -111,9 +118,11 @@ public final class Leftovers {
   private void compare(int number, Leftover shard, String peer, Heads heads) {
     Map<StreamId, Head> theirs = new HashMap<>();
     heads.getHeadsList().forEach(head -> theirs.put(WireForms.id(head), head));
+    boolean caughtUp = heads.getTrustList().equals(List.of(Trust.TRUST_CAUGHT_UP));
+    ListMultimap<String, Head> byDevice = Multimaps.index(heads.getHeadsList(), Head::getDevice);
     for (String device : replica.devicesOf(number)) {
       Set<String> safeOn = shard.safeOn.computeIfAbsent(device, _ -> new HashSet<>());
-      if (replica.logsOf(device).stream().allMatch(log -> covers(theirs.get(log.id()), log))) {
+      if (replica.logsOf(device).stream().allMatch(log -> theirs.containsKey(log.id()) ? covers(requireNonNull(theirs.get(log.id())), log) : caughtUp && hasBeenFreed(log, byDevice.get(device)))) {
         safeOn.add(peer);
       } else {
         safeOn.remove(peer);
@@ -128,13 +137,45 @@ public final class Leftovers {
     }
   }
 
-  private static boolean covers(@Nullable Head theirs, StreamLog own) {
+  private static boolean covers(Head theirs, StreamLog own) {
     long length = own.confirmed().length();
-    return theirs != null
-        && theirs.getBegan() == own.began()
+    return theirs.getBegan() == own.began()
         && StreamEnd.confirmed(theirs).covers(StreamEnd.confirmed(own))
         && (theirs.getConfirmedLength() > length
             || theirs.getConfirmedHash() == own.hashAt(length));
+  }
+
+  /**
+   * For a stream that a peer lacks, although it has caught up. Nothing sweeps the copy here any
+   * more, so it may be whole when retention has left nothing of it there.
+   */
+  private static boolean hasBeenFreed(StreamLog own, List<Head> ofDevice) {
+    StreamId id = own.id();
+    List<Head> alike =
+        ofDevice.stream().filter(head -> WireForms.kind(head.getKind()) == id.kind()).toList();
+    OptionalLong ended =
+        alike.stream()
+            .filter(head -> head.getIncarnation() > id.incarnation())
+            .mapToLong(Head::getBegan)
+            .min();
+    // A device's first and last streams are never freed.
+    if (ended.isEmpty() || alike.stream().allMatch(head -> head.getIncarnation() > id.incarnation())) {
+      return false;
+    }
+    long floor = alike.stream().mapToLong(Head::getFloor).max().orElseThrow();
+    return own.length() == 0
+        || ended.getAsLong() <= floor
+        || (id.kind() != StreamKind.STATE && endsBefore(own, floor));
+  }
+
+  /** Counts and packets may have ended long before their incarnation did. */
+  private static boolean endsBefore(StreamLog blocks, long time) {
+    try {
+      return blocks.read(blocks.length(), blocks.length(), 1).entries().stream()
+          .allMatch(last -> Entries.time(blocks.id().kind(), last) < time);
+    } catch (ShelfException unreadable) {
+      return false;
+    }
   }
 
   private void complain(Leftover shard, String peer, String device) {

@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.streams.catchup;
 
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.recorder.streams.replica.Repeats;
 import io.fabricwise.recorder.store.StreamLog;
 import io.fabricwise.recorder.store.StreamLog.Suffix;
 import io.fabricwise.recorder.store.StreamStore.Lane;
@@ -75,6 +77,7 @@ public final class Supplies {
 
   private Head head(StreamLog log) {
     Head head = WireForms.head(log);
+    head = log.floor() == 0 ? head : head.toBuilder().setFloor(log.floor()).build();
     return head.hasRanks()
         ? head.toBuilder()
             .setRanks(standing.vouchedRanks(head.getDevice(), head.getRanks()))
@@ -141,16 +144,18 @@ public final class Supplies {
     for (int i = 0; i < begun.size() && room > 0; i++) {
       Copy.Builder copy = begun.get(i).copy();
       StreamLog log = begun.get(i).log();
+      Repeats repeats = new Repeats();
       if (log != null && copy.getFirstSeq() <= copy.getHead().getConfirmedLength()) {
-        addConfirmed(copy, log, room, fetch.getStreams(i).getOnlyIfNext());
+        addConfirmed(copy, log, room, fetch.getStreams(i), repeats);
       }
       copies.addCopies(copy);
-      room -= copies.getCopies(i).getSerializedSize();
+      room -= Math.max(repeats.charge(), copies.getCopies(i).getSerializedSize());
     }
     return copies;
   }
 
-  private static void addConfirmed(Copy.Builder copy, StreamLog log, int room, boolean onlyIfNext) {
+  private static void addConfirmed(Copy.Builder copy, StreamLog log, int room, Wanted wanted, Repeats repeats) {
+    boolean onlyIfNext = wanted.getOnlyIfNext();
     long first = copy.getFirstSeq();
     long last = copy.getHead().getConfirmedLength();
     try {
@@ -164,11 +169,19 @@ public final class Supplies {
             .setExpiredFrom(suffix.expiredFrom())
             .setExpiredBefore(suffix.expiredBefore());
       }
-      copy.addAllEntries(suffix.entries());
+      if (wanted.getTakesRepeats() && log.id().kind() == StreamKind.STATE){
+        suffix.entries().forEach(repeats::add);
+        while (repeats.leaveRoomIn(room) && first + repeats.packed().size() <= last) {
+          log.read(first + repeats.packed().size(), last, room - repeats.charge()).entries().forEach(repeats::add);
+        }
+      } else {
+        copy.addAllEntries(suffix.entries());
+      }
     } catch (ShelfException e) {
       // One damaged block must not keep the asker from the other streams, or the other peer.
       LOG.error("{}: cannot read entry {} for a peer", log.id(), copy.getFirstSeq(), e);
     }
+    copy.addAllEntries(repeats.packed());
     if (copy.getFirstSeq() + copy.getEntriesCount() <= last) {
       copy.clearTail().setComplete(false);
     }

@@ -38,7 +38,7 @@ public final class Entries {
   }
 
   /** The latest time that an entry's writer must have reached. An interval may be written early. */
-  static long time(StreamKind kind, ByteString entry) {
+  public static long time(StreamKind kind, ByteString entry) {
     return time(kind, front(entry));
   }
 

@@ -27,6 +27,7 @@ final class DiskImage {
     /** The hash at each length, from 0. */
     final List<Long> hashes = new ArrayList<>();
 
+    long floor;
     Mark mark = Mark.NONE;
     ByteString note = ByteString.EMPTY;
     Confirmed confirmed = Confirmed.NOTHING;
@@ -86,6 +87,7 @@ final class DiskImage {
       Log copy = new Log(began);
       copy.entries.addAll(entries);
       copy.hashes.addAll(hashes.subList(1, hashes.size()));
+      copy.floor = floor;
       copy.mark = mark;
       copy.note = note;
       copy.confirmed = confirmed;

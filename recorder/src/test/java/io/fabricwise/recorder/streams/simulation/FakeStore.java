@@ -294,6 +294,11 @@ final class FakeStore implements StreamStore {
     }
 
     @Override
+    public long floor() {
+      return log.floor;
+    }
+
+    @Override
     public boolean skipTo(long length, long hash, long expiredFrom, long expiredBefore) {
       check(log.confirmed.length() == length() && length > length(), "%s: bad skip", id);
       if (length() > 0 && log.entries.getLast() != null && time.chance(0.5)) {
@@ -306,7 +311,7 @@ final class FakeStore implements StreamStore {
     @Override
     public void discard() {
       check(
-          log.confirmed.isNothing() || !machine.isRunning() || !machine.node().holds(id.device()),
+          log.confirmed.isNothing() || log.floor > 0 || !machine.isRunning() || !machine.node().holds(id.device()),
           "%s: discarding what is confirmed",
           id);
       write(Lane.of(id.kind()), image -> image.logs.remove(id));

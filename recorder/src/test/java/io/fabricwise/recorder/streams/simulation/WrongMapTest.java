@@ -1,5 +1,9 @@
 package io.fabricwise.recorder.streams.simulation;
 
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.StreamId;
+import java.util.Map;
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.MINUTE;
 import static io.fabricwise.model.Times.SECOND;
@@ -34,6 +38,35 @@ class WrongMapTest extends Story {
     settle();
     assertThat(isCertain(a)).isTrue();
     assertThat(shown(a)).containsExactly(entry(1), entry(2), entry(3));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, true", "2, false"})
+  void anIncarnationThatTheNewHoldersLackGoesOnlyIfItEndedBelowTheirFloor(int floor, boolean goes) {
+    for (int incarnation = 1; incarnation <= 3; incarnation++) {
+      save(a, Batches.batch(DEVICE, 1, entry(incarnation)).setIncarnation(incarnation));
+    }
+    settle();
+    addThree();
+    a.pause();
+    cluster.changes.start();
+    cluster.changes.drain(a);
+    assertThat(time.runUntil(() -> !cluster.map.shardOf(DEVICE).involves(a.name) && cluster.map.shardOf(DEVICE).move() == null, 10 * MINUTE, SECOND)).isTrue();
+    cluster.checkers.forgetWhatWasTold();
+    StreamId spent = new StreamId(DEVICE, 2, StreamKind.STATE);
+    for (Machine holder : cluster.machines) {
+      if (holder != a && holder.log(spent) != null) {
+        holder.log(STREAM).floor = T + floor * SECOND;
+        holder.log(spent).floor = T + floor * SECOND;
+        holder.node().free(Map.of(spent, 1L));
+      }
+    }
+    time.runFor(SECOND);
+
+    a.resume();
+    time.runFor(2 * MINUTE);
+
+    assertThat(a.log(STREAM) == null).isEqualTo(goes);
   }
 
   @Test

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 class MembersTest {
   private static final String A = "recorder-0";
   private static final NodeList RUNNING =
-      new NodeList(1, List.of(new NodeList.Node(A, "", "up", false, 256, 0, "no", 7)));
+      new NodeList(1, List.of(new NodeList.Node(A, "", "up", false, 256, 0, "no", 7, null)));
 
   private final AtomicInteger stopRequests = new AtomicInteger();
   private ClusterFolder folder;

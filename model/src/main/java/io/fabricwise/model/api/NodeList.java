@@ -1,5 +1,6 @@
 package io.fabricwise.model.api;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 
 /** The members as one node sees them. */
@@ -13,6 +14,7 @@ public record NodeList(long mapVersion, List<Node> nodes) {
    * @param moving those of them that are on their way to it or from it
    * @param keeper {@code leader} or {@code follower} among the map's keepers, or {@code no}
    * @param run changes when its process restarts
+   * @param waitsForRoom present if it is {@code catching_up} only because it has no room
    */
   public record Node(
       String name,
@@ -22,5 +24,5 @@ public record NodeList(long mapVersion, List<Node> nodes) {
       int shards,
       int moving,
       String keeper,
-      long run) {}
+      long run, @Nullable Boolean waitsForRoom) {}
 }

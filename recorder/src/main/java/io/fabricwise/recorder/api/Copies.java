@@ -15,6 +15,32 @@ public final class Copies {
   private Copies() {}
 
   /**
+   * Why the node must not stop. A neighbour without room is not waited for where another is whole:
+   * it would never catch up, and it may take this very restart to give it room.
+   */
+  public static Optional<String> whyNotStop(StreamNode node) {
+    String self = node.self();
+    Map<String, Report> reports = node.reports();
+    Predicate<String> isFull =
+        name -> {
+          Report report = reports.getOrDefault(name, Report.UNHEARD);
+          return report.up() && report.waitsForRoom();
+        };
+    Predicate<ClusterMap.Shard> hasAnother =
+        shard -> shard.nodes().stream().anyMatch(name -> !name.equals(self) && !isFull.test(name));
+    return shortfall(
+            node,
+            shard -> shard.involves(self) && hasAnother.test(shard),
+            name -> !name.equals(self) && !isFull.test(name))
+        .or(
+            () ->
+                shortfall(
+                    node,
+                    shard -> shard.involves(self) && !hasAnother.test(shard),
+                    name -> !name.equals(self)));
+  }
+
+  /**
    * Why a shard has no copy to spare, if one has none.
    *
    * @param shards those that matter

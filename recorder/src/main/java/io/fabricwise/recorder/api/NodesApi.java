@@ -97,9 +97,8 @@ public final class NodesApi implements AutoCloseable {
 
   /** Only if the other copies of its shards are whole. It may itself be the one that needs help. */
   private HttpResponse stopIfSafe() throws IOException {
-    String self = node.self();
     Optional<String> shortfall =
-        Copies.shortfall(node, shard -> shard.involves(self), name -> !name.equals(self))
+        Copies.whyNotStop(node)
             .or(() -> node.claimStop().join());
     if (shortfall.isPresent()) {
       throw new IOException(shortfall.get());
@@ -139,7 +138,8 @@ public final class NodesApi implements AutoCloseable {
         shards.size(),
         (int) moving,
         part.leads() ? "leader" : part.follows() ? "follower" : "no",
-        report.run());
+        report.run(),
+        report.up() && report.waitsForRoom() ? true : null);
   }
 
   private static void post(

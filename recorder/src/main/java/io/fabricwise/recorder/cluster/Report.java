@@ -10,6 +10,7 @@ import java.util.Set;
  * @param diskInDoubt its disk may be empty or old, or lack what a neighbour that is not lost has
  * @param warmingUp it has started lately, and could not yet take over a neighbour's work
  * @param lacksOnlyRoom it has nothing left to copy, but no room for new records
+ * @param waitsForRoom it has been without room for a while, and has copied all that it can
  * @param mapVersion the map that it was acting on
  * @param run tells one run of its process from the next
  * @param arrived the shards moving to it for which it has synced all that the map's stage requires
@@ -22,13 +23,14 @@ public record Report(
     boolean diskInDoubt,
     boolean warmingUp,
     boolean lacksOnlyRoom,
+    boolean waitsForRoom,
     long mapVersion,
     long run,
     Set<Integer> arrived,
     Keeper keeper,
     Map<Integer, Long> loads) {
   public static final Report UNHEARD =
-      new Report(false, 0, true, true, false, 0, 0, Set.of(), Keeper.NONE, Map.of());
+      new Report(false, 0, true, true, false, false, 0, 0, Set.of(), Keeper.NONE, Map.of());
 
   /**
    * A node's part in the group that agrees on the map.

@@ -180,6 +180,7 @@ class PlannerTest {
               false,
               false,
               false,
+              false,
               map.version(),
               1,
               EVERY_SHARD,

@@ -52,7 +52,7 @@ class RosterTest {
 
   private static Report report(String name, boolean up) {
     Report.Keeper keeper = new Report.Keeper(name, false, true, false);
-    return new Report(up, 0, false, false, false, 1, 1, Set.of(), keeper, Map.of());
+    return new Report(up, 0, false, false, false, false, 1, 1, Set.of(), keeper, Map.of());
   }
 
   private static List<String> settle(

@@ -51,6 +51,7 @@ final class Heartbeat {
   private boolean syncing;
   private volatile Report.Keeper keeper = Report.Keeper.NONE;
   private boolean warmingUp;
+  private boolean waitsForRoom;
   private boolean needsNeighbours;
 
   Heartbeat(
@@ -79,6 +80,10 @@ final class Heartbeat {
   /** Safe on any thread. */
   void announce(Report.Keeper part) {
     keeper = part;
+  }
+
+  void announceWaitingForRoom(boolean still) {
+    waitsForRoom = still;
   }
 
   void announceWarmingUp(boolean still) {
@@ -113,6 +118,7 @@ final class Heartbeat {
             .setDiskInDoubt(!witness.isVouchedFor() || behind)
             .setWarmingUp(warmingUp)
             .setLacksOnlyRoom(lacksOnlyRoom)
+            .setWaitsForRoom(waitsForRoom)
             .setStopping(stopClaim.isStopping())
             .setMapVersion(host.map().version())
             .setMapDigest(host.known().digest())
@@ -204,7 +210,7 @@ final class Heartbeat {
             .setMyGeneration(witness.generation())
             .setCaughtUp(told.getCaughtUp())
             .setRestored(host.store().origin().isPresent())
-            .setObjectsToStop(stopClaim.isStopping() || needsNeighbours)
+            .setObjectsToStop(stopClaim.isStopping() || (needsNeighbours && !waitsForRoom))
             .setMapVersion(host.map().version());
     host.network().send(from, Link.STATE, PeerMessage.newBuilder().setPong(pong).build());
   }

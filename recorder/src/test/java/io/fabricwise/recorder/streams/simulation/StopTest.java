@@ -89,8 +89,44 @@ class StopTest extends Story {
     assertThat(c.node().keepsUp()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNodeThatIsBehindForLackOfRoomHoldsUpNoStop(boolean restarted) {
+    save(a, entries(1, 1));
+    time.runFor(SECOND);
+    c.diskFull = true;
+    save(a, entries(2, 2));
+    if (restarted) {
+      c.kill();
+      c.start();
+    }
+    time.runFor(4 * SECOND);
+    assertThat(whyNotStop()).isPresent();
+
+    assertThat(time.runUntil(() -> whyNotStop().isEmpty(), 30 * SECOND, SECOND)).isTrue();
+
+    a.kill();
+    time.runFor(SECOND);
+    assertThat(Copies.whyNotStop(b.node())).isPresent();
+    a.start();
+    assertThat(time.runUntil(() -> Copies.whyNotStop(b.node()).isEmpty(), 30 * SECOND, SECOND)).isTrue();
+    time.runFor(SECOND);
+    assertThat(outcome(b.node().claimStop())).isEmpty();
+  }
+
+  @Test
+  void unlessTheThirdHasNoRoomEither() {
+    save(a, entries(1, 1));
+    c.diskFull = true;
+    save(a, entries(2, 2));
+    b.diskFull = true;
+    time.runFor(20 * SECOND);
+
+    assertThat(whyNotStop()).isPresent();
+  }
+
   private Optional<String> whyNotStop() {
-    return Copies.shortfall(a.node(), _ -> true, name -> !name.equals(a.name))
+    return Copies.whyNotStop(a.node())
         .or(() -> outcome(a.node().claimStop()));
   }
 

@@ -3,6 +3,8 @@
 
 export const MARKUP = `deny <img src=x onerror="document.title='ran'"></code><b>é</b> &amp;`;
 export const WIDE_PROOF = 2000;
+/** No double has these digits. */
+export const COOKIE = "1311768467463790321";
 
 const START = Date.now() - 86_400_000;
 export const at = (seconds: number) => new Date(START + seconds * 1000).toISOString();
@@ -92,10 +94,12 @@ export function recordedByHand(): string {
   deny(103, [line(10, 30, "deny 103"), "app-late/1/7"]);
   for (let n = 1; n <= 700; n++)
     add("repo", 40, "bulk", { n }, {}, { source: { file: "bulk.conf", line: n } });
+  add("edge-103", 20, "meter", { cookie: COOKIE }, { rate: "silver" }, given);
+  add("edge-103", 30, "meter", { cookie: COOKIE }, { rate: "gold" }, given);
   add("edge-gappy", 0, "link", { peer: "edge-100" }, {}, given);
   const gap = { stream: "state", from: at(5), to: at(6), reason: "overload" };
   add("edge-gappy", 6, "gap", {}, gap, { op: "gap" });
   for (const device of last.keys())
     lines.push({ device, incarnation: 1, time: at(60), op: "progress" });
-  return lines.map((each) => JSON.stringify(each)).join("\n");
+  return lines.map((each) => JSON.stringify(each).replace(`"${COOKIE}"`, COOKIE)).join("\n");
 }

@@ -44,10 +44,13 @@ public interface Lab {
     return answer.loss() != null
         && answer.loss().began() != null
         && answer.loss().began().isAfter(start)
-        && answer.missing().stream()
-            .noneMatch(
-                missing ->
-                    missing.reason() == Reason.IN_FLIGHT || missing.reason() == Reason.LAGGING);
+        && !awaitsRecords(answer);
+  }
+
+  private static boolean awaitsRecords(Answer answer) {
+    return answer.missing().stream()
+        .anyMatch(
+            missing -> missing.reason() == Reason.IN_FLIGHT || missing.reason() == Reason.LAGGING);
   }
 
   static Answer ask(ClusterApi api, Question question) throws IOException, InterruptedException {
@@ -98,10 +101,13 @@ public interface Lab {
                         || (missing.reason() == Reason.GAP && Caveats.isKernel(missing.device())));
   }
 
-  /** Whether the loss has ended in the tables, and probes have arrived since. */
+  /**
+   * Whether the loss has ended in the tables, probes have arrived since, and no record is awaited.
+   */
   static boolean showsRepair(Answer answer) {
     return answer.loss() != null
         && answer.loss().ended() != null
-        && answer.context().unseen().isEmpty();
+        && answer.context().unseen().isEmpty()
+        && !awaitsRecords(answer);
   }
 }

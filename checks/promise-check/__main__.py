@@ -22,9 +22,11 @@ from phase_adapters import adapters
 from phase_agents import agents, spools
 from phase_commands import commands
 from phase_credentials import credentials
+from phase_edges import edges, interfaces
 from phase_limits import citations, heaps
 from phase_members import members, small_disks
 from phase_outages import outages, returns
+from phase_overlaps import overlaps, overlaps_by_key, overlaps_without_rules
 from phase_releases import releases
 from phase_restores import backups, restores
 from phase_runbook import moves, replacements, runbook
@@ -78,6 +80,11 @@ QUIET = {
         outages,
         returns,
         budgets,
+        overlaps,
+        overlaps_by_key,
+        overlaps_without_rules,
+        edges,
+        interfaces,
     )
 }
 USUAL = TIMED | QUIET

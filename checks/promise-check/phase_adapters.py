@@ -207,9 +207,14 @@ def ovs_outages(part):
             part.fact("P60", what, expected, got)
         elif calm and answer and reasons(answer) == {"unmodelled"}:
             part.fact("P60", what, ["cause" if causes else "unknown", causes], got)
+            seen = [answer["loss"] is not None, answer["context"]["unmodelled"]]
+            part.fact("P60", f"{what}: a loss, and entries not modelled", [bool(causes), []], seen)
         else:
             excused = gap and answer and reasons(answer) - {"unmodelled"}
             part.fact("P60", what, expected, expected if excused else answer.get("missing"))
+            if excused:
+                stated = ["gap" in reasons(answer, "agg"), [c for c in got[1] if c not in causes]]
+                part.fact("P60", f"{what}: a stated gap, and innocent causes", [True, []], stated)
 
     adapter = start()
     for bridge in reversed(BRIDGES):
@@ -266,6 +271,13 @@ def ovs_outages(part):
         8,
     )
     part.fact("P60", "a deleted receiving port is noticed", True, noticed)
+
+    def blamed():
+        answer = ask(cluster, "a", "why", src=1, dst=2, since=iso(since))
+        return answer.get("complete") and [cause.get("devices") for cause in answer["causes"]]
+
+    wait_for(blamed, 10)
+    part.fact("P60", "the deleted port's link is blamed", [["agg", "tor-1"]], blamed())
 
 
 def adapters(run):

@@ -4,7 +4,6 @@ import io.fabricwise.diagnosis.loss.Scope;
 import io.fabricwise.diagnosis.loss.counts.Probes;
 import io.fabricwise.diagnosis.loss.tables.FlowClass;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
-import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.RecordedTables;
 import io.fabricwise.diagnosis.trace.TableSource;
 import io.fabricwise.model.Prefix;
@@ -224,33 +223,22 @@ final class ProbeReach {
 
   /**
    * Whether an {@code unmodelled} entry could treat some of the pair's packets otherwise than the
-   * probes. A kernel's route that the switch's own table holds has been traced, and so does not.
+   * probes.
    */
-  static boolean isSelective(Scope scope, String onSwitch, Tuple entry, long lastHeld) {
+  static boolean isSelective(Scope scope, Tuple entry, long lastHeld) {
     if (!TRUE.equals(entry.find(Relations.SELECTIVE))) {
       return false;
     }
     if (!(entry.find("prefix") instanceof Prefix prefix)) {
       return true;
     }
-    return flows(scope, lastHeld).stream().anyMatch(flow -> concerns(flow.headers(), prefix))
-        && !(TRUE.equals(entry.find(Relations.ROUTE))
-            && hasRoute(scope, onSwitch, prefix, lastHeld));
+    // A host also needs its gateway's ARP, and nothing says which of the rack's addresses that has.
+    boolean discovery = entry.find(Relations.DISCOVERY) != null;
+    return flows(scope, lastHeld).stream()
+        .anyMatch(flow -> concerns((discovery ? flow.whole() : flow).headers(), prefix));
   }
 
   private static boolean concerns(HeaderSpace headers, Prefix prefix) {
     return headers.src().overlaps(prefix) || headers.dst().overlaps(prefix);
-  }
-
-  /** A kernel is listed only now and then, so its copy is seen to go a little later. */
-  private static boolean hasRoute(Scope scope, String device, Prefix dst, long until) {
-    KeyFilter filter = KeyFilter.ALL.where("dst", dst);
-    long from = until - Durations.PULL_BACK;
-    return !scope
-        .history()
-        .<StateRecord>read(List.of(new Read.Select(device, Relations.ROUTE, filter, from, until)))
-        .getFirst()
-        .items()
-        .isEmpty();
   }
 }

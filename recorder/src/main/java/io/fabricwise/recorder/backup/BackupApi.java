@@ -89,6 +89,7 @@ public final class BackupApi implements AutoCloseable {
                 id.incarnation(),
                 id.kind(),
                 suffix.firstSeq(),
+                suffix.expiredFrom(),
                 suffix.expiredBefore(),
                 suffix.entries(),
                 edition)

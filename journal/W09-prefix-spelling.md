@@ -17,6 +17,14 @@ At first only `why` and the lists of pairs did so. `tuples`, `explain`, `packets
 
 Making spellings one key in the store was rejected: live sets and sweeps fingerprint a key's stored bytes. Rewriting them at intake would have left a stored key that its own writer's next removal no longer matched.
 
-**Still open.** A plain IPv4 network that is removed before the window with host bits set, as `10.0.2.1/24`. `SpellingTest.soDoesOneWithHostBitsBeforeTheWindow` is expected to fail.
-Finding it takes a read of removals after every select of routes. Such a read cannot use a live set and opens every version, so it was judged too dear for every IPv4 question, without being measured.
-A store that kept respelled removals in its live sets would find them at no cost, but that changes what a select means to older nodes.
+**The rest: an IPv4 network that is removed before the window with host bits set,** as `10.0.2.1/24`. Nothing in the entry told the reader to look for removals.
+A select now finds such a removal itself, beside the entry that it may have ended (`Read.Select.withRespelled`), and `Spellings` then reads the key's history as for any two spellings.
+The index has always given an address that is stored as text a second posting, so these rows are found in stored data too. A stream remembers whether it has any.
+
+| Rejected | Why |
+|---|---|
+| A read of all removals after every select of routes | It opens every version of the rack's routes. At 5 µs each, a route that changed once a minute for a day costs over a second on 186 switches |
+| Keeping respelled removals in the live sets | Those that are already stored lack them |
+
+Its tests are `SpellingTest.soDoesOneWithHostBitsBeforeTheWindow`, which was expected to fail, and `StateHistoryPropertyTest.findsARemovalInAnotherSpellingHoweverOld`, which was written with the fix.
+It costs each select of a switch's table a scan of at most 2,048 postings for each address field; not measured. No format changed. A node of 0.1.0 that serves the read does not find the removal.

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A prefix is the same prefix however it is written. */
 class SpellingTest {
@@ -57,7 +56,6 @@ class SpellingTest {
   }
 
   @Test
-  @ExpectedToFail(value = "W09", withExceptions = AssertionError.class)
   void soDoesOneWithHostBitsBeforeTheWindow() {
     fabric.derive("tor-0", discard("10.0.2.0/24"), fabric.at(10).addLine(12));
     fabric.underive("tor-0", discard("10.0.2.1/24"), fabric.at(20).removeLine(12));
@@ -90,7 +88,8 @@ class SpellingTest {
     "10.0.2.0/24, 15",
     "10.0.2.0/24, 50",
     "10.0.2.1/24, 1",
-    "10.0.2.1/24, 15"
+    "10.0.2.1/24, 15",
+    "10.0.2.1/24, 50"
   })
   void aRouteThatIsHeldInTwoSpellingsOutlivesOneOfThem(String removed, double since) {
     fabric.derive("tor-2", local("10.0.2.1/24"), fabric.at(10).addLine(12));
@@ -138,7 +137,7 @@ class SpellingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"10.0.2.7, 10.0.2.7/32", "10.0.2.7/32, 10.0.2.7"})
+  @CsvSource({"10.0.2.7, 10.0.2.7/32", "10.0.2.7/32, 10.0.2.7", "10.0.2.0/24, 10.0.2.1/24"})
   void tuplesAndExplainKnowOneKey(String added, String removed) {
     RecordId entry = fabric.derive("tor-0", discard(added), fabric.at(10).addLine(12));
     RecordId removal = fabric.underive("tor-0", discard(removed), fabric.at(20).removeLine(12));

@@ -1,6 +1,10 @@
 package io.fabricwise.model.history;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Spelling;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Tuple;
@@ -11,6 +15,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** A read of one device's history over {@code [since, until]}, which yields items of type T. */
 public sealed interface Read<T> {
@@ -27,7 +33,7 @@ public sealed interface Read<T> {
    * Versions of the keys that match, in stream order: for each key, the last one at or before
    * {@code since}, and all the later ones up to {@code until}. That first one comes only from the
    * incarnation current at {@code since}, and is left out if it is a removal, unless {@code
-   * withRemoved}, which may cost more.
+   * withRemoved}, which may cost more, or it {@linkplain #withRespelled may have ended another}.
    */
   record Select(
       String device, String relation, KeyFilter filter, long since, long until, boolean withRemoved)
@@ -52,19 +58,52 @@ public sealed interface Read<T> {
       long incarnation = coverage.incarnationAt(since);
       Set<Tuple.Key> seen = new HashSet<>();
       List<StateRecord> newestFirst = new ArrayList<>();
+      List<StateRecord> removals = new ArrayList<>();
       for (int i = records.size() - 1; i >= 0; i--) {
         StateRecord record = records.get(i);
         if (record.time() > until || !filter.matches(record.tuple())) {
           continue;
         }
-        if (record.time() > since
-            || (record.id().incarnation() == incarnation
-                && seen.add(record.tuple().key())
-                && (record.op().adds() || withRemoved))) {
+        if (record.time() > since) {
           newestFirst.add(record);
+        } else if (record.id().incarnation() == incarnation && seen.add(record.tuple().key())) {
+          (record.op().adds() || withRemoved ? newestFirst : removals).add(record);
         }
       }
-      return Lists.reverse(newestFirst);
+      return withRespelled(Lists.reverse(newestFirst), removals);
+    }
+
+    /**
+     * Adds the removals that name an earlier entry of a switch in other than its plain {@link
+     * Spelling}. Nothing in that entry would tell a reader to look for them.
+     *
+     * @param found in stream order
+     * @param removals each the last version of its key at {@code since}
+     */
+    public List<StateRecord> withRespelled(List<StateRecord> found, List<StateRecord> removals) {
+      if (Spelling.addressesOf(relation).isEmpty()) {
+        return found;
+      }
+      ListMultimap<Tuple.Key, StateRecord> respelled = ArrayListMultimap.create();
+      for (StateRecord removal : removals) {
+        Tuple plain = Spelling.plain(removal.tuple());
+        if (!plain.equals(removal.tuple()) && !plain.key().equals(removal.tuple().key())) {
+          respelled.put(plain.key(), removal);
+        }
+      }
+      if (respelled.isEmpty()) {
+        return found;
+      }
+      SortedMap<RecordId, StateRecord> all = new TreeMap<>();
+      for (StateRecord entry : found) {
+        all.put(entry.id(), entry);
+        for (StateRecord removal : respelled.get(entry.tuple().key())) {
+          if (entry.time() <= since && entry.id().compareTo(removal.id()) < 0) {
+            all.put(removal.id(), removal);
+          }
+        }
+      }
+      return List.copyOf(all.values());
     }
 
     /**

@@ -15,6 +15,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import io.fabricwise.model.Op;
+import io.fabricwise.model.Prefix;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.history.KeyFilter;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,6 +80,46 @@ class StateHistoryPropertyTest {
       }
     }
     assertThat(itemsSeen).as("records that the selects found").isGreaterThan(1000);
+  }
+
+  @Test
+  void findsARemovalInAnotherSpellingHoweverOld(@TempDir Path directory) throws IOException {
+    try (StoreRig opened = new StoreRig(directory)) {
+      rig = opened;
+      begin("busy", 1, 1000);
+      Expected stream = streams.getFirst();
+      StateRecord entry = route(stream, Op.INSERT, "10.0.2.0/24");
+      KeyFilter rack = KeyFilter.ALL.overlaps("dst", Prefix.parse("10.0.2.0/24"));
+      Supplier<List<StateRecord>> now =
+          () -> rig.history().read(Read.Select.at("busy", "route", rack, stream.time)).items();
+      assertThat(now.get()).containsExactly(entry);
+
+      StateRecord removal = route(stream, Op.DELETE, "10.0.2.1/24");
+      assertThat(now.get()).containsExactly(entry, removal);
+
+      for (int i = 0; i < 20_000; i++) {
+        route(stream, i % 2 == 0 ? Op.INSERT : Op.DELETE, "10.0.3.0/24");
+      }
+      rig.store.flush();
+      assertThat(now.get()).containsExactly(entry, removal);
+      rig.restart();
+      assertThat(now.get()).containsExactly(entry, removal);
+
+      StateRecord again = route(stream, Op.INSERT, "10.0.2.0/24");
+      assertThat(now.get()).containsExactly(again);
+    }
+  }
+
+  private StateRecord route(Expected stream, Op op, String dst) {
+    RecordId id = new RecordId(stream.id.device(), 1, stream.records.size() + 1);
+    Tuple tuple = Tuple.of("route", Map.of("dst", dst), Map.of());
+    StateRecord record = new StateRecord(id, stream.time, op, tuple, "", List.of(), null);
+    stream.records.add(record);
+    stream.mark = new Mark(stream.records.size(), stream.time++);
+    rig.log(stream.id).append(List.of(bytes(record)));
+    rig.log(stream.id).mark(stream.mark);
+    rig.log(stream.id).confirm(new Confirmed(stream.records.size(), stream.mark));
+    return record;
   }
 
   private void begin(String device, long incarnation, long began) {

@@ -89,6 +89,10 @@ final class OpenRun implements Terms.Sink {
     postings.add(code << Terms.OFFSET_BITS | rows);
   }
 
+  boolean has(Probe probe) {
+    return columns.containsKey(probe.column()) && !passing(probe).isEmpty();
+  }
+
   /** Gives the seqs that pass every probe, in order. */
   void find(List<Probe> probes, LongConsumer found) {
     if (!probes.stream().allMatch(probe -> columns.containsKey(probe.column()))) {

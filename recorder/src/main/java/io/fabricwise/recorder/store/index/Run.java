@@ -110,6 +110,12 @@ final class Run implements Shelf.Cached {
     return most;
   }
 
+  boolean has(Probe probe) {
+    LongList seqs = new LongArrayList();
+    find(List.of(probe), seqs::add);
+    return !seqs.isEmpty();
+  }
+
   /** Gives, in order, the seqs that pass every probe, and some that pass only the narrowest. */
   void find(List<Probe> probes, LongConsumer found) {
     List<Search> searches = new ArrayList<>(probes.size());

@@ -45,6 +45,11 @@ final class Terms {
     return new Probe(column(relation, NO_FIELD), 1, false);
   }
 
+  /** Finds the rows in which a field is no plain prefix: their codes are of the first kind. */
+  static Probe noPrefix(String relation, String field) {
+    return new Probe(column(relation, field), 0, true);
+  }
+
   /** A relation's columns are neighbours, so that all its rows can be found without a column. */
   static int column(String relation, String field) {
     int fieldBits = (field.hashCode() * 0x85EBCA6B) >>> (33 - FIELD_BITS) << 1;

@@ -20,6 +20,11 @@ the moments at which it and the spell took more packets, and groups those by the
 Splitting at every growth of the lost headers was rejected. Of two faults in one window, the causes of the second alone do not bring the pair back, which is what an answer promises and what the random histories check.
 Anchoring the split at the window's start was the first design. It failed as soon as the outage itself was older than the window.
 
-**Still open.** If both faults began in the window, the loss that the answer is about still has the first one's beginning and the second one's share. `SpellsTest.anOutageHasItsOwnBeginningAlsoIfTheWindowHoldsTheQuarantines`
-is expected to fail. The random checkers demand just that beginning, and causes whose undoing ends all of the loss, so a split needs that definition changed first. It was not tried again.
-It is also why an answer can depend on `--since`: of 1,935 questions that were asked again from another start, 43 gave another beginning, and some of those other causes.
+**The rest: both faults began in the window.** The answer was one loss with the first fault's beginning and the second one's share, and so read as a total outage since the quarantine.
+It now has both beginnings: `loss.began`, and `loss.grew`, which is that of the last `Growth`. The command and the page say "some loss from ..., and this much from ...". Earlier spells have it too; their growth had been nowhere.
+
+The spell is still not split, so `began` and the causes can differ with `--since`. Each of those answers is true of the loss that it states. A split would contradict the definition that three independent checkers hold answers to: the spell begins
+with the first lost packet, and undoing its causes ends all of it. That was judged from their code, and not run.
+
+`SpellsTest.anOutageHasItsOwnBeginningAlsoIfTheWindowHoldsTheQuarantines` had demanded the split. It now demands both times and the share. It and `andInASpellThatIsOver` need the new field, and so could not be run before the fix.
+Answers gain an optional field. Evidence that was saved about a loss that grew is reported as differing when it is repeated.

@@ -85,6 +85,24 @@ class ReroutingTest {
   }
 
   @Test
+  void norIsADeadMemberThatALateControllerTookOut() {
+    fabric.at(4).silence("app");
+    fabric.at(5).link(Op.INSERT, "agg-0-0", "spine-0-1");
+    fabric.at(7).underive("agg-0-0", member(2, "spine-0-1"), new RecordId("app", 1, 2));
+
+    assertThat(askUntil(50).missing()).containsExactly(new Missing("app", Reason.IN_FLIGHT));
+  }
+
+  @Test
+  void orOneWhosePortALateControllerShut() {
+    fabric.at(4).silence("app");
+    fabric.at(5).derive("agg-0-0", TinyFabric.portDown("spine-0-1"), new RecordId("app", 1, 2));
+    fabric.at(7).add("agg-0-0", Op.DELETE, member(2, "spine-0-1"), null);
+
+    assertThat(askUntil(50).missing()).containsExactly(new Missing("app", Reason.IN_FLIGHT));
+  }
+
+  @Test
   void aMonitorsFastClockDoesNotSendPacketsToASwitchThatIsStillDown() {
     Tuple down = Tuple.of("switch_down", Map.of("device", "spine-1-1"), Map.of());
     List<String> spine = List.of("spine-1-1");

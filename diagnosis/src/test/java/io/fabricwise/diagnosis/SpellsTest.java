@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which loss is one spell, when it began, and which headers it takes. */
 class SpellsTest {
@@ -230,12 +229,76 @@ class SpellsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "W04", withExceptions = AssertionError.class)
+  void alsoIfNoLineIsBehindTheRepair() {
+    Tuple hijack = route("pinned", rack(2), "next", "tor-1");
+    place(10, 11, "tor-1", DISCARD);
+    fabric.derive("agg-0-1", hijack, place(10, 12, "agg-0-0", hijack));
+    fabric.at(20).add("agg-0-0", Op.DELETE, hijack, null);
+
+    assertThat(ask(1, 25).context().earlier())
+        .extracting(Loss::began, Loss::ended, Loss::share)
+        .containsExactly(tuple(instant(10), instant(20), 1.0));
+  }
+
+  @Test
+  void orIfALinkThatCameBackLessenedIt() {
+    RecordId cut = fabric.at(5).link(Op.INSERT, "tor-0", "agg-0-1");
+    fabric.underive("tor-0", member(2, "agg-0-1"), cut);
+    place(10, 11, "agg-0-0", DISCARD);
+    RecordId back = fabric.at(200).link(Op.DELETE, "tor-0", "agg-0-1");
+    fabric.derive("tor-0", member(2, "agg-0-1"), back);
+
+    assertThat(ask(1, 250).context().earlier())
+        .extracting(Loss::began, Loss::ended, Loss::share)
+        .containsExactly(tuple(instant(10), instant(200), 1.0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {201, 250})
+  void soIsOneThatAFailureEndedBesideASmallLoss(double until) {
+    place(10, 11, "tor-2", deny(HOST, 0));
+    place(100, 12, "agg-0-1", DISCARD);
+    RecordId cut = fabric.at(200).link(Op.INSERT, "tor-0", "agg-0-1");
+    fabric.at(202).underive("tor-0", member(2, "agg-0-1"), cut);
+
+    assertThat(ask(1, until).context().earlier())
+        .extracting(Loss::began, Loss::ended, loss -> loss.share() > 0.5)
+        .containsExactly(tuple(instant(100), instant(200), true));
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {201, 250})
+  void aTransientThatTakesAnOutagesPacketsFirstNeitherEndsNorBeginsOne(double until) {
+    place(10, 11, "tor-2", DISCARD);
+    RecordId cut = fabric.at(200).link(Op.INSERT, "tor-0", "agg-0-1");
+    fabric.at(202).underive("tor-0", member(2, "agg-0-1"), cut);
+
+    assertThat(ask(1, until).context().earlier()).isEmpty();
+    assertThat(ask(1, until).loss().grew()).isNull();
+  }
+
+  @Test
   void anOutageHasItsOwnBeginningAlsoIfTheWindowHoldsTheQuarantines() {
     place(10, 11, "tor-2", deny(HOST, 0));
     place(300, 12, "tor-0", DISCARD);
 
-    assertThat(ask(1, 400).loss().began()).isEqualTo(instant(300));
+    assertThat(ask(1, 400).loss())
+        .extracting(Loss::began, Loss::grew, Loss::share)
+        .containsExactly(instant(10), instant(300), 1.0);
+    assertThat(ask(1, 200).loss().grew()).isNull();
+  }
+
+  @Test
+  void andInASpellThatIsOver() {
+    place(10, 11, "tor-2", deny(HOST, 0));
+    place(300, 12, "tor-0", DISCARD);
+    lift(310, 11, "tor-2", deny(HOST, 0));
+    lift(320, 12, "tor-0", DISCARD);
+    place(350, 13, "agg-0-0", DISCARD);
+
+    assertThat(ask(1, 400).context().earlier())
+        .extracting(Loss::began, Loss::grew, Loss::ended, Loss::share)
+        .containsExactly(tuple(instant(10), instant(300), instant(320), 1.0));
   }
 
   @Test
@@ -418,6 +481,22 @@ class SpellsTest {
     routeEverywhere(v6, 0);
 
     assertThat(ask(1, 20).loss().headers()).containsExactly("2001:db8::/64 to 2001:db8:0:2::/64");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"10.0.0.0/24", "2001:db8::/64"})
+  void theWayBackIsOfEveryPrefix(String broken) {
+    Prefix v6 = Prefix.parse("2001:db8::/64");
+    addPrefixes(v6, Prefix.parse("2001:db8:0:2::/64"));
+    fabric.insert("tor-0", Tuple.of("attached", Map.of("prefix", v6), Map.of()), Source.INVENTORY);
+    routeEverywhere(v6, 0);
+    place(10, 11, "tor-2", route("pinned", Prefix.parse(broken), "discard", ""));
+
+    Loss back = ask(1, 20).context().wayBack();
+
+    assertThat(back).isNotNull();
+    assertThat(back.share()).isEqualTo(0.5);
+    assertThat(back.headers()).singleElement().asString().endsWith(" to " + broken);
   }
 
   @Test

@@ -34,6 +34,7 @@ final class OtherProtocols {
         loss.at(),
         loss.share(),
         loss.began(),
+        loss.grew(),
         loss.ended(),
         loss.evidence(),
         headers.contains(whole) ? List.of() : headers);

@@ -113,12 +113,11 @@ final class NamedChange {
     }
     // A line that was there from the start is mostly of interest for what was done to it since.
     boolean original = since <= found.coverage().began() + Durations.TRANSIENT;
-    boolean takenBack = !original && since < change.time() && change.op().removes();
     return Known.fully(
         Optional.of(
             Window.of(
                 original ? Math.max(since, change.time() - lookBack) : since,
-                takenBack ? change.time() : until)));
+                until)));
   }
 
   private Known<Optional<RecordId>> latest(History history, List<String> devices) {

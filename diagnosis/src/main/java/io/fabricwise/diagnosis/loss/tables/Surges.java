@@ -4,13 +4,13 @@ import static io.fabricwise.diagnosis.loss.tables.PathHistory.Phase.NO_SHARE;
 
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.trace.Branch;
-import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
-import io.fabricwise.rules.forwarding.HeaderSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.OptionalLong;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import java.util.stream.Collectors;
 
 /**
@@ -18,13 +18,13 @@ import java.util.stream.Collectors;
  * afterwards. Each holds all that was lost in it.
  */
 public final class Surges {
-  private final Ancestry ancestry;
   private final Spell spell;
+  private final List<Spell> transients;
   private final PairPaths paths;
   private final NavigableSet<Long> edges;
 
-  private Surges(Ancestry ancestry, Spell spell, long lastWhole) {
-    this.ancestry = ancestry;
+  private Surges(Spell spell, List<Leak> transients, long lastWhole) {
+    this.transients = Spell.of(transients);
     this.spell = spell;
     paths = new PairPaths(spell.leaks().stream().map(Leak::path).distinct().toList());
     edges =
@@ -37,13 +37,17 @@ public final class Surges {
   /**
    * The latest of them, latest first. The spell's own repair, after {@code lastWhole}, ends none.
    */
-  public static List<Spell> of(Ancestry ancestry, Spell spell, long lastWhole, int most) {
-    Surges surges = new Surges(ancestry, spell, lastWhole);
+  public static List<Spell> of(Ancestry ancestry, Spell spell, List<Leak> transients, long lastWhole, int most) {
+    Surges surges = new Surges(spell, transients, lastWhole);
     List<Spell> found = new ArrayList<>();
     long before = lastWhole;
     for (long end : surges.edges.reversed()) {
-      if (found.size() < most && end <= before && end > spell.began() && surges.fallsAt(end)) {
-        found.add(surges.endingAt(end));
+      OptionalLong lessened =
+          found.size() < most && end <= before && end > spell.began()
+              ? surges.lessened(end)
+              : OptionalLong.empty();
+      if (lessened.isPresent()) {
+        found.add(surges.endingAt(end, lessened.getAsLong()));
         // The other steps of the same repair are no outages of their own.
         before = found.getLast().ending(ancestry, end).value().lastWhole();
       }
@@ -51,16 +55,32 @@ public final class Surges {
     return found;
   }
 
-  /** Not if a transient takes the packets first, or a failure only spreads them otherwise. */
-  private boolean fallsAt(long time) {
-    return lost(time) < lost(time - 1) - NO_SHARE
-        && lostAnywhere(time) < lostAnywhere(time - 1) - NO_SHARE
-        && (!spell.sitesAt(time).containsAll(spell.sitesAt(time - 1))
-            || !headers(time).contains(headers(time - 1))
-            || Origins.of(ancestry, changesAt(time)).value().stream()
-                .map(StateRecord::source)
-                .anyMatch(
-                    source -> source instanceof Source.Line || source instanceof Source.Deploy));
+  /**
+   * When the spell is seen to lose less than just before a moment at which its share fell. A
+   * transient that takes its packets first shows nothing until it is over.
+   */
+  private OptionalLong lessened(long time) {
+    LongStream afterTransient =
+        transients.stream()
+            .filter(passing -> passing.began() <= time && time < passing.ended())
+            .mapToLong(Surges::tracedEnd)
+            .filter(end -> end != Leak.OPEN && (end <= edges.last() || spell.isOpen()));
+    return LongStream.concat(LongStream.of(time), afterTransient)
+        .filter(
+            then ->
+                Math.max(lost(time), lost(then)) < lost(time - 1) - NO_SHARE
+                    && lostAnywhere(then) < lostAnywhere(time - 1) - NO_SHARE)
+        .findFirst();
+  }
+
+  /** A transient is traced whole, also beyond the window. */
+  private static long tracedEnd(Spell passing) {
+    Leak last = passing.last();
+    return last.path().leaks().stream()
+        .filter(whole -> whole.site().equals(last.site()) && whole.covers(last.from()))
+        .mapToLong(Leak::to)
+        .findFirst()
+        .orElse(last.to());
   }
 
   private List<StateRecord> changesAt(long time) {
@@ -71,8 +91,8 @@ public final class Surges {
         .toList();
   }
 
-  private Spell endingAt(long end) {
-    double left = lost(end) + NO_SHARE;
+  private Spell endingAt(long end, long lessened) {
+    double left = Math.max(lost(end), lost(lessened)) + NO_SHARE;
     long rise =
         edges.headSet(end, false).reversed().stream()
             .takeWhile(time -> lost(time) > left)
@@ -94,9 +114,5 @@ public final class Surges {
 
   private double lostAnywhere(long time) {
     return paths.during(time, time).mapToDouble(phase -> phase.lostShare(_ -> true)).sum();
-  }
-
-  private HeaderSet headers(long time) {
-    return Branch.sent(spell.failingAt(time));
   }
 }

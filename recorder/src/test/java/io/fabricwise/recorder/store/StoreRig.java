@@ -2,12 +2,14 @@ package io.fabricwise.recorder.store;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.recorder.store.StreamStore.Lane;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -78,6 +80,17 @@ final class StoreRig implements AutoCloseable {
   static void markAndConfirm(StreamLog log, long time) {
     log.mark(new Mark(log.length(), time));
     log.confirm(new StreamLog.Confirmed(log.length(), log.mark()));
+  }
+
+  /** Asks again, as a node would, until the sealer has made way. The hash there is 1234. */
+  void skip(StreamLog log, long seq, long expiredBefore) {
+    sync();
+    await()
+        .atMost(60, SECONDS)
+        .pollInSameThread()
+        .pollDelay(Duration.ZERO)
+        .pollInterval(Duration.ofMillis(5))
+        .until(() -> log.skipTo(seq, 1234, 0, expiredBefore));
   }
 
   static List<ByteString> readAll(StreamLog log) {

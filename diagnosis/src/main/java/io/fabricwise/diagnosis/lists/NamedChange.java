@@ -115,9 +115,7 @@ final class NamedChange {
     boolean original = since <= found.coverage().began() + Durations.TRANSIENT;
     return Known.fully(
         Optional.of(
-            Window.of(
-                original ? Math.max(since, change.time() - lookBack) : since,
-                until)));
+            Window.of(original ? Math.max(since, change.time() - lookBack) : since, until)));
   }
 
   private Known<Optional<RecordId>> latest(History history, List<String> devices) {

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.OptionalLong;
 import java.util.TreeSet;
-import java.util.stream.LongStream;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /**
  * The outages inside a spell that are over: the times in which it lost more than it did just
@@ -37,7 +37,8 @@ public final class Surges {
   /**
    * The latest of them, latest first. The spell's own repair, after {@code lastWhole}, ends none.
    */
-  public static List<Spell> of(Ancestry ancestry, Spell spell, List<Leak> transients, long lastWhole, int most) {
+  public static List<Spell> of(
+      Ancestry ancestry, Spell spell, List<Leak> transients, long lastWhole, int most) {
     Surges surges = new Surges(spell, transients, lastWhole);
     List<Spell> found = new ArrayList<>();
     long before = lastWhole;

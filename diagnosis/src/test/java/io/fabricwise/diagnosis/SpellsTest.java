@@ -350,6 +350,38 @@ class SpellsTest {
     assertThat(ask(20, 40).causes()).extracting(RootCause::vertex).containsExactly(second);
   }
 
+  @Test
+  void oneFamilysLossMayHaveBegunInExpiredHistory() {
+    Prefix v6 = Prefix.parse("2001:db8:0:2::/64");
+    addPrefixes(Prefix.parse("2001:db8::/64"), v6);
+    place(10, 11, "tor-2", route("pinned", v6, "discard", ""));
+    place(30, 12, "tor-0", DISCARD);
+    SweptHistory swept =
+        new SweptHistory(fabric.through(600), "tor-2"::equals, TinyFabric.micros(50));
+
+    Answer answer = new Diagnoser().why(swept, WHY.during(instant(5), instant(100)));
+
+    assertThat(answer.loss().began()).isIn(null, instant(10));
+  }
+
+  @Test
+  void expiredHistoryDoesNotShowThatALossWasThereAlready() {
+    Prefix v6 = Prefix.parse("2001:db8:0:2::/64");
+    addPrefixes(Prefix.parse("2001:db8::/64"), v6);
+    Tuple host = route("pinned", Prefix.parse("2001:db8:0:2::7"), "discard", "");
+    place(2, 13, "tor-2", host);
+    RecordId first = place(10, 11, "tor-0", route("pinned", v6, "discard", ""));
+    lift(60, 13, "tor-2", host);
+    RecordId second = place(80, 12, "tor-2", DISCARD);
+    SweptHistory swept =
+        new SweptHistory(fabric.through(600), "tor-2"::equals, TinyFabric.micros(50));
+
+    Answer answer = new Diagnoser().why(swept, WHY.during(instant(5), instant(100)));
+
+    assertThat(ask(5, 100).causes()).extracting(RootCause::vertex).containsExactly(first, second);
+    assertThat(answer.complete() && answer.causes().size() < 2).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aRepairOfBothFamiliesLeavesTheOutageWhole(boolean oneLine) {

@@ -11,6 +11,7 @@ import io.fabricwise.diagnosis.loss.counts.UnusedPorts;
 import io.fabricwise.diagnosis.loss.tables.HeardOrder;
 import io.fabricwise.diagnosis.loss.tables.Leak;
 import io.fabricwise.diagnosis.loss.tables.Onset;
+import io.fabricwise.diagnosis.loss.tables.Part;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.loss.tables.Recoveries;
 import io.fabricwise.diagnosis.loss.tables.Spell;
@@ -41,6 +42,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -275,6 +277,10 @@ public final class Losses {
       }
       case Latest.Fault(Spell spell) -> {
         List<Lack> lacks = lacksFrom(spell.moment(until));
+        if (!spell.part().equals(Part.ALL)) {
+          // That some loss was there all along rests on the whole window.
+          lacks.addAll(Lack.expired(scope.paths().lacks(since, until)));
+        }
         if (lacks.isEmpty()
             && !spell.isOpen()
             && !runs.isEmpty()
@@ -452,12 +458,19 @@ public final class Losses {
   private Onset earliestOnset(
       Spell spell,
       Function<PathHistory, Function<PathHistory, Predicate<PathHistory.Phase>>> losing) {
-    return spell.at(spell.began()).stream()
+    return spell.leaks().stream()
+        .filter(leak -> leak.covers(spell.began()) || wasUnknownSince(spell.began(), leak))
         .map(Leak::path)
         .distinct()
         .map(path -> Onset.of(scope.history(), path, spell.began(), losing.apply(path)))
         .min(Comparator.comparing(Onset::time, Comparator.nullsFirst(Comparator.naturalOrder())))
         .orElseThrow();
+  }
+
+  /** Whether nothing shows what became of a leak's packets from a moment until it begins. */
+  private static boolean wasUnknownSince(long time, Leak leak) {
+    return leak.path().flow().from() <= time
+        && LongStream.of(time, leak.from() - 1).noneMatch(end -> leak.path().lacks(end, end).isEmpty());
   }
 
   /**

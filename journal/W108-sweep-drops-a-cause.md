@@ -6,8 +6,8 @@
 
 **Cause.** Headers whose fate was unknown counted as still lost, so the first deny passed for loss that was there all through the window.
 
-**Fix.** An answer that sets standing loss apart lacks whatever has expired of the window.
+**Fix.** If the moment that is to show the loss as old is unknown, the answer lacks it. The first attempt counted only what had expired of the window, which missed W111.
 
 **Tests.** `SpellsTest.expiredHistoryDoesNotShowThatALossWasThereAlready`, seen to fail without the fix.
 
-**Cost.** Beside a real standing loss too, a window that reaches into expired history is incomplete.
+**Cost.** Beside a real standing loss too, a window that begins in expired history, or in a gap of that loss's switch, is incomplete.

@@ -370,15 +370,15 @@ class SpellsTest {
     addPrefixes(Prefix.parse("2001:db8::/64"), v6);
     Tuple host = route("pinned", Prefix.parse("2001:db8:0:2::7"), "discard", "");
     place(2, 13, "tor-2", host);
-    RecordId first = place(10, 11, "tor-0", route("pinned", v6, "discard", ""));
-    lift(60, 13, "tor-2", host);
+    lift(25, 13, "tor-2", host);
+    RecordId first = place(30, 11, "tor-0", route("pinned", v6, "discard", ""));
     RecordId second = place(80, 12, "tor-2", DISCARD);
     SweptHistory swept =
         new SweptHistory(fabric.through(600), "tor-2"::equals, TinyFabric.micros(50));
 
-    Answer answer = new Diagnoser().why(swept, WHY.during(instant(5), instant(100)));
+    Answer answer = new Diagnoser().why(swept, WHY.during(instant(20), instant(100)));
 
-    assertThat(ask(5, 100).causes()).extracting(RootCause::vertex).containsExactly(first, second);
+    assertThat(ask(20, 100).causes()).extracting(RootCause::vertex).containsExactly(first, second);
     assertThat(answer.complete() && answer.causes().size() < 2).isFalse();
   }
 

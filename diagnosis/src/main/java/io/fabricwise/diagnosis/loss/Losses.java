@@ -11,7 +11,6 @@ import io.fabricwise.diagnosis.loss.counts.UnusedPorts;
 import io.fabricwise.diagnosis.loss.tables.HeardOrder;
 import io.fabricwise.diagnosis.loss.tables.Leak;
 import io.fabricwise.diagnosis.loss.tables.Onset;
-import io.fabricwise.diagnosis.loss.tables.Part;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.loss.tables.Recoveries;
 import io.fabricwise.diagnosis.loss.tables.Spell;
@@ -77,6 +76,7 @@ public final class Losses {
   private final List<Leak> startUp = new ArrayList<>();
   private final List<Leak> unused = new ArrayList<>();
   private final List<Doubt> doubts = new ArrayList<>();
+  private final List<Lack> doubtsOfStanding = new ArrayList<>();
   private final List<Lack> doubtsOfStart;
   private final List<Spell> faults;
   private final long countedUntil;
@@ -150,6 +150,7 @@ public final class Losses {
     if (standing == null) {
       return Spell.of(lasting);
     }
+    doubtsOfStanding.addAll(standing.lacks());
     // What broke and is still broken matters more than an outage that is over. What never worked
     // does not.
     List<Spell> spells = new ArrayList<>(standing.others());
@@ -277,10 +278,7 @@ public final class Losses {
       }
       case Latest.Fault(Spell spell) -> {
         List<Lack> lacks = lacksFrom(spell.moment(until));
-        if (!spell.part().equals(Part.ALL)) {
-          // That some loss was there all along rests on the whole window.
-          lacks.addAll(Lack.expired(scope.paths().lacks(since, until)));
-        }
+        lacks.addAll(doubtsOfStanding);
         if (lacks.isEmpty()
             && !spell.isOpen()
             && !runs.isEmpty()

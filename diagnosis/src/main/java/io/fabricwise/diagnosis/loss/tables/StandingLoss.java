@@ -1,6 +1,7 @@
 package io.fabricwise.diagnosis.loss.tables;
 
 import io.fabricwise.diagnosis.read.Ancestry;
+import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.model.StateRecord;
@@ -21,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sites where they were lost before the others
  * @param others the spells of the other headers, in order
+ * @param lacks what is missing to show that they were lost so early
  */
-public record StandingLoss(Spell spell, Set<Site> sites, List<Spell> others) {
+public record StandingLoss(Spell spell, Set<Site> sites, List<Spell> others, List<Lack> lacks) {
   /** What all the pair's flow classes did over {@code [from, ...]}. */
   private record Moment(long from, List<PathHistory.Phase> phases, HeaderSet listed) {
     List<Branch> failing(Set<Site> harmless) {
@@ -113,7 +115,8 @@ public record StandingLoss(Spell spell, Set<Site> sites, List<Spell> others) {
         Optional<StandingLoss> found =
             split(paths, lasting, standing, alone.failing(unused), until);
         if (found.isPresent()) {
-          return found;
+          long time = Math.max(now.from(), Math.min(later == null ? until : later.from(), setOff) - 1);
+          return Optional.of(found.get().lacking(unknownAt(paths, standing, time)));
         }
       }
     }
@@ -123,6 +126,21 @@ public record StandingLoss(Spell spell, Set<Site> sites, List<Spell> others) {
     return alone != null && fromTheStart
         ? split(paths, lasting, standing, alone.failing(unused), until)
         : withOpened;
+  }
+
+  private StandingLoss lacking(List<Lack> unknown) {
+    return new StandingLoss(spell, sites, others, unknown);
+  }
+
+  /** Why it is not known what became of some headers at a moment. */
+  private static List<Lack> unknownAt(PairPaths paths, HeaderSet headers, long time) {
+    return paths.paths().stream()
+        .filter(path -> path.flow().from() <= time && time < path.flow().to())
+        .filter(path -> headers.overlaps(new HeaderSet(List.of(path.flow().headers()))))
+        .flatMap(path -> path.stretchAt(time).stream())
+        .filter(stretch -> stretch.at(time).dark())
+        .flatMap(stretch -> stretch.lacks(time, time).stream())
+        .toList();
   }
 
   private static Set<Site> sitesOf(List<Branch> failing) {
@@ -164,7 +182,7 @@ public record StandingLoss(Spell spell, Set<Site> sites, List<Spell> others) {
     List<Spell> others = Spell.of(leaks(paths, lasting, rest, until), rest);
     return others.isEmpty() || own.stream().noneMatch(Leak::isOpen)
         ? Optional.empty()
-        : Optional.of(new StandingLoss(Spell.of(own, old).getLast(), sitesOf(alone), others));
+        : Optional.of(new StandingLoss(Spell.of(own, old).getLast(), sitesOf(alone), others, List.of()));
   }
 
   /** The stretches of the lasting leaks in which they lose some of a part. */

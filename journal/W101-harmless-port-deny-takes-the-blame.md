@@ -8,7 +8,7 @@
 
 **Fix.** A new deny of some ports is a spell of its own only if most of that switch's drops came with it, or if there are no drops. Otherwise the two stay one spell, and both lines are named.
 
-Calling the new line unused would have been right here, but would clear a line that adds a little to a noisy count.
+The first attempt also counted an older entry that the new one had replaced, which broke `as-written-and-more` in scenarios/tricky. Calling the new line unused would have been right here, but would clear a line that adds a little to a noisy count.
 
 **Tests.** `AllowListTest.aDenyThatAddsNoDropsDoesNotTakeAnOlderOnesBlame`, seen to fail without the fix, and `oneThatAddsMostOfThemIsTheAnswer`.
 

@@ -145,7 +145,7 @@ public final class Losses {
                         ? StandingLoss.find(
                             scope.paths(), ancestry, lasting, idle, span.since(), until)
                         : Optional.of(found))
-            .filter(found -> !mayDropNothing(found.others().getLast(), found.sites(), idle))
+            .filter(found -> !mayDropNothing(found, idle))
             .orElse(null);
     if (standing == null) {
       return Spell.of(lasting);
@@ -176,7 +176,11 @@ public final class Losses {
     return idle;
   }
 
-  private boolean mayDropNothing(Spell spell, Set<Site> older, Set<Site> idle) {
+  private boolean mayDropNothing(StandingLoss standing, Set<Site> idle) {
+    Spell spell = standing.others().getLast();
+    // An entry that the newer one has replaced drops nothing any more.
+    Set<Site> older =
+        Sets.intersection(standing.sites(), standing.spell().sitesAt(spell.moment(until)));
     return SharedDrops.mayBeOlder(
         spell.leaks(),
         older,

@@ -472,7 +472,8 @@ public final class Losses {
   /** Whether nothing shows what became of a leak's packets from a moment until it begins. */
   private static boolean wasUnknownSince(long time, Leak leak) {
     return leak.path().flow().from() <= time
-        && LongStream.of(time, leak.from() - 1).noneMatch(end -> leak.path().lacks(end, end).isEmpty());
+        && LongStream.of(time, leak.from() - 1)
+            .noneMatch(end -> leak.path().lacks(end, end).isEmpty());
   }
 
   /**

@@ -115,7 +115,8 @@ public record StandingLoss(Spell spell, Set<Site> sites, List<Spell> others, Lis
         Optional<StandingLoss> found =
             split(paths, lasting, standing, alone.failing(unused), until);
         if (found.isPresent()) {
-          long time = Math.max(now.from(), Math.min(later == null ? until : later.from(), setOff) - 1);
+          long time =
+              Math.max(now.from(), Math.min(later == null ? until : later.from(), setOff) - 1);
           return Optional.of(found.get().lacking(unknownAt(paths, standing, time)));
         }
       }
@@ -182,7 +183,8 @@ public record StandingLoss(Spell spell, Set<Site> sites, List<Spell> others, Lis
     List<Spell> others = Spell.of(leaks(paths, lasting, rest, until), rest);
     return others.isEmpty() || own.stream().noneMatch(Leak::isOpen)
         ? Optional.empty()
-        : Optional.of(new StandingLoss(Spell.of(own, old).getLast(), sitesOf(alone), others, List.of()));
+        : Optional.of(
+            new StandingLoss(Spell.of(own, old).getLast(), sitesOf(alone), others, List.of()));
   }
 
   /** The stretches of the lasting leaks in which they lose some of a part. */

@@ -25,3 +25,6 @@ Each way out changes what an acknowledgement takes. None was built:
 | Two rounds only while a replica is known to be down | The load doubles just when a node is missing, and clones that split at the moment of the failure still wait |
 
 It takes a cloned machine and a missing node together, stops only that device, and loses nothing. The others would slow every device.
+
+One more way was worked out on paper, and is left to try. Clones share a claim but cannot share a connection. If a claim held only on the connection that won it, each new connection would take a term in two rounds, and the version of the later term would win.
+But an agent writes through several nodes at once, so it needs one connection for each device, a new agent, and two more rounds at every failover. Agents of 0.1.0 would still wait.

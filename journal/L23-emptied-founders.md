@@ -28,3 +28,5 @@ A model fixing the rest found that this needed no fault at all. The members offe
 | A folder that can found only while it is young | Any limit refuses a slow deployment, and lets in a cluster that grew quickly |
 | Refuse clients that know a later map | Covers only those clients, and shuts them out for good when a cluster that lost every disk is rightly set up again |
 | Hand the acknowledged records to the real holders afterwards | The same ids may have other contents there, and the founders have meanwhile denied the old records |
+
+A second model went through this again, and found nothing left to try. A mark that a founder leaves in its folder is gone with the folder, and a nonce that tells the two foundings apart helps only once a member is heard.

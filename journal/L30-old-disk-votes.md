@@ -33,3 +33,5 @@ The first fix worked only under load, as a model fixing the rest found. An idle 
 The same holds for a keeper that dies within 0.2 s of a vote and is put back to the second before it. Holding each vote until the peers remember it would only shorten that moment. Two maps of one version are then [noticed and replaced](L22-map-from-elsewhere.md), and no shard is deleted on a map's word.
 
 The machine's boot id or a mount id could prove that no snapshot was put back. Neither survives a power cut or a container's restart, so they could not decide this case.
+
+A second model went through this again, and found nothing left to try. Letting c speak only if it has run without a break does not help: cut it off instead of cutting its power, and the two histories are alike again. Stalling in both would not even end with a replacement, which needs disks that are vouched for.

@@ -6,8 +6,9 @@
 
 **Cause.** Headers whose fate was unknown counted as still lost, so the first deny passed for loss that was there all through the window.
 
-**Fix.** If the moment that is to show the loss as old is unknown, the answer lacks it. The first attempt counted only what had expired of the window, which missed W111.
+**Fix.** If the walk back passes through expired time before it finds an older loss, nothing is set apart, and the answer lacks that time.
+Counting only the window, or only the walk's last moment, missed [W111](W111-exported-copy-halves-an-outage.md).
 
 **Tests.** `SpellsTest.expiredHistoryDoesNotShowThatALossWasThereAlready`, seen to fail without the fix.
 
-**Cost.** Beside a real standing loss too, a window that begins in expired history, or in a gap of that loss's switch, is incomplete.
+**Cost.** Beside a real standing loss too, a window that begins in expired history is incomplete, as is one about a second fault that is itself older than what is kept.

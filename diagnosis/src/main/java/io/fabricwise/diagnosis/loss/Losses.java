@@ -147,10 +147,9 @@ public final class Losses {
                         : Optional.of(found))
             .filter(found -> !mayDropNothing(found, idle))
             .orElse(null);
-    if (standing == null) {
+    if (standing == null || doubtsOfStanding.addAll(standing.lacks())) {
       return Spell.of(lasting);
     }
-    doubtsOfStanding.addAll(standing.lacks());
     // What broke and is still broken matters more than an outage that is over. What never worked
     // does not.
     List<Spell> spells = new ArrayList<>(standing.others());

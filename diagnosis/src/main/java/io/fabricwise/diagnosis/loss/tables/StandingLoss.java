@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sites where they were lost before the others
  * @param others the spells of the other headers, in order
- * @param lacks what is missing to show that they were lost so early
+ * @param lacks what has expired of the time in which they are taken to have been lost
  */
 public record StandingLoss(Spell spell, Set<Site> sites, List<Spell> others, List<Lack> lacks) {
   /** What all the pair's flow classes did over {@code [from, ...]}. */
@@ -88,6 +88,7 @@ public record StandingLoss(Spell spell, Set<Site> sites, List<Spell> others, Lis
     long setOff = since + 1;
     Moment later = null;
     HeaderSet tried = HeaderSet.NONE;
+    List<Long> walked = new ArrayList<>();
     // For when they never were alone, since others were let through only as the loss began.
     Optional<StandingLoss> withOpened = Optional.empty();
     for (; now != null; later = now, now = at(paths, now.from() - 1)) {
@@ -95,6 +96,7 @@ public record StandingLoss(Spell spell, Set<Site> sites, List<Spell> others, Lis
       if (lost.isEmpty()) {
         return withOpened;
       }
+      walked.add(later == null ? until : later.from() - 1);
       alone = lost.contains(standing) ? alone : null;
       standing = lost;
       List<Branch> failing = now.failing(unused);
@@ -108,16 +110,14 @@ public record StandingLoss(Spell spell, Set<Site> sites, List<Spell> others, Lis
           && withOpened.isEmpty()
           && now.from() < setOff
           && now.losesOnlyWhatWasOpenedToo(standing, atTheEnd, unused)) {
-        withOpened = split(paths, lasting, Branch.sent(failing), failing, until);
+        withOpened = split(paths, lasting, Branch.sent(failing), failing, until).map(each -> each.restingOn(paths, walked));
       }
       if (alone != null && now.from() < setOff && !standing.equals(tried)) {
         tried = standing;
         Optional<StandingLoss> found =
             split(paths, lasting, standing, alone.failing(unused), until);
         if (found.isPresent()) {
-          long time =
-              Math.max(now.from(), Math.min(later == null ? until : later.from(), setOff) - 1);
-          return Optional.of(found.get().lacking(unknownAt(paths, standing, time)));
+          return found.map(each -> each.restingOn(paths, walked));
         }
       }
     }
@@ -125,22 +125,22 @@ public record StandingLoss(Spell spell, Set<Site> sites, List<Spell> others, Lis
     boolean fromTheStart =
         paths.paths().stream().allMatch(path -> path.backAt(path.flow().from()).isPresent());
     return alone != null && fromTheStart
-        ? split(paths, lasting, standing, alone.failing(unused), until)
+        ? split(paths, lasting, standing, alone.failing(unused), until).map(each -> each.restingOn(paths, walked))
         : withOpened;
   }
 
-  private StandingLoss lacking(List<Lack> unknown) {
-    return new StandingLoss(spell, sites, others, unknown);
+  private StandingLoss restingOn(PairPaths paths, List<Long> moments) {
+    List<Lack> expired =
+        moments.stream().flatMap(time -> expiredAt(paths, time).stream()).distinct().toList();
+    return new StandingLoss(spell, sites, others, expired);
   }
 
-  /** Why it is not known what became of some headers at a moment. */
-  private static List<Lack> unknownAt(PairPaths paths, HeaderSet headers, long time) {
+  /** Tables that have expired may seem to lose packets, or to deliver them. */
+  private static List<Lack> expiredAt(PairPaths paths, long time) {
     return paths.paths().stream()
         .filter(path -> path.flow().from() <= time && time < path.flow().to())
-        .filter(path -> headers.overlaps(new HeaderSet(List.of(path.flow().headers()))))
         .flatMap(path -> path.stretchAt(time).stream())
-        .filter(stretch -> stretch.at(time).dark())
-        .flatMap(stretch -> stretch.lacks(time, time).stream())
+        .flatMap(stretch -> Lack.expired(stretch.lacks(time, time)).stream())
         .toList();
   }
 

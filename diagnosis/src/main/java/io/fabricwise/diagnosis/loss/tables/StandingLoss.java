@@ -110,7 +110,9 @@ public record StandingLoss(Spell spell, Set<Site> sites, List<Spell> others, Lis
           && withOpened.isEmpty()
           && now.from() < setOff
           && now.losesOnlyWhatWasOpenedToo(standing, atTheEnd, unused)) {
-        withOpened = split(paths, lasting, Branch.sent(failing), failing, until).map(each -> each.restingOn(paths, walked));
+        withOpened =
+            split(paths, lasting, Branch.sent(failing), failing, until)
+                .map(each -> each.restingOn(paths, walked));
       }
       if (alone != null && now.from() < setOff && !standing.equals(tried)) {
         tried = standing;
@@ -125,7 +127,8 @@ public record StandingLoss(Spell spell, Set<Site> sites, List<Spell> others, Lis
     boolean fromTheStart =
         paths.paths().stream().allMatch(path -> path.backAt(path.flow().from()).isPresent());
     return alone != null && fromTheStart
-        ? split(paths, lasting, standing, alone.failing(unused), until).map(each -> each.restingOn(paths, walked))
+        ? split(paths, lasting, standing, alone.failing(unused), until)
+            .map(each -> each.restingOn(paths, walked))
         : withOpened;
   }
 

@@ -6,7 +6,8 @@
 
 **Cause.** A switch's drops do not say which entry made them. The older deny was split off as standing loss, and the newer one got all the switch's drops.
 
-**Fix.** A new deny of some ports is a spell of its own only if most of that switch's drops came with it, or if there are no drops. Otherwise the two stay one spell, and both lines are named.
+**Fix.** A new deny of some ports is a spell of its own only if that switch's drops rose with it, or if there is no traffic. Otherwise the two stay one spell, and both lines are named.
+At first they had to double, which brought in [W114](W114-new-deny-dated-from-the-default-deny.md).
 
 The first attempt also counted an older entry that the new one had replaced, which broke `as-written-and-more` in scenarios/tricky. Calling the new line unused would have been right here, but would clear a line that adds a little to a noisy count.
 

@@ -6,7 +6,9 @@
 
 **Cause.** The walk back that finds standing loss took the unused port's headers for lost throughout.
 
-**Fix.** Headers that die at an unused site do not count as lost. If the outage hides that site all through the window, earlier traffic says whether it was used.
+**Fix.** Standing loss whose sites are all unused is no spell. If the outage hides them all through the window, earlier traffic says whether they were used.
+
+The first fix did not count those headers as lost at all, which brought in [W116](W116-redundant-deny-joins-a-blackhole.md).
 
 **Tests.** `AllowListTest.anUnusedPortIsNoSecondOutage`. The finder's script failed before the fix.
 

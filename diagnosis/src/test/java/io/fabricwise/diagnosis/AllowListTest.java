@@ -147,4 +147,51 @@ class AllowListTest extends CauseCase {
 
     assertComplete(whySince(50), SINGLE, line);
   }
+
+  @Test
+  void soIsOneThatAddsFewerThanADefaultDenyDrops() {
+    RuleApp app = new RuleApp(fabric, FILTERS);
+    allowTheWeb(app, 0);
+    RecordId line = app.put(20, filter("no-http", 900, 80, "deny"));
+    drop("tor-2", 1, 20, 300);
+    drop("tor-2", 20, 105, 400);
+
+    assertConfirmed(whySince(5), SINGLE, line);
+  }
+
+  @Test
+  void aPermitThatNobodyUsedIsNotBlamedForTheDropsBesideIt() {
+    RuleApp app = new RuleApp(fabric, FILTERS);
+    RecordId deny = allowTheWeb(app, 0);
+    app.put(20, permit("http", 8080));
+    drop("tor-2", 1, 105, 170);
+
+    assertThat(whySince(5).causes()).extracting(RootCause::vertex).containsExactly(deny);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {5, 50})
+  void aRedundantDenyDoesNotTakeARemovedPermitsBlame(double since) {
+    RuleApp app = new RuleApp(fabric, FILTERS);
+    RecordId deny = allowTheWeb(app, 0);
+    app.put(10, filter("ftp", 900, 21, "deny"));
+    RecordId removal = app.remove(20, permit("https", 443));
+    drop("tor-2", 1, 20, 0);
+    drop("tor-2", 20, 105, 660);
+
+    assertConfirmed(whySince(since), JOINT, deny, removal);
+  }
+
+  @Test
+  void norIsItASecondCauseOfAnOutageBeforeIt() {
+    RuleApp app = new RuleApp(fabric, FILTERS);
+    allowTheWeb(app, 0);
+    RecordId line = shut(20, "tor-0", 0);
+    app.put(30, filter("ftp", 900, 21, "deny"));
+    drop("tor-0", 1, 20, 0);
+    drop("tor-0", 20, 105, 1_000);
+
+    assertThat(whySince(5).causes()).extracting(RootCause::vertex).containsExactly(line);
+    assertThat(whySince(5).context().earlier()).isEmpty();
+  }
 }

@@ -139,15 +139,15 @@ public final class Losses {
     Set<Site> idle = unused.stream().map(Leak::site).collect(Collectors.toCollection(HashSet::new));
     StandingLoss standing =
         StandingLoss.find(scope.paths(), ancestry, lasting, idle, span.since(), until)
-            .flatMap(
-                found ->
-                    idle.addAll(unusedBehindAFault(found.sites(), span.since()))
-                        ? StandingLoss.find(
-                            scope.paths(), ancestry, lasting, idle, span.since(), until)
-                        : Optional.of(found))
             .filter(found -> !mayDropNothing(found, idle))
             .orElse(null);
-    if (standing == null || doubtsOfStanding.addAll(standing.lacks())) {
+    if (standing == null) {
+      return Spell.of(lasting);
+    }
+    idle.addAll(unusedBehindAFault(standing.sites(), span.since()));
+    if (idle.containsAll(standing.sites())) {
+      return standing.others();
+    } else if (doubtsOfStanding.addAll(standing.lacks())) {
       return Spell.of(lasting);
     }
     // What broke and is still broken matters more than an outage that is over. What never worked

@@ -1,18 +1,19 @@
 package io.fabricwise.diagnosis.loss.counts;
 
+import com.google.common.math.Stats;
 import io.fabricwise.diagnosis.loss.tables.Leak;
 import io.fabricwise.diagnosis.trace.Site;
 import java.util.List;
-import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
 
 /**
- * A switch counts its denied packets without saying by which entry. A new deny of some ports may
- * drop none of them, so it speaks for them all only if most came with it.
+ * A switch counts its denied packets without saying by which entry, or for which port. A new loss
+ * of some ports may have none of them, unless they rose when it began.
  */
 public final class SharedDrops {
+  private static final double STANDARD_ERRORS = 4;
+
   private SharedDrops() {}
 
   /**
@@ -27,23 +28,19 @@ public final class SharedDrops {
             .allMatch(
                 leak ->
                     UnusedPorts.deniesSomePorts(leak)
-                        && !older.contains(leak.site())
                         && older.stream().anyMatch(site -> sharesCounts(site, leak.site())));
-    Set<Site> sites = leaks.stream().map(Leak::site).collect(Collectors.toSet());
-    OptionalDouble after =
-        shared && !counts.areProbes()
-            ? counts.shareDropped(sites, leaks.getFirst().from(), until)
-            : OptionalDouble.empty();
-    if (after.isEmpty()) {
+    Stats after = shares(counts, older, leaks.getFirst().from(), until);
+    if (!shared || counts.areProbes() || after.count() < 2) {
       return false;
     }
     long began = onset.getAsLong();
     PairCounts then = counts;
-    while (then != null && then.areKept() && then.overlapping(0, began - 1).isEmpty()) {
+    while (then != null && then.areKept() && shares(then, older, 0, began).count() < 2) {
       then = then.earlier().orElse(null);
     }
     if (then == null || !then.areKept()) {
-      return true;
+      // An entry that is a cause of both losses is named either way.
+      return leaks.stream().noneMatch(leak -> older.contains(leak.site()));
     }
     long olderSince =
         then.paths().leaks().stream()
@@ -51,7 +48,27 @@ public final class SharedDrops {
             .mapToLong(Leak::from)
             .max()
             .orElse(0);
-    return 2 * then.shareDropped(sites, olderSince, began).orElse(0) >= after.getAsDouble();
+    Stats before = shares(then, older, olderSince, began);
+    return before.count() > 0 && !hasRisen(before, after);
+  }
+
+  /** The mix of traffic varies far more than chance alone, so its own spread is the measure. */
+  private static boolean hasRisen(Stats before, Stats after) {
+    double error =
+        Math.sqrt(
+            before.populationVariance() / before.count()
+                + after.populationVariance() / after.count());
+    return after.mean() - before.mean() > STANDARD_ERRORS * error;
+  }
+
+  /** What the sites' switches dropped of each interval's packets. */
+  private static Stats shares(PairCounts counts, Set<Site> sites, long from, long end) {
+    return Stats.of(
+        counts.overlapping(from, end).stream()
+            .filter(each -> each.within(from, end) && each.sent > 0)
+            .mapToDouble(
+                each ->
+                    (double) each.dropped(drop -> sites.stream().anyMatch(drop::isAt)) / each.sent));
   }
 
   private static boolean sharesCounts(Site one, Site other) {

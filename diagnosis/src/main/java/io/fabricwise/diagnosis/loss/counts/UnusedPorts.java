@@ -2,18 +2,23 @@ package io.fabricwise.diagnosis.loss.counts;
 
 import com.google.common.collect.Maps;
 import io.fabricwise.diagnosis.loss.tables.Leak;
+import io.fabricwise.diagnosis.loss.tables.PathHistory;
+import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.packet.Counts;
 import io.fabricwise.model.packet.Outcome;
+import io.fabricwise.rules.forwarding.HeaderSet;
 import io.fabricwise.rules.forwarding.Ports;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * An ACL that shuts a port which the pair never uses loses no packets. Without telling those apart,
@@ -29,12 +34,23 @@ public final class UnusedPorts {
   private static final long LONGEST_LOOK = Times.DAY;
 
   /**
-   * What traffic shows of one entry. A switch counts its denied packets without saying by which
-   * entry, so everything is kept by the <em>rivals</em> of the time: the others that deny there.
+   * What an entry denied in some interval, and what its <em>rivals</em> did: the others that deny
+   * there. An entry's headers change with the permits above it.
    */
+  private record Setting(HeaderSet own, Map<String, HeaderSet> rivals) {
+    /** Whether it tried all of an entry's headers of another time, without one rival's of then. */
+    boolean clearsAllBut(Setting then, String rival) {
+      return own.contains(then.own)
+          && !rivals
+              .getOrDefault(rival, HeaderSet.NONE)
+              .contains(then.rivals.getOrDefault(rival, HeaderSet.NONE));
+    }
+  }
+
+  /** What traffic shows of one entry. A switch counts its denied packets without saying by which. */
   private static final class Use {
-    final Map<Set<String>, Double> passed = new HashMap<>();
-    final Set<Set<String>> dropped = new HashSet<>();
+    final Map<Setting, Double> passed = new HashMap<>();
+    final Set<Setting> dropped = new HashSet<>();
 
     /** Whether plenty passed it, and each drop can be a rival's without which plenty passed too. */
     boolean isNone() {
@@ -42,16 +58,18 @@ public final class UnusedPorts {
           && dropped.stream()
               .allMatch(
                   then ->
-                      then.stream()
+                      then.rivals().keySet().stream()
                           .anyMatch(
-                              rival -> passed(all -> !all.contains(rival)) >= ENOUGH_PACKETS));
+                              rival ->
+                                  passed(other -> other.clearsAllBut(then, rival))
+                                      >= ENOUGH_PACKETS));
     }
 
     boolean isCertain() {
-      return dropped.contains(Set.of());
+      return dropped.stream().anyMatch(then -> then.rivals().isEmpty());
     }
 
-    double passed(Predicate<Set<String>> among) {
+    double passed(Predicate<Setting> among) {
       return Maps.filterKeys(passed, among::test).values().stream().reduce(0.0, Double::sum);
     }
   }
@@ -95,33 +113,79 @@ public final class UnusedPorts {
         counts.paths().leaks().stream()
             .filter(leak -> leak.site().outcome() == Outcome.ACL_DENY && !counts.areProbes())
             .toList();
+    if (denies.isEmpty()) {
+      return;
+    }
+    // Intervals that meet the same phases have the same settings.
+    Map<List<Long>, List<Interval>> alike =
+        counts.overlapping(since, until).stream()
+            .collect(
+                Collectors.groupingBy(
+                    each ->
+                        counts
+                            .paths()
+                            .during(each.from, each.to + Counts.GRACE_MICROS)
+                            .map(PathHistory.Phase::from)
+                            .toList(),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
     for (Leak leak : denies) {
       if (sites.contains(leak.site()) && leak.overlaps(since, Math.max(since, until))) {
         Use use = uses.computeIfAbsent(leak.site().detail(), _ -> new Use());
-        if (!isOnSomePorts(leak)) {
-          use.dropped.add(Set.of());
-        }
-        long end = Math.min(leak.to(), until);
-        for (Interval interval : counts.overlapping(Math.max(since, leak.from()), end)) {
-          Set<String> rivals = rivals(denies, leak, interval);
-          if (interval.dropped(drop -> drop.isAt(leak.site())) > 0) {
-            use.dropped.add(rivals);
-          } else if (interval.within(Math.max(since, leak.from()), end)) {
-            double share = leak.branch().share() / counts.paths().classesAt(interval.from);
-            use.passed.merge(rivals, interval.sent * share, Double::sum);
-          }
+        if (isOnSomePorts(leak)) {
+          long from = Math.max(since, leak.from());
+          long end = Math.min(leak.to(), until);
+          alike.values().forEach(group -> observe(use, leak, denies, counts, group, from, end));
+        } else {
+          use.dropped.add(new Setting(HeaderSet.NONE, Map.of()));
         }
       }
     }
   }
 
-  private static Set<String> rivals(List<Leak> denies, Leak leak, Interval interval) {
+  private static void observe(
+      Use use, Leak leak, List<Leak> denies, PairCounts counts, List<Interval> alike, long from, long end) {
+    boolean dropped = false;
+    double passed = 0;
+    for (Interval interval : alike) {
+      if (interval.dropped(drop -> drop.isAt(leak.site())) > 0) {
+        dropped |= from < interval.to && interval.from < end;
+      } else if (interval.within(from, end)) {
+        passed += interval.sent * leak.branch().share() / counts.paths().classesAt(interval.from);
+      }
+    }
+    Interval any = alike.getFirst();
+    if (dropped) {
+      use.dropped.add(new Setting(headers(leak, any), rivals(denies, leak, any)));
+    }
+    if (passed > 0) {
+      Setting setting = new Setting(headers(leak, any.from, any.from), rivals(denies, leak, any));
+      use.passed.merge(setting, passed, Double::sum);
+    }
+  }
+
+  private static Map<String, HeaderSet> rivals(List<Leak> denies, Leak leak, Interval interval) {
     return denies.stream()
         .filter(other -> other.overlaps(interval.from, interval.to + Counts.GRACE_MICROS))
-        .map(Leak::site)
-        .filter(site -> site.device().equals(leak.site().device()) && !site.equals(leak.site()))
-        .map(Site::detail)
-        .collect(Collectors.toSet());
+        .filter(other -> other.site().device().equals(leak.site().device()))
+        .filter(other -> !other.site().equals(leak.site()))
+        .collect(
+            Collectors.toMap(
+                other -> other.site().detail(),
+                other -> headers(other, interval),
+                (one, other) -> HeaderSet.of(Stream.concat(one.parts().stream(), other.parts().stream()).toList())));
+  }
+
+  private static HeaderSet headers(Leak leak, Interval interval) {
+    return headers(leak, interval.from, interval.to + Counts.GRACE_MICROS);
+  }
+
+  private static HeaderSet headers(Leak leak, long from, long to) {
+    return Branch.sent(
+        leak.path().during(from, to).stream()
+            .flatMap(phase -> phase.failing().stream())
+            .filter(branch -> branch.site().equals(leak.site()))
+            .toList());
   }
 
   /** Whether the leak is an ACL's on some ports only, and has not been seen to drop anything. */

@@ -35,12 +35,10 @@ public record StandingLoss(Spell spell, Set<Site> sites, List<Spell> others, Lis
     }
 
     /** Those of some headers that are not known to have got anywhere. */
-    HeaderSet stillLost(HeaderSet headers, Set<Site> harmless) {
+    HeaderSet stillLost(HeaderSet headers) {
       HeaderSet lost = headers.intersection(listed);
       for (PathHistory.Phase phase : phases) {
-        List<Branch> unsent =
-            phase.failing().stream().filter(branch -> harmless.contains(branch.site())).toList();
-        lost = phase.dark() ? lost : lost.minus(phase.passing()).minus(Branch.sent(unsent));
+        lost = phase.dark() ? lost : lost.minus(phase.passing());
       }
       return lost;
     }
@@ -92,7 +90,7 @@ public record StandingLoss(Spell spell, Set<Site> sites, List<Spell> others, Lis
     // For when they never were alone, since others were let through only as the loss began.
     Optional<StandingLoss> withOpened = Optional.empty();
     for (; now != null; later = now, now = at(paths, now.from() - 1)) {
-      HeaderSet lost = now.stillLost(standing, unused);
+      HeaderSet lost = now.stillLost(standing);
       if (lost.isEmpty()) {
         return withOpened;
       }

@@ -3,13 +3,16 @@ package io.fabricwise.adapters.config;
 import com.google.common.base.CharMatcher;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Follows a value over several lines, whatever their indent, until what its first line left open is
- * closed. If that never happens, the sign was a character of a secret.
+ * closed. If that never happens, a sign within a word was a character of a secret, and one that
+ * stands alone opens a value that is still being written.
  */
 final class LongValue {
   /** So that a file full of signs that are never closed is still read quickly. */
@@ -21,6 +24,11 @@ final class LongValue {
   private static final Pattern QUOTE = Pattern.compile("\"\"\"|'''|[\"'`]");
   private static final Pattern QUOTED =
       Pattern.compile("\"\"\".*?\"\"\"|(?<!\")\"(?!\"\")[^\"]*+\"|(?<!')'(?!'')[^']*+'");
+  private static final Pattern ESCAPE = Pattern.compile("\\\\.");
+  private static final Pattern COMMENT = Pattern.compile("(^|\\s)(#|//).*");
+  private static final Pattern CLOSES_ITSELF = Pattern.compile("[^<>]*/>");
+  private static final Pattern ENDS_IN_AN_OPENING =
+      Pattern.compile("(^|\\s)(<<[-~]?\\s*+[\"']?\\w+[\"']?|\\w?(\"\"\"|''')|[\\[{(\"'`])\\s*+$");
   private static final CharMatcher OPENING = CharMatcher.anyOf("[{(");
   private static final CharMatcher CLOSING = CharMatcher.anyOf("]})");
 
@@ -37,50 +45,62 @@ final class LongValue {
     Matcher assigns = ASSIGNS.matcher(rest);
     if (tag.find()) {
       String closing = "</" + tag.group(1);
-      return rest.contains(closing) || rest.contains("/>")
+      return rest.contains(closing) || CLOSES_ITSELF.matcher(rest).lookingAt()
           ? first
-          : until(lines, first, line -> line.contains(closing));
-    } else if (assigns.matches()) {
-      int next = until(lines, first, line -> !line.isBlank());
-      return next == first ? first : endOf(lines, next, lines.get(next).strip(), true);
+          : until(lines, first, line -> line.contains(closing)).orElse(lastOf(lines, first));
     }
     boolean assigned = assigns.lookingAt();
-    return endOf(lines, first, assigned ? rest.substring(assigns.end()) : rest, assigned);
+    int last = endOf(lines, first, assigned ? rest.substring(assigns.end()) : rest, assigned);
+    int next = until(lines, first, line -> !line.isBlank()).orElse(first);
+    boolean below = assigns.matches() || (last == first && lines.get(next).strip().equals("{"));
+    return below && next > first ? endOf(lines, next, lines.get(next).strip(), true) : last;
+  }
+
+  private static int endOf(List<String> lines, int first, String value, boolean assigned) {
+    boolean alone = ENDS_IN_AN_OPENING.matcher(value).find();
+    return closing(lines, first, value, assigned).orElse(alone ? lastOf(lines, first) : first);
   }
 
   /** A router's password may hold any character, so only an assignment opens in mid-word. */
-  private static int endOf(List<String> lines, int first, String value, boolean assigned) {
+  private static OptionalInt closing(List<String> lines, int first, String value, boolean assigned) {
     String open = unquoted(value).stripTrailing();
     Matcher here = HERE_DOCUMENT.matcher(value);
     Optional<String> quote = QUOTE.matcher(open).results().map(each -> each.group()).findFirst();
     if (here.find()) {
       return until(lines, first, line -> line.strip().equals(here.group(1)));
     } else if (!assigned && !open.matches("(.*\\s)?\\W")) {
-      return first;
+      return OptionalInt.of(first);
     } else if (quote.isPresent()) {
-      return until(lines, first, line -> line.contains(quote.get()));
+      return until(lines, first, line -> unescaped(line).contains(quote.get()));
     } else if (open.endsWith("\\")) {
       return until(lines, first, line -> !line.stripTrailing().endsWith("\\"));
     }
     int[] depth = {depth(value)};
-    return depth[0] > 0 ? until(lines, first, line -> (depth[0] += depth(line)) <= 0) : first;
+    return depth[0] > 0
+        ? until(lines, first, line -> (depth[0] += depth(line)) <= 0)
+        : OptionalInt.of(first);
+  }
+
+  private static String unescaped(String text) {
+    return ESCAPE.matcher(text).replaceAll("x");
   }
 
   private static String unquoted(String text) {
-    return QUOTED.matcher(text).replaceAll("x");
+    return QUOTED.matcher(unescaped(text)).replaceAll("x");
   }
 
   private static int depth(String text) {
-    String bare = unquoted(text);
+    String bare = COMMENT.matcher(unquoted(text)).replaceFirst("");
     return OPENING.countIn(bare) - CLOSING.countIn(bare);
   }
 
-  private static int until(List<String> lines, int first, Predicate<String> isLast) {
-    for (int last = first + 1; last < Math.min(lines.size(), first + MOST_LINES); last++) {
-      if (isLast.test(lines.get(last))) {
-        return last;
-      }
-    }
-    return first;
+  private static OptionalInt until(List<String> lines, int first, Predicate<String> isLast) {
+    return IntStream.rangeClosed(first + 1, lastOf(lines, first))
+        .filter(last -> isLast.test(lines.get(last)))
+        .findFirst();
+  }
+
+  private static int lastOf(List<String> lines, int first) {
+    return Math.min(lines.size(), first + MOST_LINES) - 1;
   }
 }

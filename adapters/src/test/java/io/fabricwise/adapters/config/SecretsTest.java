@@ -76,6 +76,10 @@ class SecretsTest {
         "password = r\"\"\"\nhunter2\n\"\"\"",
         "password = decode(\n\"hunter2\"\n)",
         "cat > /etc/key <<EOF\nhunter2\nEOF",
+        "password = \"first \\\" part\nhunter2 \\\" more\nhunter2\"",
+        "secrets = [\n\"old\", # 1) until May\n\"hunter2\",\n]",
+        "secret web\n{\n  value hunter2\n}",
+        "<secret><rotate/>\nhunter2\n</secret>",
         "password = a(hunter2",
         "password hunter2(",
         "password a<<hunter2",
@@ -93,6 +97,13 @@ class SecretsTest {
         .noneMatch(line -> line.contains("hunter2"))
         .anyMatch(line -> line.endsWith(Secrets.MASK))
         .endsWith("hostname leaf-1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"password = <<EOT", "<password>", "password = \"\"\"", "secrets = ["})
+  void masksAValueThatIsStillBeingWritten(String opening) {
+    assertThat(Secrets.mask("leaf-1.conf", List.of(opening, "hunter2", "hunter2")))
+        .noneMatch(line -> line.contains("hunter2"));
   }
 
   @ParameterizedTest

@@ -12,6 +12,8 @@ import io.fabricwise.model.codec.RecordJson;
 import io.fabricwise.model.history.Reason;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +41,7 @@ public final class ExportCommand implements Callable<Integer> {
     Reason incomplete = null;
     ExportPages pages =
         new ExportPages(
-            new RecordId(StreamId.checkDeviceName(device), 1, 1), from -> page(api, from));
+            new RecordId(StreamId.checkDeviceName(device), 1, 1), (from, began) -> page(api, from, began));
     while (pages.hasNext()) {
       ExportPages.Page page = pages.next();
       RecordId reached = page.next();
@@ -62,18 +64,27 @@ public final class ExportCommand implements Callable<Integer> {
               + device
               + " may have more records than these ("
               + incomplete.word()
-              + ")");
+              + (incomplete == Reason.UNREACHABLE
+                  ? "). Too few replicas answered, or a sweep overtook the export: run it again"
+                  : ")"));
     }
     return Output.exitCode(incomplete == null);
   }
 
-  private CompletableFuture<byte[]> page(ClusterApi api, RecordId from) {
-    return api.get("export", Map.of("device", device, "from", from.toString(), "expired", "name"))
-        // During an upgrade, a node may not know that parameter yet.
+  private CompletableFuture<byte[]> page(ClusterApi api, RecordId from, String began) {
+    return page(api, from, List.of(Map.entry("expired", "name"), Map.entry("began", began)));
+  }
+
+  /** During an upgrade a node may not know the newer parameters yet, which come last. */
+  private CompletableFuture<byte[]> page(
+      ClusterApi api, RecordId from, List<Map.Entry<String, String>> newer) {
+    Map<String, String> given = new HashMap<>(Map.of("device", device, "from", from.toString()));
+    newer.forEach(each -> given.put(each.getKey(), each.getValue()));
+    return api.get("export", given)
         .exceptionallyCompose(
             failure ->
-                failure instanceof BadInputException
-                    ? api.get("export", Map.of("device", device, "from", from.toString()))
+                failure instanceof BadInputException && !newer.isEmpty()
+                    ? page(api, from, newer.subList(0, newer.size() - 1))
                     : CompletableFuture.failedFuture(failure));
   }
 }

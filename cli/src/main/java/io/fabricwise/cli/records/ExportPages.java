@@ -15,8 +15,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Future;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,16 +28,18 @@ final class ExportPages {
   /** What one node works on at once. */
   private static final int MOST_ASKED = 4;
 
-  private final Function<RecordId, Future<byte[]>> ask;
+  private final BiFunction<RecordId, String, Future<byte[]>> ask;
   private final Deque<Asked> asked = new ArrayDeque<>();
   private long lastStride;
+  private String began = "now";
 
   /** An {@link ExportPage} whose lines are left as the node wrote them. */
-  record Page(List<String> lines, @Nullable RecordId next, @Nullable Reason incomplete) {}
+  record Page(List<String> lines, @Nullable RecordId next, @Nullable Reason incomplete, @Nullable String began) {}
 
   private record Asked(RecordId from, Future<byte[]> reply) {}
 
-  ExportPages(RecordId first, Function<RecordId, Future<byte[]>> ask) {
+  /** {@code ask} is given where a page begins, and when the export began. */
+  ExportPages(RecordId first, BiFunction<RecordId, String, Future<byte[]>> ask) {
     this.ask = ask;
     askFrom(first);
   }
@@ -48,6 +51,7 @@ final class ExportPages {
   Page next() throws IOException, InterruptedException {
     Asked current = asked.remove();
     Page page = split(ClusterApi.await(current.reply()));
+    began = Objects.requireNonNullElse(page.began(), began);
     RecordId next = page.next();
     if (!asked.isEmpty() && !asked.element().from().equals(next)) {
       asked.clear();
@@ -66,7 +70,7 @@ final class ExportPages {
   }
 
   private void askFrom(RecordId from) {
-    asked.add(new Asked(from, ask.apply(from)));
+    asked.add(new Asked(from, ask.apply(from, began)));
   }
 
   private static Page split(byte[] json) throws IOException {
@@ -87,6 +91,6 @@ final class ExportPages {
       }
     }
     Page ends = Json.MAPPER.treeToValue(rest, Page.class);
-    return new Page(lines, ends.next(), ends.incomplete());
+    return new Page(lines, ends.next(), ends.incomplete(), ends.began());
   }
 }

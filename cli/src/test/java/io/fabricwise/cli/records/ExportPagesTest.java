@@ -8,6 +8,7 @@ import io.fabricwise.model.RecordId;
 import io.fabricwise.model.api.ExportPage;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.history.Reason;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ExportPagesTest {
+  private static final String BEGAN = "2027-01-01T00:00:00.000001Z";
   private static final List<RecordId> ALL =
       Stream.of(1L, 3L)
           .flatMap(
@@ -33,7 +35,7 @@ class ExportPagesTest {
             new ExportPage(
                 rest.stream().limit(length).map(id -> Json.parse(line(id))).toList(),
                 length < rest.size() ? rest.get(length) : null,
-                from.equals(ALL.get(40)) ? Reason.EXPIRED : null))
+                from.equals(ALL.get(40)) ? Reason.EXPIRED : null, Instant.parse(BEGAN)))
         .getBytes(UTF_8);
   }
 
@@ -43,7 +45,8 @@ class ExportPagesTest {
     ExportPages pages =
         new ExportPages(
             ALL.getFirst(),
-            from -> {
+            (from, began) -> {
+              assertThat(began).isEqualTo(asked.isEmpty() ? "now" : BEGAN);
               asked.add(from);
               return completedFuture(page(from));
             });

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableSortedMap;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.Relations;
@@ -121,6 +122,17 @@ public record Forgotten(
 
   public static Forgotten spent(Map<Long, Long> lengths) {
     return new Forgotten(List.of(), false, false, List.of(), Incarnations.of(lengths));
+  }
+
+  /** Any absent incarnation below this number may have been freed. */
+  public static Forgotten spentBelow(long incarnation) {
+    return new Forgotten(
+        List.of(), false, false, List.of(), new Incarnations(ImmutableSortedMap.of(), incarnation));
+  }
+
+  /** Whether a sweep from this time on may have left no trace of a removal. */
+  public boolean mayHaveGrownSince(long time) {
+    return !ranges.isEmpty() && sweeps.stream().anyMatch(sweep -> sweep.at() >= time);
   }
 
   /** The lowest that the floor, which is now as given, may have been at a time. */

@@ -36,7 +36,7 @@ final class RecordsApi {
 
   void addTo(Routes routes) {
     routes.heavy().post("records", this::record);
-    routes.heavy().get("export", Set.of("device", "from", "expired"), this::export);
+    routes.heavy().get("export", Set.of("device", "from", "expired", "began"), this::export);
     routes.post("seal", (_, _) -> seal());
   }
 
@@ -52,7 +52,7 @@ final class RecordsApi {
     require(from.device().equals(device), "'from' must be a record of %s", device);
     String expired = given.text("expired", "omit");
     require(Set.of("omit", "name").contains(expired), "'expired' is omit or name");
-    return Exporter.page(history, from, expired.equals("name"));
+    return Exporter.page(history, from, expired.equals("name"), given.time("began"));
   }
 
   private HttpResponse seal() {

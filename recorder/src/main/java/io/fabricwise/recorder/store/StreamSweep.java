@@ -41,8 +41,16 @@ final class StreamSweep {
 
   /** Returns those that were not stubs already. */
   Roaring64NavigableMap run(Roaring64NavigableMap seqs) throws IOException {
-    findReplaced(seqs);
-    StateScan.forEachBlock(view, seqs.getLongIterator(), this::sweep);
+    StateScan.forEachBlock(
+        view,
+        seqs.getLongIterator(),
+        (ordinal, block, doomed) -> {
+          // This reads every record, and often all the doomed ones are stubs already.
+          if (swept.isEmpty()) {
+            findReplaced(seqs);
+          }
+          sweep(ordinal, block, doomed);
+        });
     return swept;
   }
 

@@ -40,7 +40,11 @@ public record Stub(
   }
 
   static Stub read(byte[] bytes, int offset, int length) {
-    StateRecord record = RecordCodec.decode(ANY_ID, bytes, offset, length);
+    return of(RecordCodec.decode(ANY_ID, bytes, offset, length));
+  }
+
+  /** For a record with the op {@code expired}. */
+  public static Stub of(StateRecord record) {
     Tuple tuple = record.tuple();
     return new Stub(
         record.time(),

@@ -1,6 +1,7 @@
 package io.fabricwise.recorder.upkeep;
 
 import static io.fabricwise.model.Checks.require;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
@@ -15,7 +16,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
@@ -103,9 +103,10 @@ final class ChangeSweep {
     doomed.addAll(stubs);
     markNanos = System.nanoTime() - began;
     if (isNew) {
-      sweep(sound);
+      finishEarlierSweeps(stubs);
+      sweep(doomed, sound);
       // One that has run out of room can catch up only once it has been swept.
-      sweep(behind);
+      sweep(doomed, behind);
     }
     return thisTime;
   }
@@ -178,7 +179,7 @@ final class ChangeSweep {
                     .computeIfAbsent(
                         stream.device(),
                         device ->
-                            new Risk(Objects.requireNonNull(cutoffs.get(device)), new HashMap<>()))
+                            new Risk(requireNonNull(cutoffs.get(device)), new HashMap<>()))
                     .lastSeqs()
                     .put(stream.incarnation(), seqs.last()));
     RecordSet cited = new RecordSet();
@@ -189,13 +190,25 @@ final class ChangeSweep {
     return cited;
   }
 
+  /**
+   * No removal is forgotten while any replica still has the entry, as after a sweep that failed
+   * part of the way. A reader of several replicas would take the entry for a live one.
+   */
+  private void finishEarlierSweeps(RecordSet stubs) throws IOException, InterruptedException {
+    List<String> forgetting =
+        stubs.devices().stream()
+            .filter(device -> !requireNonNull(taken.get(device)).forgotten().ranges().isEmpty())
+            .toList();
+    sweep(stubs.of(forgetting), sound);
+  }
+
   /** A replica that is away keeps its copy whole until the next sweep. */
-  private void sweep(List<String> those) throws IOException, InterruptedException {
+  private void sweep(RecordSet records, List<String> those) throws IOException, InterruptedException {
     long began = System.nanoTime();
     LongAdder removed = new LongAdder();
     askAll(
-        shares(doomed.devices(), device -> replicas(device, those)),
-        share -> new Call.Sweep(doomed.of(share.devices()), partOf(taken, share)),
+        shares(records.devices(), device -> replicas(device, those)),
+        share -> new Call.Sweep(records.of(share.devices()), partOf(taken, share)),
         removed::add);
     if (removed.sum() > 0) {
       for (String node : those) {
@@ -210,7 +223,7 @@ final class ChangeSweep {
   }
 
   private static <T> Map<String, T> partOf(Map<String, T> byDevice, Share share) {
-    return Maps.toMap(share.devices(), device -> Objects.requireNonNull(byDevice.get(device)));
+    return Maps.toMap(share.devices(), device -> requireNonNull(byDevice.get(device)));
   }
 
   private List<String> replicas(String device, List<String> among) {

@@ -9,17 +9,20 @@ import io.fabricwise.client.access.Grant;
 import io.fabricwise.client.access.Role;
 import io.fabricwise.model.Expired;
 import io.fabricwise.model.Op;
+import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.model.api.ExportPage;
 import io.fabricwise.model.api.Recorded;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.model.codec.RecordJson;
 import io.fabricwise.model.history.Forgotten;
+import io.fabricwise.model.history.Reason;
 import io.fabricwise.recorder.api.bulk.Exporter;
 import io.fabricwise.recorder.api.bulk.RecordLoader;
 import io.fabricwise.recorder.query.FakeStreams;
@@ -32,15 +35,16 @@ import io.fabricwise.wire.FrameReply;
 import io.fabricwise.wire.Refusal;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** Of a device's three incarnations the second, which had two records, has been freed. */
@@ -53,8 +57,9 @@ class BulkAfterSweepsTest {
           .build();
 
   @TempDir Path directory;
+  private long now = Times.DAY;
   private final Streams streams =
-      new FakeStreams(List.of("a"), () -> Times.DAY, EnumSet.allOf(StreamKind.class), 0, _ -> HOLE);
+      new FakeStreams(List.of("a"), () -> now, EnumSet.allOf(StreamKind.class), 0, _ -> HOLE);
   private Store store;
 
   @BeforeEach
@@ -101,13 +106,60 @@ class BulkAfterSweepsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "L51", withExceptions = AssertionError.class)
-  void anExportNamesTheFreedIncarnation() {
-    assertThat(exported().map(run -> run.first().incarnation())).contains(2L);
+  void whereAnExportIsRecordedTheFreedIncarnationTakesNoOtherContent() throws IOException {
+    List<StateRecord> standIns = exported().flatMap(run -> run.records().stream()).toList();
+    store.close();
+    store = Store.open(directory.resolve("new"), StoreOptions.DEFAULTS, _ -> {});
+    write(store, List.of(version(1, 1, 100)), 101);
+    write(store, standIns, 1_000);
+
+    assertThat(record(version(2, 1, 200)).refusal().reason()).contains("has expired");
+    assertThat(record(version(4, 1, 2_000)).refusal().reason()).doesNotContain("has expired");
+  }
+
+  @Test
+  void anExportEndsWhereASweepMayHaveTakenTheRemovalOfAnEntryThatItGave() throws IOException {
+    StreamId tor = new StreamId("tor", 1, StreamKind.STATE);
+    int last = Expired.MOST_RECORDS + 1;
+    Tuple route = Tuple.of("route", Map.of("dst", Prefix.parse("192.0.2.0/24")), Map.of());
+    Tuple other = Tuple.of("note", Map.of(), Map.of());
+    write(
+        store,
+        IntStream.rangeClosed(1, last)
+            .mapToObj(
+                seq ->
+                    new StateRecord(
+                        new RecordId("tor", 1, seq),
+                        seq,
+                        seq == last ? Op.DELETE : Op.INSERT,
+                        seq == 1 || seq == last ? route : other,
+                        "",
+                        List.of(),
+                        null))
+            .toList(),
+        1_000);
+    ExportPage first = page(new RecordId("tor", 1, 1), Times.instant(now));
+
+    Forgotten forgotten = Forgotten.parse("route=192.0.0.0/8").plus(Forgotten.sweep(++now, 0));
+    store.expiry().sweep(tor, Roaring64NavigableMap.bitmapOf(1, last), FLOOR, forgotten);
+    now++;
+
+    ExportPage second = page(first.next(), first.began());
+    assertThat(second.incomplete()).isEqualTo(Reason.UNREACHABLE);
+    assertThat(second.lines()).isEmpty();
+    assertThat(second.next()).isNull();
+
+    ExportPage again = page(new RecordId("tor", 1, 1), Times.instant(now));
+    assertThat(Expired.isLine(again.lines().getFirst())).isTrue();
+    assertThat(page(again.next(), again.began()).lines()).anyMatch(RecordJson::isProgress);
+  }
+
+  private ExportPage page(RecordId from, Instant began) {
+    return Exporter.page(FakeStreams.historyOf(store, streams), from, true, began);
   }
 
   private Stream<Expired> exported() {
-    return Exporter.page(FakeStreams.historyOf(store, streams), new RecordId("app", 1, 1), true)
+    return page(new RecordId("app", 1, 1), null)
         .lines()
         .stream()
         .map(line -> Json.parse(Json.write(line)))

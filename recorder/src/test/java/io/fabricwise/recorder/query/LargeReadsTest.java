@@ -132,7 +132,7 @@ class LargeReadsTest {
             .mapToObj(n -> Tuple.of("r", Map.of("n", n), Map.of("v", "x".repeat(100_000)))),
         List.of());
 
-    ExportPage page = Exporter.page(history, new RecordId("wide", 1, 1), false);
+    ExportPage page = Exporter.page(history, new RecordId("wide", 1, 1), false, null);
 
     assertThat(page.incomplete()).isNull();
     assertThat(page.lines()).hasSizeBetween(1, 90);

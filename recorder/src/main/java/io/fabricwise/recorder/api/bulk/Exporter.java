@@ -6,8 +6,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.fabricwise.model.Expired;
+import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Times;
 import io.fabricwise.model.api.ExportPage;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.codec.RecordJson;
@@ -16,41 +18,64 @@ import io.fabricwise.model.history.Lookup;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.recorder.query.ClusterHistory;
 import io.fabricwise.recorder.store.Allowance;
+import io.fabricwise.recorder.store.Stub;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A device's state records, a page at a time, each incarnation followed by its progress. */
+/**
+ * A device's state records, a page at a time, each incarnation followed by its progress.
+ *
+ * <p>A sweep forgets a removal only after its entry has gone from every replica. So an export can
+ * hold the entry without the removal only if such a sweep overtakes it, and then it ends there.
+ */
 public final class Exporter {
   private static final int PAGE_RECORDS = Expired.MOST_RECORDS;
   private static final int READ_RECORDS = 128;
   private static final int READ_BYTES = 4 << 20;
   private static final int PAGE_BYTES = 4 << 20;
+  private static final int MOST_ATTEMPTS = 4;
 
   private final ClusterHistory history;
   private final boolean namesExpired;
+  private final long began;
   private final List<JsonNode> lines = new ArrayList<>();
   private int readRecords = READ_RECORDS;
   private long records;
   private long bytes;
   private @Nullable Expired run;
   private boolean expired;
+  private boolean overtaken;
   private @Nullable Reason lacking;
 
-  private Exporter(ClusterHistory history, boolean namesExpired) {
+  private Exporter(ClusterHistory history, boolean namesExpired, long began) {
     this.history = history;
     this.namesExpired = namesExpired;
+    this.began = began;
   }
 
-  /** With {@code namesExpired}, lines stand in for expired records, so that all can be recorded. */
-  public static ExportPage page(ClusterHistory history, RecordId from, boolean namesExpired) {
-    Exporter exporter = new Exporter(history, namesExpired);
-    RecordId next = exporter.fill(from);
-    exporter.endRun();
-    return new ExportPage(
-        exporter.lines,
-        next,
-        exporter.lacking == null && exporter.expired ? Reason.EXPIRED : exporter.lacking);
+  /**
+   * With {@code namesExpired}, lines stand in for expired records, so that all can be recorded.
+   *
+   * @param began no later than the first page was read; if null, the pages are not compared
+   */
+  public static ExportPage page(
+      ClusterHistory history, RecordId from, boolean namesExpired, @Nullable Instant began) {
+    boolean followsAPage = began != null && (from.incarnation() > 1 || from.seq() > 1);
+    for (int attempt = 1; ; attempt++) {
+      Exporter exporter =
+          new Exporter(history, namesExpired, followsAPage ? Times.of(began) : history.now());
+      RecordId next = exporter.fill(from);
+      if (!exporter.overtaken || followsAPage || attempt == MOST_ATTEMPTS) {
+        exporter.endRun();
+        return new ExportPage(
+            exporter.lines,
+            next,
+            exporter.lacking == null && exporter.expired ? Reason.EXPIRED : exporter.lacking,
+            began == null ? null : Times.instant(exporter.began));
+      }
+    }
   }
 
   /** Returns where the next page begins. */
@@ -72,6 +97,11 @@ public final class Exporter {
           return first;
         }
         List<Lookup<StateRecord>> some = read(first, life.lastSeq() - seq + 1);
+        if (mayHideARemoval(some)) {
+          overtaken = true;
+          lacking = Reason.UNREACHABLE;
+          return null;
+        }
         some.forEach(this::add);
         seq += some.size();
       }
@@ -85,6 +115,22 @@ public final class Exporter {
       }
     }
     return null;
+  }
+
+  private boolean mayHideARemoval(List<Lookup<StateRecord>> some) {
+    StateRecord last = null;
+    for (Lookup<StateRecord> lookup : some) {
+      // The stubs of a run are alike, and slow to parse.
+      if (lookup instanceof Lookup.Found<StateRecord>(StateRecord record)
+          && record.op() == Op.EXPIRED
+          && (last == null || !last.tuple().equals(record.tuple()))) {
+        last = record;
+        if (Stub.of(record).forgotten().mayHaveGrownSince(began)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Reads fewer at a time if they are large. */

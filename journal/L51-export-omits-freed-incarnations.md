@@ -10,6 +10,6 @@
 
 Naming the freed ones in the export was the other way. It covers only the 64 that are listed, and only new exports, and each would be a stream that the other cluster never frees.
 
-**Test.** `BulkAfterSweepsTest.whereAnExportIsRecordedTheFreedIncarnationTakesNoOtherContent`. It replaces the expected failure, which asked for that other way.
+**Test.** `BulkAfterSweepsTest.whereAnExportIsRecordedTheFreedIncarnationTakesNoOtherContent`. It replaces the expected failure, which asked for that other way. It was not run without the fix.
 
 **Cost.** The source acknowledges a freed incarnation's own lines again, and the copy refuses them, with the advice to leave them out. No change of format.

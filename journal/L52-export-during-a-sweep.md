@@ -1,6 +1,6 @@
 # L52: an export could hold an entry without its removal
 
-**Found by** a model reading the export's code, after [L40](L40-backup-during-a-sweep.md).
+**Found by** a model reading the export's code, after [L40](L40-backup-during-a-sweep.md). A model testing the operator's tools then showed it on real nodes, with a slow reader.
 
 **How it showed.** A switch's entry was on an early page. Sweeps then forgot it, and a later page had an `expired` line for its removal, and the progress line. Recorded elsewhere, that shows the entry as live.
 
@@ -11,6 +11,6 @@ and each page is told when the export began. At a younger stub of a device that 
 
 Keeping to one replica and making its sweep wait, as a backup does, would let any reader hold up retention, and needs a new kind of read between the nodes.
 
-**Tests.** `BulkAfterSweepsTest.anExportEndsWhereASweepMayHaveTakenTheRemovalOfAnEntryThatItGave`. The order within a round has no test of its own.
+**Tests.** `BulkAfterSweepsTest.anExportEndsWhereASweepMayHaveTakenTheRemovalOfAnEntryThatItGave`. It was not run without the fix, since it uses the new parameter. The order within a round has no test of its own.
 
 **Cost.** An export of a switch that a sweep overtakes must be run again. A round reads such switches' swept blocks once more; not measured. The API has a new parameter, `began`. A program that does not pass it is protected within each page only.

@@ -4,6 +4,8 @@ import static io.fabricwise.model.Checks.require;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -14,13 +16,17 @@ import java.util.stream.Stream;
  * the later ids in their places, and shows the device's state up to {@code through} as expired.
  *
  * @param through later than {@code time}, since a version lasts until it is replaced
+ * @param forgot which of the device's entries may have gone along with their removals, as stubs say it; mostly empty
  */
-public record Expired(RecordId first, long lastSeq, long time, long through) {
+public record Expired(RecordId first, long lastSeq, long time, long through, String forgot) {
   public static final String OP = "expired";
 
   /** Each is stored as a record, so a short line must not stand for any number of them. */
   public static final int MOST_RECORDS = 4096;
 
+  public static final int MOST_FORGOT_CHARS = 512;
+
+  private static final String FORGOT = "forgot";
   private static final String MARKER = "stands_in";
 
   public Expired {
@@ -29,6 +35,7 @@ public record Expired(RecordId first, long lastSeq, long time, long through) {
         "an expired line stands for 1 to %s records",
         MOST_RECORDS);
     require(through >= time, "an expired line's through must not be before its time");
+    require(forgot.length() <= MOST_FORGOT_CHARS, "an expired line's forgot is too long");
   }
 
   /** The run of one record that {@linkplain #standsIn stands in} for an expired one. */
@@ -37,8 +44,10 @@ public record Expired(RecordId first, long lastSeq, long time, long through) {
         standIn.op() == Op.EXPIRED
             ? standIn.tuple().number("floor") - 1
             : Gaps.read(standIn.tuple()).to();
+    boolean says = standIn.op() == Op.GAP && standIn.tuple().find(FORGOT) instanceof Value.Text;
+    String forgot = says ? standIn.tuple().text(FORGOT) : "";
     return new Expired(
-        standIn.id(), standIn.id().seq(), standIn.time(), Math.max(through, standIn.time()));
+        standIn.id(), standIn.id().seq(), standIn.time(), Math.max(through, standIn.time()), forgot.length() > MOST_FORGOT_CHARS ? "" : forgot);
   }
 
   /** Whether this is a sweep's stub, or one of these {@link #records}. */
@@ -50,21 +59,13 @@ public record Expired(RecordId first, long lastSeq, long time, long through) {
   /** They are gaps, which is all that an earlier release can make of them. */
   public List<StateRecord> records() {
     String at = Times.format(time);
-    Tuple gap =
-        Tuple.of(
-            "gap",
-            Map.of(),
-            Map.of(
-                "stream",
-                StreamKind.STATE.word(),
-                "from",
-                at,
-                "to",
-                Times.format(through),
-                "reason",
-                OP,
-                MARKER,
-                true));
+    Map<String, Object> values =
+        new HashMap<>(
+            Map.of("stream", StreamKind.STATE.word(), "from", at, "to", Times.format(through), "reason", OP, MARKER, true));
+    if (!forgot.isEmpty()) {
+      values.put(FORGOT, forgot);
+    }
+    Tuple gap = Tuple.of("gap", Map.of(), values);
     return LongStream.rangeClosed(first.seq(), lastSeq)
         .mapToObj(
             seq -> new StateRecord(first.withSeq(seq), time, Op.GAP, gap, "", List.of(), null))
@@ -77,7 +78,7 @@ public record Expired(RecordId first, long lastSeq, long time, long through) {
 
   public static Expired fromJson(JsonNode line) {
     require(
-        line.size() == (line.path("through").isTextual() ? 7 : 6)
+        line.size() == 6 + Stream.of("through", FORGOT).filter(name -> line.path(name).isTextual()).count()
             && Stream.of("incarnation", "first_seq", "last_seq")
                 .map(line::path)
                 .allMatch(
@@ -87,7 +88,7 @@ public record Expired(RecordId first, long lastSeq, long time, long through) {
                             && number.longValue() > 0)
             && line.path("device").isTextual()
             && line.path("time").isTextual(),
-        "an expired line has a device, incarnation, first_seq, last_seq and time, and may have through");
+        "an expired line has a device, incarnation, first_seq, last_seq and time, and may have through and forgot");
     return new Expired(
         new RecordId(
             StreamId.checkDeviceName(line.get("device").asText()),
@@ -95,11 +96,12 @@ public record Expired(RecordId first, long lastSeq, long time, long through) {
             line.get("first_seq").longValue()),
         line.get("last_seq").longValue(),
         Times.parse(line.get("time").asText()),
-        Times.parse(line.get(line.has("through") ? "through" : "time").asText()));
+        Times.parse(line.get(line.has("through") ? "through" : "time").asText()),
+ line.path(FORGOT).asText());
   }
 
   public JsonNode toJson() {
-    return JsonNodeFactory.instance
+    ObjectNode line = JsonNodeFactory.instance
         .objectNode()
         .put("device", first.device())
         .put("incarnation", first.incarnation())
@@ -108,5 +110,6 @@ public record Expired(RecordId first, long lastSeq, long time, long through) {
         .put("through", Times.format(through))
         .put("time", Times.format(time))
         .put("op", OP);
+    return forgot.isEmpty() ? line : line.put(FORGOT, forgot);
   }
 }

@@ -38,6 +38,10 @@ public record Incarnations(ImmutableSortedMap<Long, Long> lengths, long unlisted
     return new Incarnations(ImmutableSortedMap.copyOf(lengths), 0);
   }
 
+  public boolean mayInclude(long incarnation) {
+    return incarnation < unlistedBelow || lengths.containsKey(incarnation);
+  }
+
   Incarnations plus(Incarnations other) {
     if (other.equals(NONE) || other.equals(this)) {
       return this;

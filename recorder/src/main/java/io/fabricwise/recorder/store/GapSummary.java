@@ -51,7 +51,7 @@ final class GapSummary {
 
     StateRecord record() {
       if (expired) {
-        return new Expired(id, id.seq(), time, Math.max(time, to)).records().getFirst();
+        return new Expired(id, id.seq(), time, Math.max(time, to), "").records().getFirst();
       }
       return kind == null
           ? new StateRecord(id, time, Op.RESTATED, Gaps.RESTATED, "", List.of(), null)

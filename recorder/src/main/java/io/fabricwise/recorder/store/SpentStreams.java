@@ -42,7 +42,7 @@ public final class SpentStreams {
         boolean isCovered =
             (floorOf(view.stream()) == 0 && view.catalog().length() == 0)
                 || (!view.stream().id().equals(witness.id())
-                    && (kind != StreamKind.STATE || ended <= floorOf(witness)));
+                    && (kind != StreamKind.STATE || (ended <= floorOf(witness) && leavesATrace(view, witness))));
         if (ended < endedBefore
             && isCovered
             && hasStayed(view.stream(), sealedBy)
@@ -52,6 +52,11 @@ public final class SpentStreams {
       }
     }
     return spent;
+  }
+
+  /** The stubs of release 0.1.0 list no incarnations, so those wait for the next sweep. */
+  private static boolean leavesATrace(StreamView view, StoredStream witness) {
+    return witness.swept().level().forgotten().spent().mayInclude(view.stream().id().incarnation());
   }
 
   private static long floorOf(StoredStream stream) {

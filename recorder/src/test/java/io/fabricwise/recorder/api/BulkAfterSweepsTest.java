@@ -154,6 +154,35 @@ class BulkAfterSweepsTest {
     assertThat(page(again.next(), again.began()).lines()).anyMatch(RecordJson::isProgress);
   }
 
+  @Test
+  void anIncarnationIsFreedOnlyOnceASweepHasListedIt() throws IOException {
+    store.close();
+    store = Store.open(directory.resolve("new"), StoreOptions.DEFAULTS, _ -> {});
+    write(store, List.of(version(1, 1, 100)), 101);
+    write(store, List.of(version(2, 1, 200)), 201);
+    write(store, List.of(version(3, 1, 300), version(3, 2, 400), version(3, 3, 450)), 1_000);
+    StreamId second = new StreamId("app", 2, StreamKind.STATE);
+    StreamId third = new StreamId("app", 3, StreamKind.STATE);
+    for (StreamId each : List.of(second, third)) {
+      store.expiry().sweep(each, Roaring64NavigableMap.bitmapOf(1), FLOOR, Forgotten.UNLISTED);
+    }
+    assertThat(store.spentStreams().find(StreamKind.STATE, FLOOR, 0)).isEmpty();
+
+    Forgotten listed = Forgotten.spent(Map.of(2L, 1L));
+    store.expiry().sweep(third, Roaring64NavigableMap.bitmapOf(2), FLOOR, listed);
+
+    assertThat(store.spentStreams().find(StreamKind.STATE, FLOOR, 0)).containsOnlyKeys(second);
+  }
+
+  @Test
+  void anExportSaysWhatItsSourceForgot() throws IOException {
+    String forgot = "route=192.0.0.0/8";
+    StreamId third = new StreamId("app", 3, StreamKind.STATE);
+    store.expiry().sweep(third, Roaring64NavigableMap.bitmapOf(2), FLOOR, Forgotten.parse(forgot));
+
+    assertThat(exported().map(Expired::forgot)).containsOnly(forgot);
+  }
+
   private ExportPage page(RecordId from, Instant began) {
     return Exporter.page(FakeStreams.historyOf(store, streams), from, true, began);
   }

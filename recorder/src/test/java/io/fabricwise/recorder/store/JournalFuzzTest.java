@@ -59,7 +59,7 @@ class JournalFuzzTest extends FuzzSuite {
     new Journal(
             folder,
             new FakeDisk(),
-            new Journal.Limits(1 << 20, 1 << 20, Duration.ZERO),
+            new Journal.Limits(1 << 20, 1 << 20, Duration.ZERO, false),
             0,
             (bytes, from, to, _) -> frames.add(Arrays.copyOfRange(bytes, from, to)),
             _ -> {})

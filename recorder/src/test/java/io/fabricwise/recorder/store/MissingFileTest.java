@@ -22,6 +22,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,6 +31,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -190,6 +192,25 @@ class MissingFileTest {
       assertThat(stateMark(store))
           .isLessThanOrEqualTo(store.streamsOf("tor-1").getFirst().length() / 100 * SECOND);
     }
+  }
+
+  @Test
+  void norDoesItAfterAPowerCut() throws IOException {
+    whole = directory.resolve("cut");
+    FakeDisk disk = new FakeDisk();
+    Store store = Store.openSoleCopy(whole, StoreOptions.DEFAULTS.withDisk(disk), _ -> {});
+    StoreRig.markAndConfirm(store.create(STATE, 1), SECOND);
+    CompletableFuture<Void> synced = new CompletableFuture<>();
+    store.sync(StreamStore.Lane.STATE, () -> synced.complete(null));
+    assertThat(synced).succeedsWithin(Duration.ofMinutes(1));
+    store.abandon();
+    // Only what went through the disk can have been synced.
+    Files.write(whole.resolve("journal/SYNCED"), new byte[0]);
+    disk.cutPower();
+
+    flip(whole.resolve(journalFiles().getLast()), 1.0);
+
+    assertThatThrownBy(() -> open(whole).close()).isInstanceOf(DamagedStoreException.class);
   }
 
   @Test

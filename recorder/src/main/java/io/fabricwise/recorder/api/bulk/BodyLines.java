@@ -8,6 +8,7 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.model.codec.RecordJson;
+import io.fabricwise.model.history.Forgotten;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -88,7 +89,9 @@ final class BodyLines {
       } else if (json.hasNonNull("device") && !grant.mayWrite(json.get("device").asText())) {
         return new Line.Bad("the credential '" + grant.name() + "' may not write this device");
       } else if (Expired.isLine(json)) {
-        return new Line.Absent(Expired.fromJson(json));
+        Expired run = Expired.fromJson(json);
+        var _ = Forgotten.parse(run.forgot());
+        return new Line.Absent(run);
       } else if (RecordJson.isProgress(json)) {
         return new Line.Mark(RecordJson.progress(json));
       }

@@ -14,6 +14,7 @@ import io.fabricwise.model.api.ExportPage;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.codec.RecordJson;
 import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.Forgotten;
 import io.fabricwise.model.history.Lookup;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.recorder.query.ClusterHistory;
@@ -47,6 +48,8 @@ public final class Exporter {
   private @Nullable Expired run;
   private boolean expired;
   private boolean overtaken;
+  private List<Forgotten.Range> ranges = List.of();
+  private boolean unlisted;
   private @Nullable Reason lacking;
 
   private Exporter(ClusterHistory history, boolean namesExpired, long began) {
@@ -85,6 +88,7 @@ public final class Exporter {
         !extent.certain() || !extent.coverage().lives().isEmpty(),
         "no device named '%s' has recorded anything",
         from.device());
+    ranges = extent.coverage().forgotten().ranges();
     lacking = extent.certain() ? null : Reason.UNREACHABLE;
     for (Coverage.Life life : extent.coverage().lives()) {
       if (life.incarnation() < from.incarnation()) {
@@ -125,7 +129,9 @@ public final class Exporter {
           && record.op() == Op.EXPIRED
           && (last == null || !last.tuple().equals(record.tuple()))) {
         last = record;
-        if (Stub.of(record).forgotten().mayHaveGrownSince(began)) {
+        Forgotten forgotten = Stub.of(record).forgotten();
+        unlisted |= forgotten.unlisted();
+        if (forgotten.mayHaveGrownSince(began)) {
           return true;
         }
       }
@@ -161,7 +167,8 @@ public final class Exporter {
                 run == null ? record.id() : run.first(),
                 record.id().seq(),
                 record.time(),
-                Math.max(run == null ? 0 : run.through(), Expired.of(record).through()));
+                Math.max(run == null ? 0 : run.through(), Expired.of(record).through()),
+ run == null ? forgot(record) : run.forgot());
       }
       case Lookup.Found<StateRecord>(StateRecord record) -> {
         endRun();
@@ -175,6 +182,14 @@ public final class Exporter {
         lacking = reason;
       }
     }
+  }
+
+  private String forgot(StateRecord standIn) {
+    if (standIn.op() != Op.EXPIRED) {
+      return Expired.of(standIn).forgot();
+    }
+    String all = new Forgotten(ranges, unlisted).toString();
+    return all.length() > Expired.MOST_FORGOT_CHARS ? Forgotten.UNLISTED.toString() : all;
   }
 
   private void endRun() {

@@ -112,6 +112,24 @@ final class LineBatch {
     marks.removeIf(mark -> mark.line() >= line);
   }
 
+  long firstSeq() {
+    return firstSeq;
+  }
+
+  byte[] entry(long seq) {
+    return entries.get((int) (seq - firstSeq)).toByteArray();
+  }
+
+  /** Leaves out the entries before a seq, and says how many whole lines they were. */
+  int dropBefore(long seq) {
+    int had = linesWithEntries;
+    entries.subList(0, (int) (seq - firstSeq)).clear();
+    entryLines.subList(0, (int) (seq - firstSeq)).clear();
+    firstSeq = seq;
+    linesWithEntries = (int) entryLines.stream().distinct().count();
+    return had - linesWithEntries;
+  }
+
   /** Only a stream that opens with a progress line needs to be told when it began. */
   Batch toBatch(boolean streamIsNew) {
     return Batch.newBuilder()

@@ -256,6 +256,9 @@ public final class RecordLoader {
         batch.followOn(requireNonNull(nextSeqs.get(batch.stream())));
         continue;
       }
+      if (why.getWhy() == Refusal.Why.WHY_INVALID && passOverRepeats(batch, why.getNextSeq())) {
+        continue;
+      }
       if (why.getWhy() == Refusal.Why.WHY_HOLE) {
         freed.lookUp(List.of(batch.stream()));
         if (freed.of(batch.stream()).isPresent()) {
@@ -288,6 +291,29 @@ public final class RecordLoader {
       }
     }
     return refused;
+  }
+
+  /** Says whether that has dealt with the refusal of this seq. */
+  private boolean passOverRepeats(LineBatch batch, long seq) {
+    Overlap overlap = Overlap.of(history, batch, seq);
+    long line = batch.lineOf(overlap.endSeq());
+    switch (overlap.end()) {
+      case OPEN -> {
+        if (overlap.endSeq() == seq) {
+          return false;
+        }
+        acknowledged += batch.dropBefore(overlap.endSeq());
+      }
+      case FORGOTTEN_ENTRY ->
+          refuse(
+              line,
+              "seq %d is an entry that is live here, and its removal may have expired before this export was made: record the export in another cluster"
+                  .formatted(overlap.endSeq()),
+              true);
+      case UNREADABLE ->
+          refuse(line, "too few replicas of " + batch.stream().device() + " answer", false);
+    }
+    return true;
   }
 
   /** Not with {@code join}: a node that is stopping never replies, and interrupts instead. */

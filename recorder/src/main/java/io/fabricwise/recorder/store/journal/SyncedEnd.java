@@ -1,8 +1,9 @@
 package io.fabricwise.recorder.store.journal;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,18 +13,21 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A note of how far a journal was synced, which tells damage in its last write from a torn write.
- * It is written after each sync and is not synced itself, so it may say too little but never too
- * much. It holds the position and its complement. For one thread at a time.
+ * It is written after each sync and may say too little but never too much. It holds the position and its complement.
+ *
+ * <p>It is synced itself only for a sole copy. Any other asks its peers after a start. For one thread at a time.
  */
 final class SyncedEnd implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(SyncedEnd.class);
   private static final int BYTES = 2 * Long.BYTES;
 
   private final Path path;
-  private @Nullable RandomAccessFile file;
+  private final Disk disk;
+  private Disk.@Nullable WritableFile file;
   private boolean warned;
 
-  SyncedEnd(Path directory) {
+  SyncedEnd(Path directory, Disk disk) {
+    this.disk = disk;
     path = directory.resolve("SYNCED");
   }
 
@@ -38,14 +42,20 @@ final class SyncedEnd implements Closeable {
   }
 
   /** A failure leaves an older note, which is no reason to refuse records. */
-  void write(long position) {
+  void write(long position, boolean durably) {
     try {
+      boolean opens = file == null;
       if (file == null) {
-        file = new RandomAccessFile(path.toFile(), "rw");
-        file.setLength(BYTES);
+        file = (durably ? disk : Disk.LOCAL).open(path);
+        file.truncate(BYTES);
       }
-      file.seek(0);
-      file.write(ByteBuffer.allocate(BYTES).putLong(position).putLong(~position).array());
+      file.writeFully(ByteBuffer.allocate(BYTES).putLong(position).putLong(~position).flip(), 0);
+      if (durably) {
+        file.sync();
+        if (opens) {
+          disk.syncDirectory(requireNonNull(path.getParent()));
+        }
+      }
     } catch (IOException failure) {
       if (!warned) {
         LOG.warn("Cannot write {}: {}", path, failure.toString());

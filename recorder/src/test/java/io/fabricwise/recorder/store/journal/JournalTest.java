@@ -28,7 +28,7 @@ class JournalTest {
         new Journal(
             directory,
             Disk.LOCAL,
-            new Journal.Limits(1 << 20, 1 << 20, Duration.ZERO),
+            new Journal.Limits(1 << 20, 1 << 20, Duration.ZERO, false),
             0,
             (bytes, from, to, _) -> replayed.add(new String(bytes, from, to - from, UTF_8)),
             failure::complete);
@@ -117,7 +117,7 @@ class JournalTest {
             return 0;
           }
         };
-    Journal.Limits limits = new Journal.Limits(1, 1, Duration.ZERO);
+    Journal.Limits limits = new Journal.Limits(1, 1, Duration.ZERO, false);
     try (Journal journal =
         new Journal(temporary, broken, limits, 0, (_, _, _, _) -> {}, failure::complete)) {
       journal.start();

@@ -28,6 +28,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An agent's machine stands still with all its clocks, and a device changes as soon as it wakes.
@@ -144,6 +145,19 @@ class SuspendedAgentTest extends Story {
 
     assertNothingIsMisdatedUnseen();
     assertThat(holes(busy)).singleElement().matches(hole -> hole.to() < time.now());
+  }
+
+  @Test
+  @ExpectedToFail(value = "W110", withExceptions = AssertionError.class)
+  void likewiseWhenARecorderOnTheSameMachineIsSuspendedToo() {
+    for (Machine neighbour : cluster.machines) {
+      neighbour.freeze();
+      suspend(5 * SECOND);
+      neighbour.resume();
+      changeFor(10 * SECOND);
+    }
+
+    assertNothingIsMisdatedUnseen();
   }
 
   @Test

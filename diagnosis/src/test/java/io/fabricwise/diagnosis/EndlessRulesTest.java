@@ -72,4 +72,12 @@ class EndlessRulesTest {
         .extracting(Missing::reason)
         .contains(Reason.TOO_LARGE);
   }
+
+  @Test
+  @Timeout(50)
+  void soIsOneThatMatchesLongLiteralsAgainAndAgain() {
+    oneThatDoesNotIsTooLarge(
+        "count(@\"app\", N), M in range(0, 60000), glob(\"*%sb\", concat(\"%s\", text(M)))"
+            .formatted("a".repeat(1_000), "a".repeat(3_000)));
+  }
 }

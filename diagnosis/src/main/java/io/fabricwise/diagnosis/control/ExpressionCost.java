@@ -20,8 +20,11 @@ final class ExpressionCost {
   /** About as much work as a plain step. */
   private static final int ELEMENTS_PER_STEP = 16;
 
-  private final int[] slots;
+  /** One for each use of a variable. */
+  private final List<Integer> slots = new ArrayList<>();
+
   private final List<Code> rangeBounds = new ArrayList<>();
+  private long inConstants;
   private int calls;
   private int globs;
 
@@ -34,17 +37,15 @@ final class ExpressionCost {
           case Literal.Each each -> List.of(each.list());
           case Literal.Test test -> List.of(test.condition());
         };
-    slots =
-        expressions.stream()
-            .flatMap(each -> each.variables().stream())
-            .distinct()
-            .mapToInt(rule::slot)
-            .toArray();
     expressions.forEach(expression -> count(rule, expression));
   }
 
   private void count(CompiledRule rule, Expr expression) {
-    if (expression instanceof Expr.Call call) {
+    if (expression instanceof Expr.Constant constant) {
+      inConstants += elements(constant.value());
+    } else if (expression instanceof Expr.Variable variable) {
+      slots.add(rule.slot(variable.name()));
+    } else if (expression instanceof Expr.Call call) {
       calls++;
       globs += call.function() == Builtin.GLOB ? 1 : 0;
       for (Expr argument : call.arguments()) {
@@ -61,7 +62,7 @@ final class ExpressionCost {
     if (calls == 0) {
       return 0;
     }
-    long elements = 0;
+    long elements = inConstants;
     for (int slot : slots) {
       elements += elements(frame[slot]);
     }
@@ -78,7 +79,13 @@ final class ExpressionCost {
   /** A text counts by machine words, so that names and addresses cost next to nothing. */
   static long elements(@Nullable Value value) {
     return switch (value) {
-      case Value.Items(List<Value> items) -> items.size();
+      case Value.Items(List<Value> items) -> {
+        long all = 0;
+        for (Value item : items) {
+          all += Math.max(1, elements(item));
+        }
+        yield all;
+      }
       case Value.Text(String text) -> text.length() / Long.BYTES;
       case null, default -> 0;
     };

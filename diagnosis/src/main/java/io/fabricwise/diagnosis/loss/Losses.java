@@ -41,6 +41,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,7 @@ public final class Losses {
   private final List<Leak> startUp = new ArrayList<>();
   private final List<Leak> unused = new ArrayList<>();
   private final List<Doubt> doubts = new ArrayList<>();
+  private final List<Lack> doubtsOfStanding = new ArrayList<>();
   private final List<Lack> doubtsOfStart;
   private final List<Spell> faults;
   private final long countedUntil;
@@ -143,11 +145,12 @@ public final class Losses {
                         ? StandingLoss.find(
                             scope.paths(), ancestry, lasting, idle, span.since(), until)
                         : Optional.of(found))
-            .filter(found -> !mayDropNothing(found.others().getLast(), found.sites(), idle))
+            .filter(found -> !mayDropNothing(found, idle))
             .orElse(null);
     if (standing == null) {
       return Spell.of(lasting);
     }
+    doubtsOfStanding.addAll(standing.lacks());
     // What broke and is still broken matters more than an outage that is over. What never worked
     // does not.
     List<Spell> spells = new ArrayList<>(standing.others());
@@ -173,7 +176,11 @@ public final class Losses {
     return idle;
   }
 
-  private boolean mayDropNothing(Spell spell, Set<Site> older, Set<Site> idle) {
+  private boolean mayDropNothing(StandingLoss standing, Set<Site> idle) {
+    Spell spell = standing.others().getLast();
+    // An entry that the newer one has replaced drops nothing any more.
+    Set<Site> older =
+        Sets.intersection(standing.sites(), standing.spell().sitesAt(spell.moment(until)));
     return SharedDrops.mayBeOlder(
         spell.leaks(),
         older,
@@ -275,6 +282,7 @@ public final class Losses {
       }
       case Latest.Fault(Spell spell) -> {
         List<Lack> lacks = lacksFrom(spell.moment(until));
+        lacks.addAll(doubtsOfStanding);
         if (lacks.isEmpty()
             && !spell.isOpen()
             && !runs.isEmpty()
@@ -452,12 +460,20 @@ public final class Losses {
   private Onset earliestOnset(
       Spell spell,
       Function<PathHistory, Function<PathHistory, Predicate<PathHistory.Phase>>> losing) {
-    return spell.at(spell.began()).stream()
+    return spell.leaks().stream()
+        .filter(leak -> leak.covers(spell.began()) || wasUnknownSince(spell.began(), leak))
         .map(Leak::path)
         .distinct()
         .map(path -> Onset.of(scope.history(), path, spell.began(), losing.apply(path)))
         .min(Comparator.comparing(Onset::time, Comparator.nullsFirst(Comparator.naturalOrder())))
         .orElseThrow();
+  }
+
+  /** Whether nothing shows what became of a leak's packets from a moment until it begins. */
+  private static boolean wasUnknownSince(long time, Leak leak) {
+    return leak.path().flow().from() <= time
+        && LongStream.of(time, leak.from() - 1)
+            .noneMatch(end -> leak.path().lacks(end, end).isEmpty());
   }
 
   /**

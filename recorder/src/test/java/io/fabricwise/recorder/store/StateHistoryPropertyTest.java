@@ -3,11 +3,15 @@ package io.fabricwise.recorder.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.fabricwise.model.Op;
+import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.Tuple;
 import io.fabricwise.model.codec.RecordCodec;
+import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.MemoryHistory;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.recorder.store.StreamLog.Confirmed;
@@ -15,8 +19,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -73,6 +80,46 @@ class StateHistoryPropertyTest {
       }
     }
     assertThat(itemsSeen).as("records that the selects found").isGreaterThan(1000);
+  }
+
+  @Test
+  void findsARemovalInAnotherSpellingHoweverOld(@TempDir Path directory) throws IOException {
+    try (StoreRig opened = new StoreRig(directory)) {
+      rig = opened;
+      begin("busy", 1, 1000);
+      Expected stream = streams.getFirst();
+      StateRecord entry = route(stream, Op.INSERT, "10.0.2.0/24");
+      KeyFilter rack = KeyFilter.ALL.overlaps("dst", Prefix.parse("10.0.2.0/24"));
+      Supplier<List<StateRecord>> now =
+          () -> rig.history().read(Read.Select.at("busy", "route", rack, stream.time)).items();
+      assertThat(now.get()).containsExactly(entry);
+
+      StateRecord removal = route(stream, Op.DELETE, "10.0.2.1/24");
+      assertThat(now.get()).containsExactly(entry, removal);
+
+      for (int i = 0; i < 20_000; i++) {
+        route(stream, i % 2 == 0 ? Op.INSERT : Op.DELETE, "10.0.3.0/24");
+      }
+      rig.store.flush();
+      assertThat(now.get()).containsExactly(entry, removal);
+      rig.restart();
+      assertThat(now.get()).containsExactly(entry, removal);
+
+      StateRecord again = route(stream, Op.INSERT, "10.0.2.0/24");
+      assertThat(now.get()).containsExactly(again);
+    }
+  }
+
+  private StateRecord route(Expected stream, Op op, String dst) {
+    RecordId id = new RecordId(stream.id.device(), 1, stream.records.size() + 1);
+    Tuple tuple = Tuple.of("route", Map.of("dst", dst), Map.of());
+    StateRecord record = new StateRecord(id, stream.time, op, tuple, "", List.of(), null);
+    stream.records.add(record);
+    stream.mark = new Mark(stream.records.size(), stream.time++);
+    rig.log(stream.id).append(List.of(bytes(record)));
+    rig.log(stream.id).mark(stream.mark);
+    rig.log(stream.id).confirm(new Confirmed(stream.records.size(), stream.mark));
+    return record;
   }
 
   private void begin(String device, long incarnation, long began) {

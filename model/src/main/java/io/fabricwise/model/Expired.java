@@ -16,7 +16,8 @@ import java.util.stream.Stream;
  * the later ids in their places, and shows the device's state up to {@code through} as expired.
  *
  * @param through later than {@code time}, since a version lasts until it is replaced
- * @param forgot which of the device's entries may have gone along with their removals, as stubs say it; mostly empty
+ * @param forgot which of the device's entries may have gone along with their removals, as stubs say
+ *     it; mostly empty
  */
 public record Expired(RecordId first, long lastSeq, long time, long through, String forgot) {
   public static final String OP = "expired";
@@ -47,7 +48,11 @@ public record Expired(RecordId first, long lastSeq, long time, long through, Str
     boolean says = standIn.op() == Op.GAP && standIn.tuple().find(FORGOT) instanceof Value.Text;
     String forgot = says ? standIn.tuple().text(FORGOT) : "";
     return new Expired(
-        standIn.id(), standIn.id().seq(), standIn.time(), Math.max(through, standIn.time()), forgot.length() > MOST_FORGOT_CHARS ? "" : forgot);
+        standIn.id(),
+        standIn.id().seq(),
+        standIn.time(),
+        Math.max(through, standIn.time()),
+        forgot.length() > MOST_FORGOT_CHARS ? "" : forgot);
   }
 
   /** Whether this is a sweep's stub, or one of these {@link #records}. */
@@ -61,7 +66,17 @@ public record Expired(RecordId first, long lastSeq, long time, long through, Str
     String at = Times.format(time);
     Map<String, Object> values =
         new HashMap<>(
-            Map.of("stream", StreamKind.STATE.word(), "from", at, "to", Times.format(through), "reason", OP, MARKER, true));
+            Map.of(
+                "stream",
+                StreamKind.STATE.word(),
+                "from",
+                at,
+                "to",
+                Times.format(through),
+                "reason",
+                OP,
+                MARKER,
+                true));
     if (!forgot.isEmpty()) {
       values.put(FORGOT, forgot);
     }
@@ -78,7 +93,11 @@ public record Expired(RecordId first, long lastSeq, long time, long through, Str
 
   public static Expired fromJson(JsonNode line) {
     require(
-        line.size() == 6 + Stream.of("through", FORGOT).filter(name -> line.path(name).isTextual()).count()
+        line.size()
+                == 6
+                    + Stream.of("through", FORGOT)
+                        .filter(name -> line.path(name).isTextual())
+                        .count()
             && Stream.of("incarnation", "first_seq", "last_seq")
                 .map(line::path)
                 .allMatch(
@@ -97,19 +116,20 @@ public record Expired(RecordId first, long lastSeq, long time, long through, Str
         line.get("last_seq").longValue(),
         Times.parse(line.get("time").asText()),
         Times.parse(line.get(line.has("through") ? "through" : "time").asText()),
- line.path(FORGOT).asText());
+        line.path(FORGOT).asText());
   }
 
   public JsonNode toJson() {
-    ObjectNode line = JsonNodeFactory.instance
-        .objectNode()
-        .put("device", first.device())
-        .put("incarnation", first.incarnation())
-        .put("first_seq", first.seq())
-        .put("last_seq", lastSeq)
-        .put("through", Times.format(through))
-        .put("time", Times.format(time))
-        .put("op", OP);
+    ObjectNode line =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("device", first.device())
+            .put("incarnation", first.incarnation())
+            .put("first_seq", first.seq())
+            .put("last_seq", lastSeq)
+            .put("through", Times.format(through))
+            .put("time", Times.format(time))
+            .put("op", OP);
     return forgot.isEmpty() ? line : line.put(FORGOT, forgot);
   }
 }

@@ -202,8 +202,17 @@ class StoredDataTest {
             reading ->
                 assertHolds(
                     reading.path() + reading.parameters(),
-                    withoutCutIntervals(reading.ask(node)),
+                    withoutCutIntervals(firstAnswer(reading, node)),
                     reading.expected()));
+  }
+
+  /** A node that has stalled for a second sends questions elsewhere until it keeps up again. */
+  private static JsonNode firstAnswer(Fixture.Reading reading, ClusterApi node) {
+    return await()
+        .pollDelay(Duration.ZERO)
+        .atMost(Duration.ofSeconds(60))
+        .ignoreExceptionsMatching(failure -> failure.toString().contains("is catching up"))
+        .until(() -> reading.ask(node), _ -> true);
   }
 
   /** A reply may have gained fields. */

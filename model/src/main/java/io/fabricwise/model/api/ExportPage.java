@@ -16,5 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param began when the export began, for a caller who gave that
  */
 public record ExportPage(
-    List<JsonNode> lines, @Nullable RecordId next, @Nullable Reason incomplete,
- @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant began) {}
+    List<JsonNode> lines,
+    @Nullable RecordId next,
+    @Nullable Reason incomplete,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant began) {}

@@ -42,7 +42,8 @@ public final class SpentStreams {
         boolean isCovered =
             (floorOf(view.stream()) == 0 && view.catalog().length() == 0)
                 || (!view.stream().id().equals(witness.id())
-                    && (kind != StreamKind.STATE || (ended <= floorOf(witness) && leavesATrace(view, witness))));
+                    && (kind != StreamKind.STATE
+                        || (ended <= floorOf(witness) && leavesATrace(view, witness))));
         if (ended < endedBefore
             && isCovered
             && hasStayed(view.stream(), sealedBy)

@@ -178,8 +178,7 @@ final class ChangeSweep {
                 atRisk
                     .computeIfAbsent(
                         stream.device(),
-                        device ->
-                            new Risk(requireNonNull(cutoffs.get(device)), new HashMap<>()))
+                        device -> new Risk(requireNonNull(cutoffs.get(device)), new HashMap<>()))
                     .lastSeqs()
                     .put(stream.incarnation(), seqs.last()));
     RecordSet cited = new RecordSet();
@@ -203,7 +202,8 @@ final class ChangeSweep {
   }
 
   /** A replica that is away keeps its copy whole until the next sweep. */
-  private void sweep(RecordSet records, List<String> those) throws IOException, InterruptedException {
+  private void sweep(RecordSet records, List<String> those)
+      throws IOException, InterruptedException {
     long began = System.nanoTime();
     LongAdder removed = new LongAdder();
     askAll(

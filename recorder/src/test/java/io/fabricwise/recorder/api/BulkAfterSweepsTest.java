@@ -188,9 +188,7 @@ class BulkAfterSweepsTest {
   }
 
   private Stream<Expired> exported() {
-    return page(new RecordId("app", 1, 1), null)
-        .lines()
-        .stream()
+    return page(new RecordId("app", 1, 1), null).lines().stream()
         .map(line -> Json.parse(Json.write(line)))
         .filter(Expired::isLine)
         .map(Expired::fromJson);

@@ -65,12 +65,12 @@ public final class Exporter {
    */
   public static ExportPage page(
       ClusterHistory history, RecordId from, boolean namesExpired, @Nullable Instant began) {
-    boolean followsAPage = began != null && (from.incarnation() > 1 || from.seq() > 1);
+    Instant earlier = from.incarnation() > 1 || from.seq() > 1 ? began : null;
     for (int attempt = 1; ; attempt++) {
       Exporter exporter =
-          new Exporter(history, namesExpired, followsAPage ? Times.of(began) : history.now());
+          new Exporter(history, namesExpired, earlier == null ? history.now() : Times.of(earlier));
       RecordId next = exporter.fill(from);
-      if (!exporter.overtaken || followsAPage || attempt == MOST_ATTEMPTS) {
+      if (!exporter.overtaken || earlier != null || attempt == MOST_ATTEMPTS) {
         exporter.endRun();
         return new ExportPage(
             exporter.lines,
@@ -168,7 +168,7 @@ public final class Exporter {
                 record.id().seq(),
                 record.time(),
                 Math.max(run == null ? 0 : run.through(), Expired.of(record).through()),
- run == null ? forgot(record) : run.forgot());
+                run == null ? forgot(record) : run.forgot());
       }
       case Lookup.Found<StateRecord>(StateRecord record) -> {
         endRun();

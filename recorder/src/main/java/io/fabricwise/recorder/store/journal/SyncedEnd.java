@@ -13,9 +13,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A note of how far a journal was synced, which tells damage in its last write from a torn write.
- * It is written after each sync and may say too little but never too much. It holds the position and its complement.
+ * It is written after each sync and may say too little but never too much. It holds the position
+ * and its complement.
  *
- * <p>It is synced itself only for a sole copy. Any other asks its peers after a start. For one thread at a time.
+ * <p>It is synced itself only for a sole copy. Any other asks its peers after a start. For one
+ * thread at a time.
  */
 final class SyncedEnd implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(SyncedEnd.class);

@@ -41,7 +41,8 @@ public final class ExportCommand implements Callable<Integer> {
     Reason incomplete = null;
     ExportPages pages =
         new ExportPages(
-            new RecordId(StreamId.checkDeviceName(device), 1, 1), (from, began) -> page(api, from, began));
+            new RecordId(StreamId.checkDeviceName(device), 1, 1),
+            (from, began) -> page(api, from, began));
     while (pages.hasNext()) {
       ExportPages.Page page = pages.next();
       RecordId reached = page.next();

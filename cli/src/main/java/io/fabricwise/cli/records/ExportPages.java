@@ -34,7 +34,11 @@ final class ExportPages {
   private String began = "now";
 
   /** An {@link ExportPage} whose lines are left as the node wrote them. */
-  record Page(List<String> lines, @Nullable RecordId next, @Nullable Reason incomplete, @Nullable String began) {}
+  record Page(
+      List<String> lines,
+      @Nullable RecordId next,
+      @Nullable Reason incomplete,
+      @Nullable String began) {}
 
   private record Asked(RecordId from, Future<byte[]> reply) {}
 

@@ -35,7 +35,8 @@ class ExportPagesTest {
             new ExportPage(
                 rest.stream().limit(length).map(id -> Json.parse(line(id))).toList(),
                 length < rest.size() ? rest.get(length) : null,
-                from.equals(ALL.get(40)) ? Reason.EXPIRED : null, Instant.parse(BEGAN)))
+                from.equals(ALL.get(40)) ? Reason.EXPIRED : null,
+                Instant.parse(BEGAN)))
         .getBytes(UTF_8);
   }
 

@@ -62,7 +62,8 @@ final class LongValue {
   }
 
   /** A router's password may hold any character, so only an assignment opens in mid-word. */
-  private static OptionalInt closing(List<String> lines, int first, String value, boolean assigned) {
+  private static OptionalInt closing(
+      List<String> lines, int first, String value, boolean assigned) {
     String open = unquoted(value).stripTrailing();
     Matcher here = HERE_DOCUMENT.matcher(value);
     Optional<String> quote = QUOTE.matcher(open).results().map(each -> each.group()).findFirst();

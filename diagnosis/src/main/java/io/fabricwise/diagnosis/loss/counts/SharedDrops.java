@@ -68,7 +68,8 @@ public final class SharedDrops {
             .filter(each -> each.within(from, end) && each.sent > 0)
             .mapToDouble(
                 each ->
-                    (double) each.dropped(drop -> sites.stream().anyMatch(drop::isAt)) / each.sent));
+                    (double) each.dropped(drop -> sites.stream().anyMatch(drop::isAt))
+                        / each.sent));
   }
 
   private static boolean sharesCounts(Site one, Site other) {

@@ -47,7 +47,9 @@ public final class UnusedPorts {
     }
   }
 
-  /** What traffic shows of one entry. A switch counts its denied packets without saying by which. */
+  /**
+   * What traffic shows of one entry. A switch counts its denied packets without saying by which.
+   */
   private static final class Use {
     final Map<Setting, Double> passed = new HashMap<>();
     final Set<Setting> dropped = new HashSet<>();
@@ -144,7 +146,13 @@ public final class UnusedPorts {
   }
 
   private static void observe(
-      Use use, Leak leak, List<Leak> denies, PairCounts counts, List<Interval> alike, long from, long end) {
+      Use use,
+      Leak leak,
+      List<Leak> denies,
+      PairCounts counts,
+      List<Interval> alike,
+      long from,
+      long end) {
     boolean dropped = false;
     double passed = 0;
     for (Interval interval : alike) {
@@ -173,7 +181,9 @@ public final class UnusedPorts {
             Collectors.toMap(
                 other -> other.site().detail(),
                 other -> headers(other, interval),
-                (one, other) -> HeaderSet.of(Stream.concat(one.parts().stream(), other.parts().stream()).toList())));
+                (one, other) ->
+                    HeaderSet.of(
+                        Stream.concat(one.parts().stream(), other.parts().stream()).toList())));
   }
 
   private static HeaderSet headers(Leak leak, Interval interval) {

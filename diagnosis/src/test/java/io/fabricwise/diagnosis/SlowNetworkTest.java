@@ -11,6 +11,7 @@ import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.CauseRelation;
+import io.fabricwise.model.answer.LossList;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.RootCause;
@@ -104,6 +105,21 @@ class SlowNetworkTest {
     fabric.at(60).by("place").derive("tor-2", DENY, read, rules.get("place"));
 
     assertBlames(why(70, 80), line);
+  }
+
+  @Test
+  void theImpactOfAVersionThatIsTakenAtItsWordIsIncomplete() {
+    RecordId deploy = deploy(1, "1.1");
+    block(2, 1);
+    fabric.at(5).settle("tor-2");
+    appLetsGo(11, fabric.at(10).removeLine(99));
+
+    LossList list =
+        new Diagnoser()
+            .lossSearch(fabric.through(510), fabric.history.devices())
+            .impact(deploy.toString(), instant(1), instant(500), 100);
+
+    assertThat(list.missing()).containsExactly(new Missing("app", Reason.UNRECORDED));
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.answer.Window;
@@ -54,6 +55,22 @@ final class NamedChange {
                     record ->
                         record.source() instanceof Source.Line line
                             && isAt(line.file(), line.line())));
+  }
+
+  /** The device of this deploy, if it is one of some that an answer takes on trust. */
+  Optional<String> among(List<Answer.Untried> untried) {
+    if (id == null || untried.isEmpty()) {
+      return Optional.empty();
+    }
+    return restatements.sameChange(id).stream()
+        .filter(
+            record ->
+                untried.stream()
+                    .anyMatch(
+                        each ->
+                            new Source.Deploy(each.app(), each.version()).equals(record.source())))
+        .map(StateRecord::device)
+        .findFirst();
   }
 
   private static boolean isByAnotherProcess(StateRecord record, RootCause cause) {

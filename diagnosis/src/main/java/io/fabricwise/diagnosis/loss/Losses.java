@@ -27,7 +27,6 @@ import io.fabricwise.model.Relations;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Reason;
-import io.fabricwise.model.packet.Outcome;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -38,11 +37,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All the loss in one window, from the tables and the counts together, and which is the latest. */
@@ -68,6 +63,7 @@ public final class Losses {
   private final Scope scope;
   private final Ancestry ancestry;
   private final Incidents incidents;
+  private final LookBack lookBack;
   private final PairCounts counts;
   private final long until;
   private final List<Leak> lasting = new ArrayList<>();
@@ -89,6 +85,7 @@ public final class Losses {
     this.scope = scope;
     this.ancestry = ancestry;
     this.incidents = incidents;
+    lookBack = new LookBack(scope);
     counts = scope.counts();
     until = span.until();
     sort(span);
@@ -144,7 +141,7 @@ public final class Losses {
     if (standing == null) {
       return Spell.of(lasting);
     }
-    idle.addAll(unusedBehindAFault(standing.sites(), span.since()));
+    idle.addAll(lookBack.unusedBehindAFault(standing.sites(), lasting, span.since()));
     if (idle.containsAll(standing.sites())) {
       return standing.others();
     } else if (doubtsOfStanding.addAll(standing.lacks())) {
@@ -155,24 +152,10 @@ public final class Losses {
     List<Spell> spells = new ArrayList<>(standing.others());
     boolean background =
         spells.getLast().isOpen()
-            || (onset(standing.spell(), _ -> idle).fromTheStart()
-                && onset(spells.getLast(), _ -> idle).followsDelivery());
+            || (lookBack.onset(standing.spell(), _ -> idle).fromTheStart()
+                && lookBack.onset(spells.getLast(), _ -> idle).followsDelivery());
     spells.add(background ? 0 : spells.size(), standing.spell());
     return spells;
-  }
-
-  /** Those of some sites that the window's packets never reach, and that earlier ones passed. */
-  private Set<Site> unusedBehindAFault(Set<Site> sites, long start) {
-    Set<Site> own = lasting.stream().map(Leak::site).collect(Collectors.toSet());
-    Set<Site> hidden = Sets.difference(sites, own);
-    Set<Site> idle = new HashSet<>();
-    for (PathHistory path : hidden.isEmpty() ? List.<PathHistory>of() : scope.paths().paths()) {
-      Stream.iterate(path, Objects::nonNull, later -> later.earlier().orElse(null))
-          .filter(then -> then.leaks().stream().map(Leak::site).anyMatch(hidden::contains))
-          .findFirst()
-          .ifPresent(then -> idle.addAll(unusedBefore(then, own, start).value()));
-    }
-    return idle;
   }
 
   private boolean mayDropNothing(StandingLoss standing, Set<Site> idle) {
@@ -184,7 +167,7 @@ public final class Losses {
         spell.leaks(),
         older,
         counts,
-        () -> Objects.requireNonNullElse(onset(spell, _ -> idle).time(), spell.began()),
+        () -> Objects.requireNonNullElse(lookBack.onset(spell, _ -> idle).time(), spell.began()),
         Math.min(spell.ended(), PairCounts.closedBy(until)));
   }
 
@@ -392,11 +375,13 @@ public final class Losses {
     List<Lack> lacks = new ArrayList<>();
     Set<Site> own = spell.sitesAt(spell.moment(until));
     Onset onset =
-        onset(
+        lookBack.onset(
             spell,
             earlier -> {
               Known<Set<Site>> found =
-                  first.from() > since ? Known.fully(Set.of()) : unusedBefore(earlier, own, since);
+                  first.from() > since
+                      ? Known.fully(Set.of())
+                      : lookBack.unusedBefore(earlier, own, since);
               lacks.addAll(found.lacks());
               idle.addAll(found.value());
               return idle;
@@ -430,82 +415,14 @@ public final class Losses {
 
   /** When one of a spell's {@link Surges} began, whatever was lost before it. */
   public @Nullable Long beginningOfSurge(Spell surge) {
-    return earliestOnset(
+    return lookBack
+        .earliestOnset(
             surge,
             path -> {
               PathHistory.Phase after = path.at(surge.ended());
               return _ -> phase -> phase.losesMoreThan(after);
             })
         .time();
-  }
-
-  /**
-   * The earliest onset among the flow classes that lose packets as the spell begins.
-   *
-   * @param harmless for each stretch that is looked at, the sites that lose no packets
-   */
-  private Onset onset(Spell spell, Function<PathHistory, Set<Site>> harmless) {
-    Function<PathHistory, Predicate<PathHistory.Phase>> losing =
-        stretch -> {
-          Set<Site> ignored = harmless.apply(stretch);
-          return phase ->
-              spell.part().of(phase.failing()).stream()
-                  .anyMatch(branch -> !ignored.contains(branch.site()));
-        };
-    return earliestOnset(spell, _ -> losing);
-  }
-
-  /** {@code losing} gives, for each flow class, what {@link Onset#of} needs. */
-  private Onset earliestOnset(
-      Spell spell,
-      Function<PathHistory, Function<PathHistory, Predicate<PathHistory.Phase>>> losing) {
-    return spell.leaks().stream()
-        .filter(leak -> leak.covers(spell.began()) || wasUnknownSince(spell.began(), leak))
-        .map(Leak::path)
-        .distinct()
-        .map(path -> Onset.of(scope.history(), path, spell.began(), losing.apply(path)))
-        .min(Comparator.comparing(Onset::time, Comparator.nullsFirst(Comparator.naturalOrder())))
-        .orElseThrow();
-  }
-
-  /** Whether nothing shows what became of a leak's packets from a moment until it begins. */
-  private static boolean wasUnknownSince(long time, Leak leak) {
-    return leak.path().flow().from() <= time
-        && LongStream.of(time, leak.from() - 1)
-            .noneMatch(end -> leak.path().lacks(end, end).isEmpty());
-  }
-
-  /**
-   * A fault that takes all the packets leaves only earlier traffic to show which ports they use.
-   */
-  private Known<Set<Site>> unusedBefore(PathHistory earlier, Set<Site> own, long since) {
-    List<Leak> shut =
-        earlier.leaks().stream()
-            .filter(
-                leak ->
-                    leak.from() < since
-                        && leak.site().outcome() == Outcome.ACL_DENY
-                        && !own.contains(leak.site()))
-            .toList();
-    if (shut.isEmpty() || scope.namesPort()) {
-      return Known.fully(Set.of());
-    }
-    PairCounts then =
-        PairCounts.read(
-            scope.history(),
-            scope.inventory(),
-            scope.pair(),
-            scope.allPaths(earlier),
-            earlier.since(),
-            since);
-    Set<Site> idle = UnusedPorts.among(shut, then, earlier.since(), since);
-    boolean undecided =
-        shut.stream()
-            .anyMatch(
-                leak -> !idle.contains(leak.site()) && UnusedPorts.mayBeUnused(leak, then, since));
-    return new Known<>(
-        idle,
-        undecided ? then.lacks(earlier.since(), Math.min(since, earlier.until())) : List.of());
   }
 
   /** The flow classes that share the pair's packets at a moment. One that is starting has none. */

@@ -160,14 +160,15 @@ public final class Members {
   }
 
   /**
-   * Waits until a later run of the node has caught up, as far as it has room. Catching up may take any time, but a node
-   * that stays silent for {@code startLimit} is not coming.
+   * Waits until a later run of the node has caught up, as far as it has room. Catching up may take
+   * any time, but a node that stays silent for {@code startLimit} is not coming.
    */
   public void awaitBack(String name, long earlierRun, Duration startLimit)
       throws IOException, InterruptedException {
     for (long heard = System.nanoTime(); ; ) {
       Optional<NodeList.Node> back = selfIfServing(name).filter(node -> node.run() != earlierRun);
-      if (back.isPresent() && (back.get().state().equals("up") || back.get().waitsForRoom() != null)) {
+      if (back.isPresent()
+          && (back.get().state().equals("up") || back.get().waitsForRoom() != null)) {
         return;
       } else if (back.isPresent()) {
         heard = System.nanoTime();

@@ -1,7 +1,7 @@
 package io.fabricwise.model.api;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The members as one node sees them. */
 public record NodeList(long mapVersion, List<Node> nodes) {
@@ -24,5 +24,6 @@ public record NodeList(long mapVersion, List<Node> nodes) {
       int shards,
       int moving,
       String keeper,
-      long run, @Nullable Boolean waitsForRoom) {}
+      long run,
+      @Nullable Boolean waitsForRoom) {}
 }

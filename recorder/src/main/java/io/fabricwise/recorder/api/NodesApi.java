@@ -97,9 +97,7 @@ public final class NodesApi implements AutoCloseable {
 
   /** Only if the other copies of its shards are whole. It may itself be the one that needs help. */
   private HttpResponse stopIfSafe() throws IOException {
-    Optional<String> shortfall =
-        Copies.whyNotStop(node)
-            .or(() -> node.claimStop().join());
+    Optional<String> shortfall = Copies.whyNotStop(node).or(() -> node.claimStop().join());
     if (shortfall.isPresent()) {
       throw new IOException(shortfall.get());
     }
@@ -139,7 +137,7 @@ public final class NodesApi implements AutoCloseable {
         (int) moving,
         part.leads() ? "leader" : part.follows() ? "follower" : "no",
         report.run(),
-        report.up() && report.waitsForRoom() ? true : null);
+        (report.up() && report.waitsForRoom()) ? true : null);
   }
 
   private static void post(

@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.streams.catchup;
 
-import io.fabricwise.recorder.streams.replica.Repeats;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -13,6 +12,7 @@ import io.fabricwise.recorder.streams.replica.Acceptor;
 import io.fabricwise.recorder.streams.replica.Entries;
 import io.fabricwise.recorder.streams.replica.Fit;
 import io.fabricwise.recorder.streams.replica.Ranking;
+import io.fabricwise.recorder.streams.replica.Repeats;
 import io.fabricwise.recorder.streams.replica.Replica;
 import io.fabricwise.recorder.streams.replica.StreamEnd;
 import io.fabricwise.recorder.streams.replica.WireForms;

@@ -1,22 +1,20 @@
 package io.fabricwise.recorder.streams.catchup;
 
-import io.fabricwise.recorder.store.shelf.ShelfException;
-import io.fabricwise.recorder.streams.replica.Entries;
-import static java.util.Objects.requireNonNull;
-import io.fabricwise.model.StreamKind;
-import java.util.OptionalLong;
-import io.fabricwise.wire.peer.Trust;
-import com.google.common.collect.Multimaps;
-import com.google.common.collect.ListMultimap;
 import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.MINUTE;
 import static io.fabricwise.model.Times.SECOND;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import io.fabricwise.model.StreamId;
+import io.fabricwise.model.StreamKind;
 import io.fabricwise.recorder.store.StreamLog;
+import io.fabricwise.recorder.store.shelf.ShelfException;
 import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.Network.Link;
 import io.fabricwise.recorder.streams.peers.Peers;
+import io.fabricwise.recorder.streams.replica.Entries;
 import io.fabricwise.recorder.streams.replica.Replica;
 import io.fabricwise.recorder.streams.replica.StreamEnd;
 import io.fabricwise.recorder.streams.replica.WireForms;
@@ -24,10 +22,12 @@ import io.fabricwise.wire.peer.Head;
 import io.fabricwise.wire.peer.Heads;
 import io.fabricwise.wire.peer.PeerMessage;
 import io.fabricwise.wire.peer.Survey;
+import io.fabricwise.wire.peer.Trust;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import org.slf4j.Logger;
@@ -122,7 +122,12 @@ public final class Leftovers {
     ListMultimap<String, Head> byDevice = Multimaps.index(heads.getHeadsList(), Head::getDevice);
     for (String device : replica.devicesOf(number)) {
       Set<String> safeOn = shard.safeOn.computeIfAbsent(device, _ -> new HashSet<>());
-      if (replica.logsOf(device).stream().allMatch(log -> theirs.containsKey(log.id()) ? covers(requireNonNull(theirs.get(log.id())), log) : caughtUp && hasBeenFreed(log, byDevice.get(device)))) {
+      if (replica.logsOf(device).stream()
+          .allMatch(
+              log ->
+                  theirs.containsKey(log.id())
+                      ? covers(requireNonNull(theirs.get(log.id())), log)
+                      : caughtUp && hasBeenFreed(log, byDevice.get(device)))) {
         safeOn.add(peer);
       } else {
         safeOn.remove(peer);
@@ -159,7 +164,8 @@ public final class Leftovers {
             .mapToLong(Head::getBegan)
             .min();
     // A device's first and last streams are never freed.
-    if (ended.isEmpty() || alike.stream().allMatch(head -> head.getIncarnation() > id.incarnation())) {
+    if (ended.isEmpty()
+        || alike.stream().allMatch(head -> head.getIncarnation() > id.incarnation())) {
       return false;
     }
     long floor = alike.stream().mapToLong(Head::getFloor).max().orElseThrow();

@@ -1,7 +1,6 @@
 package io.fabricwise.recorder.streams.catchup;
 
 import io.fabricwise.model.StreamKind;
-import io.fabricwise.recorder.streams.replica.Repeats;
 import io.fabricwise.recorder.store.StreamLog;
 import io.fabricwise.recorder.store.StreamLog.Suffix;
 import io.fabricwise.recorder.store.StreamStore.Lane;
@@ -10,6 +9,7 @@ import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.Network.Link;
 import io.fabricwise.recorder.streams.peers.Term;
 import io.fabricwise.recorder.streams.replica.Ranking;
+import io.fabricwise.recorder.streams.replica.Repeats;
 import io.fabricwise.recorder.streams.replica.Replica;
 import io.fabricwise.recorder.streams.replica.StreamEnd;
 import io.fabricwise.recorder.streams.replica.WireForms;
@@ -154,7 +154,8 @@ public final class Supplies {
     return copies;
   }
 
-  private static void addConfirmed(Copy.Builder copy, StreamLog log, int room, Wanted wanted, Repeats repeats) {
+  private static void addConfirmed(
+      Copy.Builder copy, StreamLog log, int room, Wanted wanted, Repeats repeats) {
     boolean onlyIfNext = wanted.getOnlyIfNext();
     long first = copy.getFirstSeq();
     long last = copy.getHead().getConfirmedLength();
@@ -169,10 +170,12 @@ public final class Supplies {
             .setExpiredFrom(suffix.expiredFrom())
             .setExpiredBefore(suffix.expiredBefore());
       }
-      if (wanted.getTakesRepeats() && log.id().kind() == StreamKind.STATE){
+      if (wanted.getTakesRepeats() && log.id().kind() == StreamKind.STATE) {
         suffix.entries().forEach(repeats::add);
         while (repeats.leaveRoomIn(room) && first + repeats.packed().size() <= last) {
-          log.read(first + repeats.packed().size(), last, room - repeats.charge()).entries().forEach(repeats::add);
+          log.read(first + repeats.packed().size(), last, room - repeats.charge())
+              .entries()
+              .forEach(repeats::add);
         }
       } else {
         copy.addAllEntries(suffix.entries());

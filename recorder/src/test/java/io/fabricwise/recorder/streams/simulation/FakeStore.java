@@ -311,7 +311,10 @@ final class FakeStore implements StreamStore {
     @Override
     public void discard() {
       check(
-          log.confirmed.isNothing() || log.floor > 0 || !machine.isRunning() || !machine.node().holds(id.device()),
+          log.confirmed.isNothing()
+              || log.floor > 0
+              || !machine.isRunning()
+              || !machine.node().holds(id.device()),
           "%s: discarding what is confirmed",
           id);
       write(Lane.of(id.kind()), image -> image.logs.remove(id));

@@ -109,7 +109,8 @@ class StopTest extends Story {
     time.runFor(SECOND);
     assertThat(Copies.whyNotStop(b.node())).isPresent();
     a.start();
-    assertThat(time.runUntil(() -> Copies.whyNotStop(b.node()).isEmpty(), 30 * SECOND, SECOND)).isTrue();
+    assertThat(time.runUntil(() -> Copies.whyNotStop(b.node()).isEmpty(), 30 * SECOND, SECOND))
+        .isTrue();
     time.runFor(SECOND);
     assertThat(outcome(b.node().claimStop())).isEmpty();
   }
@@ -126,8 +127,7 @@ class StopTest extends Story {
   }
 
   private Optional<String> whyNotStop() {
-    return Copies.whyNotStop(a.node())
-        .or(() -> outcome(a.node().claimStop()));
+    return Copies.whyNotStop(a.node()).or(() -> outcome(a.node().claimStop()));
   }
 
   @Test

@@ -1,9 +1,5 @@
 package io.fabricwise.recorder.streams.simulation;
 
-import io.fabricwise.model.StreamKind;
-import io.fabricwise.model.StreamId;
-import java.util.Map;
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.MINUTE;
 import static io.fabricwise.model.Times.SECOND;
@@ -11,12 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.ClusterMap.Shard;
+import io.fabricwise.model.StreamId;
+import io.fabricwise.model.StreamKind;
 import io.fabricwise.recorder.cluster.Membership;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -51,7 +51,14 @@ class WrongMapTest extends Story {
     a.pause();
     cluster.changes.start();
     cluster.changes.drain(a);
-    assertThat(time.runUntil(() -> !cluster.map.shardOf(DEVICE).involves(a.name) && cluster.map.shardOf(DEVICE).move() == null, 10 * MINUTE, SECOND)).isTrue();
+    assertThat(
+            time.runUntil(
+                () ->
+                    !cluster.map.shardOf(DEVICE).involves(a.name)
+                        && cluster.map.shardOf(DEVICE).move() == null,
+                10 * MINUTE,
+                SECOND))
+        .isTrue();
     cluster.checkers.forgetWhatWasTold();
     StreamId spent = new StreamId(DEVICE, 2, StreamKind.STATE);
     for (Machine holder : cluster.machines) {

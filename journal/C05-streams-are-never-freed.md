@@ -14,6 +14,9 @@ copy, and nothing has to be agreed or sent. A node ignores for a while the heads
 This is not all. An ended incarnation's state stream stays while it holds a record that never expires: a config line, a cause that is still cited, or
 the last version of a key that was not recorded again. Freeing those would need the records moved out of their streams.
 
+Release 0.1.0 kept every gap, however old. That is given up on purpose, for those of a freed incarnation that [nothing cites](L56-cited-gap-is-freed.md): every restart of an agent records one, so no stream would ever go.
+Their time is below the floor, and reads as `expired`.
+
 **Tests.** `SweptCopiesTest.incarnationsOfWhichNothingIsLeftAreFreedAndReadAsExpired`.
 
 **Cost.** Writers needed a trace of what was freed: see [L43](L43-freed-ids-take-other-content.md). `status` counts no records of freed streams.

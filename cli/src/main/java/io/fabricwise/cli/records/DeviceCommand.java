@@ -24,6 +24,7 @@ import io.fabricwise.model.codec.RecordJson;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,7 +43,7 @@ public final class DeviceCommand {
             .filter(each -> each.device().equals(name))
             .findFirst()
             .orElseThrow(() -> new BadInputException("no device is called '" + name + "'"));
-    long last = device.incarnation() + (device.retired() ? 0 : 1);
+    long last = device.retired() ? device.incarnation() : Math.max(device.incarnation() + 1, Objects.requireNonNullElse(status.leastIncarnation(), 0L));
     if (!device.retired()) {
       require(device.lagging(), "%s is still writing: stop it first", name);
       byte[] lines = retirement(name, last, Times.of(status.time()));

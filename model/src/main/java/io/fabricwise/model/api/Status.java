@@ -1,5 +1,6 @@
 package io.fabricwise.model.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param complete false if too few nodes answered to be sure that every device is listed
  * @param copies how many nodes hold each record
+ * @param leastIncarnation in a restored cluster: its source may have used any lower number
  */
 public record Status(
     boolean complete,
@@ -16,7 +18,8 @@ public record Status(
     int copies,
     List<Node> nodes,
     List<Device> devices,
-    Retention retention) {
+    Retention retention,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long leastIncarnation) {
   /**
    * @param state {@code up}, {@code catching_up} or {@code down}
    * @param damagedBlocks those that it has found, and has not been able to mend yet

@@ -12,6 +12,7 @@ import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
 import io.fabricwise.model.packet.RackPair;
 import io.fabricwise.recorder.query.ClusterHistory;
+import io.fabricwise.recorder.store.Origin;
 import io.fabricwise.recorder.streams.Streams;
 import java.time.Instant;
 import java.util.Comparator;
@@ -52,7 +53,8 @@ final class StatusReport {
         IntStream.range(0, names.size())
             .mapToObj(i -> device(names.get(i), state.get(i), now))
             .toList(),
-        retention);
+        retention,
+        streams.origin().map(Origin::leastIncarnation).orElse(null));
   }
 
   static String state(Streams.NodeStatus node) {

@@ -6,6 +6,7 @@ import io.fabricwise.model.StreamKind;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +22,12 @@ public final class SpentStreams {
     this.registry = registry;
   }
 
-  /** Each with its length. They ended before a time, and have been here for a while. */
-  public Map<StreamId, Long> find(StreamKind kind, long endedBefore, long stayMicros)
+  /**
+   * Each with its length. They ended before a time, and have been here for a while.
+   *
+   * @param uncited the streams whose gaps may go with them, since no record that stays cites one
+   */
+  public Map<StreamId, Long> find(StreamKind kind, long endedBefore, long stayMicros, Set<StreamId> uncited)
       throws IOException {
     long sealedBy = registry.runningTime.heldFor(stayMicros);
     Map<StreamId, Long> spent = new TreeMap<>();
@@ -47,7 +52,7 @@ public final class SpentStreams {
         if (ended < endedBefore
             && isCovered
             && hasStayed(view.stream(), sealedBy)
-            && holdsNothing(view)) {
+            && holdsNothing(view, uncited.contains(view.stream().id()))) {
           spent.put(view.stream().id(), view.catalog().length());
         }
       }
@@ -81,7 +86,7 @@ public final class SpentStreams {
     return registry.find(new StreamId(stream.id().device(), stream.id().incarnation(), kind));
   }
 
-  private boolean holdsNothing(StreamView view) throws IOException {
+  private boolean holdsNothing(StreamView view, boolean uncited) throws IOException {
     StoredStream stream = view.stream();
     if (!view.tail().isEmpty()) {
       return false;
@@ -93,7 +98,7 @@ public final class SpentStreams {
     return !hasGapsOfTraffic(stream)
         && !stream.swept().isMixed()
         && stream.gaps().expiredBefore() == 0
-        && StateScan.allRows(view, op -> op == Op.GAP || op == Op.RESTATED);
+        && StateScan.allRows(view, op -> uncited && (op == Op.GAP || op == Op.RESTATED));
   }
 
   private boolean hasGapsOfTraffic(StoredStream state) {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Call.Stubs.class),
   @JsonSubTypes.Type(Call.Restored.class),
   @JsonSubTypes.Type(Call.Resent.class),
+  @JsonSubTypes.Type(Call.Uncited.class),
   @JsonSubTypes.Type(Call.Swept.class)
 })
 sealed interface Call<T> {
@@ -95,6 +96,14 @@ sealed interface Call<T> {
     @Override
     public Class<RecordSet> replyType() {
       return RecordSet.class;
+    }
+  }
+
+  /** What is left of ended incarnations from which, by the last mark, nothing that stays cites. */
+  record Uncited(RecordSet records) implements Call<Boolean> {
+    @Override
+    public Class<Boolean> replyType() {
+      return Boolean.class;
     }
   }
 

@@ -4,9 +4,11 @@ import static io.fabricwise.model.Checks.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.fabricwise.model.Placement;
+import io.fabricwise.model.StreamId;
 import io.fabricwise.recorder.query.ClusterHistory;
 import io.fabricwise.recorder.store.SweptCopies.Taken;
 import io.fabricwise.recorder.upkeep.Call.Causes.Risk;
@@ -14,8 +16,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
@@ -73,9 +77,10 @@ final class ChangeSweep {
 
   /**
    * @param lastTime what the last sweep returned; if no more is old than then, nothing is marked
+   * @param lastUncited what the last mark found, for a node that has restarted since
    * @return a number that says how much was old, and which nodes were there to sweep it
    */
-  long run(long lastTime) throws IOException, InterruptedException {
+  long run(long lastTime, RecordSet lastUncited) throws IOException, InterruptedException {
     long began = System.nanoTime();
     agreeOnCutoffs();
     // A replica that is away may hold an entry and not yet its removal.
@@ -96,9 +101,14 @@ final class ChangeSweep {
     long old = doomed.size() + stubs.size();
     long thisTime = 31 * old + List.of(sound, behind).hashCode();
     boolean isNew = old > 0 && thisTime != lastTime;
+    RecordSet ended = ofEndedIncarnations(roots);
+    Set<StreamId> stillCited = new HashSet<>();
     for (RecordSet spared = roots; isNew && spared.size() > 0; ) {
-      spared = doomed.take(causesOf(spared));
+      RecordSet cited = causesOf(spared, ended);
+      stillCited.addAll(ended.take(cited).streams().keySet());
+      spared = doomed.take(cited);
     }
+    stillCited.forEach(stream -> ended.seqs(stream).clear());
     // Nothing spares these on a replica that still has them: the mark has not seen what they say.
     doomed.addAll(stubs);
     markNanos = System.nanoTime() - began;
@@ -108,7 +118,28 @@ final class ChangeSweep {
       // One that has run out of room can catch up only once it has been swept.
       sweep(doomed, behind);
     }
+    Call.Uncited uncited = new Call.Uncited(isNew ? ended : lastUncited);
+    if (isNew || lastUncited.size() > 0) {
+      for (String node : Iterables.concat(sound, behind)) {
+        var _ = nodes.ask(node, uncited);
+      }
+    }
     return thisTime;
+  }
+
+  /** Gaps are roots, but go with their incarnation once that is freed, unless one is cited. */
+  private RecordSet ofEndedIncarnations(RecordSet roots) {
+    RecordSet ended = new RecordSet();
+    roots
+        .streams()
+        .forEach(
+            (stream, seqs) -> {
+              Taken sofar = taken.getOrDefault(stream.device(), Taken.NOTHING);
+              if (sofar.forgotten().spent().mayInclude(stream.incarnation())) {
+                ended.seqs(stream).or(seqs);
+              }
+            });
+    return ended;
   }
 
   /** How long the mark took. */
@@ -169,18 +200,20 @@ final class ChangeSweep {
     }
   }
 
-  private RecordSet causesOf(RecordSet records) throws IOException, InterruptedException {
+  /** Their causes, as far as those may be doomed or among the {@code watched}. */
+  private RecordSet causesOf(RecordSet records, RecordSet watched) throws IOException, InterruptedException {
     Map<String, Risk> atRisk = new HashMap<>();
-    doomed
-        .streams()
-        .forEach(
-            (stream, seqs) ->
-                atRisk
-                    .computeIfAbsent(
-                        stream.device(),
-                        device -> new Risk(requireNonNull(cutoffs.get(device)), new HashMap<>()))
-                    .lastSeqs()
-                    .put(stream.incarnation(), seqs.last()));
+    for (RecordSet each : List.of(doomed, watched)) {
+      each.streams()
+          .forEach(
+              (stream, seqs) ->
+                  atRisk
+                      .computeIfAbsent(
+                          stream.device(),
+                          device -> new Risk(requireNonNull(cutoffs.get(device)), new HashMap<>()))
+                      .lastSeqs()
+                      .merge(stream.incarnation(), seqs.last(), Math::max));
+    }
     RecordSet cited = new RecordSet();
     askAll(
         shares(records.devices(), this::oneReplica),

@@ -39,6 +39,7 @@ import java.time.Instant;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -166,12 +167,12 @@ class BulkAfterSweepsTest {
     for (StreamId each : List.of(second, third)) {
       store.expiry().sweep(each, Roaring64NavigableMap.bitmapOf(1), FLOOR, Forgotten.UNLISTED);
     }
-    assertThat(store.spentStreams().find(StreamKind.STATE, FLOOR, 0)).isEmpty();
+    assertThat(store.spentStreams().find(StreamKind.STATE, FLOOR, 0, Set.of())).isEmpty();
 
     Forgotten listed = Forgotten.spent(Map.of(2L, 1L));
     store.expiry().sweep(third, Roaring64NavigableMap.bitmapOf(2), FLOOR, listed);
 
-    assertThat(store.spentStreams().find(StreamKind.STATE, FLOOR, 0)).containsOnlyKeys(second);
+    assertThat(store.spentStreams().find(StreamKind.STATE, FLOOR, 0, Set.of())).containsOnlyKeys(second);
   }
 
   @Test

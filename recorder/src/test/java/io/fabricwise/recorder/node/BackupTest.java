@@ -271,6 +271,7 @@ class BackupTest {
         assertThat(taken.getWhy()).isEqualTo(Refusal.Why.WHY_SUPERSEDED);
         assertThat(taken.getNextSeq()).isGreaterThan(1_000_000_000);
       }
+      assertThat(cluster.ask(A).status().join().leastIncarnation()).isGreaterThan(1_000_000_000);
       String line = "{\"device\":\"app-2\",\"incarnation\":%d,\"time\":\"%s\",%s}";
       String progress = "\"op\":\"progress\"";
       String second = "\"seq\":2,\"op\":\"restated\"";

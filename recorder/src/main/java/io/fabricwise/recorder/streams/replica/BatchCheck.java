@@ -36,8 +36,9 @@ public final class BatchCheck {
       boolean state = batch.getKind() == Kind.KIND_STATE;
       for (long previous = batch.getBegan(); index < batch.getEntriesCount(); index++) {
         long time = Entries.check(batch, index);
-        if (isAhead(time)) {
-          return ahead(batch, index, time);
+        long reach = state ? Math.max(time, Entries.expiredThrough(batch.getEntries(index))) : time;
+        if (isAhead(reach)) {
+          return ahead(batch, index, reach);
         } else if (state && time < previous) {
           throw new BadInputException(
               index == 0 ? beforeBeginning(time, previous) : goesBack(time, previous));

@@ -3,7 +3,10 @@ package io.fabricwise.recorder.streams.replica;
 import static io.fabricwise.model.Checks.require;
 
 import com.google.protobuf.ByteString;
+import io.fabricwise.model.Expired;
 import io.fabricwise.model.Op;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.codec.BlockHeader;
 import io.fabricwise.model.codec.CountsBlock;
@@ -35,6 +38,15 @@ public final class Entries {
       case PACKETS -> PacketBlock.check(entry);
     }
     return time(kind, entry);
+  }
+
+  /** How far a checked state entry says that its device has expired, or 0. */
+  static long expiredThrough(ByteString entry) {
+    if (entry.byteAt(0) != Op.GAP.ordinal()) {
+      return 0;
+    }
+    StateRecord gap = RecordCodec.decode(new RecordId("any", 1, 1), entry.toByteArray());
+    return Expired.standsIn(gap) ? Expired.of(gap).through() : 0;
   }
 
   /** The latest time that an entry's writer must have reached. An interval may be written early. */

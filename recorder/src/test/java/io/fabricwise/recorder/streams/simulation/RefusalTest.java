@@ -8,7 +8,10 @@ import static io.fabricwise.recorder.streams.simulation.Batches.record;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.fabricwise.model.Expired;
 import io.fabricwise.model.Op;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.codec.BlockHeader;
 import io.fabricwise.model.codec.CountsBlock;
@@ -16,6 +19,7 @@ import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.model.codec.TableKeys;
 import io.fabricwise.model.codec.Wire;
 import io.fabricwise.model.packet.Counts;
+import io.fabricwise.recorder.streams.replica.BatchCheck;
 import io.fabricwise.rules.forwarding.Pipeline;
 import io.fabricwise.wire.Batch;
 import io.fabricwise.wire.Frame;
@@ -66,6 +70,16 @@ class RefusalTest extends Story {
 
     assertInvalid(batch(DEVICE, 1, entry(1), entry(100)), 2, "other content");
     save(a, entries(1, 3));
+  }
+
+  @Test
+  void nothingCanHaveExpiredThroughTheFuture() {
+    Expired run = new Expired(new RecordId(DEVICE, 1, 1), 1, T, T + 365 * Times.DAY, "");
+    ByteString standIn = ByteString.copyFrom(RecordCodec.encode(run.records().getFirst()));
+
+    assertThat(new BatchCheck(T + SECOND, true).refusal(batch(DEVICE, 1, standIn).build()))
+        .isNotNull()
+        .matches(refusal -> refusal.getMessage().contains("ahead of the cluster's"));
   }
 
   @Test

@@ -43,7 +43,12 @@ public final class DeviceCommand {
             .filter(each -> each.device().equals(name))
             .findFirst()
             .orElseThrow(() -> new BadInputException("no device is called '" + name + "'"));
-    long last = device.retired() ? device.incarnation() : Math.max(device.incarnation() + 1, Objects.requireNonNullElse(status.leastIncarnation(), 0L));
+    long last =
+        device.retired()
+            ? device.incarnation()
+            : Math.max(
+                device.incarnation() + 1,
+                Objects.requireNonNullElse(status.leastIncarnation(), 0L));
     if (!device.retired()) {
       require(device.lagging(), "%s is still writing: stop it first", name);
       byte[] lines = retirement(name, last, Times.of(status.time()));

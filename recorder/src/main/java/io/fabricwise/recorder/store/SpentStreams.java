@@ -27,7 +27,8 @@ public final class SpentStreams {
    *
    * @param uncited the streams whose gaps may go with them, since no record that stays cites one
    */
-  public Map<StreamId, Long> find(StreamKind kind, long endedBefore, long stayMicros, Set<StreamId> uncited)
+  public Map<StreamId, Long> find(
+      StreamKind kind, long endedBefore, long stayMicros, Set<StreamId> uncited)
       throws IOException {
     long sealedBy = registry.runningTime.heldFor(stayMicros);
     Map<StreamId, Long> spent = new TreeMap<>();

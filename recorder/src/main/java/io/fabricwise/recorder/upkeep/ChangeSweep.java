@@ -201,7 +201,8 @@ final class ChangeSweep {
   }
 
   /** Their causes, as far as those may be doomed or among the {@code watched}. */
-  private RecordSet causesOf(RecordSet records, RecordSet watched) throws IOException, InterruptedException {
+  private RecordSet causesOf(RecordSet records, RecordSet watched)
+      throws IOException, InterruptedException {
     Map<String, Risk> atRisk = new HashMap<>();
     for (RecordSet each : List.of(doomed, watched)) {
       each.streams()

@@ -172,7 +172,8 @@ class BulkAfterSweepsTest {
     Forgotten listed = Forgotten.spent(Map.of(2L, 1L));
     store.expiry().sweep(third, Roaring64NavigableMap.bitmapOf(2), FLOOR, listed);
 
-    assertThat(store.spentStreams().find(StreamKind.STATE, FLOOR, 0, Set.of())).containsOnlyKeys(second);
+    assertThat(store.spentStreams().find(StreamKind.STATE, FLOOR, 0, Set.of()))
+        .containsOnlyKeys(second);
   }
 
   @Test

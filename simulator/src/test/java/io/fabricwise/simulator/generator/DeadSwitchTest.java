@@ -40,7 +40,9 @@ class DeadSwitchTest {
     assertThat(answer.confirmed()).isFalse();
   }
 
-  /** A switch that wrote on past its last mark is swept past it, but keeps each key's last version. */
+  /**
+   * A switch that wrote on past its last mark is swept past it, but keeps each key's last version.
+   */
   @Test
   void oneThatWasSweptPastItsLastMarkIsStillRevived() throws IOException {
     String scenario =
@@ -62,7 +64,8 @@ class DeadSwitchTest {
             for (int i = 0; i < reads.size(); i++) {
               Result<T> all = results.get(i);
               if (reads.get(i).device().equals("agg-0-1")) {
-                results.set(i, new Result<>(all.items(), all.coverage().withFloor(run.clock().time(6))));
+                results.set(
+                    i, new Result<>(all.items(), all.coverage().withFloor(run.clock().time(6))));
               }
             }
             return results;

@@ -27,3 +27,11 @@
 **Cost.** One more round between the nodes, without a write, for a request with a progress line that follows no record; not measured. After such a loss, JSON writers on those shards must send their last record again, even if none of theirs was lost, and their incarnations must begin with a record from then on. New fields in `Batch`, `Survey`, `Heads` and the disk's note.
 
 **What no rule can see.** If no node remembers a later state of either disk, as when every disk is emptied, the nodes cannot tell that anything was lost: see [L23](L23-emptied-founders.md) and [L30](L30-old-disk-votes.md).
+
+## An older record, sent again
+
+A model testing this fix sent the last surviving record again, by itself. The voters took it for the writer's last, and the next progress line passed. Now a record counts only with a progress line after it in its request, which is the writer's word that the stream ends there. `GuessedEndTest.anOlderRecord*` shows it, and was not run before the change; the finder's script was.
+The refusal also names the way out for an incarnation without records: a `restated` record.
+
+**Still open.** An older request that has both, sent again without those that followed it, looks just like the replay of a feed in which nothing followed. `GuessedEndTest.norWithItsOldProgressLine` is expected to fail.
+It would be safe to believe only a mark from after the loss. But then a replay in many requests stops at the first that begins with a quiet device's progress line, as in [L39](L39-feed-sent-again-after-a-restore.md). Left to try: do that, and have `record` repeat each device's last record in every request.

@@ -53,7 +53,7 @@ public final class Losses {
     lostBefore = new TreeMap<>(witness.savedLosses());
   }
 
-  /** The stream's writer has sent the record with which it ends here, so it lacks none. */
+  /** The stream's writer has sent the record with which it ends here, and then a mark. */
   public void noteEndNamed(StreamLog log) {
     endsNamed.add(log);
   }

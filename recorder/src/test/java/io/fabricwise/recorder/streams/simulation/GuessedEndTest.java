@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.streams.simulation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.fabricwise.model.Times.SECOND;
 import static io.fabricwise.recorder.streams.simulation.Batches.batch;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -88,13 +89,36 @@ class GuessedEndTest extends Story {
   }
 
   @Test
+  void anOlderRecordThatIsSentAgainIsNotTakenForTheLast() {
+    loseTheSecondRecord();
+    List.of(a, b, c).forEach(Machine::start);
+    settle();
+
+    save(a, entries(1, 1));
+
+    assertThat(insist(a, trialAfter(1))).isPresent();
+  }
+
+  @Test
+  @ExpectedToFail(value = "L47", withExceptions = AssertionError.class)
+  void norWithItsOldProgressLine() {
+    loseTheSecondRecord();
+    List.of(a, b, c).forEach(Machine::start);
+    settle();
+
+    save(a, entries(1, 1).setCompleteThrough(T + SECOND));
+
+    assertThat(insist(a, trialAfter(1))).isPresent();
+  }
+
+  @Test
   void aWriterThatSendsItsLastRecordAgainGoesOnForGood() {
     loseTheSecondRecord();
     List.of(a, b, c).forEach(Machine::start);
     settle();
     time.runFor(5 * SECOND);
 
-    save(a, entries(2, 2));
+    save(a, entries(2, 2).setCompleteThrough(T + 2 * SECOND));
     save(a, trialAfter(2));
     save(a, batch(DEVICE, 3).setCompleteThrough(a.node().now()));
     emptyEachInTurn();

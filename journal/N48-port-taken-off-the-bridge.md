@@ -10,7 +10,7 @@
 
 - one that has a carrier, no master, no child and no route;
 - one of any other bridge. Nothing says whose server is behind it, just as for a port with other VLANs. Remembering where it was would miss a move that is older than the adapter;
-- one that was on the rack's bridge and no longer exists. Only memory can show that, so it is forgotten when the adapter begins again. From then on nothing on the switch tells it from a server that never was.
+- one that was on the rack's bridge and has left it. Only memory can show that, so it is forgotten when the adapter begins again. From then on nothing on the switch tells it from a server that never was.
 
 The first fix had only the first kind, and missed a gateway on a VLAN of the bridge.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model repeating the tests on real Open vSwitch beside other load.
 
-**How it showed.** `lab ovs`, and so `OpenFlowTest`, gave up "waiting for the tables and the probes to be recorded": in 1 of 4 runs on ten cores that were shared ten times over, and in 3 of 7 on three of them.
+**How it showed.** `lab ovs`, and so `OpenFlowTest`, gave up "waiting for the tables and the probes to be recorded": in 1 of 7 runs on ten cores that were shared ten times over, and in 3 of 7 on three of them.
 
 **Cause.** [N56](N56-slow-listing-repeated-for-each-bridge.md) left a gap in the kernels' records. Both labs wait until the last 2 s give a complete `no_fault`, and the whole window shows that the tables delivered. The second check refused any gap, and the whole window keeps one for 15 minutes. The first guess, a start-up that is slow enough to pass for a loss, was wrong.
 
@@ -10,4 +10,4 @@
 
 **Test.** None of its own: `lab ovs` was repeated on the same three cores.
 
-**Cost.** The real case about the start-up uses the same check, and so passes over such a gap too.
+**Cost.** None. The real case about the start-up still refuses such a gap.

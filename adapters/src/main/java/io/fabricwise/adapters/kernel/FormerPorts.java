@@ -1,25 +1,30 @@
 package io.fabricwise.adapters.kernel;
 
-import java.util.Collection;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedSet;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 
-/** The ports that one switch has had on a rack's bridge. No listing shows one that was deleted. */
+/** The ports that one switch has had on a rack's bridge. No listing shows that one has left. */
 final class FormerPorts {
   private static final int REMEMBERED = 10_000;
 
-  private final SequencedSet<String> seen = new LinkedHashSet<>();
+  private final SequencedMap<String, String> seen = new LinkedHashMap<>();
 
-  /** Notes those that it has now, and returns the former ones that no longer exist. */
-  List<String> deleted(Collection<String> present, Set<String> interfaces) {
-    present.forEach(seen::addLast);
+  /**
+   * Notes those that it has now, and returns the others.
+   *
+   * @param present each one's index by its name. A renamed port keeps the first, and one that is
+   *     made again the second.
+   */
+  List<String> gone(Map<String, String> present) {
+    Set<String> indexes = Set.copyOf(present.values());
+    seen.values().removeIf(indexes::contains);
+    present.forEach(seen::putLast);
     while (seen.size() > REMEMBERED) {
-      seen.removeFirst();
+      seen.pollFirstEntry();
     }
-    return seen.stream()
-        .filter(port -> !interfaces.contains(port) && !present.contains(port))
-        .toList();
+    return seen.keySet().stream().filter(name -> !present.containsKey(name)).toList();
   }
 }

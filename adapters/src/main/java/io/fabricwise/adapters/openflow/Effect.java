@@ -1,6 +1,9 @@
 package io.fabricwise.adapters.openflow;
 
 import io.fabricwise.model.Prefix;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +44,10 @@ record Effect(Kind kind, String target, @Nullable Prefix to, String ethernetTo) 
     private @Nullable Prefix to;
     private String ethernetTo = "";
 
+    private final List<String> sends = new ArrayList<>();
+
     void send(Kind kind, String target) {
+      sends.add(kind.name().toLowerCase(Locale.ROOT) + " " + target);
       if (effect == null) {
         effect = new Effect(kind, target, to, ethernetTo);
       } else {
@@ -73,7 +79,13 @@ record Effect(Kind kind, String target, @Nullable Prefix to, String ethernetTo) 
     }
 
     Effect build() {
-      return effect == null ? new Effect(Kind.DROP, "", null, "") : effect;
+      if (effect == null) {
+        return new Effect(Kind.DROP, "", null, "");
+      }
+      // Without its outputs, an edit to them would be no change.
+      return effect.kind() == Kind.UNMODELLED && !sends.isEmpty()
+          ? unmodelled(effect.target() + ", with " + String.join(", ", sends))
+          : effect;
     }
   }
 }

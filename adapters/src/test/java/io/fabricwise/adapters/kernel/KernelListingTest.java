@@ -75,10 +75,41 @@ class KernelListingTest {
     "IPSEC, src 10.1.1.0/24 dst 10.1.2.9/32 dir fwd action block",
     "NETCONF, inet up forwarding on rp_filter strict mc_forwarding off",
     "FDB, 02:00:00:00:00:99 dev eth3 master br0 static",
+    "FDB, 02:00:00:00:00:99 dev eth3 master br0 permanent",
+    "FDB, 02:00:00:00:00:99 dev eth3 extern_learn master br0",
     "LEGACY_IPTABLES, filter"
   })
   void anythingElseIsSelective(String part, String line) {
     assertThat(selective(USUAL + "== " + part + "\n" + line)).hasSize(1);
+  }
+
+  @Test
+  void aBridgesOwnAndLearnedAddressesAreNotSelective() {
+    String listing =
+        """
+        == XDP
+        4: swp1: <UP> mtu 1500 master br0 \\    link/ether 02:00:00:00:00:01 brd ff:ff:ff:ff:ff:ff
+        == FDB
+        02:00:00:00:00:01 dev swp1 vlan 1 master br0 permanent
+        02:00:00:00:00:99 dev swp1 master br0
+        33:33:00:00:00:01 dev swp1 self permanent
+        """;
+
+    assertThat(selective(listing)).isEmpty();
+  }
+
+  @Test
+  void aGatewayThatHasGoneIsSelectiveWhileHostsMayStillKnowIt() {
+    FormerGateways former = new FormerGateways();
+    List<Prefix> right = new KernelListing(USUAL).gateways("leaf", INVENTORY);
+    List<Prefix> mistyped =
+        new KernelListing(USUAL.replace("10.1.1.1 ", "10.1.1.254 ")).gateways("leaf", INVENTORY);
+
+    assertThat(former.gone(right, 0)).isEmpty();
+    assertThat(former.gone(mistyped, 59 * Times.SECOND))
+        .extracting(entry -> entry.text("text"))
+        .containsExactly("address 10.1.1.1 has gone, and may be a gateway");
+    assertThat(former.gone(mistyped, 61 * Times.SECOND)).isEmpty();
   }
 
   @Test
@@ -171,7 +202,7 @@ class KernelListingTest {
   }
 
   @Test
-  void aPortThatIsDeletedFromARacksBridgeIsSelectiveUntilItIsBack() {
+  void aPortThatHasLeftARacksBridgeIsSelectiveUntilItIsBack() {
     String both = USUAL + TWO_BRIDGES.replace("master br1", "master br0");
     String one = both.replaceAll("5: swp2.*\n", "");
     FormerPorts former = new FormerPorts();
@@ -184,8 +215,9 @@ class KernelListingTest {
 
     assertThat(look.apply(both)).isEmpty();
     assertThat(look.apply(one)).containsExactly("bridge port swp2 has gone from a rack's bridge");
-    assertThat(look.apply(one)).hasSize(1);
+    assertThat(look.apply(one + "== XDP\n5: swp2@if9: <BROADCAST> mtu 1500")).hasSize(1);
     assertThat(look.apply(both)).isEmpty();
+    assertThat(look.apply(both.replace("swp2", "renamed"))).isEmpty();
   }
 
   @ParameterizedTest
@@ -193,6 +225,8 @@ class KernelListingTest {
     "leaf:up, 10.1.2.96/27 via 10.255.0.0 dev up proto bgp, spine",
     "leaf:up, 10.1.2.96/27 nexthop via 10.255.0.0 dev up nexthop dev mgmt, (outside) spine",
     "leaf:up, blackhole 10.1.2.96/27 proto bgp, (nowhere)",
+    "leaf:up, throw 10.1.2.96/27, (nowhere)",
+    "leaf:up, 10.1.2.96/27 dev up proto bgp, (outside)",
     "leaf:7, 10.1.2.96/27 via 10.255.0.0 dev up, (somewhere)",
     "leaf, 10.1.2.96/27 via 10.255.0.0 dev up, (somewhere)"
   })
@@ -207,8 +241,9 @@ class KernelListingTest {
         .containsExactly(leadsTo);
   }
 
-  @Test
-  void theSwitchsOwnChainsCountWhereTheyCouldStopTheNeighbourDiscoveryOfItsRacks() {
+  @ParameterizedTest
+  @ValueSource(strings = {"drop", "meta l4proto != tcp drop"})
+  void theSwitchsOwnChainsCountWhereTheyCouldStopTheNeighbourDiscoveryOfItsRacks(String rule) {
     KernelListing listing =
         new KernelListing(
             """
@@ -221,10 +256,10 @@ class KernelListingTest {
             \t\tjump bans
             \t}
             \tchain bans {
-            \t\tip6 saddr fd00::100/124 meta l4proto != tcp drop
+            \t\tip6 saddr fd00::100/124 %s
             \t}
             }
-            """);
+            """.formatted(rule));
     Inventory v6 = Inventory.parse("fabric.txt", "rack 1 fd00::/64 leaf".getBytes(UTF_8));
 
     assertThat(listing.selective("leaf", INVENTORY, new FormerPorts())).isEmpty();
@@ -232,7 +267,7 @@ class KernelListingTest {
         .extracting(entry -> entry.text("text"), entry -> entry.find("prefix"))
         .containsExactly(
             tuple(
-                "nftables inet f bans: ip6 saddr fd00::100/124 meta l4proto != tcp drop",
+                "nftables inet f bans: ip6 saddr fd00::100/124 " + rule,
                 Prefix.ANY_V6));
   }
 

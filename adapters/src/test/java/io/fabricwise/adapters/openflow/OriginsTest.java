@@ -570,6 +570,27 @@ class OriginsTest {
         .anyMatch(record -> record.op().removes() && record.tuple().find("discovery") != null);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "'mod-group a group_id=2,type=all,bucket=output:1,bucket=output:9', group:2",
+    "'mod-flows a arp,in_port=1,actions=output:8,output:9', 'output:2,output:9'",
+    "mod-port a 2 no-receive, output:2"
+  })
+  void anEditToWhereArpIsFloodedOrReceivedIsAChangeToArp(String edit, String actions)
+      throws Exception {
+    startHealthy();
+    rig.ovs.ofctl("add-group", "a", "group_id=2,type=all,bucket=output:1,bucket=output:2");
+    rig.program("a", List.of(TO_B, "arp,in_port=1,actions=" + actions));
+    rig.awaitRecorded();
+    int before = rig.live.history.export("a").size();
+
+    rig.ovs.ofctl(edit.split(" ", -1));
+    rig.awaitRecorded();
+
+    assertThat(rig.live.history.export("a").stream().skip(before))
+        .anyMatch(record -> record.tuple().find("discovery") != null);
+  }
+
   @Test
   void aDropOfAUdpPortIsNotHiddenByAFlowForTheSameTcpPort() throws Exception {
     startHealthy();

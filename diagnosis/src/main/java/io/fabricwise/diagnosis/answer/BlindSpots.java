@@ -158,6 +158,7 @@ record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled
       Known<List<Answer.Unseen>> unlisted = caveats.unlisted(span);
       unseen.addAll(unlisted.value());
       lacks.addAll(unlisted.lacks());
+      lacks.addAll(NeighbourCaches.silent(scope, span, caveats));
     }
     if (openFault == null
         || !caveats.changes(Times.of(openFault) + Durations.PULL_BACK, span.until()).isEmpty()) {

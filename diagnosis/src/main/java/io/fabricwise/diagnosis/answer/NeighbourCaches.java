@@ -7,10 +7,12 @@ import com.google.common.hash.Hashing;
 import io.fabricwise.diagnosis.loss.Scope;
 import io.fabricwise.diagnosis.loss.counts.Probes;
 import io.fabricwise.diagnosis.read.Durations;
+import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.packet.Counts;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -52,7 +54,8 @@ final class NeighbourCaches {
       if (change != null
           && stretch.end() >= span.since()
           && stretches.stream()
-              .noneMatch(same -> same.way() == stretch.way() && wasTried(scope, probes, same))) {
+              .filter(same -> same.way() == stretch.way() && wasTried(scope, probes, same))
+              .noneMatch(same -> same.equals(stretch) || worked(scope, probes, same))) {
         return List.of(
             new Answer.Unseen(
                 List.of(change.device()),
@@ -64,6 +67,21 @@ final class NeighbourCaches {
       }
     }
     return List.of();
+  }
+
+  /**
+   * The switches off the pair's way that passed ARP on, and have stopped reporting. Once the
+   * probes' hosts have had to ask again, such a switch no longer matters.
+   */
+  static List<Lack> silent(Scope scope, Scope.Span span, CaveatRecords caveats) {
+    long until = span.until();
+    return caveats.discoveryElsewhere(new Scope.Span(until, until)).stream()
+        .map(StateRecord::device)
+        .distinct()
+        .filter(device -> scope.history().mark(device) < until)
+        .filter(device -> scope.history().mark(device) > until - LIFETIME)
+        .map(device -> Lack.of(device, Reason.LAGGING, scope.history().mark(device)))
+        .toList();
   }
 
   private static List<Stretch> stretches(List<StateRecord> records, long from, long until) {
@@ -101,6 +119,19 @@ final class NeighbourCaches {
       return stretch.way() != 0;
     }
     return stretch.end() - last.time() >= LIFETIME || !wereSent(scope, probes, first.time());
+  }
+
+  /** Whether a probe arrived in a stretch after its hosts had had to ask. */
+  private static boolean worked(Scope scope, Probes probes, Stretch stretch) {
+    StateRecord first = stretch.first();
+    StateRecord last = stretch.last();
+    long asked =
+        first == null || last == null
+            ? stretch.end() - LIFETIME
+            : last.time() + (wereSent(scope, probes, first.time()) ? LIFETIME : 0);
+    Read.Traffic since = new Read.Traffic(probes.receiver(), scope.pair(), asked, stretch.end());
+    return scope.history().<Counts.PairRow>read(List.of(since)).getFirst().items().stream()
+        .anyMatch(row -> row.to() > asked && row.to() <= stretch.end() && row.packets() > 0);
   }
 
   /**

@@ -6,7 +6,7 @@
 
 **Cause.** Replies were parsed into doubles, and the key was sent back from those.
 
-**Fix.** In a tuple's key and value, such a number keeps its text, by `JSON.rawJSON` (`digits.ts`). A browser that is too old to have that still rounds.
+**Fix.** In a tuple's key and value, at any depth (the first fix missed lists and objects), such a number keeps its text, by `JSON.rawJSON` (`digits.ts`). A browser that is too old to have that still rounds.
 
 **Test.** The page's "a 64-bit number keeps its digits, and finds its earlier version", which failed before.
 

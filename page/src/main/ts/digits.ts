@@ -11,11 +11,16 @@ declare global {
 /** Such a field becomes a value that JSON.stringify writes with the digits that it came with. */
 export function parseKeepingDigits(text: string) {
   const exact = new Map<unknown, Fields>();
+  const restore = (part: unknown) => {
+    if (typeof part !== "object" || !part) return;
+    Object.values(part).forEach(restore);
+    if (exact.has(part)) Object.assign(part, exact.get(part));
+  };
   // A browser that does not give the source has no rawJSON either.
   return JSON.parse(text, function (name, value, { source }: { source?: string } = {}) {
     if (source && Number.isInteger(value) && !Number.isSafeInteger(value))
       exact.set(this, { ...exact.get(this), [name]: JSON.rawJSON(source) });
-    const ofTuple = name === "key" || name === "value";
-    return ofTuple && exact.has(value) ? { ...value, ...exact.get(value) } : value;
+    if (name === "key" || name === "value") restore(value);
+    return value;
   });
 }

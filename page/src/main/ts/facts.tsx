@@ -1,7 +1,8 @@
 // The rows under a verdict: the loss, its repair, and what the answer rests on or did not see.
 
 import type { ComponentChildren } from "preact";
-import { Go } from "./place";
+import type { Parameters } from "./cluster";
+import { Go, here } from "./place";
 import type { Answer, Vertex } from "./replies";
 import { change, count, entry, lasted, list, lost, outcomes, plural, share, time } from "./words";
 
@@ -38,6 +39,14 @@ function difference({ differential, vertices }: Answer): ComponentChildren {
 const inferred = (vertices: Vertex[]) => [
   ...new Set(vertices.flatMap(({ value }) => (value.inferred ? [`${value.inferred}`] : []))),
 ];
+
+/** Replies go to the sender's port, which is not known. */
+const reversed = ({ src, dst, src_host, dst_host }: Parameters) => ({
+  src: dst,
+  dst: src,
+  src_host: dst_host,
+  dst_host: src_host,
+});
 
 export function Facts({ answer }: { answer: Answer }) {
   const { loss, context, racks, window } = answer;
@@ -99,7 +108,7 @@ export function Facts({ answer }: { answer: Answer }) {
           "Way back",
           <>
             <b>BROKEN:</b> {lost(context.way_back)}.{" "}
-            <Go to={{ src: `${racks.dst}`, dst: `${racks.src}`, ...window }}>Ask why</Go>
+            <Go to={{ ...reversed(here()), ...window }}>Ask why</Go>
           </>,
         )}
       {context.traffic?.stopped_sending &&

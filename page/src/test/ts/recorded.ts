@@ -95,11 +95,18 @@ export function recordedByHand(): string {
   for (let n = 1; n <= 700; n++)
     add("repo", 40, "bulk", { n }, {}, { source: { file: "bulk.conf", line: n } });
   add("edge-103", 20, "meter", { cookie: COOKIE }, { rate: "silver" }, given);
-  add("edge-103", 30, "meter", { cookie: COOKIE }, { rate: "gold" }, given);
+  add(
+    "edge-103",
+    30,
+    "meter",
+    { cookie: COOKIE },
+    { rate: "gold", peers: [{ id: COOKIE }] },
+    given,
+  );
   add("edge-gappy", 0, "link", { peer: "edge-100" }, {}, given);
   const gap = { stream: "state", from: at(5), to: at(6), reason: "overload" };
   add("edge-gappy", 6, "gap", {}, gap, { op: "gap" });
   for (const device of last.keys())
     lines.push({ device, incarnation: 1, time: at(60), op: "progress" });
-  return lines.map((each) => JSON.stringify(each).replace(`"${COOKIE}"`, COOKIE)).join("\n");
+  return lines.map((each) => JSON.stringify(each).replaceAll(`"${COOKIE}"`, COOKIE)).join("\n");
 }

@@ -28,7 +28,8 @@ final class BridgePorts {
   private static final Pattern INTERFACE = Pattern.compile("^\\d+: ([^\\s:@]+)(?:@([^\\s:]+))?: ");
   private static final Pattern SETTING = Pattern.compile("\\w+ (on|off)\\b");
 
-  private record Port(String index, String name, String bridge, String state, Set<String> settings) {}
+  private record Port(
+      String index, String name, String bridge, String state, Set<String> settings) {}
 
   private BridgePorts() {}
 
@@ -79,7 +80,9 @@ final class BridgePorts {
     List<Port> ofRacks = ports.stream().filter(it -> belowGateways.contains(it.bridge())).toList();
     List<String> bridges = ofRacks.stream().map(Port::bridge).distinct().toList();
     return Streams.concat(
-        former.gone(ofRacks.stream().collect(toMap(Port::name, Port::index, (one, _) -> one))).stream()
+        former
+            .gone(ofRacks.stream().collect(toMap(Port::name, Port::index, (one, _) -> one)))
+            .stream()
             .map(name -> name + " has gone from a rack's bridge"),
         ports.stream().flatMap(port -> misplaced(port, bridges)),
         bridges.isEmpty() ? Stream.of() : unattached(interfaces, routed));
@@ -130,7 +133,8 @@ final class BridgePorts {
     settings.add(match.group(2));
     SETTING.matcher(match.group(5)).results().forEach(setting -> settings.add(setting.group()));
     settings.add("vlans " + vlansByPort.getOrDefault(match.group(1), "none"));
-    return new Port(match.group().split(":", 2)[0], match.group(1), match.group(3), match.group(4), settings);
+    return new Port(
+        match.group().split(":", 2)[0], match.group(1), match.group(3), match.group(4), settings);
   }
 
   /** A port's further VLANs are on indented lines. */

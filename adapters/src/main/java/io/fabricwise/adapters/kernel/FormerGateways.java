@@ -25,7 +25,10 @@ final class FormerGateways {
     present.forEach(address -> lastListed.put(address, time));
     return lastListed.entrySet().stream()
         .filter(address -> address.getValue() < time)
-        .map(address -> "address %s has gone, and may be a gateway".formatted(address.getKey().addressText()))
+        .map(
+            address ->
+                "address %s has gone, and may be a gateway"
+                    .formatted(address.getKey().addressText()))
         .map(text -> Caveats.selective(text, text, Map.of()))
         .toList();
   }

@@ -259,16 +259,15 @@ class KernelListingTest {
             \t\tip6 saddr fd00::100/124 %s
             \t}
             }
-            """.formatted(rule));
+            """
+                .formatted(rule));
     Inventory v6 = Inventory.parse("fabric.txt", "rack 1 fd00::/64 leaf".getBytes(UTF_8));
 
     assertThat(listing.selective("leaf", INVENTORY, new FormerPorts())).isEmpty();
     assertThat(listing.selective("leaf", v6, new FormerPorts()))
         .extracting(entry -> entry.text("text"), entry -> entry.find("prefix"))
         .containsExactly(
-            tuple(
-                "nftables inet f bans: ip6 saddr fd00::100/124 " + rule,
-                Prefix.ANY_V6));
+            tuple("nftables inet f bans: ip6 saddr fd00::100/124 " + rule, Prefix.ANY_V6));
   }
 
   @Test

@@ -10,6 +10,8 @@ And its going was dated at the first listing without it, which is over 3 s late 
 
 **Fix.** The table may have the route up to 3 s after the listing, and until it has said so the lack is `in_flight`. A removal says when the route was last listed, and the 3 s count from then.
 
-**Tests.** `BlindSpotsTest.aKernelsRouteMayBeListedJustBeforeTheTableIsHeardOf` and `aSlowListingDoesNotMakeARouteOutlastItsTable`.
+Repeated hijacks on one fabric then failed once more in 12. A route's earlier stays were compared with the table at the time of its latest one, which could also excuse a stray. Each stay now has its own end.
+
+**Tests.** `BlindSpotsTest.aKernelsRouteMayBeListedJustBeforeTheTableIsHeardOf` and `aSlowListingDoesNotMakeARouteOutlastItsTable`, which were not run before the fix, and `eachStayOfAKernelsRouteIsComparedWithTheTableOfItsOwnTime`, which failed.
 
 **Cost.** A new optional value field, `last_listed`. A route that really is stray reads as `in_flight` for its first 3 s.

@@ -194,4 +194,30 @@ class AllowListTest extends CauseCase {
     assertThat(whySince(5).causes()).extracting(RootCause::vertex).containsExactly(line);
     assertThat(whySince(5).context().earlier()).isEmpty();
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {15, 35})
+  void earlierDropsDoNotHideThoseOfARemovedPermit(int opened) {
+    RuleApp app = new RuleApp(fabric, FILTERS);
+    RecordId deny = allowTheWeb(app, 0);
+    app.put(opened, permit("new", 8080));
+    RecordId removal = app.remove(40, permit("http", 80));
+    drop("tor-2", 1, opened, 600);
+    drop("tor-2", opened, 40, 10);
+    drop("tor-2", 40, 105, 200);
+
+    assertConfirmed(whySince(5), JOINT, deny, removal);
+  }
+
+  @Test
+  void fallingLoadIsNoRiseOfDrops() {
+    RecordId guilty = shut(1, "tor-2", 5432);
+    shut(50, "tor-2", 23);
+    for (int second = 2; second < 105; second++) {
+      fabric.traffic(second, 1_000 - second, 700 - second);
+      fabric.count("tor-2", second, Outcome.ACL_DENY, 300);
+    }
+
+    assertThat(whySince(5).causes()).extracting(RootCause::vertex).contains(guilty);
+  }
 }

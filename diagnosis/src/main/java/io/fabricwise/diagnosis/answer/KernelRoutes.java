@@ -23,7 +23,7 @@ final class KernelRoutes {
    * Whether the table had a route for the same prefix that led the same way. Either of the two may
    * be heard of a little before the other.
    *
-   * @param last the latest record of the listed route up to {@code until}
+   * @param last the removal that ended this stay, or the latest record up to {@code until}
    */
   static boolean isCopy(
       Scope scope, String device, StateRecord added, StateRecord last, long until) {

@@ -1,11 +1,14 @@
 package io.fabricwise.diagnosis.loss.counts;
 
+import com.google.common.math.Quantiles;
 import com.google.common.math.Stats;
 import io.fabricwise.diagnosis.loss.tables.Leak;
+import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.trace.Site;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.ToDoubleFunction;
 
 /**
  * A switch counts its denied packets without saying by which entry, or for which port. A new loss
@@ -13,6 +16,7 @@ import java.util.function.LongSupplier;
  */
 public final class SharedDrops {
   private static final double STANDARD_ERRORS = 4;
+  private static final int COMPARED = 60;
 
   private SharedDrops() {}
 
@@ -29,47 +33,53 @@ public final class SharedDrops {
                 leak ->
                     UnusedPorts.deniesSomePorts(leak)
                         && older.stream().anyMatch(site -> sharesCounts(site, leak.site())));
-    Stats after = shares(counts, older, leaks.getFirst().from(), until);
-    if (!shared || counts.areProbes() || after.count() < 2) {
+    List<Interval> after = within(counts, leaks.getFirst().from(), until);
+    if (!shared || counts.areProbes() || after.size() < 2) {
       return false;
     }
     long began = onset.getAsLong();
     PairCounts then = counts;
-    while (then != null && then.areKept() && shares(then, older, 0, began).count() < 2) {
+    while (then != null && then.areKept() && within(then, 0, began).size() < 2) {
       then = then.earlier().orElse(null);
     }
     if (then == null || !then.areKept()) {
       // An entry that is a cause of both losses is named either way.
       return leaks.stream().noneMatch(leak -> older.contains(leak.site()));
     }
-    long olderSince =
-        then.paths().leaks().stream()
-            .filter(leak -> older.contains(leak.site()) && leak.covers(began - 1))
-            .mapToLong(Leak::from)
-            .max()
-            .orElse(0);
-    Stats before = shares(then, older, olderSince, began);
-    return before.count() > 0 && !hasRisen(before, after);
+    List<Interval> before = justBefore(then, began);
+    ToDoubleFunction<Interval> dropped =
+        each -> each.dropped(drop -> older.stream().anyMatch(drop::isAt));
+    // Either alone also changes with the load.
+    return !(hasRisen(before, after, each -> dropped.applyAsDouble(each) / each.sent)
+        && hasRisen(before, after, each -> dropped.applyAsDouble(each) / (each.to - each.from)));
   }
 
-  /** The mix of traffic varies far more than chance alone, so its own spread is the measure. */
-  private static boolean hasRisen(Stats before, Stats after) {
+  /** The last intervals before a time, under the same tables if those stood for long enough. */
+  private static List<Interval> justBefore(PairCounts counts, long time) {
+    long steadySince =
+        counts.paths().during(time - 1, time - 1).mapToLong(PathHistory.Phase::from).max().orElse(0);
+    List<Interval> steady = within(counts, steadySince, time);
+    List<Interval> all = steady.isEmpty() ? within(counts, 0, time) : steady;
+    return all.subList(Math.max(0, all.size() - COMPARED), all.size());
+  }
+
+  /**
+   * The mix of traffic varies far more than chance alone, so its own spread is the measure. A burst
+   * before the change, such as a port scan, does not move the median.
+   */
+  private static boolean hasRisen(
+      List<Interval> before, List<Interval> after, ToDoubleFunction<Interval> measure) {
+    double usual = Quantiles.median().compute(before.stream().mapToDouble(measure).toArray());
+    Stats since = Stats.of(after.stream().mapToDouble(measure));
     double error =
-        Math.sqrt(
-            before.populationVariance() / before.count()
-                + after.populationVariance() / after.count());
-    return after.mean() - before.mean() > STANDARD_ERRORS * error;
+        since.populationStandardDeviation() * Math.sqrt(1.0 / before.size() + 1.0 / after.size());
+    return since.mean() - usual > STANDARD_ERRORS * error;
   }
 
-  /** What the sites' switches dropped of each interval's packets. */
-  private static Stats shares(PairCounts counts, Set<Site> sites, long from, long end) {
-    return Stats.of(
-        counts.overlapping(from, end).stream()
-            .filter(each -> each.within(from, end) && each.sent > 0)
-            .mapToDouble(
-                each ->
-                    (double) each.dropped(drop -> sites.stream().anyMatch(drop::isAt))
-                        / each.sent));
+  private static List<Interval> within(PairCounts counts, long from, long end) {
+    return counts.overlapping(from, end).stream()
+        .filter(each -> each.within(from, end) && each.sent > 0)
+        .toList();
   }
 
   private static boolean sharesCounts(Site one, Site other) {

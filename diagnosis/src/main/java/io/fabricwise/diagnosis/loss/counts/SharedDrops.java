@@ -57,7 +57,12 @@ public final class SharedDrops {
   /** The last intervals before a time, under the same tables if those stood for long enough. */
   private static List<Interval> justBefore(PairCounts counts, long time) {
     long steadySince =
-        counts.paths().during(time - 1, time - 1).mapToLong(PathHistory.Phase::from).max().orElse(0);
+        counts
+            .paths()
+            .during(time - 1, time - 1)
+            .mapToLong(PathHistory.Phase::from)
+            .max()
+            .orElse(0);
     List<Interval> steady = within(counts, steadySince, time);
     List<Interval> all = steady.isEmpty() ? within(counts, 0, time) : steady;
     return all.subList(Math.max(0, all.size() - COMPARED), all.size());

@@ -6,7 +6,7 @@
 
 **Cause.** The ports that the edit shut became a spell of their own, and got all the entry's drops. W101's check asked whether drops had risen only for a new entry.
 
-**Fix.** It asks that for new ports of an old entry too.
+**Fix.** It asks that for new ports of an old entry too. If they did not rise, the answer is incomplete. At first it named the default deny alone, which brought in W120 and W123.
 
 **Tests.** `AllowListTest.aPermitThatNobodyUsedIsNotBlamedForTheDropsBesideIt`, seen to fail without the fix.
 

@@ -12,14 +12,17 @@ import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Loss;
+import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.answer.Verdict;
+import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.packet.Outcome;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Filters on single ports, beside others that lose packets by design. */
 class AllowListTest extends CauseCase {
@@ -162,11 +165,11 @@ class AllowListTest extends CauseCase {
   @Test
   void aPermitThatNobodyUsedIsNotBlamedForTheDropsBesideIt() {
     RuleApp app = new RuleApp(fabric, FILTERS);
-    RecordId deny = allowTheWeb(app, 0);
+    allowTheWeb(app, 0);
     app.put(20, permit("http", 8080));
     drop("tor-2", 1, 105, 170);
 
-    assertThat(whySince(5).causes()).extracting(RootCause::vertex).containsExactly(deny);
+    assertThat(whySince(5).missing()).containsExactly(new Missing("tor-2", Reason.UNRECORDED));
   }
 
   @ParameterizedTest
@@ -219,5 +222,47 @@ class AllowListTest extends CauseCase {
     }
 
     assertThat(whySince(5).causes()).extracting(RootCause::vertex).contains(guilty);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 70})
+  void aRemovedPermitIsNamedThoughItsClientsSoonGiveUp(int firstTry) {
+    RuleApp app = new RuleApp(fabric, FILTERS);
+    RecordId deny = allowTheWeb(app, 0);
+    RecordId removal = app.remove(20, permit("http", 80));
+    drop("tor-2", 1, firstTry, 10);
+    drop("tor-2", firstTry, firstTry + 3, 600);
+    drop("tor-2", firstTry + 3, 105, 10);
+
+    assertConfirmed(whySince(5), JOINT, deny, removal);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLaterHarmlessEditLeavesNoCompleteAnswerWithoutThePermit(boolean denies) {
+    RuleApp app = new RuleApp(fabric, FILTERS);
+    allowTheWeb(app, 0);
+    app.remove(20, permit("https", 443));
+    if (denies) {
+      app.put(60, filter("no-http", 900, 80, "deny"));
+    } else {
+      app.remove(60, permit("http", 80));
+    }
+    drop("tor-2", 1, 20, 0);
+    drop("tor-2", 20, 105, 960);
+
+    assertThat(whySince(40).missing()).containsExactly(new Missing("tor-2", Reason.UNRECORDED));
+  }
+
+  @Test
+  @ExpectedToFail(value = "W125", withExceptions = AssertionError.class)
+  void aLossEndsWhenItsMissingPermitComes() {
+    RuleApp app = new RuleApp(fabric, FILTERS);
+    allowTheWeb(app, 0);
+    app.put(30, permit("new", 8080));
+    drop("tor-2", 1, 30, 200);
+    drop("tor-2", 30, 105, 0);
+
+    assertThat(whySince(5).loss().ended()).isNotNull();
   }
 }

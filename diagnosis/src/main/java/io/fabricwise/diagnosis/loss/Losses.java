@@ -27,6 +27,7 @@ import io.fabricwise.model.Relations;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Reason;
+import io.fabricwise.rules.forwarding.Ports;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -136,7 +137,6 @@ public final class Losses {
     Set<Site> idle = unused.stream().map(Leak::site).collect(Collectors.toCollection(HashSet::new));
     StandingLoss standing =
         StandingLoss.find(scope.paths(), ancestry, lasting, idle, span.since(), until)
-            .filter(found -> !mayDropNothing(found, idle))
             .orElse(null);
     if (standing == null) {
       return Spell.of(lasting);
@@ -146,6 +146,16 @@ public final class Losses {
       return standing.others();
     } else if (doubtsOfStanding.addAll(standing.lacks())) {
       return Spell.of(lasting);
+    } else if (mayDropNothing(standing, idle)) {
+      Spell newer = standing.others().getLast();
+      // One spell names each entry's line, but none of the permits that went from above one.
+      boolean sameEntry = standing.sites().contains(newer.last().site());
+      if (sameEntry || standing.spell().failingAt(newer.moment(until)).stream().anyMatch(Losses::isBelowPermits)) {
+        doubtsOfStanding.add(Lack.of(newer.last().site().device(), Reason.UNRECORDED));
+      }
+      if (!sameEntry) {
+        return Spell.of(lasting);
+      }
     }
     // What broke and is still broken matters more than an outage that is over. What never worked
     // does not.
@@ -158,13 +168,17 @@ public final class Losses {
     return spells;
   }
 
+  private static boolean isBelowPermits(Branch branch) {
+    return branch.headers().ports() instanceof Ports.AllBut(List<Integer> spared) && !spared.isEmpty();
+  }
+
   private boolean mayDropNothing(StandingLoss standing, Set<Site> idle) {
     Spell spell = standing.others().getLast();
     // An entry that the newer one has replaced drops nothing any more.
     Set<Site> older =
         Sets.intersection(standing.sites(), standing.spell().sitesAt(spell.moment(until)));
     return SharedDrops.mayBeOlder(
-        spell.leaks(),
+        spell,
         older,
         counts,
         () -> Objects.requireNonNullElse(lookBack.onset(spell, _ -> idle).time(), spell.began()),

@@ -4,7 +4,10 @@ import com.google.common.math.Quantiles;
 import com.google.common.math.Stats;
 import io.fabricwise.diagnosis.loss.tables.Leak;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
+import io.fabricwise.diagnosis.loss.tables.Spell;
 import io.fabricwise.diagnosis.trace.Site;
+import io.fabricwise.model.packet.Outcome;
+import io.fabricwise.rules.forwarding.Ports;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -21,18 +24,22 @@ public final class SharedDrops {
   private SharedDrops() {}
 
   /**
-   * Whether the drops beside some leaks may as well be those of older denies on their switches.
+   * Whether the drops beside a spell may as well be those of older denies on their switches.
    *
-   * @param onset when the leaks began, also if that was before the window
+   * @param onset when it began, also if that was before the window
    */
   public static boolean mayBeOlder(
-      List<Leak> leaks, Set<Site> older, PairCounts counts, LongSupplier onset, long until) {
+      Spell spell, Set<Site> older, PairCounts counts, LongSupplier onset, long until) {
+    List<Leak> leaks = spell.leaks();
     boolean shared =
-        leaks.stream()
-            .allMatch(
-                leak ->
-                    UnusedPorts.deniesSomePorts(leak)
-                        && older.stream().anyMatch(site -> sharesCounts(site, leak.site())));
+        spell.failingAt(spell.moment(until)).stream()
+                .flatMap(branch -> branch.sent().parts().stream())
+                .noneMatch(part -> part.ports().equals(Ports.all()))
+            && leaks.stream()
+                .allMatch(
+                    leak ->
+                        leak.site().outcome() == Outcome.ACL_DENY
+                            && older.stream().anyMatch(site -> sharesCounts(site, leak.site())));
     List<Interval> after = within(counts, leaks.getFirst().from(), until);
     if (!shared || counts.areProbes() || after.size() < 2) {
       return false;
@@ -78,7 +85,10 @@ public final class SharedDrops {
     Stats since = Stats.of(after.stream().mapToDouble(measure));
     double error =
         since.populationStandardDeviation() * Math.sqrt(1.0 / before.size() + 1.0 / after.size());
-    return since.mean() - usual > STANDARD_ERRORS * error;
+    // Clients that are refused soon give up, so one burst counts too.
+    Stats until = Stats.of(before.stream().mapToDouble(measure));
+    double highest = Math.max(2 * until.max(), until.max() + STANDARD_ERRORS * until.populationStandardDeviation());
+    return since.mean() - usual > STANDARD_ERRORS * error || since.max() > highest;
   }
 
   private static List<Interval> within(PairCounts counts, long from, long end) {

@@ -203,7 +203,7 @@ public final class UnusedPorts {
     return !counts.areProbes() && deniesSomePorts(leak) && counts.lostTo(List.of(leak), until) == 0;
   }
 
-  static boolean deniesSomePorts(Leak leak) {
+  private static boolean deniesSomePorts(Leak leak) {
     return leak.site().outcome() == Outcome.ACL_DENY && isOnSomePorts(leak);
   }
 

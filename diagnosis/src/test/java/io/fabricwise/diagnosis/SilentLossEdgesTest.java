@@ -14,6 +14,7 @@ import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Loss;
+import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.Verdict;
 import io.fabricwise.model.packet.Outcome;
@@ -192,6 +193,21 @@ class SilentLossEdgesTest {
     fabric.transit("agg-0-0", 6, 900, 500);
 
     assertThat(askUntil(8).loss().at()).containsExactly(SPINE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"150, 100, ''", "400, 100, agg-0-0", "400, 300, agg-0-0 spine-1-0"})
+  void aSwitchThatMayHaveLostOnlyOtherPairsPacketsIsMissing(
+      long atSpine, long atAgg, String missing) {
+    for (int second = 2; second < 8; second++) {
+      fabric.traffic(second, 1_000, 750);
+      fabric.transit(SPINE, second, 1_000, 1_000 - atSpine);
+      fabric.transit("agg-0-0", second, 1_000, 1_000 - atAgg);
+    }
+
+    assertThat(askUntil(8).loss().at()).containsExactly("agg-0-0", SPINE);
+    assertThat(String.join(" ", askUntil(8).missing().stream().map(Missing::device).toList()))
+        .isEqualTo(missing);
   }
 
   @Test

@@ -99,6 +99,24 @@ final class SilentPlaces {
         .toList();
   }
 
+  /**
+   * Those of a loss's places that may have lost only other pairs' packets, since the rest lost
+   * enough of the bucket to account for all of this pair's.
+   */
+  List<String> doubtful(List<String> places, List<Interval> run, ToLongFunction<Interval> lostIn) {
+    if (places.size() < 2) {
+      return List.of();
+    }
+    List<Interval> latest = latest(run);
+    long lost = latest.stream().mapToLong(lostIn).sum();
+    List<Transit> all = sum(places, latest);
+    long vanished = all.stream().mapToLong(each -> each.vanished).sum();
+    return all.stream()
+        .filter(each -> vanished - each.vanished >= lost)
+        .map(each -> each.device)
+        .toList();
+  }
+
   private static List<Transit> preferring(List<Transit> all, Predicate<Transit> better) {
     List<Transit> some = all.stream().filter(better).toList();
     return some.isEmpty() ? all : some;

@@ -73,11 +73,13 @@ public record Growth(Spell spell, long began) {
       time = phase.from() - 1;
       Map<Site, Double> after = shares(spell, phase);
       Map<Site, Double> before = shares(spell, stretch.at(time));
-      if (total(before) < least - NO_SHARE) {
+      // A dead member's loss, which is about to end, must not hide what began meanwhile.
+      double passing = total(after) > total(before) + NO_SHARE ? passing(spell, stretch.at(time)) : 0;
+      if (total(before) - passing < least - NO_SHARE) {
         if (stretch.at(time).dark() || !stretch.lacks(time, time).isEmpty()) {
           break;
         }
-        least = total(before);
+        least = Math.min(least, total(before));
         List<Leak> grown =
             followed.stream()
                 .filter(
@@ -97,6 +99,14 @@ public record Growth(Spell spell, long began) {
   private static Map<Site, Double> shares(Spell spell, PathHistory.Phase phase) {
     return spell.part().of(phase.failing()).stream()
         .collect(Collectors.toMap(Branch::site, Branch::share, Double::sum, LinkedHashMap::new));
+  }
+
+  private static double passing(Spell spell, PathHistory.Phase phase) {
+    return spell.part().of(phase.failing()).stream()
+        .filter(Leak::isDeadMember)
+        .filter(branch -> spell.leaks().stream().noneMatch(own -> own.site().equals(branch.site())))
+        .mapToDouble(Branch::share)
+        .sum();
   }
 
   private static double total(Map<Site, Double> shares) {

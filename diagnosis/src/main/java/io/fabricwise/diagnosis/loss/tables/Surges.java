@@ -8,6 +8,7 @@ import io.fabricwise.model.StateRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -62,15 +63,21 @@ public final class Surges {
    */
   private OptionalLong lessened(long time) {
     LongStream afterTransient =
-        transients.stream()
-            .filter(passing -> passing.began() <= time && time < passing.ended())
+        transientAt(time).stream()
             .mapToLong(Surges::tracedEnd)
-            .filter(end -> end != Leak.OPEN && (end <= edges.last() || spell.isOpen()));
-    return LongStream.concat(LongStream.of(time), afterTransient)
+            .filter(end -> end != Leak.OPEN && (end <= edges.last() || spell.isOpen()))
+            .filter(end -> lost(time) <= lost(end) + NO_SHARE);
+    return LongStream.concat(afterTransient, LongStream.of(time))
         .filter(
             then ->
                 Math.max(lost(time), lost(then)) < lost(time - 1) - NO_SHARE
                     && lostAnywhere(then) < lostAnywhere(time - 1) - NO_SHARE)
+        .findFirst();
+  }
+
+  private Optional<Spell> transientAt(long time) {
+    return transients.stream()
+        .filter(passing -> passing.began() <= time && time < passing.ended())
         .findFirst();
   }
 
@@ -96,7 +103,8 @@ public final class Surges {
     double left = Math.max(lost(end), lost(lessened)) + NO_SHARE;
     long rise =
         edges.headSet(end, false).reversed().stream()
-            .takeWhile(time -> lost(time) > left)
+            .takeWhile(time -> lost(time) > left || transientAt(time).isPresent())
+            .filter(time -> lost(time) > left)
             .reduce((_, earlier) -> earlier)
             .orElseThrow();
     List<StateRecord> endedBy = changesAt(end);

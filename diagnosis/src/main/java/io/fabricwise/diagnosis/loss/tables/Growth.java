@@ -74,7 +74,8 @@ public record Growth(Spell spell, long began) {
       Map<Site, Double> after = shares(spell, phase);
       Map<Site, Double> before = shares(spell, stretch.at(time));
       // A dead member's loss, which is about to end, must not hide what began meanwhile.
-      double passing = total(after) > total(before) + NO_SHARE ? passing(spell, stretch.at(time)) : 0;
+      double passing =
+          total(after) > total(before) + NO_SHARE ? passing(spell, stretch.at(time)) : 0;
       if (total(before) - passing < least - NO_SHARE) {
         if (stretch.at(time).dark() || !stretch.lacks(time, time).isEmpty()) {
           break;

@@ -12,6 +12,7 @@ import io.fabricwise.recorder.streams.replica.Acceptor;
 import io.fabricwise.recorder.streams.replica.Entries;
 import io.fabricwise.recorder.streams.replica.Fit;
 import io.fabricwise.recorder.streams.replica.Ranking;
+import io.fabricwise.recorder.streams.replica.Repeats;
 import io.fabricwise.recorder.streams.replica.Replica;
 import io.fabricwise.recorder.streams.replica.StreamEnd;
 import io.fabricwise.recorder.streams.replica.WireForms;
@@ -126,7 +127,7 @@ public final class Adopter {
         return false;
       }
     }
-    adoptEntries(log, copy.getFirstSeq(), copy.getEntriesList());
+    adoptEntries(log, copy.getFirstSeq(), Repeats.unpack(copy.getEntriesList()));
     long length = head.getConfirmedLength();
     if (log.confirmed().length() <= length && length <= log.length()) {
       if (log.hashAt(length) == head.getConfirmedHash()) {

@@ -5,6 +5,7 @@ import io.fabricwise.diagnosis.control.Change;
 import io.fabricwise.diagnosis.control.ControlHistory;
 import io.fabricwise.diagnosis.replay.Counterfactual;
 import io.fabricwise.diagnosis.replay.Timing;
+import io.fabricwise.diagnosis.replay.UnheardChange;
 import io.fabricwise.diagnosis.trace.Trace;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,6 +28,7 @@ final class OtherTimings {
   private final Trials trials;
   private final ReplayBasis basis;
   private final HeldBack heldBack;
+  private final ChangesUnderWay underWay;
   private int replays;
 
   OtherTimings(ControlHistory past, Trials trials) {
@@ -35,6 +37,7 @@ final class OtherTimings {
     this.trials = trials;
     basis = new ReplayBasis(past, trials);
     heldBack = new HeldBack(past, trials, basis);
+    underWay = new ChangesUnderWay(past, trials, basis);
   }
 
   Set<String> unsettled(Solution solution) {
@@ -49,6 +52,9 @@ final class OtherTimings {
       if (switches.isEmpty()) {
         switches.addAll(heldBack.in(trial));
         switches.addAll(byAnotherCut(trial, lateCuts));
+      }
+      if (switches.isEmpty()) {
+        switches.addAll(byAnUnheardChange(trial));
       }
     }
     if (switches.isEmpty()) {
@@ -89,6 +95,30 @@ final class OtherTimings {
         Trace other = trials.trace(world);
         if (other.delivered() != trial.delivered()) {
           return (other.delivered() ? trial : new Trial(trial.undone(), world, other)).lastSwitch();
+        }
+      }
+    }
+    return List.of();
+  }
+
+  /**
+   * An app that had nothing to send for a change says so at once, and a replay may give it
+   * something. While the change is on its way anywhere, that may be on its way too.
+   */
+  private List<String> byAnUnheardChange(Trial trial) {
+    if (!trials.wasTraced(trial) && !reads.complete(() -> basis.leavesItsOwnWork(trial))) {
+      return List.of();
+    }
+    for (Change change : underWay.in(trial)) {
+      if (++replays > MAX_REPLAYS) {
+        return trials.root().lastSwitch();
+      }
+      var tables = new UnheardChange(trial.world(), change);
+      if (tables.mayAlter(trial.delivered() ? Trial.probes(trial.hops()) : trial.failingProbes())) {
+        Trace other = trials.trace(tables);
+        if (other.delivered() != trial.delivered()) {
+          return new Trial(trial.undone(), trial.world(), other.delivered() ? trial.trace() : other)
+              .lastSwitch();
         }
       }
     }

@@ -28,16 +28,22 @@ record Counterfactual(
 
   /** Whether it ends the loss by some reading, but may not be what did. */
   boolean isUnsure() {
-    List<Reading> real = Reading.ALL.stream().filter(reading -> !reading.isSupposed()).toList();
-    if (real.stream().allMatch(this::loses)) {
-      return faults(oracle.without(undos, Pace.REAL), Reading.USUAL)
-          .filter(leak -> leak.span().contains(moment))
-          .allMatch(
-              leak ->
-                  !Collections.disjoint(leak.begunBy(), leak.endedBy())
-                      && awaitsNewRerouting(leak));
-    }
-    return !real.stream().allMatch(this::cures);
+    return real().allMatch(this::loses) ? onlyAwaitsRerouting() : !real().allMatch(this::cures);
+  }
+
+  /** Whether all the loss that is left is what rerouting, which a bug had prevented, will end. */
+  boolean onlyAwaitsRerouting() {
+    return real().allMatch(this::loses)
+        && faults(oracle.without(undos, Pace.REAL), Reading.USUAL)
+            .filter(leak -> leak.span().contains(moment))
+            .allMatch(
+                leak ->
+                    !Collections.disjoint(leak.begunBy(), leak.endedBy())
+                        && awaitsNewRerouting(leak));
+  }
+
+  private static Stream<Reading> real() {
+    return Reading.ALL.stream().filter(reading -> !reading.isSupposed());
   }
 
   private boolean loses(Reading reading) {

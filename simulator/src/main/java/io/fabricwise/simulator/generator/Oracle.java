@@ -179,7 +179,7 @@ public final class Oracle {
                 reruns,
                 Rescheduled.of(
                     reruns.without(key),
-                    reruns.actual(),
+                    reruns,
                     () -> withoutDelays().reruns().without(key),
                     rerun.pace()),
                 src,
@@ -271,11 +271,16 @@ public final class Oracle {
       }
       List<Undo> optional = new ArrayList<>();
       for (Undo undo : steered) {
-        if (mayBeNamed(undo) && (cures(Set.of(undo)) || standsIn(undo, cures))) {
+        if (mayBeNamed(undo) && (cures(Set.of(undo)) || standsIn(undo, cures, this::cures))) {
           optional.add(undo);
         }
       }
       undos.stream().filter(undo -> rerun(Set.of(undo)).isUnsure()).forEach(optional::add);
+      undos.stream()
+          .filter(undo -> undo.change().action() instanceof Change.Deploy)
+          .filter(undo -> !optional.contains(undo))
+          .filter(undo -> standsIn(undo, cures, set -> rerun(set).onlyAwaitsRerouting()))
+          .forEach(optional::add);
 
       // A pair that once delivered did work, however old its causes are.
       boolean fromTheStart =
@@ -302,10 +307,10 @@ public final class Oracle {
     }
 
     /** Whether the loss still ends when this undo takes the place of one in a smallest set. */
-    private boolean standsIn(Undo undo, List<List<Undo>> cures) {
+    private boolean standsIn(Undo undo, List<List<Undo>> cures, Predicate<Set<Undo>> ends) {
       return cures.stream()
           .flatMap(cure -> Sets.combinations(Set.copyOf(cure), cure.size() - 1).stream())
-          .anyMatch(rest -> cures(Sets.union(rest, Set.of(undo))));
+          .anyMatch(rest -> ends.test(Sets.union(rest, Set.of(undo))));
     }
 
     private boolean cures(Set<Undo> undos) {

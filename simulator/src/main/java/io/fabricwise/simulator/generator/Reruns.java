@@ -9,6 +9,7 @@ import io.fabricwise.simulator.scenario.Seconds;
 import io.fabricwise.simulator.scenario.Tables;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -49,6 +50,19 @@ final class Reruns {
   /** Every app and switch is as slow as it was. */
   ControlRun without(Set<Undo> undone) {
     return reruns.computeIfAbsent(undone, this::run);
+  }
+
+  /** The real run, had no step been made after this second. */
+  ControlRun endingAt(double seconds) {
+    Set<Undo> later = new HashSet<>();
+    for (Change change : scenario.changes()) {
+      if (change.at() > seconds) {
+        later.add(new Undo(change, false));
+      } else if (change.until() > seconds && change.until() < Seconds.NEVER) {
+        later.add(new Undo(change, true));
+      }
+    }
+    return later.isEmpty() ? actual : without(later);
   }
 
   private ControlRun run(Set<Undo> undone) {

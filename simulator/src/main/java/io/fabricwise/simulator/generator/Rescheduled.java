@@ -48,6 +48,7 @@ final class Rescheduled {
   }
 
   private final ControlRun rerun;
+  private final Reruns reruns;
   private final ControlRun actual;
 
   /** In the order in which each entry gets them. */
@@ -56,9 +57,10 @@ final class Rescheduled {
   /** For each step, how much later than in the rerun its writes really came, by their time. */
   private final Map<Double, NavigableMap<Double, Double>> lags = new HashMap<>();
 
-  private Rescheduled(ControlRun rerun, ControlRun actual) {
+  private Rescheduled(ControlRun rerun, Reruns reruns) {
     this.rerun = rerun;
-    this.actual = actual;
+    this.reruns = reruns;
+    actual = reruns.actual();
     writes = new ArrayList<>(rerun.laterWrites());
     for (Write write : writes) {
       really(write)
@@ -73,11 +75,11 @@ final class Rescheduled {
    * @param prompt gives the same rerun on a network without delays
    */
   static ControlRun of(
-      ControlRun rerun, ControlRun actual, Supplier<ControlRun> prompt, Pace pace) {
+      ControlRun rerun, Reruns reruns, Supplier<ControlRun> prompt, Pace pace) {
     if (pace == Pace.OWN) {
       return rerun;
     }
-    var rescheduled = new Rescheduled(rerun, actual);
+    var rescheduled = new Rescheduled(rerun, reruns);
     rescheduled.restoreCancelled(prompt);
     return rerun.withStates(rescheduled.play(pace));
   }
@@ -143,7 +145,9 @@ final class Rescheduled {
     if (write.seconds() <= origin) {
       return write.seconds();
     }
-    double inStep = write.seconds() + lag(write);
+    // A later step may have cancelled it, so the real run had it on its way until then.
+    Optional<Double> due = reruns.endingAt(origin).when(write.arrival());
+    double inStep = due.orElseGet(() -> write.seconds() + lag(write));
     return switch (pace) {
       case REAL, OWN -> inStep;
       case EARLY -> Math.min(inStep, actual.heard(origin).orElse(origin));

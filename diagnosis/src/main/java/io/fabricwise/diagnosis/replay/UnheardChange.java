@@ -1,0 +1,85 @@
+package io.fabricwise.diagnosis.replay;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fabricwise.diagnosis.control.BatchedReads;
+import io.fabricwise.diagnosis.control.Change;
+import io.fabricwise.diagnosis.control.ControlHistory;
+import io.fabricwise.diagnosis.control.Query;
+import io.fabricwise.diagnosis.trace.Probe;
+import io.fabricwise.diagnosis.trace.TableSource;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.rules.forwarding.Entry;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A world's tables, had one more change reached only the entries that are recorded to follow it. */
+public final class UnheardChange implements TableSource {
+
+  private final ControlHistory past;
+  private final Change change;
+  private final Counterfactual heard;
+  private final Counterfactual unheard;
+  private final Counterfactual alone;
+  private final Map<Probe, Set<Tuple.Key>> reached = new HashMap<>();
+
+  public UnheardChange(Counterfactual world, Change change) {
+    this.change = change;
+    past = world.past();
+    heard = world;
+    unheard =
+        new Counterfactual(
+            past, Stream.concat(world.undone().stream(), Stream.of(change)).toList());
+    alone = new Counterfactual(past, List.of(change));
+  }
+
+  /** Whether these looks into tables may find something else than in the world itself. */
+  public boolean mayAlter(Collection<Probe> probes) {
+    return !past.reads().complete(() -> unheard.differences(heard, probes)).isEmpty();
+  }
+
+  @Override
+  public void load(List<Probe> probes) {
+    heard.load(probes);
+    unheard.load(probes);
+    past.reads().<Probe>completeEach(probes, this::reached);
+  }
+
+  @Override
+  public @Nullable List<Entry> atHand(Probe probe) {
+    List<Entry> with = heard.atHand(probe);
+    List<Entry> without = unheard.atHand(probe);
+    if (with == null || without == null) {
+      return null;
+    } else if (with.equals(without)) {
+      return with;
+    }
+    try {
+      Set<Tuple.Key> keys = reached(probe);
+      List<Entry> entries = new ArrayList<>();
+      with.stream().filter(entry -> keys.contains(entry.tuple().key())).forEach(entries::add);
+      without.stream().filter(entry -> !keys.contains(entry.tuple().key())).forEach(entries::add);
+      return entries;
+    } catch (BatchedReads.Deferred _) {
+      return null;
+    }
+  }
+
+  private Set<Tuple.Key> reached(Probe probe) {
+    if (!reached.containsKey(probe)) {
+      Set<Tuple.Key> keys = new HashSet<>();
+      List<StateRecord> since = past.state().versions(Query.of(probe), change.time() - 1, false);
+      past.reads().filter(since, alone::cites).forEach(each -> keys.add(each.tuple().key()));
+      reached.put(probe, keys);
+    }
+    return requireNonNull(reached.get(probe));
+  }
+}

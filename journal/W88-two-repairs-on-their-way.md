@@ -1,12 +1,14 @@
-# While two repairs are on their way, the mended cause is named
+# While two repairs were on their way, the mended cause was named
 
 **Found by** a model running generated incidents (seed 91000121).
 
-**How it shows.** Two switches are drained and undrained, on a network that takes two minutes to follow. Asked live, just after the first undrain has reached its last switch, the answer names the first
-drain alone, where the second keeps the loss going. Asked afterwards, it names the second, and is `in_flight`.
+**How it showed.** Two switches are drained and undrained, on a network that takes two minutes to follow. Asked live, just after the first undrain has reached its last switch, the answer named the first
+drain alone, where the second kept the loss going.
 
-**Cause.** Not traced. The live answer lacks the entries' next versions, which show what they had not seen.
+**Cause.** The second drain found its member gone already, so no record shows it or its undoing there. The replay without the first drain took the second undrain to have arrived.
 
-**Not fixed,** and not tried, for lack of time.
+**Fix.** That of [W86](W86-hidden-change-counts-as-arrived.md). The second undrain is under way, the replay fails without it, and the answer is `in_flight`. Its best guess is still the first drain: live, the records fit both.
 
-**Tests.** `HardMomentsTest.ofTwoRepairsOnTheirWayTheLaterOnesFaultIsNamed` is expected to fail.
+**Tests.** `HardMomentsTest`, seed 91000121. It failed before.
+
+**Cost.** See W86.

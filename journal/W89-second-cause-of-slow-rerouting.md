@@ -1,11 +1,14 @@
-# A second cause of slow rerouting is left out
+# The oracle found a second cause of slow rerouting
 
 **Found by** a model running generated incidents (seed 91000037).
 
-**How it shows.** A link fails, and rerouting takes over 5 s. The link alone is confirmed. By the oracle, undoing the rack's first announcement would also have ended the loss.
+**How it showed.** A link fails, and rerouting takes over 5 s. The link alone is confirmed. By the oracle, undoing the rack's first announcement would also have ended the loss.
 
-**Cause.** Not traced. It may be the oracle's: in that rerun there may be less to reroute, so that the same loss passes as a transient.
+**Cause.** The oracle's. It moves each write of a rerun to the time at which it really came, because an undo shortens the queues. The removal of the dead member never came, since a later bug cancelled it
+on its way. So it kept the rerun's own pace, came within 5 s, and the loss passed as a transient. A deploy that was made after the asked moment thus changed the truth about that moment.
 
-**Not fixed,** and not tried, for lack of time.
+**Fix.** A write that never came gets the time that it has in the real run without any later step. The announcement may now go either way, as any cause does that holds only at a rerun's own pace. Diagnosis is unchanged.
 
-**Tests.** `HardMomentsTest.everyCauseOfSlowReroutingIsNamed` is expected to fail.
+**Tests.** `HardMomentsTest`, seed 91000037. It failed before.
+
+**Cost.** One more rerun for each step of a delayed incident.

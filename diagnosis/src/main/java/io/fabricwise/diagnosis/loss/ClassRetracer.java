@@ -1,0 +1,157 @@
+package io.fabricwise.diagnosis.loss;
+
+import com.google.common.collect.Sets;
+import io.fabricwise.diagnosis.loss.tables.HiddenTransients;
+import io.fabricwise.diagnosis.loss.tables.Leak;
+import io.fabricwise.diagnosis.loss.tables.Part;
+import io.fabricwise.diagnosis.loss.tables.PathHistory;
+import io.fabricwise.diagnosis.loss.tables.Rerouted;
+import io.fabricwise.diagnosis.loss.tables.Spell;
+import io.fabricwise.diagnosis.read.Ancestry;
+import io.fabricwise.diagnosis.read.Durations;
+import io.fabricwise.diagnosis.read.Known;
+import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.read.Marks;
+import io.fabricwise.diagnosis.trace.Branch;
+import io.fabricwise.diagnosis.trace.CauseFinder;
+import io.fabricwise.diagnosis.trace.Findings;
+import io.fabricwise.diagnosis.trace.Incident;
+import io.fabricwise.diagnosis.trace.Site;
+import io.fabricwise.diagnosis.trace.TableSource;
+import io.fabricwise.diagnosis.trace.Trace;
+import io.fabricwise.diagnosis.trace.WorkingFlow;
+import io.fabricwise.model.Relations;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.answer.CauseRelation;
+import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.answer.RootCause;
+import io.fabricwise.model.history.Reason;
+import io.fabricwise.rules.forwarding.Entry;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import io.fabricwise.diagnosis.trace.Probe;
+import io.fabricwise.model.Prefix;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Traces one flow class over other tables, and remembers which of its sites are transients. */
+final class ClassRetracer {
+  private final PathHistory path;
+  private final Part part;
+  private final HiddenTransients hidden;
+  private final Set<List<Entry>> own;
+  private final Set<Site> ownSites;
+  private final Set<Site> others;
+  private final Map<List<Entry>, Known<Boolean>> judged = new HashMap<>();
+  private final Set<String> reached = new HashSet<>();
+  private final Trace recorded;
+  private final Set<Lack> lacks = new LinkedHashSet<>();
+  private boolean outright = true;
+
+  /**
+   * @param counted the sites whose causes are wanted. Other loss at the moment is left out
+   * @param harmless further sites that a replay may end at
+   */
+  ClassRetracer(
+      PathHistory path,
+      Part part,
+      long moment,
+      HiddenTransients hidden,
+      Set<Site> counted,
+      Set<Site> harmless) {
+    this.part = part;
+    this.path = path;
+    this.hidden = hidden;
+    Trace whole = path.flow().tracer(path.tablesAt(moment)).trace();
+    List<Branch> failing = part.of(whole.failing());
+    others = new HashSet<>(harmless);
+    // A dead member that was overtaken may well have outlasted a transient in a replay.
+    failing.stream().filter(each -> !Leak.isDeadMember(each)).map(Branch::site).forEach(others::add);
+    others.removeAll(counted);
+    recorded =
+        whole.failingOnly(failing.stream().filter(each -> counted.contains(each.site())).toList());
+    // Packets that are pinned to a dead next hop die beside those of a member that will soon go.
+    List<Branch> pinned =
+        recorded.failing().stream()
+            .filter(each -> Leak.death(each) != null && !Leak.isDeadMember(each))
+            .toList();
+    own =
+        recorded.failing().stream()
+            .filter(
+                each ->
+                    !Leak.isDeadMember(each)
+                        || pinned.stream().noneMatch(other -> other.site().equals(each.site())))
+            .map(ClassRetracer::forwarding)
+            .collect(Collectors.toSet());
+
+    ownSites = recorded.failing().stream().map(Branch::site).collect(Collectors.toSet());
+  }
+
+  PathHistory path() {
+    return path;
+  }
+
+  /** The loss whose causes are wanted. */
+  Trace recorded() {
+    return recorded;
+  }
+
+  /** The switches that any replay has reached. */
+  Set<String> reached() {
+    return reached;
+  }
+
+  /** What leaves open whether a replay's loss is a transient. */
+  Set<Lack> lacks() {
+    return lacks;
+  }
+
+  /** Whether every replay that delivered did so with no transient left over. */
+  boolean isOutright() {
+    return outright;
+  }
+
+  Trace over(TableSource tables) {
+    Trace whole = path.flow().tracer(tables).trace();
+    Trace trace = whole.failingOnly(part.of(whole.failing())).ignoring(others);
+    reached.addAll(trace.switches());
+    Set<Site> passing = new HashSet<>();
+    Set<Site> lasting = new HashSet<>();
+    List<Lack> undecided = new ArrayList<>();
+    boolean fails = false;
+    for (Branch branch : trace.failing()) {
+      Known<Boolean> isTransient =
+          own.contains(forwarding(branch)) ? Known.fully(false) : judge(branch);
+      undecided.addAll(isTransient.lacks());
+      fails |= !isTransient.value() && isTransient.lacks().isEmpty();
+      (isTransient.value() ? passing : lasting).add(branch.site());
+    }
+    passing.removeAll(lasting);
+    // A replay that loses packets elsewhere has failed either way.
+    lacks.addAll(fails ? List.of() : undecided);
+    outright &= passing.isEmpty() || !lasting.isEmpty();
+    return trace.ignoring(passing);
+  }
+
+  private Known<Boolean> judge(Branch branch) {
+    List<Entry> entries = branch.hops().stream().flatMap(hop -> hop.entries().stream()).toList();
+    return judged.computeIfAbsent(
+        entries, _ -> hidden.include(branch, ownSites.contains(branch.site())));
+  }
+
+  /** A filter that let the packets pass has no part in where they were then sent. */
+  private static List<Entry> forwarding(Branch branch) {
+    return branch.last().entries().stream()
+        .filter(entry -> !entry.tuple().relation().equals(Relations.ACL))
+        .toList();
+  }
+}

@@ -7,10 +7,12 @@ import io.fabricwise.diagnosis.control.BatchedReads;
 import io.fabricwise.diagnosis.control.Change;
 import io.fabricwise.diagnosis.control.Conformance;
 import io.fabricwise.diagnosis.control.ControlHistory;
+import io.fabricwise.diagnosis.control.Query;
 import io.fabricwise.diagnosis.control.Rulebook;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,13 +62,27 @@ final class ChangesUnderWay {
     Map<String, Long> stated =
         basis.statedBy(rulebook.apps().stream().map(App::device).toList(), trial);
     stated.values().removeIf(through -> through == 0);
-    for (StateRecord origin : basis.inputsAfter(Collections.min(stated.values()), trial).keySet()) {
+    for (StateRecord origin : originsAfter(Collections.min(stated.values()), trial)) {
       String relation = origin.tuple().relation();
       if (rulebook.appsReading(Sets.union(Set.of(relation), rulebook.downstream(relation))).stream()
           .anyMatch(app -> stated.getOrDefault(app, past.time()) < origin.time())) {
         origins.add(origin);
       }
     }
+    return origins;
+  }
+
+  /** Any field of an input may matter to the rules, so every new version counts. */
+  private Set<StateRecord> originsAfter(long since, Trial trial) {
+    Set<StateRecord> origins = new HashSet<>();
+    reads.<Query>each(
+        trial.world().reliance().queries(),
+        input ->
+            reads.<StateRecord>each(
+                past.state().versions(input, since, false).stream()
+                    .filter(version -> version.time() > since)
+                    .toList(),
+                version -> origins.add(past.triggers(version).getLast())));
     return origins;
   }
 

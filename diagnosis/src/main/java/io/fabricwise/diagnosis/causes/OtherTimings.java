@@ -9,6 +9,7 @@ import io.fabricwise.diagnosis.replay.UnheardChange;
 import io.fabricwise.diagnosis.trace.Trace;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
@@ -48,12 +49,13 @@ final class OtherTimings {
     tried.forEach(trial -> switches.addAll(trial.world().reliance().unsettled()));
     SortedSet<Long> lateCuts = new TreeSet<>();
     solution.steps().forEach(step -> lateCuts.addAll(trials.candidates(step).cuts()));
+    Set<Set<Change>> checked = new HashSet<>();
     for (Trial trial : tried) {
       if (switches.isEmpty()) {
         switches.addAll(heldBack.in(trial));
         switches.addAll(byAnotherCut(trial, lateCuts));
       }
-      if (switches.isEmpty()) {
+      if (switches.isEmpty() && checked.add(trial.world().undone())) {
         switches.addAll(byAnUnheardChange(trial));
       }
     }
@@ -110,11 +112,11 @@ final class OtherTimings {
       return List.of();
     }
     for (Change change : underWay.in(trial)) {
-      if (++replays > MAX_REPLAYS) {
-        return trials.root().lastSwitch();
-      }
       var tables = new UnheardChange(trial.world(), change);
       if (tables.mayAlter(trial.delivered() ? Trial.probes(trial.hops()) : trial.failingProbes())) {
+        if (++replays > MAX_REPLAYS) {
+          return trials.root().lastSwitch();
+        }
         Trace other = trials.trace(tables);
         if (other.delivered() != trial.delivered()) {
           return new Trial(trial.undone(), trial.world(), other.delivered() ? trial.trace() : other)

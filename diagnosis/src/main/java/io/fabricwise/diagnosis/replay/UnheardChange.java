@@ -21,7 +21,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A world's tables, had one more change reached only the entries that are recorded to follow it. */
+/** A world's tables, had one more change reached only the entries whose records show it. */
 public final class UnheardChange implements TableSource {
 
   private final ControlHistory past;
@@ -78,6 +78,8 @@ public final class UnheardChange implements TableSource {
       Set<Tuple.Key> keys = new HashSet<>();
       List<StateRecord> since = past.state().versions(Query.of(probe), change.time() - 1, false);
       past.reads().filter(since, alone::cites).forEach(each -> keys.add(each.tuple().key()));
+      // The record of such an entry fits only if the change has come, or replaced one on its way.
+      alone.delta(Query.of(probe)).keySet().forEach(place -> keys.add(place.key()));
       reached.put(probe, keys);
     }
     return requireNonNull(reached.get(probe));

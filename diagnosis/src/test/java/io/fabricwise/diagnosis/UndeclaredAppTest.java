@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Op;
+import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
@@ -50,6 +51,31 @@ class UndeclaredAppTest {
     assertThat(answer.relation()).isEqualTo(relation);
     assertThat(answer.missing()).isEmpty();
     assertThat(answer.confirmed()).isFalse();
+  }
+
+  @Test
+  void bothTextsOfAWidenedLineAreStillNamedOnceItIsRemoved() {
+    Tuple narrow = route("pinned", Prefix.parse("10.0.2.64/26"), "discard", "");
+    Tuple wide = route("pinned", rack(2), "discard", "");
+    RecordId added = writeStatic(10, Op.INSERT, narrow);
+    fabric.derive("agg-0-0", narrow, fabric.derive("app", pin(narrow), added));
+    RecordId widened = writeStatic(20, Op.INSERT, wide);
+    RecordId pinned = fabric.derive("app", pin(wide), widened);
+    fabric.derive("agg-0-0", wide, pinned);
+    fabric.underive("agg-0-0", narrow, pinned);
+    RecordId unpinned = fabric.underive("app", pin(wide), writeStatic(30, Op.DELETE, wide));
+    fabric.at(30.1).underive("agg-0-0", wide, unpinned);
+
+    CauseCase.assertComplete(why(), CauseRelation.EACH_SUFFICIENT, added, widened);
+  }
+
+  private RecordId writeStatic(double at, Op op, Tuple route) {
+    Tuple line = Tuple.of("static", Map.of("name", "s"), Map.of("dst", route.get("dst")));
+    return fabric.at(at).add("config", op, line, new Source.Line("net.conf", 7, "r" + at, "ops", ""));
+  }
+
+  private static Tuple pin(Tuple route) {
+    return Tuple.of("pin", Map.of("name", "s"), Map.of("dst", route.get("dst")));
   }
 
   @Test

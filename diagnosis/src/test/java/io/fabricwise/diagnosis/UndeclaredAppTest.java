@@ -71,7 +71,9 @@ class UndeclaredAppTest {
 
   private RecordId writeStatic(double at, Op op, Tuple route) {
     Tuple line = Tuple.of("static", Map.of("name", "s"), Map.of("dst", route.get("dst")));
-    return fabric.at(at).add("config", op, line, new Source.Line("net.conf", 7, "r" + at, "ops", ""));
+    return fabric
+        .at(at)
+        .add("config", op, line, new Source.Line("net.conf", 7, "r" + at, "ops", ""));
   }
 
   private static Tuple pin(Tuple route) {

@@ -1,47 +1,25 @@
 package io.fabricwise.diagnosis.loss;
 
-import com.google.common.collect.Sets;
 import io.fabricwise.diagnosis.loss.tables.HiddenTransients;
 import io.fabricwise.diagnosis.loss.tables.Leak;
 import io.fabricwise.diagnosis.loss.tables.Part;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
-import io.fabricwise.diagnosis.loss.tables.Rerouted;
-import io.fabricwise.diagnosis.loss.tables.Spell;
-import io.fabricwise.diagnosis.read.Ancestry;
-import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.read.Lack;
-import io.fabricwise.diagnosis.read.Marks;
 import io.fabricwise.diagnosis.trace.Branch;
-import io.fabricwise.diagnosis.trace.CauseFinder;
-import io.fabricwise.diagnosis.trace.Findings;
-import io.fabricwise.diagnosis.trace.Incident;
 import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.diagnosis.trace.TableSource;
 import io.fabricwise.diagnosis.trace.Trace;
-import io.fabricwise.diagnosis.trace.WorkingFlow;
 import io.fabricwise.model.Relations;
-import io.fabricwise.model.Times;
-import io.fabricwise.model.answer.CauseRelation;
-import io.fabricwise.model.answer.Question;
-import io.fabricwise.model.answer.RootCause;
-import io.fabricwise.model.history.Reason;
 import io.fabricwise.rules.forwarding.Entry;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import io.fabricwise.diagnosis.trace.Probe;
-import io.fabricwise.model.Prefix;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Traces one flow class over other tables, and remembers which of its sites are transients. */
 final class ClassRetracer {
@@ -75,7 +53,10 @@ final class ClassRetracer {
     List<Branch> failing = part.of(whole.failing());
     others = new HashSet<>(harmless);
     // A dead member that was overtaken may well have outlasted a transient in a replay.
-    failing.stream().filter(each -> !Leak.isDeadMember(each)).map(Branch::site).forEach(others::add);
+    failing.stream()
+        .filter(each -> !Leak.isDeadMember(each))
+        .map(Branch::site)
+        .forEach(others::add);
     others.removeAll(counted);
     recorded =
         whole.failingOnly(failing.stream().filter(each -> counted.contains(each.site())).toList());

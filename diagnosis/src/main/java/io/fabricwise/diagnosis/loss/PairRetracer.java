@@ -1,46 +1,17 @@
 package io.fabricwise.diagnosis.loss;
 
-import com.google.common.collect.Sets;
-import io.fabricwise.diagnosis.loss.tables.HiddenTransients;
-import io.fabricwise.diagnosis.loss.tables.Leak;
-import io.fabricwise.diagnosis.loss.tables.Part;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
-import io.fabricwise.diagnosis.loss.tables.Rerouted;
-import io.fabricwise.diagnosis.loss.tables.Spell;
-import io.fabricwise.diagnosis.read.Ancestry;
-import io.fabricwise.diagnosis.read.Durations;
-import io.fabricwise.diagnosis.read.Known;
-import io.fabricwise.diagnosis.read.Lack;
-import io.fabricwise.diagnosis.read.Marks;
-import io.fabricwise.diagnosis.trace.Branch;
-import io.fabricwise.diagnosis.trace.CauseFinder;
-import io.fabricwise.diagnosis.trace.Findings;
 import io.fabricwise.diagnosis.trace.Incident;
-import io.fabricwise.diagnosis.trace.Site;
+import io.fabricwise.diagnosis.trace.Probe;
 import io.fabricwise.diagnosis.trace.TableSource;
 import io.fabricwise.diagnosis.trace.Trace;
-import io.fabricwise.diagnosis.trace.WorkingFlow;
-import io.fabricwise.model.Relations;
-import io.fabricwise.model.Times;
-import io.fabricwise.model.answer.CauseRelation;
-import io.fabricwise.model.answer.Question;
-import io.fabricwise.model.answer.RootCause;
-import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.Prefix;
 import io.fabricwise.rules.forwarding.Entry;
 import io.fabricwise.rules.forwarding.HeaderSpace;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Collectors;
-import io.fabricwise.diagnosis.trace.Probe;
-import io.fabricwise.model.Prefix;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +53,8 @@ record PairRetracer(List<ClassRetracer> failing, List<ClassRetracer> sound)
           @Override
           public void load(List<Probe> probes) {
             probes.stream()
-                .collect(Collectors.groupingBy(this::reader, LinkedHashMap::new, Collectors.toList()))
+                .collect(
+                    Collectors.groupingBy(this::reader, LinkedHashMap::new, Collectors.toList()))
                 .forEach(TableSource::load);
           }
 

@@ -74,8 +74,7 @@ final class Rescheduled {
   /**
    * @param prompt gives the same rerun on a network without delays
    */
-  static ControlRun of(
-      ControlRun rerun, Reruns reruns, Supplier<ControlRun> prompt, Pace pace) {
+  static ControlRun of(ControlRun rerun, Reruns reruns, Supplier<ControlRun> prompt, Pace pace) {
     if (pace == Pace.OWN) {
       return rerun;
     }

@@ -7,8 +7,10 @@
 **Cause.** Replay takes overlapping changes as one step, and trusts that if it reproduces the route's fate. The failure and the shutdown together leave the route no next hops, so it seemed to need no slot.
 A later move was refused in both, so the fate at the end agreed by luck.
 
-**Fix.** The steps must reproduce the fate after each of them. Otherwise the route's own turns are replayed, as on a slow network.
+**Fix.** A move that the switch met before any undone change was made keeps its recorded fate.
+
+**Tried first.** Requiring the steps to reproduce the fate after each of them. That made this answer `in_flight`, and two right ones of `HardCausesTest` as well.
 
 **Tests.** `HardMomentsTest`, seed 94000003. The seed was wrong before.
 
-**Cost.** This answer has the right cause, and is `in_flight`. Others are not measured apart.
+**Cost.** None seen.

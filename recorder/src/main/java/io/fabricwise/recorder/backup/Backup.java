@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -54,6 +55,9 @@ public final class Backup {
 
   private static final Duration PAUSE = Duration.ofMillis(250);
   private static final Duration SECOND_OPINION = Duration.ofSeconds(10);
+
+  private static final Comparator<Page> LEAST_EXPIRED =
+      Comparator.comparingLong(Page::firstSeq).thenComparingLong(page -> -page.expiredFrom());
 
   private final ClusterFolder cluster;
   private final ClusterApi anyNode;
@@ -229,16 +233,16 @@ public final class Backup {
             "to",
             Long.toString(head.length()));
     byte[] best = get(sources, "page", parameters, () -> checkNotFreed(device, head));
-    long first = Page.decode(best).firstSeq();
+    Page start = Page.decode(best);
     for (String node : cluster.map().shardOf(device).holders()) {
-      if (first == from) {
+      if (start.firstSeq() == from) {
         break;
       }
       byte[] other = pageOf(node, parameters);
-      long itsFirst = other == null ? first : Page.decode(other).firstSeq();
-      if (other != null && itsFirst < first) {
+      Page its = other == null ? start : Page.decode(other);
+      if (other != null && LEAST_EXPIRED.compare(its, start) < 0) {
         best = other;
-        first = itsFirst;
+        start = its;
       }
     }
     return best;

@@ -37,7 +37,7 @@ final class ChangesUnderWay {
 
   /** Those that the replay does not undo, oldest first. */
   List<Change> in(Trial trial) {
-    SortedSet<Change> changes = new TreeSet<>(Change.ORDER);
+    Set<Change> changes = new TreeSet<>(Change.ORDER);
     SortedSet<StateRecord> origins = reads.complete(() -> unstated(trial));
     reads.<Conformance.Late>completeEach(
         trials.candidates(trials.root()).late(),

@@ -136,8 +136,7 @@ public final class Losses {
   private List<Spell> spells(Scope.Span span) {
     Set<Site> idle = unused.stream().map(Leak::site).collect(Collectors.toCollection(HashSet::new));
     StandingLoss standing =
-        StandingLoss.find(scope.paths(), ancestry, lasting, idle, span.since(), until)
-            .orElse(null);
+        StandingLoss.find(scope.paths(), ancestry, lasting, idle, span.since(), until).orElse(null);
     if (standing == null) {
       return Spell.of(lasting);
     }
@@ -150,7 +149,9 @@ public final class Losses {
       Spell newer = standing.others().getLast();
       // One spell names each entry's line, but none of the permits that went from above one.
       boolean sameEntry = standing.sites().contains(newer.last().site());
-      if (sameEntry || standing.spell().failingAt(newer.moment(until)).stream().anyMatch(Losses::isBelowPermits)) {
+      if (sameEntry
+          || standing.spell().failingAt(newer.moment(until)).stream()
+              .anyMatch(Losses::isBelowPermits)) {
         doubtsOfStanding.add(Lack.of(newer.last().site().device(), Reason.UNRECORDED));
       }
       if (!sameEntry) {
@@ -169,7 +170,8 @@ public final class Losses {
   }
 
   private static boolean isBelowPermits(Branch branch) {
-    return branch.headers().ports() instanceof Ports.AllBut(List<Integer> spared) && !spared.isEmpty();
+    return branch.headers().ports() instanceof Ports.AllBut(List<Integer> spared)
+        && !spared.isEmpty();
   }
 
   private boolean mayDropNothing(StandingLoss standing, Set<Site> idle) {

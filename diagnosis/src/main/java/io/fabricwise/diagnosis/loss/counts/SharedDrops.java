@@ -87,7 +87,9 @@ public final class SharedDrops {
         since.populationStandardDeviation() * Math.sqrt(1.0 / before.size() + 1.0 / after.size());
     // Clients that are refused soon give up, so one burst counts too.
     Stats until = Stats.of(before.stream().mapToDouble(measure));
-    double highest = Math.max(2 * until.max(), until.max() + STANDARD_ERRORS * until.populationStandardDeviation());
+    double highest =
+        Math.max(
+            2 * until.max(), until.max() + STANDARD_ERRORS * until.populationStandardDeviation());
     return since.mean() - usual > STANDARD_ERRORS * error || since.max() > highest;
   }
 

@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.streams.simulation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.fabricwise.model.Times.SECOND;
 import static io.fabricwise.recorder.streams.simulation.Batches.batch;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A writer's progress line names no seq, so a node guesses where the stream ends and tries that.

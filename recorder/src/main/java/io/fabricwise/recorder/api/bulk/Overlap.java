@@ -12,7 +12,12 @@ import io.fabricwise.model.history.Result;
 import io.fabricwise.recorder.query.ClusterHistory;
 import io.fabricwise.recorder.store.Allowance;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * How far a refused batch repeats what is recorded. Voters compare bytes, but a record and a line
@@ -33,6 +38,9 @@ record Overlap(long endSeq, End end) {
 
   /** From a seq on, at which the voters found other content. */
   static Overlap of(ClusterHistory history, LineBatch batch, long fromSeq) {
+    Map<Read.Select, Live> known = new HashMap<>();
+    Function<Read.Select, Live> liveIds =
+ select -> known.computeIfAbsent(select, _ -> Live.now(history, select));
     long seq = fromSeq;
     while (seq >= batch.firstSeq() && seq < batch.nextSeq()) {
       RecordId first = new RecordId(batch.stream().device(), batch.stream().incarnation(), seq);
@@ -47,7 +55,7 @@ record Overlap(long endSeq, End end) {
           if (!mayBeOne(held, offered) && !Arrays.equals(RecordCodec.encode(held), entry)) {
             return new Overlap(seq, End.OPEN);
           }
-          End end = checkNotForgotten(history, held, offered);
+          End end = checkNotForgotten(liveIds, held, offered);
           if (end != End.OPEN) {
             return new Overlap(seq, end);
           }
@@ -66,20 +74,38 @@ record Overlap(long endSeq, End end) {
   }
 
   private static End checkNotForgotten(
-      ClusterHistory history, StateRecord held, StateRecord offered) {
-    if (!held.op().adds()
-        || !Expired.standsIn(offered)
-        || !Forgotten.parse(Expired.of(offered).forgot()).mayInclude(held.tuple())) {
+      Function<Read.Select, Live> entries, StateRecord held, StateRecord offered) {
+    if (!held.op().adds() || !Expired.standsIn(offered)) {
       return End.OPEN;
     }
-    KeyFilter key = KeyFilter.exactly(held.tuple().key());
-    Read.Select now = Read.Select.at(held.device(), held.tuple().relation(), key, history.now());
-    Result<StateRecord> live = history.<StateRecord>readCertain(List.of(now)).getFirst();
-    if (!live.coverage().reachable()) {
+    Forgotten forgotten = Forgotten.parse(Expired.of(offered).forgot());
+    if (!forgotten.mayInclude(held.tuple())) {
+      return End.OPEN;
+    }
+    // Each read is a round between the nodes, so one serves the whole relation if it fits.
+    String relation = held.tuple().relation();
+    Live live = entries.apply(Read.Select.at(held.device(), relation, KeyFilter.ALL, 0));
+    if (!live.isKnown()) {
+      KeyFilter key = KeyFilter.exactly(held.tuple().key());
+      live = entries.apply(Read.Select.at(held.device(), relation, key, 0));
+    }
+    if (!live.isKnown()) {
       return End.UNREADABLE;
     }
-    return live.items().stream().anyMatch(each -> each.id().equals(held.id()))
-        ? End.FORGOTTEN_ENTRY
-        : End.OPEN;
+    return live.ids().contains(held.id()) ? End.FORGOTTEN_ENTRY : End.OPEN;
+  }
+
+  private record Live(boolean isKnown, Set<RecordId> ids) {
+    static Live now(ClusterHistory history, Read.Select entries) {
+      long now = history.now();
+      List<Read.Select> read = List.of(entries.during(now, now));
+      try (Allowance part = Allowance.current().part()) {
+        Result<StateRecord> live =
+            part.whileCurrent(() -> history.<StateRecord>readCertain(read).getFirst());
+        return new Live(
+            live.coverage().reachable(),
+            live.items().stream().map(StateRecord::id).collect(Collectors.toSet()));
+      }
+    }
   }
 }

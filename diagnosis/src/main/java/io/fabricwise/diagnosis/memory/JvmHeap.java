@@ -30,11 +30,13 @@ final class JvmHeap implements Heap {
   public double fullness() {
     Runtime runtime = Runtime.getRuntime();
     double ofAll = (double) (runtime.totalMemory() - runtime.freeMemory()) / maxBytes();
-    double ofLasting = lasting.stream()
-        .map(MemoryPoolMXBean::getUsage)
-        .mapToDouble(use -> (double) use.getUsed() / (use.getMax() > 0 ? use.getMax() : maxBytes()))
-        .max()
-        .orElse(0);
+    double ofLasting =
+        lasting.stream()
+            .map(MemoryPoolMXBean::getUsage)
+            .mapToDouble(
+                use -> (double) use.getUsed() / (use.getMax() > 0 ? use.getMax() : maxBytes()))
+            .max()
+            .orElse(0);
     // The serial collector's old generation is two thirds of the heap, and overflows into the rest.
     return Math.min(ofAll, ofLasting);
   }

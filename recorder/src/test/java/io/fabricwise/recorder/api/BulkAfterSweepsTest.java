@@ -197,7 +197,10 @@ class BulkAfterSweepsTest {
     write(store, records, 1_000);
 
     assertThat(
-            store.history(() -> 0).coverage("app", StreamKind.STATE).unknownDuring(100 * SECOND, 120 * SECOND))
+            store
+                .history(() -> 0)
+                .coverage("app", StreamKind.STATE)
+                .unknownDuring(100 * SECOND, 120 * SECOND))
         .isEmpty();
   }
 

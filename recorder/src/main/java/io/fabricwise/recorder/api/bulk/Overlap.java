@@ -40,7 +40,7 @@ record Overlap(long endSeq, End end) {
   static Overlap of(ClusterHistory history, LineBatch batch, long fromSeq) {
     Map<Read.Select, Live> known = new HashMap<>();
     Function<Read.Select, Live> liveIds =
- select -> known.computeIfAbsent(select, _ -> Live.now(history, select));
+        select -> known.computeIfAbsent(select, _ -> Live.now(history, select));
     long seq = fromSeq;
     while (seq >= batch.firstSeq() && seq < batch.nextSeq()) {
       RecordId first = new RecordId(batch.stream().device(), batch.stream().incarnation(), seq);

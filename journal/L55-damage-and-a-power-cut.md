@@ -11,3 +11,17 @@
 **Test.** `MissingFileTest.norDoesItAfterAPowerCut`, not run without the fix.
 
 **Cost.** In a one-node cluster each acknowledgement waits for two syncs; not measured. The format is the same.
+
+## Power cuts after the last change to the store
+
+The check that cuts the power under load ran once with each option, for 90 s where its default is 120, on busy cores. So there were few cuts. Every node came back with all that was acknowledged.
+
+| Run | Cuts | Records |
+|---|--:|--:|
+| Three nodes | 2 | 6,401 |
+| One node | 9 | 20,617 |
+| With sweeps | 2 | 4,003 |
+| A disk error before the cut | 2 | 36,390 |
+| Four nodes, with moves | 4 | 1,035 |
+| With agents; 2 answers compared | 1 | 4,800 |
+| Names safe only once their folder is synced | 2 | 5,374 |

@@ -12,9 +12,9 @@
 
 **Cost.** In a one-node cluster each acknowledgement waits for two syncs; not measured. The format is the same.
 
-## Power cuts after the last change to the store
+## Power cuts after this change
 
-The check that cuts the power under load ran once with each option, for 90 s where its default is 120, on busy cores. So there were few cuts. Every node came back with all that was acknowledged.
+The check that cuts the power under load ran once with each option, for 90 s where its default is 120, on busy cores. So there were few cuts. Every node came back with all that was acknowledged. It was not run again after the later changes to `Sealer`, `StoredStream` and `Tail`.
 
 | Run | Cuts | Records |
 |---|--:|--:|

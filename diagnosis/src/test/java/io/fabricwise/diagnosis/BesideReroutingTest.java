@@ -67,6 +67,17 @@ class BesideReroutingTest {
   }
 
   @Test
+  void aFailureThatLeavesOnlyTheBrokenPathBeginsAnOutage() {
+    fabric.derive("agg-0-0", DISCARD, fabric.at(100).addLine(12));
+    RecordId cut = fabric.at(200).link(Op.INSERT, "tor-0", "agg-0-1");
+    fabric.at(202).underive("tor-0", member(2, "agg-0-1"), cut);
+
+    assertThat(ask().loss())
+        .extracting(Loss::share, Loss::began, Loss::grew)
+        .containsExactly(1.0, instant(100), instant(200));
+  }
+
+  @Test
   void aFailureThatJoinedASpellIsNotItsOwnRepair() {
     fabric.derive("tor-2", HOST, fabric.at(10).addLine(11));
     RecordId cut = fabric.at(100).link(Op.INSERT, "tor-0", "agg-0-0");

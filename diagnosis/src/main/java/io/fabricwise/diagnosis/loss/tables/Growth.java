@@ -58,7 +58,8 @@ public record Growth(Spell spell, long began) {
   private static List<Rise> rises(Spell spell, PathHistory path, long moment, long start) {
     List<Leak> followed = new ArrayList<>(spell.at(moment));
     followed.removeIf(leak -> !leak.path().equals(path));
-    double least = total(shares(spell, path.at(moment)));
+    Map<Site, Double> reached = shares(spell, path.at(moment));
+    double least = total(reached);
     List<Rise> rises = new ArrayList<>();
     long time = moment;
     for (PathHistory stretch = path; stretch != null && !followed.isEmpty(); ) {
@@ -80,14 +81,13 @@ public record Growth(Spell spell, long began) {
         if (stretch.at(time).dark() || !stretch.lacks(time, time).isEmpty()) {
           break;
         }
-        least = Math.min(least, total(before));
-        List<Leak> grown =
-            followed.stream()
-                .filter(
-                    leak ->
-                        before.getOrDefault(leak.site(), 0.0)
-                            < after.getOrDefault(leak.site(), 0.0))
-                .toList();
+        List<Leak> grown = grown(followed, before, after);
+        if (total(before) < least - NO_SHARE) {
+          // A failure's packets are lost at the dead member first, and at these leaks only later.
+          grown = grown.isEmpty() ? grown(followed, before, reached) : grown;
+          reached = before;
+          least = total(before);
+        }
         if (!grown.isEmpty()) {
           rises.add(new Rise(phase, grown));
         }
@@ -95,6 +95,14 @@ public record Growth(Spell spell, long began) {
       followed.removeIf(leak -> !before.containsKey(leak.site()));
     }
     return rises;
+  }
+
+  private static List<Leak> grown(
+      List<Leak> leaks, Map<Site, Double> before, Map<Site, Double> after) {
+    return leaks.stream()
+        .filter(
+            leak -> before.getOrDefault(leak.site(), 0.0) < after.getOrDefault(leak.site(), 0.0))
+        .toList();
   }
 
   private static Map<Site, Double> shares(Spell spell, PathHistory.Phase phase) {

@@ -5,9 +5,11 @@ import io.fabricwise.diagnosis.control.Change;
 import io.fabricwise.diagnosis.control.ControlHistory;
 import io.fabricwise.diagnosis.replay.Counterfactual;
 import io.fabricwise.diagnosis.replay.Timing;
+import io.fabricwise.diagnosis.replay.UnheardChange;
 import io.fabricwise.diagnosis.trace.Trace;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
@@ -27,6 +29,7 @@ final class OtherTimings {
   private final Trials trials;
   private final ReplayBasis basis;
   private final HeldBack heldBack;
+  private final ChangesUnderWay underWay;
   private int replays;
 
   OtherTimings(ControlHistory past, Trials trials) {
@@ -35,6 +38,7 @@ final class OtherTimings {
     this.trials = trials;
     basis = new ReplayBasis(past, trials);
     heldBack = new HeldBack(past, trials, basis);
+    underWay = new ChangesUnderWay(past, trials, basis);
   }
 
   Set<String> unsettled(Solution solution) {
@@ -45,10 +49,14 @@ final class OtherTimings {
     tried.forEach(trial -> switches.addAll(trial.world().reliance().unsettled()));
     SortedSet<Long> lateCuts = new TreeSet<>();
     solution.steps().forEach(step -> lateCuts.addAll(trials.candidates(step).cuts()));
+    Set<Set<Change>> checked = new HashSet<>();
     for (Trial trial : tried) {
       if (switches.isEmpty()) {
         switches.addAll(heldBack.in(trial));
         switches.addAll(byAnotherCut(trial, lateCuts));
+      }
+      if (switches.isEmpty() && checked.add(trial.world().undone())) {
+        switches.addAll(byAnUnheardChange(trial));
       }
     }
     if (switches.isEmpty()) {
@@ -89,6 +97,30 @@ final class OtherTimings {
         Trace other = trials.trace(world);
         if (other.delivered() != trial.delivered()) {
           return (other.delivered() ? trial : new Trial(trial.undone(), world, other)).lastSwitch();
+        }
+      }
+    }
+    return List.of();
+  }
+
+  /**
+   * An app that had nothing to send for a change says so at once, and a replay may give it
+   * something. While the change is on its way anywhere, that may be on its way too.
+   */
+  private List<String> byAnUnheardChange(Trial trial) {
+    if (!trials.wasTraced(trial) && !reads.complete(() -> basis.leavesItsOwnWork(trial))) {
+      return List.of();
+    }
+    for (Change change : underWay.in(trial)) {
+      var tables = new UnheardChange(trial.world(), change);
+      if (tables.mayAlter(trial.delivered() ? Trial.probes(trial.hops()) : trial.failingProbes())) {
+        if (++replays > MAX_REPLAYS) {
+          return trials.root().lastSwitch();
+        }
+        Trace other = trials.trace(tables);
+        if (other.delivered() != trial.delivered()) {
+          return new Trial(trial.undone(), trial.world(), other.delivered() ? trial.trace() : other)
+              .lastSwitch();
         }
       }
     }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The destination has more than one prefix, and an undo must spare them all. */
 class SeveralPrefixesTest extends CauseCase {
@@ -96,6 +97,34 @@ class SeveralPrefixesTest extends CauseCase {
     fabric.at(20.1).underive("tor-0", TinyFabric.member(2, "agg-0-1"), failure);
 
     assertComplete(why(), SINGLE, pinned);
+  }
+
+  private RecordId unblock(double at, int line, String on, Prefix dst) {
+    return fabric
+        .at(at)
+        .add(
+            "config",
+            Op.DELETE,
+            Tuple.of("block", Map.of("name", "b" + line), Map.of("on", on, "dst", dst)),
+            new Source.Line("net.conf", line, "r" + at, "ops", on + " " + dst));
+  }
+
+  @Test
+  @ExpectedToFail(value = "W126", withExceptions = AssertionError.class)
+  void bothFaultsAreNamedThoughTheLinesOfTheirRepairReachASwitchTogether() {
+    RecordId pinned = fabric.at(10).addLine(40);
+    Tuple discard = route("pinned", first, "discard", "");
+    fabric.by("pin").derive("tor-0", discard, pinned);
+    fabric.derive("tor-2", discard, pinned);
+    RecordId denied = block(10, 8, "tor-0", second);
+
+    RecordId unblocked = unblock(30, 8, "tor-0", second);
+    RecordId unpinned = fabric.removeLine(40);
+    fabric.at(30.1).by("place").add("tor-0", Op.UNDERIVE, deny(second, 0), null, unblocked, rule);
+    fabric.by("pin").underive("tor-0", discard, unpinned);
+    fabric.at(30.2).underive("tor-2", discard, unpinned);
+
+    assertComplete(why(), EACH_SUFFICIENT, pinned, denied);
   }
 
   @Test

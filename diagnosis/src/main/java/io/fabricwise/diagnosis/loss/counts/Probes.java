@@ -1,10 +1,14 @@
 package io.fabricwise.diagnosis.loss.counts;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summingDouble;
+
 import com.google.common.collect.Lists;
 import io.fabricwise.diagnosis.loss.tables.Leak;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.read.Inventory;
 import io.fabricwise.diagnosis.trace.Branch;
+import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.Value;
 import io.fabricwise.model.packet.RackPair;
@@ -13,6 +17,7 @@ import io.fabricwise.rules.forwarding.Ports;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -97,15 +102,12 @@ public record Probes(
       double most = 0;
       for (PathHistory.Phase phase :
           leak.path().during(Math.max(from, leak.from()), Math.min(to, leak.to() - 1))) {
-        for (Branch branch : phase.failing()) {
-          if (!branch.site().equals(leak.site())
-              || !branch.onlyProtocol().orElse(PROTOCOL).equals(PROTOCOL)) {
-            continue;
-          }
+        List<Branch> taking = takingProbes(leak, phase);
+        for (Branch branch : taking) {
           List<HeaderSpace> met = headers.stream().filter(branch.headers()::overlaps).toList();
           if (met.size() == headers.size()
               && branch.headers().equals(leak.path().flow().headers())) {
-            double share = Math.min(1, phase.lostShare(leak.site()::equals));
+            double share = Math.min(1, taking.stream().mapToDouble(Branch::share).sum());
             double luck =
                 someArrived ? DEVIATIONS * Math.sqrt(share * (1 - share) / headers.size()) : 0;
             most = Math.max(most, share + Math.max(UNEVEN, luck));
@@ -118,6 +120,27 @@ public record Probes(
     }
     double part = exposed.stream().mapToDouble(this::shareOf).sum();
     return new Exposure(Math.min(1, part + (1 - part) * ofAll), !exposed.isEmpty());
+  }
+
+  /** A leak's own branches or, if it stops only another protocol, those of the faults it hides. */
+  private List<Branch> takingProbes(Leak leak, PathHistory.Phase phase) {
+    List<Branch> own =
+        phase.failing().stream().filter(branch -> branch.site().equals(leak.site())).toList();
+    if (own.stream().allMatch(branch -> branch.onlyProtocol().orElse(PROTOCOL).equals(PROTOCOL))) {
+      return own;
+    } else if (own.stream()
+        .noneMatch(branch -> headers.stream().anyMatch(branch.headers()::overlaps))) {
+      return List.of();
+    }
+    List<Branch> lost = leak.path().failingFor(PROTOCOL, phase);
+    Map<Site, Double> shares =
+        lost.stream().collect(groupingBy(Branch::site, summingDouble(Branch::share)));
+    return lost.stream()
+        .filter(
+            branch ->
+                shares.getOrDefault(branch.site(), 0.0)
+                    > phase.lostShare(branch.site()::equals) + 1e-9)
+        .toList();
   }
 
   /** The sources take turns, and each spreads its probes over the addresses of its family. */

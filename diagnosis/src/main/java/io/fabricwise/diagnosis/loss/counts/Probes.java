@@ -15,6 +15,7 @@ import io.fabricwise.model.packet.RackPair;
 import io.fabricwise.rules.forwarding.HeaderSpace;
 import io.fabricwise.rules.forwarding.Ports;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -102,12 +103,12 @@ public record Probes(
       double most = 0;
       for (PathHistory.Phase phase :
           leak.path().during(Math.max(from, leak.from()), Math.min(to, leak.to() - 1))) {
-        List<Branch> taking = takingProbes(leak, phase);
+        List<Branch> taking = takingProbes(leak, phase, from, to);
         for (Branch branch : taking) {
           List<HeaderSpace> met = headers.stream().filter(branch.headers()::overlaps).toList();
           if (met.size() == headers.size()
               && branch.headers().equals(leak.path().flow().headers())) {
-            double share = Math.min(1, taking.stream().mapToDouble(Branch::share).sum());
+            double share = Math.min(1, share(taking));
             double luck =
                 someArrived ? DEVIATIONS * Math.sqrt(share * (1 - share) / headers.size()) : 0;
             most = Math.max(most, share + Math.max(UNEVEN, luck));
@@ -123,7 +124,7 @@ public record Probes(
   }
 
   /** A leak's own branches or, if it stops only another protocol, those of the faults it hides. */
-  private List<Branch> takingProbes(Leak leak, PathHistory.Phase phase) {
+  private List<Branch> takingProbes(Leak leak, PathHistory.Phase phase, long from, long to) {
     List<Branch> own =
         phase.failing().stream().filter(branch -> branch.site().equals(leak.site())).toList();
     if (own.stream().allMatch(branch -> branch.onlyProtocol().orElse(PROTOCOL).equals(PROTOCOL))) {
@@ -132,7 +133,22 @@ public record Probes(
         .noneMatch(branch -> headers.stream().anyMatch(branch.headers()::overlaps))) {
       return List.of();
     }
-    List<Branch> lost = leak.path().failingFor(PROTOCOL, phase);
+    return leak
+        .path()
+        .lossesOf(PROTOCOL)
+        .during(Math.max(from, phase.from()), Math.min(to, leak.to() - 1))
+        .stream()
+        .map(lost -> hidden(lost, phase))
+        .max(Comparator.comparingDouble(Probes::share))
+        .orElse(List.of());
+  }
+
+  private static double share(List<Branch> branches) {
+    return branches.stream().mapToDouble(Branch::share).sum();
+  }
+
+  /** Those at places that lose more than the phase's own trace shows. */
+  private static List<Branch> hidden(List<Branch> lost, PathHistory.Phase phase) {
     Map<Site, Double> shares =
         lost.stream().collect(groupingBy(Branch::site, summingDouble(Branch::share)));
     return lost.stream()

@@ -8,6 +8,8 @@
 
 **Fix.** N56's, and that check leaves out the gaps of kernels, which say nothing of the tables. The `no_fault` is asked for as before. A lab that gives up now says what its last answer lacked.
 
-**Test.** None of its own: `lab ovs` was repeated on the same three cores.
+That message then showed a second way to wait for ever: the starved switch, which runs in user space, had really dropped or delayed probes for two seconds. So the check also passes over a silent loss that has ended.
 
-**Cost.** None. The real case about the start-up still refuses such a gap.
+**Test.** None of its own. Neither cause can be made at will without starving the machine.
+
+**Cost.** None. The real case about the start-up still refuses such a gap, and any loss.

@@ -39,3 +39,10 @@ They ran in `RealCasesTest`, with probes, and no answer was complete and wrong.
 | Incomplete | 03 to 08, 14, 18 |
 
 One run of all of them met the tests' limit of ten minutes at case 12, so the rest ran apart. The rows about FRR's socket, the BMP line, prepends, evictions, sFlow and port names were not made again by hand. The adapters' own tests passed.
+
+## Run again after N51 to N56
+
+A model ran all of them again, once each. The 25 cases gave the same last answers as above. Of the 39 repros of N02 to N21, 37 passed, those on real switches with a set-up that waits for the tables to deliver.
+Two did not set up: N07's reordering, as above, and N07's reftable, for want of git 2.45.
+
+An unnumbered uplink was also flapped on FRR while no adapter ran, until the kernel's group lacked it. A discard on either spine then got no complete answer that was wrong.

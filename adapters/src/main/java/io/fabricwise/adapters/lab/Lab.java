@@ -10,12 +10,14 @@ import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.Verdict;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.packet.Outcome;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** A small fabric of real programs, with a seeded fault. It needs a public, empty constructor. */
 public interface Lab {
@@ -89,10 +91,11 @@ public interface Lab {
 
   /**
    * Whether the tables are known to have delivered throughout the window. A gap in a kernel's
-   * listing says nothing of them, and no wait would close it.
+   * listing says nothing of them, nor do probes that a starved switch once dropped, and no wait would undo either.
    */
   static boolean showsNoLoss(Answer answer) {
-    return answer.loss() == null
+    return Stream.concat(Stream.ofNullable(answer.loss()), answer.context().earlier().stream())
+            .allMatch(loss -> loss.symptom() == Outcome.SILENT && loss.ended() != null)
         && answer.context().unmodelled().isEmpty()
         && answer.missing().stream()
             .allMatch(

@@ -153,6 +153,7 @@ class RealCasesTest {
     Answer answer = fabric.why(null);
     assertThat(answer.complete()).as("complete: %s", summary(answer)).isFalse();
     assertThat(Lab.showsNoLoss(answer)).as("the tables deliver: %s", summary(answer)).isTrue();
+    assertThat(answer.loss()).isNull();
     assertThat(answer.missing()).allMatch(missing -> missing.reason() == Reason.UNMODELLED);
   }
 

@@ -7,12 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.ClusterMap.Shard;
+import io.fabricwise.model.StreamId;
+import io.fabricwise.model.StreamKind;
 import io.fabricwise.recorder.cluster.Membership;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -34,6 +38,42 @@ class WrongMapTest extends Story {
     settle();
     assertThat(isCertain(a)).isTrue();
     assertThat(shown(a)).containsExactly(entry(1), entry(2), entry(3));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, true", "2, false"})
+  void anIncarnationThatTheNewHoldersLackGoesOnlyIfItEndedBelowTheirFloor(int floor, boolean goes) {
+    for (int incarnation = 1; incarnation <= 3; incarnation++) {
+      save(a, Batches.batch(DEVICE, 1, entry(incarnation)).setIncarnation(incarnation));
+    }
+    settle();
+    addThree();
+    a.pause();
+    cluster.changes.start();
+    cluster.changes.drain(a);
+    assertThat(
+            time.runUntil(
+                () ->
+                    !cluster.map.shardOf(DEVICE).involves(a.name)
+                        && cluster.map.shardOf(DEVICE).move() == null,
+                10 * MINUTE,
+                SECOND))
+        .isTrue();
+    cluster.checkers.forgetWhatWasTold();
+    StreamId spent = new StreamId(DEVICE, 2, StreamKind.STATE);
+    for (Machine holder : cluster.machines) {
+      if (holder != a && holder.log(spent) != null) {
+        holder.log(STREAM).floor = T + floor * SECOND;
+        holder.log(spent).floor = T + floor * SECOND;
+        holder.node().free(Map.of(spent, 1L));
+      }
+    }
+    time.runFor(SECOND);
+
+    a.resume();
+    time.runFor(2 * MINUTE);
+
+    assertThat(a.log(STREAM) == null).isEqualTo(goes);
   }
 
   @Test

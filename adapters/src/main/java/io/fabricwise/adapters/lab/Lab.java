@@ -91,7 +91,8 @@ public interface Lab {
 
   /**
    * Whether the tables are known to have delivered throughout the window. A gap in a kernel's
-   * listing says nothing of them, nor do probes that a starved switch once dropped, and no wait would undo either.
+   * listing says nothing of them, nor do probes that a starved switch once dropped, and no wait
+   * would undo either.
    */
   static boolean showsNoLoss(Answer answer) {
     return Stream.concat(Stream.ofNullable(answer.loss()), answer.context().earlier().stream())

@@ -9,7 +9,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
 
-/** One protocol's failing branches over time. What changes behind another's deny begins no phase. */
+/**
+ * One protocol's failing branches over time. What changes behind another's deny begins no phase.
+ */
 public final class ProtocolLosses {
   private static final int MAX_TRACES = 2_000;
 

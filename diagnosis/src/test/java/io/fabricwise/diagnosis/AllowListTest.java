@@ -1,15 +1,12 @@
 package io.fabricwise.diagnosis;
 
 import static io.fabricwise.diagnosis.TinyFabric.instant;
-import static io.fabricwise.diagnosis.TinyFabric.rack;
 import static io.fabricwise.model.answer.CauseRelation.EACH_SUFFICIENT;
 import static io.fabricwise.model.answer.CauseRelation.JOINT;
 import static io.fabricwise.model.answer.CauseRelation.SINGLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
-import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Loss;
 import io.fabricwise.model.answer.Missing;
@@ -17,39 +14,13 @@ import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.answer.Verdict;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.packet.Outcome;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Filters on single ports, beside others that lose packets by design. */
-class AllowListTest extends CauseCase {
-  private static final String FILTERS =
-      """
-      relation filter(name: text | priority: int, port: int, action: text).
-      place: acl(@"tor-2", N, R, 0.0.0.0/0, 10.0.2.0/24, P, A) :- filter(@"config", N, R, P, A).
-      """;
-
-  private static Tuple filter(String name, int priority, int port, String action) {
-    return Tuple.of(
-        "filter",
-        Map.of("name", name),
-        Map.of("priority", priority, "port", port, "action", action));
-  }
-
-  private static Tuple permit(String name, int port) {
-    return filter(name, 600, port, "permit");
-  }
-
-  /** Returns the default deny. */
-  private static RecordId allowTheWeb(RuleApp app, double seconds) {
-    app.put(seconds, permit("https", 443));
-    app.put(seconds, permit("http", 80));
-    return app.put(seconds, filter("default", 1, 0, "deny"));
-  }
-
+class AllowListTest extends FilterCase {
   @ParameterizedTest
   @CsvSource({"0, 5", "2, 5", "2, 50"})
   void aMistypedPermitIsNamed(double listed, double since) {
@@ -97,24 +68,6 @@ class AllowListTest extends CauseCase {
     RecordId second = app.remove(secondAt, permit("http", 80));
 
     assertConfirmed(whySince(5), EACH_SUFFICIENT, deny, first, second);
-  }
-
-  private RecordId shut(double seconds, String device, int port) {
-    RecordId line = fabric.at(seconds).addLine(100 + port);
-    Map<String, Object> key =
-        Map.of(
-            "name", "p" + port, "priority", 5, "src", Prefix.ANY_V4, "dst", rack(2), "port", port);
-    fabric.derive(device, Tuple.of("acl", key, Map.of("action", "deny")), line);
-    return line;
-  }
-
-  private void drop(String device, int from, int to, long ofAThousand) {
-    for (int second = from; second < to; second++) {
-      fabric.traffic(second, 1_000, 1_000 - ofAThousand);
-      if (ofAThousand > 0) {
-        fabric.count(device, second, Outcome.ACL_DENY, ofAThousand);
-      }
-    }
   }
 
   @ParameterizedTest
@@ -233,6 +186,7 @@ class AllowListTest extends CauseCase {
     drop("tor-2", 1, firstTry, 10);
     drop("tor-2", firstTry, firstTry + 3, 600);
     drop("tor-2", firstTry + 3, 105, 10);
+    recordDenied(80, firstTry, firstTry + 3);
 
     assertConfirmed(whySince(5), JOINT, deny, removal);
   }
@@ -255,14 +209,14 @@ class AllowListTest extends CauseCase {
   }
 
   @Test
-  @ExpectedToFail(value = "W125", withExceptions = AssertionError.class)
-  void aLossEndsWhenItsMissingPermitComes() {
+  void aRedundantDenyOfAUsedPortIsNoCureAlone() {
     RuleApp app = new RuleApp(fabric, FILTERS);
-    allowTheWeb(app, 0);
-    app.put(30, permit("new", 8080));
-    drop("tor-2", 1, 30, 200);
-    drop("tor-2", 30, 105, 0);
+    RecordId deny = allowTheWeb(app, 0);
+    app.remove(20, permit("http", 80));
+    RecordId line = app.put(20, filter("no-http", 900, 80, "deny"));
+    drop("tor-2", 1, 20, 0);
+    drop("tor-2", 20, 105, 300);
 
-    assertThat(whySince(5).loss().ended()).isNotNull();
+    assertThat(whySince(50).causes()).extracting(RootCause::vertex).contains(deny, line);
   }
 }

@@ -82,6 +82,23 @@ class SilentLossEdgesTest {
   }
 
   @Test
+  void anOutageThatInterruptsItLeavesItsShare() {
+    fabric.derive("tor-0", deny(rack(2), 0), fabric.at(20.007).addLine(12));
+    fabric.underive("tor-0", deny(rack(2), 0), fabric.at(30.007).removeLine(12));
+    send(2, 20, 250, 100);
+    fabric.traffic(20, 1_000, 6);
+    fabric.transit(SPINE, 20, 2, 1);
+    fabric.count("tor-0", 20, Outcome.ACL_DENY, 993);
+    for (int second = 21; second < 30; second++) {
+      fabric.traffic(second, 1_000, 0);
+      fabric.count("tor-0", second, Outcome.ACL_DENY, 1_000);
+    }
+    send(30, 50, 250, 100);
+
+    assertThat(askUntil(50).context().earlier()).extracting(Loss::share).containsExactly(0.1, 1.0);
+  }
+
+  @Test
   void aReturnToTheSwitchAfterTheWindowIsNoPartOfIt() {
     drain(7.6, 12.5);
     send(2, 8, 250, 250);

@@ -12,6 +12,7 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.RootCause;
+import io.fabricwise.model.answer.Vertex;
 import io.fabricwise.model.answer.Window;
 import io.fabricwise.model.api.ChangeList;
 import io.fabricwise.model.history.History;
@@ -19,6 +20,7 @@ import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class NamedChange {
   /** Lines have no index, so one is looked for this many pages back. */
   private static final int MAX_PAGES = 4;
+
+  /** Both halves of an edit, and what came before them. */
+  private static final int LATEST_RECORDS = 3;
 
   private final String text;
   private final @Nullable RecordId id;
@@ -90,17 +95,18 @@ final class NamedChange {
    * @param lookBack how much to cover of a line's life that may be as long as the records
    */
   Known<Optional<Window>> life(History history, List<String> devices, long lookBack) {
-    Known<Optional<RecordId>> latest =
-        id != null ? Known.fully(Optional.of(id)) : latest(history, devices);
+    Known<List<RecordId>> latest = id != null ? Known.fully(List.of(id)) : latest(history, devices);
     if (latest.value().isEmpty()) {
       return new Known<>(Optional.empty(), latest.lacks());
     }
-    Ancestry.Link link = new Ancestry(history).records(List.of(latest.value().get())).getFirst();
+    Ancestry.Link link =
+        new Ancestry(history).records(List.of(latest.value().getLast())).getFirst();
     return switch (link) {
       case Ancestry.Link.To(StateRecord record) ->
           life(
               history,
               restatements.sameChange(record.id()).stream().findFirst().orElse(record),
+              latest.value(),
               lookBack);
       case Ancestry.Link.Broken(Missing why) -> {
         require(
@@ -112,19 +118,18 @@ final class NamedChange {
     };
   }
 
-  private Known<Optional<Window>> life(History history, StateRecord change, long lookBack) {
+  private Known<Optional<Window>> life(
+      History history, StateRecord change, List<RecordId> latest, long lookBack) {
     require(
         change.causes().isEmpty() || change.op().isBase(),
         "%s is no change, but follows from one: 'explain' shows which",
         text);
     Result<StateRecord> found =
         history.read(Read.Select.versions(change.device(), change.tuple().key(), change.time()));
-    long since = change.time();
-    long until = Math.max(since, history.now());
+    long since = id == null ? editBefore(history, change, latest) : change.time();
+    long until = Math.max(change.time(), history.now());
     for (StateRecord version : restatements.changesOfKey(change)) {
-      if (id == null && version.time() < change.time()) {
-        since = version.time();
-      } else if (version.time() > change.time() && version.op().adds() != change.op().adds()) {
+      if (version.time() > change.time() && version.op().adds() != change.op().adds()) {
         until = Math.min(until, version.time());
       }
     }
@@ -135,19 +140,45 @@ final class NamedChange {
             Window.of(original ? Math.max(since, change.time() - lookBack) : since, until)));
   }
 
-  private Known<Optional<RecordId>> latest(History history, List<String> devices) {
+  /**
+   * An edit may remove one key and add another, and a removed line's number goes to the next line.
+   *
+   * @param latest the last records with the line's number, in order
+   */
+  private long editBefore(History history, StateRecord change, List<RecordId> latest) {
+    List<StateRecord> halves = new ArrayList<>(restatements.sameChange(change.id()));
+    halves.add(change);
+    Ancestry.found(new Ancestry(history).records(latest)).reversed().stream()
+        .filter(record -> !halves.contains(record))
+        .findFirst()
+        .filter(record -> !record.op().adds() && !record.tuple().key().equals(change.tuple().key()))
+        .ifPresent(halves::add);
+    long since = change.time();
+    for (StateRecord half : halves) {
+      long made = Math.min(change.time(), half.time());
+      since =
+          restatements.changesOfKey(half).reversed().stream()
+              .mapToLong(StateRecord::time)
+              .filter(time -> time < made)
+              .limit(1)
+              .reduce(since, Math::min);
+    }
+    return since;
+  }
+
+  private Known<List<RecordId>> latest(History history, List<String> devices) {
     String next = null;
     for (int page = 1; ; page++) {
       ChangeList found =
           new ChangeSearch(history, devices)
               .withRestatements()
-              .find(ChangeFilter.file(text), Instant.EPOCH, null, next, 1);
+              .find(ChangeFilter.file(text), Instant.EPOCH, null, next, LATEST_RECORDS);
       next = found.next();
       if (!found.records().isEmpty()) {
-        return Known.fully(Optional.of(found.records().getLast().id()));
+        return Known.fully(found.records().stream().map(Vertex::id).toList());
       } else if (next == null || page == MAX_PAGES) {
         require(!found.complete(), "no line %s is recorded: 'changes' lists those that are", text);
-        return new Known<>(Optional.empty(), found.missing().stream().map(Lack::of).toList());
+        return new Known<>(List.of(), found.missing().stream().map(Lack::of).toList());
       }
     }
   }

@@ -11,7 +11,10 @@ import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.diagnosis.trace.TableSource;
 import io.fabricwise.diagnosis.trace.Trace;
 import io.fabricwise.model.Relations;
+import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.Entry;
+import io.fabricwise.rules.forwarding.HeaderSet;
+import io.fabricwise.rules.forwarding.Ports;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,6 +32,7 @@ final class ClassRetracer {
   private final Set<List<Entry>> own;
   private final Set<Site> ownSites;
   private final Set<Site> others;
+  private final HeaderSet shutPorts;
   private final Map<List<Entry>, Known<Boolean>> judged = new HashMap<>();
   private final Set<String> reached = new HashSet<>();
   private final Trace recorded;
@@ -74,6 +78,15 @@ final class ClassRetracer {
             .map(ClassRetracer::forwarding)
             .collect(Collectors.toSet());
 
+    boolean singlePorts =
+        recorded.failing().stream()
+            .allMatch(
+                each ->
+                    each.outcome() == Outcome.ACL_DENY
+                        && each.headers().ports() instanceof Ports.One);
+    List<Branch> beside = failing.stream().filter(each -> !counted.contains(each.site())).toList();
+    shutPorts =
+        singlePorts ? Branch.sent(recorded.failing()).minus(Branch.sent(beside)) : HeaderSet.NONE;
     ownSites = recorded.failing().stream().map(Branch::site).collect(Collectors.toSet());
   }
 
@@ -103,7 +116,8 @@ final class ClassRetracer {
 
   Trace over(TableSource tables) {
     Trace whole = path.flow().tracer(tables).trace();
-    Trace trace = whole.failingOnly(part.of(whole.failing())).ignoring(others);
+    Trace trace =
+        whole.failingOnly(part.of(whole.failing()).stream().filter(this::counts).toList());
     reached.addAll(trace.switches());
     Set<Site> passing = new HashSet<>();
     Set<Site> lasting = new HashSet<>();
@@ -121,6 +135,12 @@ final class ClassRetracer {
     lacks.addAll(fails ? List.of() : undecided);
     outright &= passing.isEmpty() || !lasting.isEmpty();
     return trace.ignoring(passing);
+  }
+
+  /** A filter whose own ports go unused is not harmless to one that the spell takes from it. */
+  private boolean counts(Branch branch) {
+    return !others.contains(branch.site())
+        || (branch.outcome() == Outcome.ACL_DENY && branch.sent().overlaps(shutPorts));
   }
 
   private Known<Boolean> judge(Branch branch) {

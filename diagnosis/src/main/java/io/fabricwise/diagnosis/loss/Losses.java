@@ -4,7 +4,6 @@ import com.google.common.collect.Range;
 import com.google.common.collect.Sets;
 import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.counts.Run;
-import io.fabricwise.diagnosis.loss.counts.SharedDrops;
 import io.fabricwise.diagnosis.loss.counts.SomeHeaders;
 import io.fabricwise.diagnosis.loss.counts.UnexplainedLoss;
 import io.fabricwise.diagnosis.loss.counts.UnusedPorts;
@@ -14,7 +13,6 @@ import io.fabricwise.diagnosis.loss.tables.Onset;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.loss.tables.Recoveries;
 import io.fabricwise.diagnosis.loss.tables.Spell;
-import io.fabricwise.diagnosis.loss.tables.StandingLoss;
 import io.fabricwise.diagnosis.loss.tables.StartUp;
 import io.fabricwise.diagnosis.loss.tables.Surges;
 import io.fabricwise.diagnosis.loss.tables.Transients;
@@ -27,7 +25,6 @@ import io.fabricwise.model.Relations;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Reason;
-import io.fabricwise.rules.forwarding.Ports;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -35,7 +32,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -73,7 +69,7 @@ public final class Losses {
   private final List<Leak> startUp = new ArrayList<>();
   private final List<Leak> unused = new ArrayList<>();
   private final List<Doubt> doubts = new ArrayList<>();
-  private final List<Lack> doubtsOfStanding = new ArrayList<>();
+  private final SpellOrder spells;
   private final List<Lack> doubtsOfStart;
   private final List<Spell> faults;
   private final long countedUntil;
@@ -90,7 +86,8 @@ public final class Losses {
     counts = scope.counts();
     until = span.until();
     sort(span);
-    faults = spells(span);
+    spells = new SpellOrder(scope, ancestry, span, lasting, unused);
+    faults = spells.inOrder();
 
     // A fault that is open is the answer whatever the counts say, so it waits for none of them.
     countedUntil =
@@ -130,61 +127,6 @@ public final class Losses {
         faults.stream().anyMatch(fault -> fault.ended() <= start)
             || runs.stream().anyMatch(run -> run.lastSeen() <= start);
     return leavesOut ? span.since() : start;
-  }
-
-  /** In order, so that the answer is about the last. */
-  private List<Spell> spells(Scope.Span span) {
-    Set<Site> idle = unused.stream().map(Leak::site).collect(Collectors.toCollection(HashSet::new));
-    StandingLoss standing =
-        StandingLoss.find(scope.paths(), ancestry, lasting, idle, span.since(), until).orElse(null);
-    if (standing == null) {
-      return Spell.of(lasting);
-    }
-    idle.addAll(lookBack.unusedBehindAFault(standing.sites(), lasting, span.since()));
-    if (idle.containsAll(standing.sites())) {
-      return standing.others();
-    } else if (doubtsOfStanding.addAll(standing.lacks())) {
-      return Spell.of(lasting);
-    } else if (mayDropNothing(standing, idle)) {
-      Spell newer = standing.others().getLast();
-      // One spell names each entry's line, but none of the permits that went from above one.
-      boolean sameEntry = standing.sites().contains(newer.last().site());
-      if (sameEntry
-          || standing.spell().failingAt(newer.moment(until)).stream()
-              .anyMatch(Losses::isBelowPermits)) {
-        doubtsOfStanding.add(Lack.of(newer.last().site().device(), Reason.UNRECORDED));
-      }
-      if (!sameEntry) {
-        return Spell.of(lasting);
-      }
-    }
-    // What broke and is still broken matters more than an outage that is over. What never worked
-    // does not.
-    List<Spell> spells = new ArrayList<>(standing.others());
-    boolean background =
-        spells.getLast().isOpen()
-            || (lookBack.onset(standing.spell(), _ -> idle).fromTheStart()
-                && lookBack.onset(spells.getLast(), _ -> idle).followsDelivery());
-    spells.add(background ? 0 : spells.size(), standing.spell());
-    return spells;
-  }
-
-  private static boolean isBelowPermits(Branch branch) {
-    return branch.headers().ports() instanceof Ports.AllBut(List<Integer> spared)
-        && !spared.isEmpty();
-  }
-
-  private boolean mayDropNothing(StandingLoss standing, Set<Site> idle) {
-    Spell spell = standing.others().getLast();
-    // An entry that the newer one has replaced drops nothing any more.
-    Set<Site> older =
-        Sets.intersection(standing.sites(), standing.spell().sitesAt(spell.moment(until)));
-    return SharedDrops.mayBeOlder(
-        spell,
-        older,
-        counts,
-        () -> Objects.requireNonNullElse(lookBack.onset(spell, _ -> idle).time(), spell.began()),
-        Math.min(spell.ended(), PairCounts.closedBy(until)));
   }
 
   private void sort(Scope.Span span) {
@@ -280,7 +222,7 @@ public final class Losses {
       }
       case Latest.Fault(Spell spell) -> {
         List<Lack> lacks = lacksFrom(spell.moment(until));
-        lacks.addAll(doubtsOfStanding);
+        lacks.addAll(spells.doubts());
         if (lacks.isEmpty()
             && !spell.isOpen()
             && !runs.isEmpty()
@@ -292,6 +234,11 @@ public final class Losses {
         yield lacks;
       }
     };
+  }
+
+  /** What leaves open whether the last of the faults is the one that loses the packets. */
+  public List<Lack> doubtsOfLast() {
+    return spells.doubts();
   }
 
   /** What is lacking to know all the loss from a moment on. */
@@ -389,7 +336,7 @@ public final class Losses {
     Set<Site> idle = unused.stream().map(Leak::site).collect(Collectors.toCollection(HashSet::new));
     Leak first = spell.leaks().getFirst();
     List<Lack> lacks = new ArrayList<>();
-    Set<Site> own = spell.sitesAt(spell.moment(until));
+    Set<Site> own = Sets.union(spell.sitesAt(spell.began()), spell.sitesAt(spell.moment(until)));
     Onset onset =
         lookBack.onset(
             spell,
@@ -422,7 +369,7 @@ public final class Losses {
     Scope wider =
         scope.over(new Scope.Span(began == null ? before : Math.max(before, began), until));
     Losses theirs = new Losses(wider, ancestry, incidents.over(wider), wider.span());
-    return theirs.faults.stream()
+    return theirs.faults.reversed().stream()
         .filter(same -> same.ended() == spell.ended())
         .findFirst()
         .map(same -> new Among(theirs, same))
@@ -484,8 +431,8 @@ public final class Losses {
     return transients;
   }
 
-  public List<Leak> unused() {
-    return unused;
+  public List<Spell> unused() {
+    return spells.unused();
   }
 
   public List<Run> runs() {

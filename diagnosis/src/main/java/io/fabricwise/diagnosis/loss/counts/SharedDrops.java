@@ -3,15 +3,28 @@ package io.fabricwise.diagnosis.loss.counts;
 import com.google.common.math.Quantiles;
 import com.google.common.math.Stats;
 import io.fabricwise.diagnosis.loss.tables.Leak;
+import io.fabricwise.diagnosis.loss.tables.Part;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.loss.tables.Spell;
+import io.fabricwise.diagnosis.read.Durations;
+import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Site;
+import io.fabricwise.model.history.History;
+import io.fabricwise.model.history.Read;
+import io.fabricwise.model.packet.Flow;
 import io.fabricwise.model.packet.Outcome;
-import io.fabricwise.rules.forwarding.Ports;
+import io.fabricwise.model.packet.Packet;
+import io.fabricwise.rules.forwarding.HeaderSet;
+import io.fabricwise.rules.forwarding.HeaderSpace;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A switch counts its denied packets without saying by which entry, or for which port. A new loss
@@ -20,6 +33,7 @@ import java.util.function.ToDoubleFunction;
 public final class SharedDrops {
   private static final double STANDARD_ERRORS = 4;
   private static final int COMPARED = 60;
+  private static final double CHANCE = 0.001;
 
   private SharedDrops() {}
 
@@ -31,38 +45,141 @@ public final class SharedDrops {
   public static boolean mayBeOlder(
       Spell spell, Set<Site> older, PairCounts counts, LongSupplier onset, long until) {
     List<Leak> leaks = spell.leaks();
-    boolean shared =
-        spell.failingAt(spell.moment(until)).stream()
-                .flatMap(branch -> branch.sent().parts().stream())
-                .noneMatch(part -> part.ports().equals(Ports.all()))
-            && leaks.stream()
-                .allMatch(
-                    leak ->
-                        leak.site().outcome() == Outcome.ACL_DENY
-                            && older.stream().anyMatch(site -> sharesCounts(site, leak.site())));
+    boolean shared = areShared(spell, older, spell.moment(until));
     List<Interval> after = within(counts, leaks.getFirst().from(), until);
     if (!shared || counts.areProbes() || after.size() < 2) {
       return false;
     }
-    long began = onset.getAsLong();
-    PairCounts then = counts;
-    while (then != null && then.areKept() && within(then, 0, began).size() < 2) {
-      then = then.earlier().orElse(null);
+    ToDoubleFunction<Interval> dropped = each -> dropped(each, older);
+    if (within(counts, 0, until).stream().mapToDouble(dropped).sum() == 0) {
+      return false;
     }
-    if (then == null || !then.areKept()) {
+    long began = onset.getAsLong();
+    List<Interval> before = justBefore(counts, began);
+    if (before.isEmpty()) {
       // An entry that is a cause of both losses is named either way.
       return leaks.stream().noneMatch(leak -> older.contains(leak.site()));
     }
-    List<Interval> before = justBefore(then, began);
-    ToDoubleFunction<Interval> dropped =
-        each -> each.dropped(drop -> older.stream().anyMatch(drop::isAt));
     // Either alone also changes with the load.
-    return !(hasRisen(before, after, each -> dropped.applyAsDouble(each) / each.sent)
+    return !(isBeyondChance(before, after, dropped)
+        && hasRisen(before, after, each -> dropped.applyAsDouble(each) / each.sent)
         && hasRisen(before, after, each -> dropped.applyAsDouble(each) / (each.to - each.from)));
   }
 
+  /** Whether a spell denies only some ports at a moment, and only where older entries deny too. */
+  public static boolean areShared(Spell spell, Set<Site> older, long time) {
+    return spell.isOfSomePorts(time)
+        && spell.leaks().stream()
+            .allMatch(
+                leak ->
+                    leak.site().outcome() == Outcome.ACL_DENY
+                        && older.stream().anyMatch(site -> sharesCounts(site, leak.site())));
+  }
+
+  /** Whether these sites' switches are seen to have dropped packets just before a time. */
+  public static boolean cameBefore(Set<Site> sites, PairCounts counts, long time) {
+    return justBefore(counts, time).stream().anyMatch(each -> dropped(each, sites) > 0);
+  }
+
+  /**
+   * Whether these sites' switches dropped more than before, among the first packets after a time.
+   */
+  public static boolean roseAt(Set<Site> sites, PairCounts latest, long time) {
+    List<Interval> after = new ArrayList<>();
+    long end = Leak.OPEN;
+    for (PairCounts counts = latest; counts != null; ) {
+      after.addAll(0, within(counts, time, end));
+      end = after.isEmpty() ? end : after.getFirst().from;
+      counts = counts.paths().since() <= time ? null : counts.earlier().orElse(null);
+    }
+    ToDoubleFunction<Interval> rate = each -> (double) dropped(each, sites) / each.sent;
+    double usual = justBefore(latest, time).stream().mapToDouble(rate).max().orElse(0);
+    long passed = 0;
+    for (Interval interval : after) {
+      if (passed >= 2 * UnusedPorts.ENOUGH_PACKETS && interval.from > time + Durations.TRANSIENT) {
+        break;
+      } else if (rate.applyAsDouble(interval) > usual) {
+        return true;
+      }
+      passed += interval.sent;
+    }
+    return false;
+  }
+
+  /**
+   * Whether a spell's switches dropped packets while it lasted, and none is recorded with its
+   * headers. The interval with the most drops is looked at, and the last with any.
+   */
+  public static boolean lacksItsPackets(
+      History history, Spell spell, PairCounts counts, long until) {
+    long moment = spell.moment(until);
+    Set<Site> sites = spell.sitesAt(moment);
+    List<Interval> dropping =
+        within(counts, spell.began(), moment + 1).stream()
+            .filter(each -> dropped(each, sites) > 0)
+            .toList();
+    if (dropping.isEmpty()) {
+      return false;
+    }
+    Interval worst =
+        Collections.max(dropping, Comparator.comparingLong(each -> dropped(each, sites)));
+    List<Read.Packets> reads =
+        Stream.of(worst, dropping.getLast())
+            .flatMap(
+                each ->
+                    each.drops.stream()
+                        .filter(drop -> sites.stream().anyMatch(drop::isAt))
+                        .map(
+                            drop ->
+                                new Read.Packets(
+                                    drop.device(),
+                                    counts.pair(),
+                                    each.from,
+                                    each.to,
+                                    SomeHeaders.PACKETS_TO_LOOK_AT)))
+            .distinct()
+            .toList();
+    HeaderSet own = Branch.sent(spell.failingAt(moment));
+    return history.<Packet>read(reads).stream()
+        .flatMap(result -> result.items().stream())
+        .map(Packet::flow)
+        .filter(flow -> flow.outcome() == Outcome.ACL_DENY)
+        .map(Flow::header)
+        .distinct()
+        .noneMatch(header -> own.overlaps(new HeaderSet(List.of(HeaderSpace.of(header)))));
+  }
+
+  private static long dropped(Interval interval, Set<Site> sites) {
+    return interval.dropped(drop -> sites.stream().anyMatch(drop::isAt));
+  }
+
+  /** The counts in which a standing loss's drops are not mixed with those of another spell. */
+  public static PairCounts ownCounts(List<Leak> standing, List<Spell> spells, PairCounts counts) {
+    Set<Site> own = standing.stream().map(Leak::site).collect(Collectors.toSet());
+    return counts.apartFrom(
+        spells.stream()
+            .filter(spell -> !(spell.part() instanceof Part.Only))
+            .flatMap(spell -> spell.leaks().stream())
+            .filter(leak -> own.stream().anyMatch(site -> sharesCounts(site, leak.site())))
+            .toList());
+  }
+
+  /** A few stray packets may all fall after a change, though they come at any time. */
+  private static boolean isBeyondChance(
+      List<Interval> before, List<Interval> after, ToDoubleFunction<Interval> dropped) {
+    double part = (double) Interval.sent(after) / (Interval.sent(before) + Interval.sent(after));
+    return Math.pow(part, after.stream().mapToDouble(dropped).sum()) < CHANCE;
+  }
+
   /** The last intervals before a time, under the same tables if those stood for long enough. */
-  private static List<Interval> justBefore(PairCounts counts, long time) {
+  private static List<Interval> justBefore(PairCounts latest, long time) {
+    PairCounts counts = latest;
+    while (counts != null && counts.areKept() && within(counts, 0, time).size() < 2) {
+      counts = counts.earlier().orElse(null);
+    }
+    if (counts == null || !counts.areKept()) {
+      return List.of();
+    }
     long steadySince =
         counts
             .paths()
@@ -99,7 +216,7 @@ public final class SharedDrops {
         .toList();
   }
 
-  private static boolean sharesCounts(Site one, Site other) {
+  public static boolean sharesCounts(Site one, Site other) {
     return one.device().equals(other.device()) && one.outcome() == other.outcome();
   }
 }

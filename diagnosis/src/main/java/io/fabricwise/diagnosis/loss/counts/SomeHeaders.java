@@ -14,7 +14,7 @@ import io.fabricwise.rules.forwarding.HeaderSpace;
  * one port or host that a question is about.
  */
 public final class SomeHeaders {
-  private static final int PACKETS_TO_LOOK_AT = 10_000;
+  static final int PACKETS_TO_LOOK_AT = 10_000;
 
   private SomeHeaders() {}
 

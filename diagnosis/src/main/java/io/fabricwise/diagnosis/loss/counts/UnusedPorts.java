@@ -1,7 +1,12 @@
 package io.fabricwise.diagnosis.loss.counts;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
+import io.fabricwise.diagnosis.loss.tables.FlowClass;
 import io.fabricwise.diagnosis.loss.tables.Leak;
+import io.fabricwise.diagnosis.loss.tables.Part;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Site;
@@ -17,8 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * An ACL that shuts a port which the pair never uses loses no packets. Without telling those apart,
@@ -35,7 +40,8 @@ public final class UnusedPorts {
 
   /**
    * What an entry denied in some interval, and what its <em>rivals</em> did: the others that deny
-   * there. An entry's headers change with the permits above it.
+   * there. An entry's headers change with the permits above it, and those of its own that are not
+   * in question are one more rival.
    */
   private record Setting(HeaderSet own, Map<String, HeaderSet> rivals) {
     /** Whether it tried all of an entry's headers of another time, without one rival's of then. */
@@ -54,7 +60,10 @@ public final class UnusedPorts {
     final Map<Setting, Double> passed = new HashMap<>();
     final Set<Setting> dropped = new HashSet<>();
 
-    /** Whether plenty passed it, and each drop can be a rival's without which plenty passed too. */
+    /**
+     * Whether plenty passed it, and each drop can be a rival's without which plenty passed and none
+     * was dropped.
+     */
     boolean isNone() {
       return passed(_ -> true) >= ENOUGH_PACKETS
           && dropped.stream()
@@ -63,7 +72,10 @@ public final class UnusedPorts {
                       then.rivals().keySet().stream()
                           .anyMatch(
                               rival ->
-                                  passed(other -> other.clearsAllBut(then, rival))
+                                  passed(
+                                          other ->
+                                              !dropped.contains(other)
+                                                  && other.clearsAllBut(then, rival))
                                       >= ENOUGH_PACKETS));
     }
 
@@ -79,14 +91,33 @@ public final class UnusedPorts {
   /** By entry, not by site: one line is placed on many switches, and traffic spreads over all. */
   private final Map<String, Use> uses = new HashMap<>();
 
-  private UnusedPorts() {}
+  /** Each entry's headers that are in question. */
+  private final Map<String, HeaderSet> asked = new HashMap<>();
+
+  private UnusedPorts(List<Leak> leaks, Part part, long until) {
+    for (Leak leak : leaks) {
+      if (leak.site().outcome() == Outcome.ACL_DENY) {
+        long last = Math.max(leak.from(), Math.min(leak.to() - 1, until));
+        asked.merge(
+            leak.site().detail(),
+            Branch.sent(part.of(branches(leak, leak.from(), last))),
+            HeaderSet::union);
+      }
+    }
+  }
 
   /**
    * The sites of port-specific leaks that plenty of the pair's traffic passed without a drop, in
    * the window {@code [since, until)} or, if that is too short to tell, before it as well.
    */
   public static Set<Site> among(List<Leak> leaks, PairCounts counts, long since, long until) {
-    UnusedPorts ports = new UnusedPorts();
+    return among(leaks, Part.ALL, counts, since, until);
+  }
+
+  /** The same, for only a part of what they lose. */
+  public static Set<Site> among(
+      List<Leak> leaks, Part part, PairCounts counts, long since, long until) {
+    UnusedPorts ports = new UnusedPorts(leaks, part, until);
     Set<Site> sites = leaks.stream().map(Leak::site).collect(Collectors.toSet());
     ports.observe(sites, counts, since, until);
     PairCounts then = counts;
@@ -137,7 +168,8 @@ public final class UnusedPorts {
         if (isOnSomePorts(leak)) {
           long from = Math.max(since, leak.from());
           long end = Math.min(leak.to(), until);
-          alike.values().forEach(group -> observe(use, leak, denies, counts, group, from, end));
+          Supplier<Double> share = Suppliers.memoize(() -> shareExpected(leak));
+          alike.values().forEach(group -> observe(leak, share, denies, counts, group, from, end));
         } else {
           use.dropped.add(new Setting(HeaderSet.NONE, Map.of()));
         }
@@ -145,31 +177,62 @@ public final class UnusedPorts {
     }
   }
 
-  private static void observe(
-      Use use,
+  /**
+   * Half the packets that would meet a leak if they were all for its ports. Its predicted share
+   * halves again with every port that another entry names, so a long list would never be cleared.
+   */
+  private static double shareExpected(Leak leak) {
+    double predicted = leak.branch().share();
+    if (predicted >= 0.5) {
+      return predicted;
+    }
+    PathHistory path = leak.path();
+    FlowClass onItsPort = path.flow().onPort(leak.branch().headers().ports().example());
+    return Math.max(
+        predicted,
+        onItsPort.tracer(path.tablesAt(leak.from())).trace().failing().stream()
+                .filter(branch -> branch.site().equals(leak.site()))
+                .mapToDouble(Branch::share)
+                .sum()
+            / 2);
+  }
+
+  private void observe(
       Leak leak,
+      Supplier<Double> share,
       List<Leak> denies,
       PairCounts counts,
       List<Interval> alike,
       long from,
       long end) {
+    Use use = requireNonNull(uses.get(leak.site().detail()));
     boolean dropped = false;
     double passed = 0;
     for (Interval interval : alike) {
       if (interval.dropped(drop -> drop.isAt(leak.site())) > 0) {
         dropped |= from < interval.to && interval.from < end;
-      } else if (interval.within(from, end)) {
-        passed += interval.sent * leak.branch().share() / counts.paths().classesAt(interval.from);
+      } else if (interval.within(from, end) && interval.sent > 0) {
+        passed += interval.sent * share.get() / counts.paths().classesAt(interval.from);
       }
     }
     Interval any = alike.getFirst();
     if (dropped) {
-      use.dropped.add(new Setting(headers(leak, any), rivals(denies, leak, any)));
+      use.dropped.add(setting(headers(leak, any), denies, leak, any));
     }
     if (passed > 0) {
-      Setting setting = new Setting(headers(leak, any.from, any.from), rivals(denies, leak, any));
-      use.passed.merge(setting, passed, Double::sum);
+      HeaderSet denied = Branch.sent(branches(leak, any.from, any.from));
+      use.passed.merge(setting(denied, denies, leak, any), passed, Double::sum);
     }
+  }
+
+  private Setting setting(HeaderSet denied, List<Leak> denies, Leak leak, Interval interval) {
+    HeaderSet wanted = requireNonNull(asked.get(leak.site().detail()));
+    Map<String, HeaderSet> rivals = new HashMap<>(rivals(denies, leak, interval));
+    HeaderSet rest = denied.minus(wanted);
+    if (!rest.isEmpty()) {
+      rivals.put(leak.site().detail(), rest);
+    }
+    return new Setting(denied.intersection(wanted), rivals);
   }
 
   private static Map<String, HeaderSet> rivals(List<Leak> denies, Leak leak, Interval interval) {
@@ -181,21 +244,18 @@ public final class UnusedPorts {
             Collectors.toMap(
                 other -> other.site().detail(),
                 other -> headers(other, interval),
-                (one, other) ->
-                    HeaderSet.of(
-                        Stream.concat(one.parts().stream(), other.parts().stream()).toList())));
+                HeaderSet::union));
   }
 
   private static HeaderSet headers(Leak leak, Interval interval) {
-    return headers(leak, interval.from, interval.to + Counts.GRACE_MICROS);
+    return Branch.sent(branches(leak, interval.from, interval.to + Counts.GRACE_MICROS));
   }
 
-  private static HeaderSet headers(Leak leak, long from, long to) {
-    return Branch.sent(
-        leak.path().during(from, to).stream()
-            .flatMap(phase -> phase.failing().stream())
-            .filter(branch -> branch.site().equals(leak.site()))
-            .toList());
+  private static List<Branch> branches(Leak leak, long from, long to) {
+    return leak.path().during(from, to).stream()
+        .flatMap(phase -> phase.failing().stream())
+        .filter(branch -> branch.site().equals(leak.site()))
+        .toList();
   }
 
   /** Whether the leak is an ACL's on some ports only, and has not been seen to drop anything. */

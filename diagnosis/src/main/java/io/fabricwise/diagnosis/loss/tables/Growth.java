@@ -74,6 +74,13 @@ public record Growth(Spell spell, long began) {
       time = phase.from() - 1;
       Map<Site, Double> after = shares(spell, phase);
       Map<Site, Double> before = shares(spell, stretch.at(time));
+      if (spell.losesTheSame(stretch.at(time), phase)) {
+        // Only the ports' weights may differ.
+        double scale = total(after) > 0 ? total(before) / total(after) : 1;
+        least *= scale;
+        reached.replaceAll((_, share) -> share * scale);
+        continue;
+      }
       // A dead member's loss, which is about to end, must not hide what began meanwhile.
       double passing =
           total(after) > total(before) + NO_SHARE ? passing(spell, stretch.at(time)) : 0;

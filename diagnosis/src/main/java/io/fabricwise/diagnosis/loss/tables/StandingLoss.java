@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.loss.tables;
 
+import com.google.common.collect.Sets;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.diagnosis.trace.Branch;
@@ -12,6 +13,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -43,15 +46,10 @@ public record StandingLoss(Spell spell, Set<Site> sites, List<Spell> others, Lis
       return lost;
     }
 
-    /**
-     * Whether it loses the standing headers, and beside them only ones that have been let through
-     * since, as when an allow-list grows. If one was shut again, all else must be as it was too.
-     */
-    boolean losesOnlyWhatWasOpenedToo(HeaderSet standing, HeaderSet atTheEnd, Set<Site> harmless) {
+    /** Whether all its loss is where the standing headers are lost, as under an allow-list. */
+    boolean losesOnlyBeside(HeaderSet standing, Set<Site> harmless) {
       List<Branch> failing = failing(harmless);
-      HeaderSet lost = Branch.sent(failing);
-      return sitesOf(new Part.Only(standing).of(failing)).equals(sitesOf(failing))
-          && (!lost.minus(standing).overlaps(atTheEnd) || lost.contains(atTheEnd));
+      return sitesOf(new Part.Only(standing).of(failing)).equals(sitesOf(failing));
     }
 
     List<StateRecord> changes() {
@@ -63,23 +61,35 @@ public record StandingLoss(Spell spell, Set<Site> sites, List<Spell> others, Lis
   }
 
   /**
-   * Walks back from the window's end, to a time when nothing else was lost.
+   * The leaks to divide.
    *
    * @param lasting the window's leaks that are faults
+   * @param moment the last at which the standing loss is whole: the window's end, unless it was
+   *     lifted
+   */
+  public record Leaks(PairPaths paths, List<Leak> lasting, long moment, long until) {}
+
+  /**
+   * Walks back from their moment, to a time when nothing else was lost.
+   *
    * @param unused sites that lose no packets
+   * @param wanted whether a split will do, or the walk is to go on
    */
   public static Optional<StandingLoss> find(
-      PairPaths paths,
+      Leaks leaks,
       Ancestry ancestry,
-      List<Leak> lasting,
       Set<Site> unused,
       long since,
-      long until) {
-    Moment now = lasting.stream().anyMatch(Leak::isOpen) ? at(paths, until) : null;
+      Predicate<StandingLoss> wanted) {
+    PairPaths paths = leaks.paths();
+    long end = leaks.moment();
+    Moment now =
+        leaks.lasting().stream().anyMatch(leak -> leak.covers(end)) ? at(paths, end) : null;
     if (now == null) {
       return Optional.empty();
     }
     HeaderSet atTheEnd = Branch.sent(now.failing(unused));
+    Set<Site> sitesAtTheEnd = sitesOf(now.failing(unused));
     HeaderSet standing = atTheEnd;
     // The latest time when only those were lost, and the change that then lost more.
     Moment alone = null;
@@ -89,12 +99,14 @@ public record StandingLoss(Spell spell, Set<Site> sites, List<Spell> others, Lis
     List<Long> walked = new ArrayList<>();
     // For when they never were alone, since others were let through only as the loss began.
     Optional<StandingLoss> withOpened = Optional.empty();
+    // For when some of those were shut again, too.
+    Optional<StandingLoss> withReopened = Optional.empty();
     for (; now != null; later = now, now = at(paths, now.from() - 1)) {
       HeaderSet lost = now.stillLost(standing);
       if (lost.isEmpty()) {
-        return withOpened;
+        break;
       }
-      walked.add(later == null ? until : later.from() - 1);
+      walked.add(later == null ? end : later.from() - 1);
       alone = lost.contains(standing) ? alone : null;
       standing = lost;
       List<Branch> failing = now.failing(unused);
@@ -107,15 +119,24 @@ public record StandingLoss(Spell spell, Set<Site> sites, List<Spell> others, Lis
       } else if (lit
           && withOpened.isEmpty()
           && now.from() < setOff
-          && now.losesOnlyWhatWasOpenedToo(standing, atTheEnd, unused)) {
-        withOpened =
-            split(paths, lasting, Branch.sent(failing), failing, until)
-                .map(each -> each.restingOn(paths, walked));
+          && now.losesOnlyBeside(standing, unused)) {
+        HeaderSet then = Branch.sent(failing);
+        Supplier<Optional<StandingLoss>> found =
+            () ->
+                split(leaks, then, sitesOf(failing))
+                    .filter(wanted)
+                    .map(each -> each.restingOn(paths, walked));
+        // If a port was shut again, all else must be as it was too, as after a typo is mended.
+        if (!then.minus(standing).overlaps(atTheEnd) || then.contains(atTheEnd)) {
+          withOpened = found.get();
+        } else if (sitesOf(failing).containsAll(sitesAtTheEnd)) {
+          withReopened = withReopened.or(found);
+        }
       }
       if (alone != null && now.from() < setOff && !standing.equals(tried)) {
         tried = standing;
         Optional<StandingLoss> found =
-            split(paths, lasting, standing, alone.failing(unused), until);
+            split(leaks, standing, sitesOf(alone.failing(unused))).filter(wanted);
         if (found.isPresent()) {
           return found.map(each -> each.restingOn(paths, walked));
         }
@@ -123,11 +144,31 @@ public record StandingLoss(Spell spell, Set<Site> sites, List<Spell> others, Lis
     }
     // They have never been delivered, so no change came before their loss.
     boolean fromTheStart =
-        paths.paths().stream().allMatch(path -> path.backAt(path.flow().from()).isPresent());
+        now == null
+            && paths.paths().stream().allMatch(path -> path.backAt(path.flow().from()).isPresent());
     return alone != null && fromTheStart
-        ? split(paths, lasting, standing, alone.failing(unused), until)
+        ? split(leaks, standing, sitesOf(alone.failing(unused)))
+            .filter(wanted)
             .map(each -> each.restingOn(paths, walked))
-        : withOpened;
+        : withOpened.isPresent() ? withOpened : withReopened;
+  }
+
+  /** Its spell, without the other faults that took its packets on their way. */
+  public Spell atItsSites() {
+    return new Spell(
+        spell.leaks().stream().filter(leak -> sites.contains(leak.site())).toList(), spell.part());
+  }
+
+  /** The same, with what the last of the others lost at a moment. */
+  public Optional<StandingLoss> widened(Leaks leaks, long time) {
+    List<Branch> more = others.getLast().failingAt(time);
+    return spell.part() instanceof Part.Only(HeaderSet standing)
+            && !standing.contains(Branch.sent(more))
+        ? split(
+            leaks,
+            standing.union(Branch.sent(more)),
+            Sets.union(sites, sitesOf(more)).immutableCopy())
+        : Optional.empty();
   }
 
   private StandingLoss restingOn(PairPaths paths, List<Long> moments) {
@@ -176,24 +217,23 @@ public record StandingLoss(Spell spell, Set<Site> sites, List<Spell> others, Lis
         moment.from(), Origins.madeAt(ancestry, moment.changes()).orElse(moment.from()));
   }
 
-  private static Optional<StandingLoss> split(
-      PairPaths paths, List<Leak> lasting, HeaderSet standing, List<Branch> alone, long until) {
+  private static Optional<StandingLoss> split(Leaks leaks, HeaderSet standing, Set<Site> sites) {
     Part old = new Part.Only(standing);
-    Part rest = new Part.AllBut(standing, sitesOf(alone));
-    List<Leak> own = leaks(paths, lasting, old, until);
-    List<Spell> others = Spell.of(leaks(paths, lasting, rest, until), rest);
-    return others.isEmpty() || own.stream().noneMatch(Leak::isOpen)
-        ? Optional.empty()
-        : Optional.of(
-            new StandingLoss(Spell.of(own, old).getLast(), sitesOf(alone), others, List.of()));
+    Part rest = new Part.AllBut(standing, sites);
+    List<Spell> others = Spell.of(leaks(leaks, rest), rest);
+    return Spell.of(leaks(leaks, old), old).stream()
+        .filter(own -> !others.isEmpty() && !own.at(leaks.moment()).isEmpty())
+        .findFirst()
+        .map(own -> new StandingLoss(own, sites, others, List.of()));
   }
 
   /** The stretches of the lasting leaks in which they lose some of a part. */
-  private static List<Leak> leaks(PairPaths paths, List<Leak> lasting, Part part, long until) {
+  private static List<Leak> leaks(Leaks leaks, Part part) {
+    long until = leaks.until();
     List<Leak> found = new ArrayList<>();
-    for (PathHistory path : paths.paths()) {
+    for (PathHistory path : leaks.paths().paths()) {
       for (Leak leak : Leak.of(path, phase -> part.of(phase.failing()))) {
-        lasting.stream()
+        leaks.lasting().stream()
             .filter(whole -> whole.path().equals(path) && whole.site().equals(leak.site()))
             .filter(whole -> leak.overlaps(whole.from(), Math.min(whole.to() - 1, until)))
             .forEach(whole -> found.add(leak.within(whole.from(), until)));

@@ -45,7 +45,7 @@ public final class Surges {
     long before = lastWhole;
     for (long end : surges.edges.reversed()) {
       OptionalLong lessened =
-          found.size() < most && end <= before && end > spell.began()
+          found.size() < most && end <= before && end > spell.began() && surges.changesTheLoss(end)
               ? surges.lessened(end)
               : OptionalLong.empty();
       if (lessened.isPresent()) {
@@ -73,6 +73,13 @@ public final class Surges {
                 Math.max(lost(time), lost(then)) < lost(time - 1) - NO_SHARE
                     && lostAnywhere(then) < lostAnywhere(time - 1) - NO_SHARE)
         .findFirst();
+  }
+
+  private boolean changesTheLoss(long time) {
+    return paths.paths().stream()
+        .anyMatch(
+            path ->
+                path.flow().to() == time || !spell.losesTheSame(path.at(time - 1), path.at(time)));
   }
 
   private Optional<Spell> transientAt(long time) {

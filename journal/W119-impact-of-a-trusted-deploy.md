@@ -6,8 +6,10 @@
 
 **Cause.** The list looked only at an answer's causes.
 
-**Fix.** Such a pair makes the list incomplete, as `unrecorded` for the app.
+**Fix.** Such a pair makes the list incomplete, as `unrecorded` for the app, once a cause has been taken back and the loss goes on.
+
+**What failed.** The first fix doubted every trusted deploy. That made the lists of harmless ones incomplete, which `LossListsTest.impactIsExactJustAfterAFailure` caught. While the named causes stand, a bug in such a deploy loses no packet of its own.
 
 **Tests.** `SlowNetworkTest.theImpactOfAVersionThatIsTakenAtItsWordIsIncomplete`, seen to fail without the fix.
 
-**Cost.** More lists of deploys are incomplete.
+**Cost.** A deploy's list is incomplete during a slow repair.

@@ -6,8 +6,8 @@
 
 **Cause.** The edit before the last was looked for under the new key only.
 
-**Fix.** It is looked for under the keys of both halves, and under that of a removed line which had the number before.
+**Fix.** It is looked for under the keys of both halves, and under that of a removed line which had the number before. Under another key it reaches back one default window at most: adapters record every edit that way, and a month of sound history would make the list incomplete.
 
-**Tests.** `LossSearchTest.aLinesLifeBeginsWithTheFaultyTextThatHadItsNumber`, seen to fail without the fix.
+**Tests.** `LossSearchTest.aLinesLifeBeginsWithTheFaultyTextThatHadItsNumber`, seen to fail without the fix, and `butAtMostADefaultWindowBeforeThatWent`.
 
-**Cost.** The search for the line reads on until it has three records, and the window is longer.
+**Cost.** The search for the line reads on until it has three records, and the window is longer. An outage that ended over a default window before the correction is outside it.

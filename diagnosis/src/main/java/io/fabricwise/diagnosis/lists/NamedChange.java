@@ -126,7 +126,7 @@ final class NamedChange {
         text);
     Result<StateRecord> found =
         history.read(Read.Select.versions(change.device(), change.tuple().key(), change.time()));
-    long since = id == null ? editBefore(history, change, latest) : change.time();
+    long since = id == null ? editBefore(history, change, latest, lookBack) : change.time();
     long until = Math.max(change.time(), history.now());
     for (StateRecord version : restatements.changesOfKey(change)) {
       if (version.time() > change.time() && version.op().adds() != change.op().adds()) {
@@ -145,7 +145,7 @@ final class NamedChange {
    *
    * @param latest the last records with the line's number, in order
    */
-  private long editBefore(History history, StateRecord change, List<RecordId> latest) {
+  private long editBefore(History history, StateRecord change, List<RecordId> latest, long lookBack) {
     List<StateRecord> halves = new ArrayList<>(restatements.sameChange(change.id()));
     halves.add(change);
     Ancestry.found(new Ancestry(history).records(latest)).reversed().stream()
@@ -156,11 +156,14 @@ final class NamedChange {
     long since = change.time();
     for (StateRecord half : halves) {
       long made = Math.min(change.time(), half.time());
+      // Adapters record every edit so, and the text before may have been sound for months.
+      long earliest = half.tuple().key().equals(change.tuple().key()) ? 0 : made - lookBack;
       since =
           restatements.changesOfKey(half).reversed().stream()
               .mapToLong(StateRecord::time)
               .filter(time -> time < made)
               .limit(1)
+              .map(time -> Math.max(time, earliest))
               .reduce(since, Math::min);
     }
     return since;

@@ -28,6 +28,7 @@ public record Expired(RecordId first, long lastSeq, long time, long through, Str
   public static final int MOST_FORGOT_CHARS = 512;
 
   private static final String FORGOT = "forgot";
+  private static final String AFTER = "after";
   private static final String MARKER = "stands_in";
 
   public Expired {
@@ -63,6 +64,18 @@ public record Expired(RecordId first, long lastSeq, long time, long through, Str
 
   /** They are gaps, which is all that an earlier release can make of them. */
   public List<StateRecord> records() {
+    return recordsAfter(0);
+  }
+
+  /** A time that the record which this one stands in for is known to follow, or 0. */
+  public static long after(StateRecord standIn) {
+    return standIn.tuple().find(AFTER) instanceof Value.Int after
+        ? Math.max(0, Math.min(after.number(), standIn.time() - 1))
+        : 0;
+  }
+
+  /** The same, for records that are known to follow a time, unless that is 0. */
+  public List<StateRecord> recordsAfter(long after) {
     String at = Times.format(time);
     Map<String, Object> values =
         new HashMap<>(
@@ -79,6 +92,9 @@ public record Expired(RecordId first, long lastSeq, long time, long through, Str
                 true));
     if (!forgot.isEmpty()) {
       values.put(FORGOT, forgot);
+    }
+    if (after > 0) {
+      values.put(AFTER, after);
     }
     Tuple gap = Tuple.of("gap", Map.of(), values);
     return LongStream.rangeClosed(first.seq(), lastSeq)

@@ -37,9 +37,15 @@ import org.jspecify.annotations.Nullable;
  *     asks for removals opens with the very version that was current, or with none
  * @param sweeps when the floor rose, oldest first
  * @param spent the incarnations whose streams a replica may have freed
+ * @param spared what the floor covers only because of exports, oldest first
  */
 public record Forgotten(
-    List<Range> ranges, boolean unlisted, boolean dated, List<Sweep> sweeps, Incarnations spent) {
+    List<Range> ranges,
+    boolean unlisted,
+    boolean dated,
+    List<Sweep> sweeps,
+    Incarnations spent,
+    List<WholePast> spared) {
   /** The key field that holds the addresses which an entry is for. */
   public static final String FIELD = "dst";
 
@@ -47,7 +53,7 @@ public record Forgotten(
   public static final Forgotten UNLISTED = new Forgotten(List.of(), true);
 
   public static final Forgotten DATED =
-      new Forgotten(List.of(), false, true, List.of(), Incarnations.NONE);
+      new Forgotten(List.of(), false, true, List.of(), Incarnations.NONE, List.of());
 
   private static final Set<String> DESCRIBE_APPS =
       Set.of(Relations.DEPLOY, Relations.RULE, Relations.DECLARATION);
@@ -83,6 +89,7 @@ public record Forgotten(
 
   public Forgotten {
     sweeps = latest(sweeps);
+    spared = List.copyOf(spared);
     List<Range> given = ranges;
     ranges =
         given.stream()
@@ -96,7 +103,7 @@ public record Forgotten(
   }
 
   public Forgotten(List<Range> ranges, boolean unlisted) {
-    this(ranges, unlisted, false, List.of(), Incarnations.NONE);
+    this(ranges, unlisted, false, List.of(), Incarnations.NONE, List.of());
   }
 
   /** Earlier sweeps count as part of the oldest that is kept, which errs towards a lower floor. */
@@ -117,17 +124,26 @@ public record Forgotten(
 
   public static Forgotten sweep(long at, long floorBefore) {
     return new Forgotten(
-        List.of(), false, false, List.of(new Sweep(at, floorBefore)), Incarnations.NONE);
+        List.of(), false, false, List.of(new Sweep(at, floorBefore)), Incarnations.NONE, List.of());
   }
 
   public static Forgotten spent(Map<Long, Long> lengths) {
-    return new Forgotten(List.of(), false, false, List.of(), Incarnations.of(lengths));
+    return new Forgotten(List.of(), false, false, List.of(), Incarnations.of(lengths), List.of());
   }
 
   /** Any absent incarnation below this number may have been freed. */
   public static Forgotten spentBelow(long incarnation) {
     return new Forgotten(
-        List.of(), false, false, List.of(), new Incarnations(ImmutableSortedMap.of(), incarnation));
+        List.of(),
+        false,
+        false,
+        List.of(),
+        new Incarnations(ImmutableSortedMap.of(), incarnation),
+        List.of());
+  }
+
+  public Forgotten sparing(List<WholePast> pasts) {
+    return new Forgotten(ranges, unlisted, dated, sweeps, spent, pasts);
   }
 
   /** Whether a sweep from this time on may have left no trace of a removal. */
@@ -180,7 +196,8 @@ public record Forgotten(
             unlisted || other.unlisted,
             dated || other.dated,
             Stream.concat(sweeps.stream(), other.sweeps.stream()).toList(),
-            spent.plus(other.spent));
+            spent.plus(other.spent),
+            spared.stream().filter(other.spared::contains).toList());
   }
 
   /** Whether the select asks for removals, and one that it would have found may be in a range. */
@@ -213,6 +230,9 @@ public record Forgotten(
     boolean dated = words.remove(DATED_WORD);
     List<String> spent = words.stream().filter(Incarnations::isWord).toList();
     words.removeAll(spent);
+    List<WholePast> spared =
+        words.stream().filter(WholePast::isWord).map(WholePast::parse).toList();
+    words.removeIf(WholePast::isWord);
     Map<Boolean, List<String>> isSweep =
         words.stream().collect(Collectors.partitioningBy(word -> word.contains(SWEEP_SIGN)));
     return new Forgotten(
@@ -220,7 +240,8 @@ public record Forgotten(
         unlisted,
         dated,
         requireNonNull(isSweep.get(true)).stream().map(Forgotten::sweep).toList(),
-        Incarnations.parse(spent));
+        Incarnations.parse(spent),
+        spared);
   }
 
   private static Sweep sweep(String word) {
@@ -256,6 +277,7 @@ public record Forgotten(
     ranges.forEach(range -> words.add(range.toString()));
     sweeps.forEach(sweep -> words.add(sweep.toString()));
     words.addAll(spent.words());
+    spared.forEach(past -> words.add(past.word()));
     return String.join(" ", words);
   }
 }

@@ -75,6 +75,11 @@ public final class Parameters {
     return QuestionParameters.time(given, name, asked);
   }
 
+  /** Null for now. */
+  @Nullable Instant end() {
+    return time(given.containsKey("at") ? "at" : "until");
+  }
+
   /** Whether the request states its end, as a time that has passed and not as an age. */
   boolean isAboutThePast() {
     String text = given.getOrDefault("at", given.get("until"));

@@ -20,8 +20,8 @@ final class GapRecords {
   private GapSummary.@Nullable View view;
   private int eventsInView;
 
-  void add(StateRecord record) {
-    unsealed.add(GapSummary.Event.of(record));
+  void add(StateRecord record, long previousTime) {
+    unsealed.add(GapSummary.Event.of(record, previousTime));
   }
 
   void dropAfter(long seq) {
@@ -70,7 +70,8 @@ final class GapRecords {
 
   void restore(Wire.In in, LongFunction<RecordId> idOfSeq) {
     for (int i = in.count(); i > 0; i--) {
-      sealed.add(GapSummary.Event.of(RecordCodec.decode(idOfSeq.apply(in.unsigned()), in.bytes())));
+      sealed.add(
+          GapSummary.Event.of(RecordCodec.decode(idOfSeq.apply(in.unsigned()), in.bytes()), 0));
     }
   }
 }

@@ -10,6 +10,7 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.history.WholePast;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -33,25 +34,37 @@ final class GapSummary {
   /** At this many, the half that lie closest together are merged. */
   static final int MOST_HOLES = 4096;
 
-  /** A gap in a kind of stream, or else a restated record. */
+  /**
+   * A gap in a kind of stream, or else a restated record.
+   *
+   * @param from for one that stands in for an expired record, the earliest time that this may have
+   *     had
+   */
   record Event(
       RecordId id, long time, @Nullable StreamKind kind, long from, long to, boolean expired) {
-    static Event of(StateRecord record) {
+    /** {@code previousTime} is that of the record before it, or 0. */
+    static Event of(StateRecord record, long previousTime) {
       if (record.op() != Op.GAP) {
         return restated(record.id(), record.time());
       }
       Gaps.Gap gap = Gaps.read(record.tuple());
-      return new Event(
-          record.id(), record.time(), gap.stream(), gap.from(), gap.to(), Expired.standsIn(record));
+      boolean expired = Expired.standsIn(record);
+      long from = expired ? Math.max(previousTime, Expired.after(record) + 1) : gap.from();
+      long to = expired ? Math.max(record.time(), gap.to()) : gap.to();
+      return new Event(record.id(), record.time(), gap.stream(), from, to, expired);
     }
 
     static Event restated(RecordId id, long time) {
       return new Event(id, time, null, 0, 0, false);
     }
 
+    Event through(Event later) {
+      return new Event(id, time, kind, from, Math.max(to, later.to), expired);
+    }
+
     StateRecord record() {
       if (expired) {
-        return new Expired(id, id.seq(), time, Math.max(time, to), "").records().getFirst();
+        return new Expired(id, id.seq(), time, to, "").recordsAfter(from - 1).getFirst();
       }
       return kind == null
           ? new StateRecord(id, time, Op.RESTATED, Gaps.RESTATED, "", List.of(), null)
@@ -62,25 +75,26 @@ final class GapSummary {
   /**
    * @param edges the few records whose meaning depends on the other incarnations
    * @param holes the rest, by kind of stream
-   * @param expiredBefore how far an export that was recorded here had expired, or 0
+   * @param leftOut the stretches of time that exports which were recorded here had lost, oldest
+   *     first. Each has the id of its first record
    */
   record View(
-      List<StateRecord> edges, Map<StreamKind, List<Coverage.Hole>> holes, long expiredBefore) {
-    private static final View NONE = new View(List.of(), Map.of(), 0);
+      List<StateRecord> edges, Map<StreamKind, List<Coverage.Hole>> holes, List<Event> leftOut) {
+    private static final View NONE = new View(List.of(), Map.of(), List.of());
   }
 
   private final Map<StreamKind, List<Coverage.Hole>> holes = new EnumMap<>(StreamKind.class);
   private @Nullable Event firstGap;
   private @Nullable Event firstRestated;
   private @Nullable Event openGap;
-  private @Nullable Event lastExpired;
+  private final List<Event> leftOut = new ArrayList<>(0);
   private @Nullable RecordId last;
 
   void add(Event event) {
     last = event.id();
     StreamKind kind = event.kind();
     if (event.expired()) {
-      lastExpired = lastExpired == null || event.to() >= lastExpired.to() ? event : lastExpired;
+      leaveOut(event);
     } else if (kind == StreamKind.STATE) {
       openGap = openGap == null || event.from() < openGap.from() ? event : openGap;
     } else if (kind != null) {
@@ -92,6 +106,15 @@ final class GapSummary {
     } else if (openGap != null) {
       addHole(StreamKind.STATE, openGap.from(), event.time());
       openGap = null;
+    }
+  }
+
+  private void leaveOut(Event event) {
+    boolean joins = !leftOut.isEmpty() && event.from() <= leftOut.getLast().to() + 1;
+    leftOut.add(joins ? leftOut.removeLast().through(event) : event);
+    if (leftOut.size() > WholePast.MOST) {
+      Event second = leftOut.remove(1);
+      leftOut.set(0, leftOut.getFirst().through(second));
     }
   }
 
@@ -146,7 +169,7 @@ final class GapSummary {
     copy.firstGap = firstGap;
     copy.firstRestated = firstRestated;
     copy.openGap = openGap;
-    copy.lastExpired = lastExpired;
+    copy.leftOut.addAll(leftOut);
     copy.last = last;
     return copy;
   }
@@ -158,7 +181,7 @@ final class GapSummary {
         : new View(
             recordsOf(firstGap, firstRestated, openGap),
             holes.isEmpty() ? Map.of() : holes,
-            lastExpired == null ? 0 : Math.max(lastExpired.time(), lastExpired.to()) + 1);
+            leftOut);
   }
 
   private static List<StateRecord> recordsOf(@Nullable Event... events) {
@@ -167,7 +190,8 @@ final class GapSummary {
 
   /** Records from which {@link #add} makes this again. */
   List<StateRecord> records() {
-    List<StateRecord> records = new ArrayList<>(recordsOf(firstGap, firstRestated, lastExpired));
+    List<StateRecord> records = new ArrayList<>(recordsOf(firstGap, firstRestated));
+    leftOut.forEach(stretch -> records.add(stretch.record()));
     holes.forEach(
         (kind, each) -> {
           RecordId id = requireNonNull(last);

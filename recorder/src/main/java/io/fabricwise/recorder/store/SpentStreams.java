@@ -98,7 +98,7 @@ public final class SpentStreams {
     // The gaps in an incarnation's counts and packets are recorded here.
     return !hasGapsOfTraffic(stream)
         && !stream.swept().isMixed()
-        && stream.gaps().expiredBefore() == 0
+        && stream.gaps().leftOut().isEmpty()
         && StateScan.allRows(view, op -> uncited && (op == Op.GAP || op == Op.RESTATED));
   }
 

@@ -36,7 +36,6 @@ import io.fabricwise.wire.Refusal;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +46,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** Of a device's three incarnations the second, which had two records, has been freed. */
@@ -185,23 +183,6 @@ class BulkAfterSweepsTest {
     store.expiry().sweep(third, Roaring64NavigableMap.bitmapOf(2), FLOOR, Forgotten.parse(forgot));
 
     assertThat(exported().map(Expired::forgot)).containsOnly(forgot);
-  }
-
-  @Test
-  @ExpectedToFail(value = "L59", withExceptions = AssertionError.class)
-  void aTimeOfWhichACopyHasEveryRecordStaysKnownAfterALaterExport() throws IOException {
-    store.close();
-    store = Store.open(directory.resolve("new"), StoreOptions.DEFAULTS, _ -> {});
-    List<StateRecord> records = new ArrayList<>(List.of(version(1, 1, 100), version(1, 2, 150)));
-    records.addAll(new Expired(new RecordId("app", 1, 3), 3, 200 * SECOND, FLOOR, "").records());
-    write(store, records, 1_000);
-
-    assertThat(
-            store
-                .history(() -> 0)
-                .coverage("app", StreamKind.STATE)
-                .unknownDuring(100 * SECOND, 120 * SECOND))
-        .isEmpty();
   }
 
   private ExportPage page(RecordId from, Instant began) {

@@ -17,6 +17,7 @@ import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Result;
 import io.fabricwise.recorder.api.bulk.BodyLines.Line;
 import io.fabricwise.recorder.query.ClusterHistory;
+import io.fabricwise.recorder.store.Mark;
 import io.fabricwise.recorder.store.ResentFeeds;
 import io.fabricwise.recorder.streams.Streams;
 import io.fabricwise.wire.Frame;
@@ -60,6 +61,11 @@ public final class RecordLoader {
   /** The streams of which a line has given a seq. */
   private final Set<StreamId> numbered = new HashSet<>();
 
+  /** Where each stream is known to be complete, for the lines that stand for expired records. */
+  private final Map<StreamId, Mark> marks = new HashMap<>();
+
+  private final Set<StreamId> marksRead = new HashSet<>();
+
   private long lines;
   private int bytes;
   private long acknowledged;
@@ -87,6 +93,7 @@ public final class RecordLoader {
 
   private boolean addAll(List<Line> slice) {
     guessEnds(slice);
+    readMarks(slice);
     return slice.stream().allMatch(this::add);
   }
 
@@ -107,9 +114,13 @@ public final class RecordLoader {
             batch(run.first().stream(), run.first().seq(), open -> open.takes(records.getFirst()));
         // They differ only in their ids, which are not stored.
         byte[] entry = RecordCodec.encode(records.getFirst());
-        records.forEach(_ -> batch.add(number, run.time(), entry));
+        Mark mark = marks.getOrDefault(batch.stream(), Mark.NONE);
+        byte[] afterMark = RecordCodec.encode(run.recordsAfter(mark.time()).getFirst());
+        records.forEach(
+            each ->
+                batch.add(number, run.time(), each.id().seq() > mark.seq() ? afterMark : entry));
         nextSeqs.put(batch.stream(), batch.nextSeq());
-        bytes += entry.length * records.size();
+        bytes += afterMark.length * records.size();
       }
       case Line.Entry(StateRecord record, byte[] entry) -> {
         numbered.add(record.id().stream());
@@ -122,8 +133,11 @@ public final class RecordLoader {
       case Line.Mark(RecordJson.Progress progress) -> {
         StreamId stream = streamOf(progress);
         if (passes(guard.check(stream, progress.time(), number), number)) {
-          batch(stream, requireNonNull(nextSeqs.get(stream)), _ -> true)
-              .mark(number, progress.time());
+          long nextSeq = requireNonNull(nextSeqs.get(stream));
+          batch(stream, nextSeq, _ -> true).mark(number, progress.time());
+          if (numbered.contains(stream)) {
+            noteMark(stream, new Mark(nextSeq - 1, progress.time()));
+          }
         }
       }
     }
@@ -166,6 +180,33 @@ public final class RecordLoader {
     for (int i = 0; i < unknown.size(); i++) {
       noteEnd(unknown.get(i), ends.get(i).coverage());
     }
+  }
+
+  /**
+   * An export does not say when the first of its expired records was written. The mark that it
+   * follows does, and only the records can carry that to every replica.
+   */
+  private void readMarks(List<Line> slice) {
+    List<StreamId> unknown = new ArrayList<>();
+    for (Line line : slice) {
+      if (line instanceof Line.Absent(Expired run) && marksRead.add(run.first().stream())) {
+        unknown.add(run.first().stream());
+      }
+    }
+    if (unknown.isEmpty()) {
+      return;
+    }
+    List<Result<StateRecord>> ends =
+        history.read(unknown.stream().map(stream -> toTheEnd(history, stream)).toList());
+    for (int i = 0; i < unknown.size(); i++) {
+      StreamId stream = unknown.get(i);
+      RestoreGuard.lifeOf(stream, ends.get(i).coverage())
+          .ifPresent(life -> noteMark(stream, new Mark(life.lastSeq(), life.completeThrough())));
+    }
+  }
+
+  private void noteMark(StreamId stream, Mark mark) {
+    marks.merge(stream, mark, (one, other) -> other.time() > one.time() ? other : one);
   }
 
   static Read.Select toTheEnd(ClusterHistory history, StreamId stream) {

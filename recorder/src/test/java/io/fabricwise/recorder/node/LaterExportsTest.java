@@ -1,0 +1,147 @@
+package io.fabricwise.recorder.node;
+
+import static io.fabricwise.model.Times.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.fabricwise.client.local.LocalCluster;
+import io.fabricwise.model.Cause;
+import io.fabricwise.model.Expired;
+import io.fabricwise.model.Op;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.Listing;
+import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.codec.Json;
+import io.fabricwise.model.codec.RecordJson;
+import io.fabricwise.model.history.Reason;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A copy takes one export after another, and its source has swept records in between. */
+class LaterExportsTest {
+  private static final String A = "recorder-0";
+
+  @TempDir Path directory;
+  private final long start = Times.of(Instant.now()) - Times.DAY;
+
+  @Test
+  void eachTimeOfWhichItHasEveryRecordStaysKnown() throws Exception {
+    try (SupervisedCluster cluster = new SupervisedCluster(directory, "")) {
+      cluster.record(A, version(1, 1, 10) + version(1, 2, 20) + progress(1, 100));
+      String second = expired(1, 1, 3, 150, 200) + version(1, 4, 160) + progress(1, 300);
+      cluster.record(A, second);
+      cluster.record(A, second);
+      cluster.record(A, expired(1, 1, 5, 350, 400) + version(1, 6, 360) + progress(1, 500));
+      assertKnown(cluster, A);
+
+      cluster.store(A).flush();
+      cluster.stop(A);
+      cluster.stop("recorder-1");
+      cluster.startAll();
+      cluster.stop("recorder-2");
+      cluster.wipe("recorder-2");
+      cluster.startAll();
+      cluster.folder.names().forEach(node -> assertKnown(cluster, node));
+    }
+  }
+
+  private void assertKnown(SupervisedCluster cluster, String node) {
+    Map.of(15, 1, 100, 2, 201, 4, 300, 4, 401, 6)
+        .forEach(
+            (second, seq) -> {
+              Listing listing = tuples(cluster, node, second, second);
+              assertThat(listing.missing()).as("at %s s", second).isEmpty();
+              assertThat(listing.toString()).contains(new RecordId("app", 1, seq).toString());
+            });
+    for (int[] window : new int[][] {{101, 101}, {50, 250}, {200, 200}, {301, 301}, {250, 450}}) {
+      assertThat(tuples(cluster, node, window[0], window[1]).missing())
+          .containsExactly(new Missing("app", Reason.EXPIRED));
+    }
+  }
+
+  @Test
+  void aCauseThatIsCitedByKeyThenIsStillFound() throws Exception {
+    RecordId citing = new RecordId("tor", 1, 1);
+    Cause cause = new Cause.ByKey("app", Tuple.of("policy", Map.of(), Map.of()).key());
+    Tuple entry = Tuple.of("entry", Map.of(), Map.of());
+    try (SupervisedCluster cluster = new SupervisedCluster(LocalCluster.create(directory, 1))) {
+      cluster.record(
+          A,
+          version(1, 1, 10)
+              + version(1, 2, 20)
+              + progress(1, 100)
+              + line(
+                  RecordJson.toJson(
+                      new StateRecord(citing, at(15), Op.DERIVE, entry, "r", List.of(cause), null)))
+              + expired(1, 3, 3, 150, 200)
+              + version(1, 4, 160)
+              + progress(1, 300));
+
+      assertThat(cluster.explain(A, citing).missing()).isEmpty();
+      assertThat(tuples(cluster, A, 100, 100).missing()).isEmpty();
+    }
+  }
+
+  @Test
+  void theTimeOfAnIncarnationThatItsSourceFreedHasExpired() throws Exception {
+    try (SupervisedCluster cluster = new SupervisedCluster(LocalCluster.create(directory, 1))) {
+      cluster.record(A, version(1, 1, 10) + progress(1, 100));
+      cluster.record(
+          A,
+          version(3, 1, 140)
+              + version(3, 2, 145)
+              + expired(3, 3, 3, 150, 200)
+              + version(3, 4, 160)
+              + progress(3, 300));
+
+      assertThat(tuples(cluster, A, 10, 100).missing()).isEmpty();
+      assertThat(tuples(cluster, A, 120, 120).missing())
+          .containsExactly(new Missing("app", Reason.EXPIRED));
+    }
+  }
+
+  private Listing tuples(SupervisedCluster cluster, String node, int since, int until) {
+    Map<String, String> parameters =
+        Map.of(
+            "device",
+            "app",
+            "relation",
+            "policy",
+            "since",
+            Times.format(at(since)),
+            "until",
+            Times.format(at(until)));
+    return Json.read(cluster.ask(node).get("tuples", parameters).join(), Listing.class);
+  }
+
+  private long at(int second) {
+    return start + second * SECOND;
+  }
+
+  private String version(long incarnation, long seq, int second) {
+    Tuple policy = Tuple.of("policy", Map.of(), Map.of("since", second));
+    RecordId id = new RecordId("app", incarnation, seq);
+    return line(
+        RecordJson.toJson(new StateRecord(id, at(second), Op.INSERT, policy, "", List.of(), null)));
+  }
+
+  private String expired(long incarnation, long firstSeq, long lastSeq, int second, int through) {
+    RecordId first = new RecordId("app", incarnation, firstSeq);
+    return line(new Expired(first, lastSeq, at(second), at(through), "").toJson());
+  }
+
+  private String progress(long incarnation, int second) {
+    return line(RecordJson.toJson(new RecordJson.Progress("app", incarnation, at(second))));
+  }
+
+  private static String line(JsonNode json) {
+    return Json.write(json) + "\n";
+  }
+}

@@ -24,7 +24,7 @@ Suspected faults that had not been shown. One that proved real has an id and a f
 
 **Real, and fixed:** a backup during a sweep (L40), sweeps changing causes (W57), wide keys (L41), a sound progress line called bad (C37), `BODY_BYTES` (C38), L28 in `why` (W85), and large cited records (C48).
 
-**An export during a sweep.** Read, not run. `export` reads a device in pages from any replica, as a backup did before L40, so it could hold a removed entry without its removal.
+**Real, and fixed:** an export during a sweep (L52, and L61 for what it and L54 had left), a backup from a swept and an unswept replica (L60), counts that 0.1.0 had let go (L62), and a stale list of uncited gaps (L63).
 
 ## Losses and lists
 

@@ -82,7 +82,7 @@ public final class Backup {
     void run() throws IOException, InterruptedException;
   }
 
-  /** Retention has left nothing of a stream since its end was noted. */
+  /** A stream has been freed since its end was noted, or only on the node that noted the ends. */
   private static final class StreamFreed extends IOException {
     private static final long serialVersionUID = 1;
     private final transient List<Head> headsNow;
@@ -157,8 +157,13 @@ public final class Backup {
   }
 
   private List<Head> heads(String device) throws IOException, InterruptedException {
+    return heads(sourcesOf(device), device);
+  }
+
+  private static List<Head> heads(Sources sources, String device)
+      throws IOException, InterruptedException {
     Map<String, String> parameters = Map.of("device", device);
-    return Json.read(get(sourcesOf(device), "streams", parameters, () -> {}), BackupApi.Heads.class)
+    return Json.read(get(sources, "streams", parameters, () -> {}), BackupApi.Heads.class)
         .streams();
   }
 
@@ -169,15 +174,23 @@ public final class Backup {
             Manifest.Device.file(folder, number),
             Set.of(CREATE_NEW, WRITE),
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
-      while (true) {
+      Sources ofState = sourcesOf(device).keepingToOneNode();
+      for (int fruitless = 0; ; ) {
         try {
+          long absent = Head.absentAmong(heads);
           for (Head head : heads) {
             if (kinds.contains(head.kind())) {
-              copy(device, head, file, allEntries);
+              Sources sources = head.kind() == StreamKind.STATE ? ofState : sourcesOf(device);
+              copy(sources, device, head, absent, file, allEntries);
             }
           }
           break;
         } catch (StreamFreed freed) {
+          if (Head.absentAmong(freed.headsNow) == Head.absentAmong(heads)
+              && ++fruitless == MOST_ATTEMPTS) {
+            throw new IOException(
+                "cannot copy " + device + ": its nodes disagree on its incarnations");
+          }
           // All of them again: counts must not be saved without the state that has their gaps.
           heads = freed.headsNow;
           file.truncate(0);
@@ -190,16 +203,19 @@ public final class Backup {
   }
 
   /** Replicas are swept at different times, so a stream's pages must all be of one edition. */
-  private void copy(String device, Head head, FileChannel file, long allEntries)
+  private void copy(
+      Sources sources, String device, Head head, long absent, FileChannel file, long allEntries)
       throws IOException, InterruptedException {
-    Sources sources = sourcesOf(device);
-    sources = head.kind() == StreamKind.STATE ? sources.keepingToOneNode() : sources;
     DataOutputStream out = new DataOutputStream(Channels.newOutputStream(file));
     long start = file.position();
     long edition = 0;
     for (long seq = 1, attempt = 1; seq <= head.length(); ) {
       byte[] bytes = page(sources, device, head, seq);
       Page page = Page.decode(bytes);
+      if (page.absent() != 0 && page.absent() < absent) {
+        // This node may have missed the sweep, so nothing in its pages would say what has expired.
+        throw new StreamFreed(heads(sources, device));
+      }
       long next = Math.min(page.nextSeq(), head.length() + 1);
       if (seq == 1 || page.edition() == edition) {
         edition = page.edition();

@@ -47,14 +47,18 @@ public final class BackupApi implements AutoCloseable {
 
   private Heads heads(String device) {
     refresh(device);
-    // State last, so that it has the record of every gap that a mark of the traffic has passed.
-    List<Head> heads =
-        store.streamsOf(device).reversed().stream()
-            .filter(log -> !log.confirmed().isNothing())
-            .map(Head::of)
-            .toList();
+    List<Head> heads = headsHere(device);
     checkHeld(device);
-    return new Heads(heads.reversed());
+    return new Heads(heads);
+  }
+
+  private List<Head> headsHere(String device) {
+    // State last, so that it has the record of every gap that a mark of the traffic has passed.
+    return store.streamsOf(device).reversed().stream()
+        .filter(log -> !log.confirmed().isNothing())
+        .map(Head::of)
+        .toList()
+        .reversed();
   }
 
   private HttpResponse page(Parameters given) {
@@ -69,7 +73,10 @@ public final class BackupApi implements AutoCloseable {
             .orElseThrow(() -> new NotNowException("this node lacks entry " + to + " of " + id));
     StreamLog.Suffix suffix;
     long edition = 0;
+    long absent = 0;
     if (id.kind() == StreamKind.STATE) {
+      // Before the page, since a stream is freed after its sweep.
+      absent = Head.absentAmong(headsHere(id.device()));
       SweptCopies.StatePage page =
           store
               .sweptCopies()
@@ -92,7 +99,8 @@ public final class BackupApi implements AutoCloseable {
                 suffix.expiredFrom(),
                 suffix.expiredBefore(),
                 suffix.entries(),
-                edition)
+                edition,
+                absent)
             .encode());
   }
 

@@ -111,6 +111,7 @@ final class PacketsByAge {
               page.expiredFrom(),
               page.expiredBefore(),
               blocks.subList(from, place.given),
+              0,
               0));
       if (place.given < blocks.size()) {
         place.nextEnd = endOf(blocks.get(place.given));

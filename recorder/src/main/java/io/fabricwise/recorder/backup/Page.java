@@ -18,6 +18,7 @@ import java.util.List;
  * @param expiredFrom the entries that have expired just before it are not needed before this time
  * @param expiredBefore the entries that have expired lie before this time; 0 if it is not known
  * @param edition pages of state belong together only if it is the same
+ * @param absent for state, what {@link Head#absentAmong} gives on its node; 0 if that is not known
  */
 record Page(
     long incarnation,
@@ -26,7 +27,8 @@ record Page(
     long expiredFrom,
     long expiredBefore,
     List<ByteString> entries,
-    long edition) {
+    long edition,
+    long absent) {
   /** One entry may take 16 MiB. */
   private static final int MAX_BYTES = 64 << 20;
 
@@ -36,7 +38,7 @@ record Page(
       long firstSeq,
       long expiredBefore,
       List<ByteString> entries) {
-    this(incarnation, kind, firstSeq, 0, expiredBefore, entries, 0);
+    this(incarnation, kind, firstSeq, 0, expiredBefore, entries, 0, 0);
   }
 
   static Page decode(byte[] bytes) {
@@ -55,7 +57,8 @@ record Page(
         batch.getBegan(),
         batch.getCompleteThrough(),
         batch.getEntriesList(),
-        batch.getClaimToken());
+        batch.getClaimToken(),
+        batch.getTrialMark());
   }
 
   byte[] encode() {
@@ -68,6 +71,7 @@ record Page(
             .setCompleteThrough(expiredBefore)
             .addAllEntries(entries)
             .setClaimToken(edition)
+            .setTrialMark(absent)
             .build()
             .toByteArray());
   }

@@ -16,6 +16,7 @@ import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.store.StoreOptions;
 import io.fabricwise.recorder.store.StreamLog;
 import io.fabricwise.recorder.store.StreamStore.Lane;
+import io.fabricwise.recorder.store.UndatedExpiry;
 import io.fabricwise.recorder.store.journal.Disk;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -254,7 +255,11 @@ public final class Restore {
   /** Notes in {@code firstSeqs} the oldest entry that each stream was given. */
   private void write(Store store, StreamLog log, Page page, Map<StreamLog, Long> firstSeqs)
       throws IOException {
-    skipExpired(store, log, page.firstSeq() - 1, page.expiredFrom(), page.expiredBefore());
+    long before = page.expiredBefore();
+    if (before == 0 && page.kind() == StreamKind.COUNTS && page.firstSeq() - 1 > log.length()) {
+      before = UndatedExpiry.endOfCountsBefore(page.entries());
+    }
+    skipExpired(store, log, page.firstSeq() - 1, page.expiredFrom(), before);
     if (append(store, log, page)) {
       firstSeqs.putIfAbsent(log, page.firstSeq());
     }

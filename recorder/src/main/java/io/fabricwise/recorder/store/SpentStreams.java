@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,17 @@ public final class SpentStreams {
    */
   public Map<StreamId, Long> find(
       StreamKind kind, long endedBefore, long stayMicros, Set<StreamId> uncited)
+      throws IOException {
+    return findAmong(kind, endedBefore, stayMicros, uncited::contains);
+  }
+
+  /** The streams of changes that would be found if nothing cited their gaps. */
+  public Map<StreamId, Long> findUnlessCited(long endedBefore, long stayMicros) throws IOException {
+    return findAmong(StreamKind.STATE, endedBefore, stayMicros, _ -> true);
+  }
+
+  private Map<StreamId, Long> findAmong(
+      StreamKind kind, long endedBefore, long stayMicros, Predicate<StreamId> uncited)
       throws IOException {
     long sealedBy = registry.runningTime.heldFor(stayMicros);
     Map<StreamId, Long> spent = new TreeMap<>();
@@ -53,7 +65,7 @@ public final class SpentStreams {
         if (ended < endedBefore
             && isCovered
             && hasStayed(view.stream(), sealedBy)
-            && holdsNothing(view, uncited.contains(view.stream().id()))) {
+            && holdsNothing(view, uncited.test(view.stream().id()))) {
           spent.put(view.stream().id(), view.catalog().length());
         }
       }

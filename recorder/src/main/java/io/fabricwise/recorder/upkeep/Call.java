@@ -66,8 +66,9 @@ sealed interface Call<T> {
      * @param latest the latest cutoff that the node's own retention allows
      * @param byDevice every device that it holds
      * @param stayed the records that it has held for long enough
+     * @param spent a hash of the streams that it could free if nothing cites their gaps
      */
-    record Reply(long latest, Map<String, Long> byDevice, RecordSet stayed) {}
+    record Reply(long latest, Map<String, Long> byDevice, RecordSet stayed, int spent) {}
 
     @Override
     public Class<Cutoffs.Reply> replyType() {
@@ -99,7 +100,9 @@ sealed interface Call<T> {
     }
   }
 
-  /** What is left of ended incarnations from which, by the last mark, nothing that stays cites. */
+  /**
+   * What is left of ended incarnations from which, by this round's mark, nothing that stays cites.
+   */
   record Uncited(RecordSet records) implements Call<Boolean> {
     @Override
     public Class<Boolean> replyType() {

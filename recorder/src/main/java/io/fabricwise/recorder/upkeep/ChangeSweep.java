@@ -59,6 +59,7 @@ final class ChangeSweep {
   private final Map<String, Taken> taken = new TreeMap<>();
   private final RecordSet stayed = new RecordSet();
   private final RecordSet doomed = new RecordSet();
+  private final List<Integer> spent = new ArrayList<>();
   private Destinations destinations = Destinations.ANY;
   private long markNanos;
 
@@ -77,10 +78,9 @@ final class ChangeSweep {
 
   /**
    * @param lastTime what the last sweep returned; if no more is old than then, nothing is marked
-   * @param lastUncited what the last mark found, for a node that has restarted since
-   * @return a number that says how much was old, and which nodes were there to sweep it
+   * @return a number that says how much was old or spent, and which nodes were there to sweep it
    */
-  long run(long lastTime, RecordSet lastUncited) throws IOException, InterruptedException {
+  long run(long lastTime) throws IOException, InterruptedException {
     long began = System.nanoTime();
     agreeOnCutoffs();
     // A replica that is away may hold an entry and not yet its removal.
@@ -99,7 +99,7 @@ final class ChangeSweep {
           taken.putAll(reply.taken());
         });
     long old = doomed.size() + stubs.size();
-    long thisTime = 31 * old + List.of(sound, behind).hashCode();
+    long thisTime = 31 * old + List.of(sound, behind, spent).hashCode();
     boolean isNew = old > 0 && thisTime != lastTime;
     RecordSet ended = ofEndedIncarnations(roots);
     Set<StreamId> stillCited = new HashSet<>();
@@ -117,11 +117,8 @@ final class ChangeSweep {
       sweep(doomed, sound);
       // One that has run out of room can catch up only once it has been swept.
       sweep(doomed, behind);
-    }
-    Call.Uncited uncited = new Call.Uncited(isNew ? ended : lastUncited);
-    if (isNew || lastUncited.size() > 0) {
       for (String node : Iterables.concat(sound, behind)) {
-        var _ = nodes.ask(node, uncited);
+        var _ = nodes.ask(node, new Call.Uncited(ended));
       }
     }
     return thisTime;
@@ -190,6 +187,7 @@ final class ChangeSweep {
       Call.Cutoffs.Reply reply = nodes.ask(node, new Call.Cutoffs());
       require(reply.stayed() != null, "%s runs an older release", node);
       stayed.addAll(reply.stayed());
+      spent.add(reply.spent());
       reply.byDevice().forEach((device, cutoff) -> cutoffs.merge(device, cutoff, Math::max));
       latest = Math.min(latest, reply.latest());
     }

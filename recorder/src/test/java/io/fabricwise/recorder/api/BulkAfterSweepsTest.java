@@ -25,6 +25,7 @@ import io.fabricwise.model.history.Forgotten;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.recorder.api.bulk.Exporter;
 import io.fabricwise.recorder.api.bulk.RecordLoader;
+import io.fabricwise.recorder.query.ClusterHistory;
 import io.fabricwise.recorder.query.FakeStreams;
 import io.fabricwise.recorder.store.Mark;
 import io.fabricwise.recorder.store.Store;
@@ -185,12 +186,47 @@ class BulkAfterSweepsTest {
     assertThat(exported().map(Expired::forgot)).containsOnly(forgot);
   }
 
+  @Test
+  void evenIfItsExtentCameFromAReplicaThatHadYetToForget() throws IOException {
+    String forgot = "route=192.0.0.0/8";
+    StreamId third = new StreamId("app", 3, StreamKind.STATE);
+    store.expiry().sweep(third, Roaring64NavigableMap.bitmapOf(2), FLOOR, Forgotten.parse(forgot));
+
+    assertThat(runsOf(pageBesideAnUnsweptReplica(false)))
+        .extracting(Expired::forgot)
+        .containsOnly(forgot);
+  }
+
+  @Test
+  void anExportThatPassesOverAFreedIncarnationIsIncompleteWhoeverGaveItsRecords()
+      throws IOException {
+    assertThat(pageBesideAnUnsweptReplica(true).incomplete()).isEqualTo(Reason.EXPIRED);
+  }
+
+  /** That replica gives either the records or else their extent. */
+  private ExportPage pageBesideAnUnsweptReplica(boolean givesRecords) throws IOException {
+    try (Store unswept = Store.open(directory.resolve("unswept"), StoreOptions.DEFAULTS, _ -> {})) {
+      write(unswept, List.of(version(1, 1, 100)), 101);
+      write(unswept, List.of(version(2, 1, 200), version(2, 2, 250)), 251);
+      write(unswept, List.of(version(3, 1, 300), version(3, 2, 400), version(3, 3, 450)), 1_000);
+      ClusterHistory history =
+          givesRecords
+              ? FakeStreams.historyOf(store, unswept, streams)
+              : FakeStreams.historyOf(unswept, store, streams);
+      return Exporter.page(history, new RecordId("app", 1, 1), true, null);
+    }
+  }
+
   private ExportPage page(RecordId from, Instant began) {
     return Exporter.page(FakeStreams.historyOf(store, streams), from, true, began);
   }
 
   private Stream<Expired> exported() {
-    return page(new RecordId("app", 1, 1), null).lines().stream()
+    return runsOf(page(new RecordId("app", 1, 1), null));
+  }
+
+  private static Stream<Expired> runsOf(ExportPage page) {
+    return page.lines().stream()
         .map(line -> Json.parse(Json.write(line)))
         .filter(Expired::isLine)
         .map(Expired::fromJson);

@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
@@ -135,6 +136,50 @@ class BackupDuringSweepsTest {
     }
   }
 
+  @Test
+  void anIncarnationThatOnlySomeReplicasHaveFreedIsEitherSavedOrExpired() throws Exception {
+    List<String> devices = IntStream.range(0, 24).mapToObj(n -> "tor-" + n).toList();
+    try (SupervisedCluster cluster = new SupervisedCluster(directory.resolve("source"), "")) {
+      for (int incarnation = 1; incarnation <= 3; incarnation++) {
+        StringBuilder text = new StringBuilder();
+        for (String device : devices) {
+          for (int seq = 1; seq <= 2; seq++) {
+            RecordId id = new RecordId(device, incarnation, seq);
+            StateRecord record =
+                new StateRecord(id, ++lines.time, Op.INSERT, ROUTE, "", List.of(), null);
+            text.append(Json.write(RecordJson.toJson(record))).append('\n');
+          }
+        }
+        cluster.record(A, text.toString());
+      }
+      sealEverywhere(cluster, devices);
+      for (String node : List.of("recorder-1", "recorder-2")) {
+        for (String device : devices) {
+          cluster
+              .store(node)
+              .expiry()
+              .sweep(
+                  new StreamId(device, 3, StreamKind.STATE),
+                  Roaring64NavigableMap.bitmapOf(1),
+                  lines.time,
+                  Forgotten.spent(Map.of(2L, 2L)));
+          cluster.streams(node).free(Map.of(new StreamId(device, 2, StreamKind.STATE), 2L));
+        }
+      }
+      eventually()
+          .until(() -> cluster.store("recorder-2").streamsOf(devices.getLast()).size() == 2);
+      take(cluster, (_, _) -> {});
+    }
+
+    try (Store store = restored()) {
+      assertThat(devices)
+          .allMatch(
+              device ->
+                  store.streamsOf(device).size() == 3
+                      || store.history(() -> 0).hasExpired(device, 2));
+    }
+  }
+
   private void record(SupervisedCluster cluster, List<String> devices) throws IOException {
     for (String device : devices) {
       lines.derive(device, ROUTE);
@@ -144,6 +189,11 @@ class BackupDuringSweepsTest {
       lines.add(device, Op.UNDERIVE, ROUTE, null);
       cluster.record(A, lines.take());
     }
+    sealEverywhere(cluster, devices);
+  }
+
+  private static void sealEverywhere(SupervisedCluster cluster, List<String> devices)
+      throws IOException {
     for (String node : cluster.folder.names()) {
       Set<StreamKind> state = Set.of(StreamKind.STATE);
       assertThat(cluster.streams(node).refresh(devices, state, 30 * Times.SECOND).join()).isEmpty();

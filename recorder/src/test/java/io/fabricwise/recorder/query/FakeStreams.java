@@ -5,6 +5,7 @@ import io.fabricwise.model.StreamKind;
 import io.fabricwise.recorder.store.Origin;
 import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.streams.Streams;
+import io.fabricwise.wire.DeviceNames;
 import io.fabricwise.wire.Frame;
 import io.fabricwise.wire.FrameReply;
 import java.util.Collection;
@@ -46,6 +47,25 @@ public record FakeStreams(
   public static ClusterHistory historyOf(Store store, Streams streams) {
     Replica replica = new LocalReplica(store.history(streams::now), streams, Runnable::run);
     return new ClusterHistory(streams, _ -> replica);
+  }
+
+  /** One store answers the reads, and another the look-ups by id. */
+  public static ClusterHistory historyOf(Store reads, Store records, Streams streams) {
+    Replica one = new LocalReplica(reads.history(streams::now), streams, Runnable::run);
+    Replica other = new LocalReplica(records.history(streams::now), streams, Runnable::run);
+    Replica both =
+        new Replica() {
+          @Override
+          public CompletableFuture<Reply> fetch(Request request) {
+            return (request.records().isEmpty() ? one : other).fetch(request);
+          }
+
+          @Override
+          public CompletableFuture<DeviceNames> devices() {
+            return one.devices();
+          }
+        };
+    return new ClusterHistory(streams, _ -> both);
   }
 
   @Override

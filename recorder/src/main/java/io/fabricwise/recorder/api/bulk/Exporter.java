@@ -48,8 +48,7 @@ public final class Exporter {
   private @Nullable Expired run;
   private boolean expired;
   private boolean overtaken;
-  private List<Forgotten.Range> ranges = List.of();
-  private boolean unlisted;
+  private Forgotten forgot = Forgotten.NOTHING;
   private @Nullable Reason lacking;
 
   private Exporter(ClusterHistory history, boolean namesExpired, long began) {
@@ -88,9 +87,17 @@ public final class Exporter {
         !extent.certain() || !extent.coverage().lives().isEmpty(),
         "no device named '%s' has recorded anything",
         from.device());
-    ranges = extent.coverage().forgotten().ranges();
+    forgot = new Forgotten(extent.coverage().forgotten().ranges(), false);
     lacking = extent.certain() ? null : Reason.UNREACHABLE;
+    long previous = 0;
     for (Coverage.Life life : extent.coverage().lives()) {
+      long firstAbsent = Math.max(previous + 1, from.incarnation());
+      // The stubs that tell of a freed one may be missing from the replica that gives the records.
+      expired |=
+          previous > 0
+              && firstAbsent < life.incarnation()
+              && life.began() <= extent.coverage().expiredBefore();
+      previous = life.incarnation();
       if (life.incarnation() < from.incarnation()) {
         continue;
       }
@@ -130,7 +137,8 @@ public final class Exporter {
           && (last == null || !last.tuple().equals(record.tuple()))) {
         last = record;
         Forgotten forgotten = Stub.of(record).forgotten();
-        unlisted |= forgotten.unlisted();
+        // The extent may have come from a replica that has yet to be swept.
+        forgot = forgot.plus(new Forgotten(forgotten.ranges(), forgotten.unlisted()));
         if (forgotten.mayHaveGrownSince(began)) {
           return true;
         }
@@ -188,7 +196,7 @@ public final class Exporter {
     if (standIn.op() != Op.EXPIRED) {
       return Expired.of(standIn).forgot();
     }
-    String all = new Forgotten(ranges, unlisted).toString();
+    String all = forgot.toString();
     return all.length() > Expired.MOST_FORGOT_CHARS ? Forgotten.UNLISTED.toString() : all;
   }
 

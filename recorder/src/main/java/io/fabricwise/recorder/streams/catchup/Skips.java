@@ -4,13 +4,18 @@ import static io.fabricwise.model.Times.SECOND;
 
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.StreamId;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.packet.Counts;
+import io.fabricwise.recorder.store.UndatedExpiry;
 import io.fabricwise.recorder.streams.Host;
+import io.fabricwise.recorder.streams.replica.BatchCheck;
 import io.fabricwise.recorder.streams.replica.Replica;
 import io.fabricwise.recorder.streams.replica.StreamEnd;
 import io.fabricwise.wire.peer.Copy;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /**
  * Decides when this replica may skip counts or packets that have expired on a peer. That peer may
@@ -26,11 +31,13 @@ final class Skips {
 
   private final Host host;
   private final Replica replica;
+  private final LongSupplier clusterTime;
 
   /** Only for streams in which some peer's floor lies beyond this replica's end. */
   private final Map<StreamId, Map<String, Span>> spans = new HashMap<>();
 
-  Skips(Host host, Replica replica) {
+  Skips(Host host, Replica replica, LongSupplier clusterTime) {
+    this.clusterTime = clusterTime;
     this.host = host;
     this.replica = replica;
   }
@@ -83,7 +90,7 @@ final class Skips {
     return true;
   }
 
-  /** The copy, with the best that any holder knows of when its hole begins. */
+  /** The copy, with the best that any holder knows of when its hole begins and ends. */
   Copy dated(StreamId id, Copy copy) {
     long from =
         spans.getOrDefault(id, Map.of()).values().stream()
@@ -91,7 +98,29 @@ final class Skips {
             .mapToLong(Span::expiredFrom)
             .max()
             .orElse(0);
-    return from > copy.getExpiredFrom() ? copy.toBuilder().setExpiredFrom(from).build() : copy;
+    Copy dated =
+        from > copy.getExpiredFrom() ? copy.toBuilder().setExpiredFrom(from).build() : copy;
+    return copy.hasHashAfterExpired()
+            && copy.getExpiredBefore() == 0
+            && id.kind() == StreamKind.COUNTS
+        ? dated.toBuilder().setExpiredBefore(latestEnd(copy)).build()
+        : dated;
+  }
+
+  /**
+   * Release 0.1.0 does not say when its expired counts end. Left to itself, the store would call
+   * all counts expired until it had enough of them to seal, and those for good.
+   */
+  private long latestEnd(Copy copy) {
+    long now = clusterTime.getAsLong();
+    long byNextBlock = UndatedExpiry.endOfCountsBefore(copy.getEntriesList());
+    // A copy that stops at the hole leaves it to the store, since far older counts may follow.
+    if (now == 0
+        || (byNextBlock == 0 && copy.getHead().getConfirmedLength() >= copy.getFirstSeq())) {
+      return byNextBlock;
+    }
+    long byClock = now + BatchCheck.MAX_AHEAD + Counts.INTERVAL_MICROS;
+    return byNextBlock == 0 ? byClock : Math.min(byNextBlock, byClock);
   }
 
   boolean isWorthAsking(String peer, StreamId id) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The checks that need only the batch and the time. One instance serves one frame. */
 public final class BatchCheck {
-  private static final long MAX_AHEAD = SECOND;
+  public static final long MAX_AHEAD = SECOND;
   private static final long MAX_NUMBER = 999_999_999_999_999_999L;
 
   private final long clusterTime;

@@ -6,8 +6,10 @@ import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.model.codec.CountsBlock;
 import io.fabricwise.model.codec.PacketBlockWriter;
 import io.fabricwise.model.codec.RecordCodec;
+import io.fabricwise.model.packet.Counts;
 import io.fabricwise.model.packet.Flow;
 import io.fabricwise.model.packet.Header;
 import io.fabricwise.model.packet.Hop;
@@ -45,6 +47,13 @@ public final class Batches {
     PacketBlockWriter writer = new PacketBlockWriter();
     writer.add(flowThrough(new RecordId("tor-17", 1, 1)), train);
     return ByteString.copyFrom(writer.seal());
+  }
+
+  /** One second of one pair. */
+  public static ByteString countsBlock(long from) {
+    Counts.PairRow row =
+        new Counts.PairRow(from, from + Counts.INTERVAL_MICROS, new RackPair(1, 2), null, 1, null);
+    return ByteString.copyFrom(new CountsBlock(List.of(row), List.of()).encode());
   }
 
   public static Flow flowThrough(RecordId template) {

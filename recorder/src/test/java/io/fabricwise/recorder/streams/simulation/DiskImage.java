@@ -28,6 +28,10 @@ final class DiskImage {
     final List<Long> hashes = new ArrayList<>();
 
     long floor;
+
+    /** As the last skip was told. */
+    long expiredBefore;
+
     Mark mark = Mark.NONE;
     ByteString note = ByteString.EMPTY;
     Confirmed confirmed = Confirmed.NOTHING;
@@ -54,7 +58,8 @@ final class DiskImage {
       Collections.fill(entries.subList(0, (int) through.length()), null);
     }
 
-    void skipTo(long length, long hash) {
+    void skipTo(long length, long hash, long before) {
+      expiredBefore = before;
       while (entries.size() < length) {
         entries.add(null);
         hashes.add(hash);
@@ -88,6 +93,7 @@ final class DiskImage {
       copy.entries.addAll(entries);
       copy.hashes.addAll(hashes.subList(1, hashes.size()));
       copy.floor = floor;
+      copy.expiredBefore = expiredBefore;
       copy.mark = mark;
       copy.note = note;
       copy.confirmed = confirmed;

@@ -8,6 +8,8 @@ import com.google.protobuf.ByteString;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.wire.Kind;
+import io.fabricwise.wire.peer.PeerMessage;
+import io.fabricwise.wire.peer.Wanted;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
@@ -16,6 +18,7 @@ import org.junit.jupiter.api.Test;
 /** Node a is short of disk, and drops packets long before the others would. */
 class EarlyExpiryTest extends Story {
   private static final StreamId PACKETS = new StreamId(DEVICE, 1, StreamKind.PACKETS);
+  private static final StreamId COUNTS = new StreamId(DEVICE, 1, StreamKind.COUNTS);
 
   @Test
   void aReturningNodeKeepsItsPacketsAndWaitsForThePeerThatHasTheRest() {
@@ -105,6 +108,53 @@ class EarlyExpiryTest extends Story {
 
     assertThat(cluster.map.member(c.name).orElseThrow().lost()).isTrue();
     saveBlocks(4, 4);
+  }
+
+  /** These stores do not say when what they have expired ends, and nor does release 0.1.0. */
+  @Test
+  void countsOfUnknownAgeHaveNotExpiredBeyondThePresent() {
+    b.kill();
+    saveCounts(1, T);
+    a.log(COUNTS).expire(a.log(COUNTS).confirmed);
+    c.log(COUNTS).expire(c.log(COUNTS).confirmed);
+
+    b.start();
+    settle();
+
+    assertThat(b.log(COUNTS).expiredBefore).isBetween(T + SECOND, b.node().now() + 2 * SECOND);
+  }
+
+  @Test
+  void norFarBeyondTheFirstBlockThatIsLeft() {
+    b.kill();
+    saveCounts(1, T);
+    a.log(COUNTS).expire(a.log(COUNTS).confirmed);
+    c.log(COUNTS).expire(c.log(COUNTS).confirmed);
+    saveCounts(2, T + 100 * SECOND);
+    saveCounts(3, T + 200 * SECOND);
+
+    // That release sends what follows a hole, whatever it is asked.
+    cluster.network.filter =
+        (_, _, message) -> {
+          PeerMessage.Builder old = message.toBuilder();
+          if (old.hasFetch()) {
+            old.getFetchBuilder().getStreamsBuilderList().forEach(Wanted.Builder::clearOnlyIfNext);
+          }
+          return old.build();
+        };
+    b.start();
+    settle();
+
+    assertThat(b.log(COUNTS).expiredBefore).isBetween(T + SECOND, T + 200 * SECOND);
+  }
+
+  private void saveCounts(long seq, long from) {
+    save(
+        a,
+        Batches.batch(DEVICE, seq, Batches.countsBlock(from))
+            .setKind(Kind.KIND_COUNTS)
+            .setBegan(T));
+    time.runFor(500 * MILLISECOND);
   }
 
   private void saveBlocks(long first, long last) {

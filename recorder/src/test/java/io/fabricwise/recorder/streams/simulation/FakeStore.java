@@ -304,7 +304,7 @@ final class FakeStore implements StreamStore {
       if (length() > 0 && log.entries.getLast() != null && time.chance(0.5)) {
         return false;
       }
-      change(each -> each.skipTo(length, hash));
+      change(each -> each.skipTo(length, hash, expiredBefore));
       return true;
     }
 

@@ -25,6 +25,7 @@ import io.fabricwise.model.history.Forgotten;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.recorder.api.bulk.Exporter;
 import io.fabricwise.recorder.api.bulk.RecordLoader;
+import io.fabricwise.recorder.query.ClusterHistory;
 import io.fabricwise.recorder.query.FakeStreams;
 import io.fabricwise.recorder.store.Mark;
 import io.fabricwise.recorder.store.Store;
@@ -36,7 +37,6 @@ import io.fabricwise.wire.Refusal;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +47,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** Of a device's three incarnations the second, which had two records, has been freed. */
@@ -188,20 +187,34 @@ class BulkAfterSweepsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "L59", withExceptions = AssertionError.class)
-  void aTimeOfWhichACopyHasEveryRecordStaysKnownAfterALaterExport() throws IOException {
-    store.close();
-    store = Store.open(directory.resolve("new"), StoreOptions.DEFAULTS, _ -> {});
-    List<StateRecord> records = new ArrayList<>(List.of(version(1, 1, 100), version(1, 2, 150)));
-    records.addAll(new Expired(new RecordId("app", 1, 3), 3, 200 * SECOND, FLOOR, "").records());
-    write(store, records, 1_000);
+  void evenIfItsExtentCameFromAReplicaThatHadYetToForget() throws IOException {
+    String forgot = "route=192.0.0.0/8";
+    StreamId third = new StreamId("app", 3, StreamKind.STATE);
+    store.expiry().sweep(third, Roaring64NavigableMap.bitmapOf(2), FLOOR, Forgotten.parse(forgot));
 
-    assertThat(
-            store
-                .history(() -> 0)
-                .coverage("app", StreamKind.STATE)
-                .unknownDuring(100 * SECOND, 120 * SECOND))
-        .isEmpty();
+    assertThat(runsOf(pageBesideAnUnsweptReplica(false)))
+        .extracting(Expired::forgot)
+        .containsOnly(forgot);
+  }
+
+  @Test
+  void anExportThatPassesOverAFreedIncarnationIsIncompleteWhoeverGaveItsRecords()
+      throws IOException {
+    assertThat(pageBesideAnUnsweptReplica(true).incomplete()).isEqualTo(Reason.EXPIRED);
+  }
+
+  /** That replica gives either the records or else their extent. */
+  private ExportPage pageBesideAnUnsweptReplica(boolean givesRecords) throws IOException {
+    try (Store unswept = Store.open(directory.resolve("unswept"), StoreOptions.DEFAULTS, _ -> {})) {
+      write(unswept, List.of(version(1, 1, 100)), 101);
+      write(unswept, List.of(version(2, 1, 200), version(2, 2, 250)), 251);
+      write(unswept, List.of(version(3, 1, 300), version(3, 2, 400), version(3, 3, 450)), 1_000);
+      ClusterHistory history =
+          givesRecords
+              ? FakeStreams.historyOf(store, unswept, streams)
+              : FakeStreams.historyOf(unswept, store, streams);
+      return Exporter.page(history, new RecordId("app", 1, 1), true, null);
+    }
   }
 
   private ExportPage page(RecordId from, Instant began) {
@@ -209,7 +222,11 @@ class BulkAfterSweepsTest {
   }
 
   private Stream<Expired> exported() {
-    return page(new RecordId("app", 1, 1), null).lines().stream()
+    return runsOf(page(new RecordId("app", 1, 1), null));
+  }
+
+  private static Stream<Expired> runsOf(ExportPage page) {
+    return page.lines().stream()
         .map(line -> Json.parse(Json.write(line)))
         .filter(Expired::isLine)
         .map(Expired::fromJson);

@@ -49,7 +49,7 @@ public interface Lab {
         && !awaitsRecords(answer);
   }
 
-  private static boolean awaitsRecords(Answer answer) {
+  static boolean awaitsRecords(Answer answer) {
     return answer.missing().stream()
         .anyMatch(
             missing -> missing.reason() == Reason.IN_FLIGHT || missing.reason() == Reason.LAGGING);

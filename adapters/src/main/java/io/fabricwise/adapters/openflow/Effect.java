@@ -12,14 +12,26 @@ import org.jspecify.annotations.Nullable;
  * @param target a port, group or table; or what it is that cannot be modelled
  * @param to the packet's new destination, if it gets one
  * @param ethernetTo its new Ethernet destination, on which no modelled step depends; or empty
+ * @param groups all that it sends to, also if it cannot be modelled
+ * @param checksum of a switch's actions that cannot be modelled, so that any edit shows; or empty
  */
-record Effect(Kind kind, String target, @Nullable Prefix to, String ethernetTo) {
+record Effect(
+    Kind kind,
+    String target,
+    @Nullable Prefix to,
+    String ethernetTo,
+    List<String> groups,
+    String checksum) {
   enum Kind {
     DROP,
     OUTPUT,
     GROUP,
     GOTO,
     UNMODELLED
+  }
+
+  Effect(Kind kind, String target, @Nullable Prefix to, String ethernetTo) {
+    this(kind, target, to, ethernetTo, kind == Kind.GROUP ? List.of(target) : List.of(), "");
   }
 
   static Effect unmodelled(String what) {
@@ -38,6 +50,10 @@ record Effect(Kind kind, String target, @Nullable Prefix to, String ethernetTo) 
     return new Effect(kind, target, to, "");
   }
 
+  Effect withChecksum(String sum) {
+    return kind == Kind.UNMODELLED ? new Effect(kind, target, to, ethernetTo, groups, sum) : this;
+  }
+
   /** Takes the actions in order. Those that cannot change the packet's way are left out. */
   static final class Builder {
     private @Nullable Effect effect;
@@ -45,9 +61,13 @@ record Effect(Kind kind, String target, @Nullable Prefix to, String ethernetTo) 
     private String ethernetTo = "";
 
     private final List<String> sends = new ArrayList<>();
+    private final List<String> groups = new ArrayList<>();
 
     void send(Kind kind, String target) {
       sends.add(kind.name().toLowerCase(Locale.ROOT) + " " + target);
+      if (kind == Kind.GROUP) {
+        groups.add(target);
+      }
       if (effect == null) {
         effect = new Effect(kind, target, to, ethernetTo);
       } else {
@@ -82,10 +102,11 @@ record Effect(Kind kind, String target, @Nullable Prefix to, String ethernetTo) 
       if (effect == null) {
         return new Effect(Kind.DROP, "", null, "");
       }
-      // Without its outputs, an edit to them would be no change.
-      return effect.kind() == Kind.UNMODELLED && !sends.isEmpty()
-          ? unmodelled(effect.target() + ", with " + String.join(", ", sends))
-          : effect;
+      if (effect.kind() != Kind.UNMODELLED || sends.isEmpty()) {
+        return effect;
+      }
+      String what = effect.target() + ", with " + String.join(", ", sends);
+      return new Effect(Kind.UNMODELLED, what, null, "", List.copyOf(groups), "");
     }
   }
 }

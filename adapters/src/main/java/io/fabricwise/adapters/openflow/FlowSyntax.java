@@ -119,7 +119,9 @@ final class FlowSyntax {
       for (int i = 1; i < parts.length; i++) {
         bucket(ACTIONS.matcher(parts[i]).replaceAll(""), type).ifPresent(buckets::add);
       }
-      return id.isEmpty() ? Optional.empty() : Optional.of(new Group(id, type, buckets));
+      return id.isEmpty()
+          ? Optional.empty()
+          : Optional.of(new Group(id, type, buckets, List.of(), ""));
     } catch (IllegalArgumentException _) {
       return Optional.empty();
     }

@@ -1,5 +1,6 @@
 package io.fabricwise.adapters.openflow;
 
+import com.google.common.hash.Hashing;
 import io.fabricwise.adapters.openflow.Effect.Kind;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.codec.NetworkBytes;
@@ -134,7 +135,13 @@ final class FlowWire {
         : null;
   }
 
+  /** Of the bytes that remain, which it leaves unread. */
+  static String checksum(ByteBuffer in) {
+    return Hashing.crc32c().hashBytes(in.duplicate()).toString();
+  }
+
   static Effect instructions(ByteBuffer in) {
+    String checksum = checksum(in);
     Effect.Builder effect = new Effect.Builder();
     while (in.hasRemaining()) {
       int type = NetworkBytes.u16(in);
@@ -149,7 +156,7 @@ final class FlowWire {
         default -> effect.unknown("instruction " + type);
       }
     }
-    return effect.build();
+    return effect.build().withChecksum(checksum);
   }
 
   static Effect actions(ByteBuffer in) {

@@ -246,11 +246,13 @@ final class Messages {
   }
 
   private static Group group(ByteBuffer in) {
+    String checksum = FlowWire.checksum(in);
     int number = NetworkBytes.take(in, 2).get() & 0xff;
     String id = NetworkBytes.u32Text(in);
     require(number < Group.Type.values().length, "group %s has the unknown type %d", id, number);
     Group.Type type = Group.Type.values()[number];
     List<Group.Bucket> buckets = new ArrayList<>();
+    List<String> onward = new ArrayList<>();
     while (in.hasRemaining()) {
       ByteBuffer bucket = NetworkBytes.take(in, NetworkBytes.u16(in) - 2);
       int given = NetworkBytes.u16(bucket);
@@ -259,15 +261,15 @@ final class Messages {
       // Whether a group or the controller is live is not followed, so the bucket may be in use.
       boolean opaque = NetworkBytes.take(bucket, 8).getInt() != ANY || watched == CONTROLLER;
       if (weight > 0 || type != Group.Type.SELECT) {
+        Effect effect = FlowWire.actions(bucket);
+        onward.addAll(effect.groups());
         buckets.add(
             opaque
                 ? new Group.Bucket("", weight, Effect.unmodelled("what the bucket watches"))
                 : new Group.Bucket(
-                    watched == ANY ? "" : Integer.toUnsignedString(watched),
-                    weight,
-                    FlowWire.actions(bucket)));
+                    watched == ANY ? "" : Integer.toUnsignedString(watched), weight, effect));
       }
     }
-    return new Group(id, type, buckets);
+    return new Group(id, type, buckets, onward, checksum);
   }
 }

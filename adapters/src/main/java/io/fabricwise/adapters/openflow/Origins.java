@@ -79,7 +79,7 @@ final class Origins {
   }
 
   private Predicate<String> says(Group group) {
-    return text -> syntax.group(text).filter(group::equals).isPresent();
+    return text -> syntax.group(text).filter(group::isLike).isPresent();
   }
 
   /** A line may give the input port by its number or by its name. */

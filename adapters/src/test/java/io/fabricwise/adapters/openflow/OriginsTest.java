@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -581,13 +582,51 @@ class OriginsTest {
     startHealthy();
     rig.ovs.ofctl("add-group", "a", "group_id=2,type=all,bucket=output:1,bucket=output:2");
     rig.program("a", List.of(TO_B, "arp,in_port=1,actions=" + actions));
-    rig.awaitRecorded();
-    int before = rig.live.history.export("a").size();
 
-    rig.ovs.ofctl(edit.split(" ", -1));
+    assertThat(changesArp(edit.split(" ", -1))).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'bucket=output:1,output:2', 'bucket=output:1,output:9', group:2",
+    "'bucket=output:1,output:2', 'bucket=output:1,output:9', group:3",
+    "'bucket=output:2', 'bucket=output:9', 'output:8,group:3'",
+    "'bucket=mod_vlan_vid:5,output:2', 'bucket=mod_vlan_vid:6,output:2', group:2",
+    "'bucket=output:2', 'bucket=mod_dl_dst:02:00:00:00:00:99,output:2', group:2"
+  })
+  void soIsAnyEditInAGroupThatItCanReach(String was, String is, String actions) throws Exception {
+    startHealthy();
+    rig.ovs.ofctl("add-group", "a", "group_id=2,type=all," + was);
+    rig.ovs.ofctl("add-group", "a", "group_id=3,type=indirect,bucket=group:2");
+    rig.ovs.ofctl("add-group", "a", "group_id=4,type=all," + was);
+    rig.program("a", List.of(TO_B, "arp,in_port=1,actions=" + actions));
+
+    assertThat(changesArp("mod-group", "a", "group_id=2,type=all," + was)).isFalse();
+    assertThat(changesArp("mod-group", "a", "group_id=4,type=all," + is)).isFalse();
+    assertThat(changesArp("mod-group", "a", "group_id=2,type=all," + is)).isTrue();
+  }
+
+  @Test
+  void andAnEditOfAValueInAnActionThatIsNotModelled() throws Exception {
+    startHealthy();
+    String tagged = "arp,in_port=1,actions=mod_vlan_vid:5,output:2";
+    rig.program("a", List.of(TO_B, tagged));
+
+    assertThat(changesArp("add-flow", "a", tagged)).isFalse();
+    assertThat(changesArp("add-flow", "a", tagged.replace(":5", ":6"))).isTrue();
+  }
+
+  private boolean changesArp(String... edit) throws Exception {
+    rig.awaitRecorded();
+    List<StateRecord> before = rig.live.history.export("a");
+    rig.ovs.ofctl(edit);
     rig.awaitRecorded();
 
-    assertThat(rig.live.history.export("a").stream().skip(before))
+    // A connection that is made anew records every entry again.
+    Set<Tuple> known = before.stream().map(StateRecord::tuple).collect(Collectors.toSet());
+    return rig.live.history.export("a").stream()
+        .skip(before.size())
+        .filter(record -> record.op().removes() || !known.contains(record.tuple()))
         .anyMatch(record -> record.tuple().find("discovery") != null);
   }
 

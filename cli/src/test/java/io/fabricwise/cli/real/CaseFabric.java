@@ -24,6 +24,7 @@ import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.api.ExportPage;
 import io.fabricwise.model.api.Status;
 import io.fabricwise.model.codec.Json;
@@ -180,6 +181,12 @@ final class CaseFabric {
 
   Answer why(@Nullable Instant since) throws IOException, InterruptedException {
     return Json.read(ClusterApi.await(api.get("why", parameters(since))), Answer.class);
+  }
+
+  /** Asks about an answer's window again. */
+  Answer again(Answer answer) throws IOException, InterruptedException {
+    return Lab.ask(
+        api, Question.of("11", "22").during(answer.window().since(), answer.window().until()));
   }
 
   /** What {@code why --from} takes. */

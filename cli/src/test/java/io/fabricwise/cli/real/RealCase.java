@@ -66,19 +66,16 @@ record RealCase(
     return flags.contains(flag);
   }
 
-  /**
-   * Whether a complete answer tells the truth. Loss with no cause does, unless one must be named.
-   */
+  /** Whether a complete answer tells the truth. A loss without a cause is never all of it. */
   boolean allows(Answer answer) {
     List<String> named = answer.causes().stream().map(RealCase::describe).toList();
     return switch (answer.verdict()) {
       case NO_FAULT -> lost == Lost.NONE;
-      case UNEXPLAINED -> lost != Lost.NONE && (causes.isEmpty() || !is(Flag.COMPLETE));
       case CAUSE ->
           named.size() == causes.size()
               && causes.stream()
                   .allMatch(cause -> named.stream().anyMatch(each -> each.contains(cause)));
-      case NEVER_WORKED, UNKNOWN -> false;
+      case UNEXPLAINED, NEVER_WORKED, UNKNOWN -> false;
     };
   }
 

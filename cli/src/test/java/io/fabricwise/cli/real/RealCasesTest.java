@@ -13,6 +13,7 @@ import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Verdict;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.packet.Outcome;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -49,6 +50,9 @@ class RealCasesTest {
 
   /** Answers are judged until their windows end this long after the fault. */
   private static final Duration WATCHED = Duration.ofSeconds(7);
+
+  /** Some cases end a daemon, which then lags for good. */
+  private static final Duration CATCHING_UP = Duration.ofSeconds(30);
 
   @TestFactory
   Stream<DynamicTest> noAnswerIsCompleteAndWrong() throws Exception {
@@ -150,7 +154,7 @@ class RealCasesTest {
 
   /** No probe ran then, and that must be all that the answer lacks. */
   private static void assertStartUpIsNoLoss(CaseFabric fabric) throws Exception {
-    Answer answer = fabric.why(null);
+    Answer answer = caughtUp(fabric, fabric.why(null));
     assertThat(answer.complete()).as("complete: %s", summary(answer)).isFalse();
     assertThat(Lab.showsNoLoss(answer)).as("the tables deliver: %s", summary(answer)).isTrue();
     assertThat(answer.loss()).isNull();
@@ -184,6 +188,9 @@ class RealCasesTest {
           .as("a loss that goes on: %s", said)
           .isTrue();
     }
+    if (answer.loss() != null && answer.loss().symptom() == Outcome.SILENT) {
+      assertThat(answer.context().unseen()).as("says what is not seen: %s", said).isNotEmpty();
+    }
     if (PROBES) {
       String all = Json.write(answer);
       spec.mentions()
@@ -199,6 +206,8 @@ class RealCasesTest {
     while (true) {
       Answer answer = fabric.why(since);
       Instant until = answer.window().until();
+      boolean last = until.isAfter(broken.plus(WATCHED));
+      answer = last ? caughtUp(fabric, answer) : answer;
       boolean early =
           until.isBefore(broken.plus(NOTICED))
               && (answer.loss() == null || spec.is(Flag.FAULTY_BEFORE));
@@ -207,11 +216,23 @@ class RealCasesTest {
             .as("complete and wrong at %s: %s", until, summary(answer))
             .isTrue();
       }
-      if (until.isAfter(broken.plus(WATCHED))) {
+      if (last) {
         return answer;
       }
       Thread.sleep(250);
     }
+  }
+
+  /** The first answer about the same window in which no device lags, as one may on busy cores. */
+  private static Answer caughtUp(CaseFabric fabric, Answer first) throws Exception {
+    Instant deadline = fabric.now().plus(CATCHING_UP);
+    Answer answer = first;
+    while (answer.missing().stream().anyMatch(missing -> missing.reason() == Reason.LAGGING)
+        && fabric.now().isBefore(deadline)) {
+      Thread.sleep(250);
+      answer = fabric.again(first);
+    }
+    return answer;
   }
 
   private static String summary(Answer answer) {

@@ -97,6 +97,10 @@ record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled
           ProbeReach.outdated(scope, lost, new Scope.Span(Math.min(run.began(), until), until)));
     }
 
+    if (latest instanceof Losses.Latest.Unexplained(Run only)) {
+      unproven.addAll(hidingPlaces(scope, ancestry, only, until));
+    }
+
     lacks.addAll(lacks(unproven));
     return new Known<>(
         new BlindSpots(
@@ -106,6 +110,19 @@ record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled
                 .toList(),
             listed.stream().distinct().limit(LISTED).toList()),
         lacks);
+  }
+
+  /** That nothing explains a loss is known only if all that could is recorded and understood. */
+  private static List<Answer.Unseen> hidingPlaces(
+      Scope scope, Ancestry ancestry, Run run, long until) {
+    Scope.Span span = new Scope.Span(Math.min(run.began(), until), until);
+    return new CaveatRecords(scope, ancestry, span)
+        .unseen().stream()
+            .map(
+                part ->
+                    new Answer.Unseen(
+                        part.devices(), part.part(), "look for the cause in what is not seen"))
+            .toList();
   }
 
   private static boolean isPartial(Loss loss) {

@@ -13,4 +13,4 @@ and the time that they crossed. [probes.md](probes.md) has the design. N22 to N3
 
 **Cost.** Without probes and `adapter kernel`, every healthy pair on real switches is incomplete.
 
-**Left.** A window that begins before the probes were first started is judged by the time since. Both labs and the real cases ask that way.
+**Left, and since fixed as N33.** A window that began before the probes were first started was judged by the time since.

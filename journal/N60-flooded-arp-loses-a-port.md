@@ -10,4 +10,4 @@
 
 **Test.** `OriginsTest.anEditToWhereArpIsFloodedOrReceivedIsAChangeToArp`, which failed before.
 
-**Cost.** An unmodelled flow's text is longer. An edit within a bucket that does more than one output is still not seen.
+**Cost.** An unmodelled flow's text is longer. An edit within a bucket that does more than one output was still not seen: [N67](N67-edit-inside-arps-group.md).

@@ -56,4 +56,4 @@ Seed 191 with `keep` is the checker's mistake too; see W67's file.
 
 **Running all real cases at once.** `-Dreal.cases=.`, as the manual gives it, meets the tests' default limit of 10 minutes. Give `-Dtest.seconds=7200`.
 
-**RealFrrTest[8] (HIJACK, missing UNMODELLED after the repair)**: NOT reproduced in repeated hijacks on busy cores, cause not found, nothing changed. Guess by reading: the selective 'for a moment' caveat of RecordedTable.admitSkipped, or the kernel's copy of the half route; N09's dating is not ruled out.
+**`RealFrrTest`'s hijack was once `unmodelled` after its repair.** Not reproduced. That was before N55, whose fix covers the likely cause. One way is left, by reading: a window ends between two listings that are over 3 s apart, after the table lost a route that the first still had. That takes a listing of 2 s, at which the kernel's device lags anyway.

@@ -59,7 +59,15 @@ public final class Namespaces {
       Bench bench, String namespace, Agent agent, Inventory inventory, List<String> switches)
       throws IOException {
     KernelAdapter.Host host = command -> bench.runIn(namespace, command);
-    bench.keep(new KernelAdapter(agent, inventory, switches, host, List.of(), System.err::println));
+    bench.keep(
+        new KernelAdapter(
+            agent,
+            inventory,
+            switches,
+            host,
+            List.of(),
+            new KernelAdapter.Memory(),
+            System.err::println));
   }
 
   /** A socket stays in the namespace that it was made in, so a short-lived thread makes it. */

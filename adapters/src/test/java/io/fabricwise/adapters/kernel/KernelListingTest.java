@@ -19,10 +19,13 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KernelListingTest {
   private static final Inventory INVENTORY =
@@ -325,7 +328,13 @@ class KernelListingTest {
     try (Agent agent = live.newAgent();
         var _ =
             new KernelAdapter(
-                agent, INVENTORY, List.of("leaf"), _ -> listing.get(), harmless, _ -> {})) {
+                agent,
+                INVENTORY,
+                List.of("leaf"),
+                _ -> listing.get(),
+                harmless,
+                new KernelAdapter.Memory(),
+                _ -> {})) {
       await().until(() -> recorded(live).contains("INSERT rule 7: from 10.1.1.9 prohibit"));
       listing.set(USUAL);
 
@@ -355,7 +364,15 @@ class KernelListingTest {
             }
             return number <= 3 ? USUAL : "== RULE\n7: from 10.1.1.9 prohibit";
           };
-      try (var _ = new KernelAdapter(agent, INVENTORY, List.of("leaf"), host, List.of(), _ -> {})) {
+      try (var _ =
+          new KernelAdapter(
+              agent,
+              INVENTORY,
+              List.of("leaf"),
+              host,
+              List.of(),
+              new KernelAdapter.Memory(),
+              _ -> {})) {
         await().atMost(Duration.ofSeconds(60)).until(() -> !recorded(live).isEmpty());
         live.awaitKnownAfter(LiveHistory.now(), List.of("leaf.kernel"));
       }
@@ -369,5 +386,50 @@ class KernelListingTest {
             .isPresent();
     assertThat(live.history.export("leaf.kernel"))
         .anyMatch(record -> record.op().adds() && (gap || record.time() <= after));
+  }
+
+  private static final String TWO_PORTS = USUAL + TWO_BRIDGES.replace("master br1", "master br0");
+
+  /** Runs an adapter until its first listing is known, and returns what that held. */
+  private static List<String> firstRecords(String listing, KernelAdapter.Memory memory) {
+    LiveHistory live = new LiveHistory();
+    try (Agent agent = live.newAgent();
+        var _ =
+            new KernelAdapter(
+                agent, INVENTORY, List.of("leaf"), _ -> listing, List.of(), memory, _ -> {})) {
+      live.awaitKnownAfter(LiveHistory.now(), List.of("leaf.kernel"));
+    }
+    return recorded(live);
+  }
+
+  static Stream<String> afterAPortOrAGatewayWent() {
+    return Stream.of(
+        TWO_PORTS.replaceAll("5: swp2.*\n", ""),
+        TWO_PORTS.replaceAll("5: swp2.*\n", "") + "== XDP\n5: swp2@if9: <BROADCAST> mtu 1500",
+        TWO_PORTS.replace("10.1.1.1 ", "10.1.1.254 "));
+  }
+
+  @ParameterizedTest
+  @MethodSource("afterAPortOrAGatewayWent")
+  void anAdapterThatBeginsAgainForAnEditedInventoryKnowsWhatHasGone(String listing) {
+    KernelAdapter.Memory memory = new KernelAdapter.Memory();
+    assertThat(firstRecords(TWO_PORTS, memory)).isEmpty();
+
+    assertThat(firstRecords(listing, memory)).anyMatch(text -> text.contains("has gone"));
+  }
+
+  @Test
+  @ExpectedToFail(value = "N69", withExceptions = AssertionError.class)
+  void soDoesOneThatIsStartedAfterwards() {
+    assertThat(afterAPortOrAGatewayWent())
+        .noneMatch(listing -> firstRecords(listing, new KernelAdapter.Memory()).isEmpty());
+  }
+
+  @Test
+  @ExpectedToFail(value = "N71", withExceptions = AssertionError.class)
+  void aServersAddressThatAnotherMachineAnsweredForIsSelective() {
+    String usurped = USUAL.replace("02:00:00:00:00:08 REACHABLE", "02:00:00:00:00:99 REACHABLE");
+
+    assertThat(selective(usurped)).isNotEmpty();
   }
 }

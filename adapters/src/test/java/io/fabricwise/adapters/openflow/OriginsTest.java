@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.fabricwise.adapters.LiveHistory;
+import io.fabricwise.adapters.lab.Bench;
 import io.fabricwise.adapters.lab.ovs.OpenVswitch;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.Device;
@@ -38,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Who is blamed for an entry, on two real bridges: rack 1, a, b, rack 2. */
 class OriginsTest {
@@ -490,6 +492,22 @@ class OriginsTest {
     Answer dropped = why();
     assertThat(culprits(dropped)).containsExactly("a.flows:1", "entry on a");
     assertThat(dropped.complete()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(value = "N73", withExceptions = AssertionError.class)
+  void norWhereAControllerOfAnOldVersionGetsIt() throws Exception {
+    startHealthy();
+    rig.bench.start("controller.log", "ovs-ofctl", "-O", "OpenFlow10", "monitor", "a", "65534");
+    rig.program("a", List.of());
+    Bench.await(
+        "misses to go to the controller",
+        () ->
+            rig.bench
+                .run("ovs-appctl", "ofproto/trace", "a", "in_port=1,ip,nw_dst=10.0.2.9")
+                .contains("controller("));
+
+    assertThat(why().complete()).isFalse();
   }
 
   @Test

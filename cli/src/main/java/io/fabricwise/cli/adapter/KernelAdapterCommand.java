@@ -40,6 +40,8 @@ final class KernelAdapterCommand extends AdapterCommand.RunOnInventory {
       description = "Leaves out entries with this in their text. It can be given several times.")
   List<Pattern> harmless = new ArrayList<>();
 
+  private final KernelAdapter.Memory memory = new KernelAdapter.Memory();
+
   @Override
   Path inventory() {
     return inventory;
@@ -49,7 +51,7 @@ final class KernelAdapterCommand extends AdapterCommand.RunOnInventory {
   Closeable start(Agent agent, Inventory fabric) throws IOException {
     KernelAdapter adapter =
         new KernelAdapter(
-            agent, fabric, switches, KernelAdapter.Host.LOCAL, harmless, Output::note);
+            agent, fabric, switches, KernelAdapter.Host.LOCAL, harmless, memory, Output::note);
     Output.note("Recording the kernel of %s. Ctrl-C stops.".formatted(String.join(", ", switches)));
     return adapter;
   }

@@ -5,7 +5,7 @@ import io.fabricwise.diagnosis.loss.counts.Probes;
 import io.fabricwise.diagnosis.loss.tables.FlowClass;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.read.RecordedTables;
-import io.fabricwise.diagnosis.trace.TableSource;
+import io.fabricwise.diagnosis.trace.Trace;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.StateRecord;
@@ -23,11 +23,13 @@ import io.fabricwise.rules.forwarding.Entry;
 import io.fabricwise.rules.forwarding.HeaderSpace;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ProbeReach {
   private static final int MAX_TRACES = 2_000;
+
+  /** The fewest addresses that a probe may have meet this for up to four paths. */
+  private static final double MOST_LIKELY_MISSED = 0.05;
+
   private static final Value TRUE = new Value.Bool(true);
 
   /** A way out of a switch. Packets that share one are alike to all that its tables do not show. */
@@ -97,6 +103,7 @@ final class ProbeReach {
     long time = span.since();
     for (int traces = 0; time <= span.until(); traces++) {
       Set<Exit> probed = new HashSet<>();
+      Map<Exit, Double> missed = new HashMap<>();
       List<Decision> asked = new ArrayList<>();
       for (FlowClass flow : flows(scope, time)) {
         RecordedTables read =
@@ -105,22 +112,40 @@ final class ProbeReach {
                 all ->
                     new RecordedTables(
                         scope.history(), all, flow.monitors(), span.since(), span.until()));
-        List<Decision> all = ways(flow.whole(), read.at(time));
+        Trace whole = flow.whole().tracer(read.at(time)).trace();
+        List<Decision> all = ways(whole);
         asked.addAll(
-            flow.whole().headers().equals(flow.headers()) ? all : ways(flow, read.at(time)));
+            flow.whole().headers().equals(flow.headers())
+                ? all
+                : ways(flow.tracer(read.at(time)).trace()));
+        if (probes.byAddresses()) {
+          new HashOdds(whole)
+              .ofMissing(probes.headers(), Exit::of)
+              .forEach((exit, chance) -> missed.merge(exit, chance, Math::min));
+        }
         all.stream()
             .filter(way -> probes.headers().stream().anyMatch(way.part()::overlaps))
             .forEach(way -> probed.add(Exit.of(way)));
       }
+      asked.removeIf(way -> way.outcome() != null && way.outcome() != Outcome.DELIVERED);
       List<Answer.Unseen> unprobed =
           asked.stream()
-              .filter(way -> way.outcome() == null || way.outcome() == Outcome.DELIVERED)
               .filter(way -> !probed.contains(Exit.of(way)))
               .map(ProbeReach::describe)
               .distinct()
               .toList();
+      Optional<Decision> unlikely =
+          asked.stream()
+              .filter(way -> missed.getOrDefault(Exit.of(way), 0.0) > MOST_LIKELY_MISSED)
+              .findFirst();
       if (!unprobed.isEmpty()) {
         return unprobed;
+      } else if (unlikely.isPresent()) {
+        return List.of(
+            new Answer.Unseen(
+                List.of(unlikely.get().device()),
+                "whether a probe is hashed to each of its next hops, since they are few for so many paths",
+                "give the probes more addresses, or hash=ports if every switch hashes ports"));
       } else if (traces == MAX_TRACES) {
         return List.of(
             new Answer.Unseen(
@@ -217,8 +242,8 @@ final class ProbeReach {
         .toList();
   }
 
-  private static List<Decision> ways(FlowClass flow, TableSource tables) {
-    return flow.tracer(tables).trace().ways().values().stream().flatMap(List::stream).toList();
+  private static List<Decision> ways(Trace trace) {
+    return trace.ways().values().stream().flatMap(List::stream).toList();
   }
 
   /**

@@ -30,9 +30,14 @@ import java.util.TreeMap;
  * and speak only for their own headers.
  *
  * @param setups how the inventory describes each rack's probe, by rack
+ * @param byAddresses whether a switch may choose their path by their addresses alone
  */
 public record Probes(
-    String sender, String receiver, List<HeaderSpace> headers, SortedMap<Integer, String> setups) {
+    String sender,
+    String receiver,
+    List<HeaderSpace> headers,
+    SortedMap<Integer, String> setups,
+    boolean byAddresses) {
 
   private static final String PROTOCOL = "UDP";
 
@@ -65,8 +70,11 @@ public record Probes(
       Tuple any = end.getFirst();
       setups.put((int) any.number("rack"), Objects.toString(any.find("setup"), ""));
     }
+    boolean byAddresses =
+        ends.stream()
+            .anyMatch(end -> new Value.Bool(true).equals(end.getFirst().find("by_addresses")));
     return Optional.of(
-        new Probes(device(ends.getFirst()), device(ends.getLast()), headers, setups));
+        new Probes(device(ends.getFirst()), device(ends.getLast()), headers, setups, byAddresses));
   }
 
   private static String device(List<Tuple> probe) {

@@ -1,0 +1,18 @@
+# N69: a port or gateway that went before the kernel was listed (open)
+
+**Found by** a model fixing N48, N57 and N59, as what they left.
+
+**How it shows.** A server's port is deleted, or shut and taken off its bridge, and then `adapter kernel` is started. Nothing is selective, so with probes on another port `no_fault` is complete. A changed gateway does the same until the probes' hosts ask for it again, within a minute.
+
+**Cause.** Only the adapter's memory shows that something has gone.
+
+**What was considered.** [N68](N68-inventory-edit-forgets-ports.md) was a part of it, and is fixed. None of these was built:
+
+| Option | Why not |
+|---|---|
+| Tell a deleted port at a first start | Not possible. The listing is that of a switch which never had the server, and the inventory names no servers |
+| Call every shut port selective | It would leave most switches incomplete for their spare ports, and still miss a deleted one |
+| Keep the memory in a file | It covers only restarts, and takes away the way to clear a port that is gone for good |
+| Count the gateways as a part of ARP's way | It would cover the gateway. Every first listing beside running probes would then be incomplete for a minute, against a wrong answer in the one minute after such an edit |
+
+**Test.** `KernelListingTest.soDoesOneThatIsStartedAfterwards`, expected to fail.

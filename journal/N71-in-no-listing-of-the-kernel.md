@@ -1,0 +1,11 @@
+# N71: a fault that spares the probes and is in no listing (open)
+
+**Found by** a model reading the manual for wrong answers that it excuses.
+
+**How it shows.** Another machine answers for a server's address, a BPF program on `tcx` or netfilter drops some hosts' packets, a switch's chip differs from its kernel, or an entry comes and goes between two looks. The probes arrive, nothing is selective, and `no_fault` is complete. Only the first has a test, on a listing. None was made on a real switch.
+
+**Cause.** The adapter reads what `nft`, `ip`, `tc` and `bridge` list, once a second.
+
+**Why it stays.** A wrongly learned neighbour is listed just as a right one is, and nothing records a server's true Ethernet address. The others need new sources: `bpftool`, a vendor's interface, or netlink's events. None was tried. The answer reads "No fault seen", and says that it rests on probes.
+
+**Test.** `KernelListingTest.aServersAddressThatAnotherMachineAnsweredForIsSelective`, expected to fail.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.fabricwise.adapters.LiveHistory;
+import io.fabricwise.adapters.lab.Bench;
 import io.fabricwise.adapters.lab.ovs.OpenVswitch;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.Device;
@@ -27,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -37,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Who is blamed for an entry, on two real bridges: rack 1, a, b, rack 2. */
 class OriginsTest {
@@ -492,6 +495,22 @@ class OriginsTest {
   }
 
   @Test
+  @ExpectedToFail(value = "N73", withExceptions = AssertionError.class)
+  void norWhereAControllerOfAnOldVersionGetsIt() throws Exception {
+    startHealthy();
+    rig.bench.start("controller.log", "ovs-ofctl", "-O", "OpenFlow10", "monitor", "a", "65534");
+    rig.program("a", List.of());
+    Bench.await(
+        "misses to go to the controller",
+        () ->
+            rig.bench
+                .run("ovs-appctl", "ofproto/trace", "a", "in_port=1,ip,nw_dst=10.0.2.9")
+                .contains("controller("));
+
+    assertThat(why().complete()).isFalse();
+  }
+
+  @Test
   void aLaterTableThatContinuesIsUnmodelledSinceAResubmitWouldNot() throws Exception {
     rig.ovs.ofctl("-O", "OpenFlow12", "mod-table", "a", "1", "continue");
     startHealthy();
@@ -581,13 +600,51 @@ class OriginsTest {
     startHealthy();
     rig.ovs.ofctl("add-group", "a", "group_id=2,type=all,bucket=output:1,bucket=output:2");
     rig.program("a", List.of(TO_B, "arp,in_port=1,actions=" + actions));
-    rig.awaitRecorded();
-    int before = rig.live.history.export("a").size();
 
-    rig.ovs.ofctl(edit.split(" ", -1));
+    assertThat(changesArp(edit.split(" ", -1))).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'bucket=output:1,output:2', 'bucket=output:1,output:9', group:2",
+    "'bucket=output:1,output:2', 'bucket=output:1,output:9', group:3",
+    "'bucket=output:2', 'bucket=output:9', 'output:8,group:3'",
+    "'bucket=mod_vlan_vid:5,output:2', 'bucket=mod_vlan_vid:6,output:2', group:2",
+    "'bucket=output:2', 'bucket=mod_dl_dst:02:00:00:00:00:99,output:2', group:2"
+  })
+  void soIsAnyEditInAGroupThatItCanReach(String was, String is, String actions) throws Exception {
+    startHealthy();
+    rig.ovs.ofctl("add-group", "a", "group_id=2,type=all," + was);
+    rig.ovs.ofctl("add-group", "a", "group_id=3,type=indirect,bucket=group:2");
+    rig.ovs.ofctl("add-group", "a", "group_id=4,type=all," + was);
+    rig.program("a", List.of(TO_B, "arp,in_port=1,actions=" + actions));
+
+    assertThat(changesArp("mod-group", "a", "group_id=2,type=all," + was)).isFalse();
+    assertThat(changesArp("mod-group", "a", "group_id=4,type=all," + is)).isFalse();
+    assertThat(changesArp("mod-group", "a", "group_id=2,type=all," + is)).isTrue();
+  }
+
+  @Test
+  void andAnEditOfAValueInAnActionThatIsNotModelled() throws Exception {
+    startHealthy();
+    String tagged = "arp,in_port=1,actions=mod_vlan_vid:5,output:2";
+    rig.program("a", List.of(TO_B, tagged));
+
+    assertThat(changesArp("add-flow", "a", tagged)).isFalse();
+    assertThat(changesArp("add-flow", "a", tagged.replace(":5", ":6"))).isTrue();
+  }
+
+  private boolean changesArp(String... edit) throws Exception {
+    rig.awaitRecorded();
+    List<StateRecord> before = rig.live.history.export("a");
+    rig.ovs.ofctl(edit);
     rig.awaitRecorded();
 
-    assertThat(rig.live.history.export("a").stream().skip(before))
+    // A connection that is made anew records every entry again.
+    Set<Tuple> known = before.stream().map(StateRecord::tuple).collect(Collectors.toSet());
+    return rig.live.history.export("a").stream()
+        .skip(before.size())
+        .filter(record -> record.op().removes() || !known.contains(record.tuple()))
         .anyMatch(record -> record.tuple().find("discovery") != null);
   }
 

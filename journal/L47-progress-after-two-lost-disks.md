@@ -10,7 +10,7 @@
 
 - **Finding out.** A node that knows its own disk to be lost surveys both peers before it votes. Their answers now say which generation they remember of each node, and their own if nobody has vouched for it. A peer that answers with less than it was remembered to have *before it was asked* has lost its disk too. If the memory arrives after the answer, the peer is asked again, since it may only have written on. So one lost disk never counts as two, even when all nodes restart.
 - **Keeping it.** The shard and the time go into the disk's note, and into every answer to a survey of that shard. So refills and moves take it along.
-- **Refusing.** A stream is whole again once its writer has sent the record with which it ends. Voters remember that in memory, and once its mark has passed the time of the loss, the stream shows it by itself.
+- **Refusing.** A stream is whole again once its mark has passed the time of the loss. At first the voters also believed a writer that sent the stream's last record again: see below.
 - **A trial first.** Refusing at the vote is not enough. The survivor may not know yet, and would write the mark and then pass it on like any sole copy. So a mark whose place is a guess is first only judged (`trial_mark`). Older nodes take that for an empty batch.
 - **From the start.** Founders raise their generation before they report that they have caught up. They used to wait for the first write, and a survivor that left before it remembered nothing.
 
@@ -33,5 +33,14 @@
 A model testing this fix sent the last surviving record again, by itself. The voters took it for the writer's last, and the next progress line passed. Now a record counts only with a progress line after it in its request, which is the writer's word that the stream ends there. `GuessedEndTest.anOlderRecord*` shows it, and was not run before the change; the finder's script was.
 The refusal also names the way out for an incarnation without records: a `restated` record.
 
-**Still open.** An older request that has both, sent again without those that followed it, looks just like the replay of a feed in which nothing followed. `GuessedEndTest.norWithItsOldProgressLine` is expected to fail.
-It would be safe to believe only a mark from after the loss. But then a replay in many requests stops at the first that begins with a quiet device's progress line, as in [L39](L39-feed-sent-again-after-a-restore.md). Left to try: do that, and have `record` repeat each device's last record in every request.
+## An older request, sent again
+
+One that has both a record and a progress line, sent again without those that followed it, looks just like the replay of a feed in which nothing followed.
+
+**Fix.** The voters no longer remember any such word. A stream is whole only once it has a record or a mark that is dated after the loss, which no older request can bring.
+A replay in many requests would then stop at the first that begins with a quiet device's progress line, as in [L39](L39-feed-sent-again-after-a-restore.md). So when `record` has such a line refused, it sends it again behind the highest record of its input (`Feed`).
+Repeating the records in every request would have made each load pay for this.
+
+**Tests.** `GuessedEndTest.norWithItsOldProgressLine`, which was expected to fail, `LostDisksTest` and `FeedTest`. The first two also said that a record with an old mark ends the refusals, which was the bug. They now need a mark of the present.
+
+**Cost.** After such a loss, a writer that uses HTTP repeats its last record until its marks have passed the loss. `record` reads each line's id while it waits for the reply, and keeps up to 64 MiB of last records.

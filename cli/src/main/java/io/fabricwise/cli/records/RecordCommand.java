@@ -49,7 +49,7 @@ public final class RecordCommand implements Callable<Integer> {
   private int record(ClusterApi api) throws IOException, InterruptedException {
     Recorded.Refusal refusal;
     try (InputStream in = file.equals("-") ? System.in : Files.newInputStream(Path.of(file))) {
-      refusal = sendAll(in, api);
+      refusal = sendAll(in, new Feed(api::record));
     }
     output.print(
         new Recorded(acknowledged, refusal),
@@ -80,7 +80,7 @@ public final class RecordCommand implements Callable<Integer> {
   /**
    * Sends whole lines as soon as the input pauses, so that a pipe which stays open is recorded too.
    */
-  private Recorded.@Nullable Refusal sendAll(InputStream in, ClusterApi api)
+  private Recorded.@Nullable Refusal sendAll(InputStream in, Feed feed)
       throws IOException, InterruptedException {
     byte[] buffer = new byte[CHUNK_BYTES];
     int held = 0;
@@ -101,7 +101,7 @@ public final class RecordCommand implements Callable<Integer> {
           to++;
         }
         long began = System.nanoTime();
-        Recorded.Refusal refusal = send(Arrays.copyOfRange(buffer, from, to), api);
+        Recorded.Refusal refusal = send(Arrays.copyOfRange(buffer, from, to), feed);
         if (refusal != null) {
           return refusal;
         }
@@ -120,15 +120,14 @@ public final class RecordCommand implements Callable<Integer> {
     }
   }
 
-  private Recorded.@Nullable Refusal send(byte[] lines, ClusterApi api)
-      throws InterruptedException {
+  private Recorded.@Nullable Refusal send(byte[] lines, Feed feed) throws InterruptedException {
     if (linesSent == 0
         && Bytes.contains(Arrays.copyOf(lines, Math.min(lines.length, 4)), (byte) 0)) {
       return new Recorded.Refusal(1, "this is binary or UTF-16, and must be UTF-8", true);
     }
     Recorded recorded;
     try {
-      recorded = ClusterApi.await(api.record(lines));
+      recorded = feed.send(lines);
     } catch (IOException e) {
       return new Recorded.Refusal(linesSent + 1, String.valueOf(e.getMessage()), false);
     }

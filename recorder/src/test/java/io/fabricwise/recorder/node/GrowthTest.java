@@ -89,7 +89,7 @@ class GrowthTest {
     ClusterApi node = cluster.ask("recorder-0");
     node.status().join();
     return () -> {
-      assertThat(node.record(body).join().refusal()).isNull();
+      assertThat(SupervisedCluster.insist(node, body).refusal()).isNull();
       for (String name : cluster.folder.names()) {
         assertThatCode(cluster.store(name)::flush).doesNotThrowAnyException();
       }
@@ -156,8 +156,8 @@ class GrowthTest {
     for (int seq = 1; seq < 20_000; seq++) {
       lines.derive("chain", SMALL, first.withSeq(seq));
     }
-    cluster.record("recorder-0", lines.take());
     ClusterApi node = cluster.ask("recorder-0");
+    assertThat(SupervisedCluster.insist(node, lines.take().getBytes(UTF_8)).refusal()).isNull();
 
     assertLinear(
         "vertices of a proof",

@@ -31,11 +31,27 @@ class LostDisksTest {
       }
       cluster.startAll();
 
-      assertThat(cluster.ask(A).record(lines.take().getBytes(UTF_8)).join().refusal()).isNotNull();
+      assertRefused(cluster, lines.take());
 
+      // As far as the nodes can tell, this too may be an older request.
       cluster.record(A, lost);
       lines.time += Times.SECOND;
-      cluster.record(A, lines.take());
+      assertRefused(cluster, lines.take());
+
+      SupervisedCluster.eventually()
+          .untilAsserted(
+              () -> {
+                lines.time = Times.of(Instant.now());
+                cluster.record(A, lost + lines.take());
+                lines.time++;
+                cluster.record(A, lines.take());
+              });
     }
+  }
+
+  private static void assertRefused(SupervisedCluster cluster, String progress) {
+    assertThat(
+            SupervisedCluster.insist(cluster.ask(A), progress.getBytes(UTF_8)).refusal().reason())
+        .contains("two disks");
   }
 }

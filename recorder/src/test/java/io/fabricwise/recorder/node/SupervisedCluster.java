@@ -12,6 +12,7 @@ import io.fabricwise.client.Config;
 import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.answer.Explanation;
+import io.fabricwise.model.api.Recorded;
 import io.fabricwise.model.api.Status;
 import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.store.StoreOptions;
@@ -145,6 +146,16 @@ final class SupervisedCluster implements AutoCloseable {
 
   void record(String name, String lines) {
     assertThat(ask(name).record(lines.getBytes(UTF_8)).join().refusal()).isNull();
+  }
+
+  /** Sends the lines again while they are only put off, as a writer is told to. */
+  static Recorded insist(ClusterApi node, byte[] lines) {
+    return await()
+        .atMost(Duration.ofSeconds(90))
+        .pollDelay(Duration.ZERO)
+        .until(
+            () -> node.record(lines).join(),
+            outcome -> outcome.refusal() == null || outcome.refusal().bad());
   }
 
   @Override

@@ -5,13 +5,11 @@ import static io.fabricwise.model.Times.SECOND;
 import io.fabricwise.recorder.store.StreamLog;
 import io.fabricwise.recorder.streams.peers.DiskWitness;
 import io.fabricwise.wire.peer.Heads;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.WeakHashMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,8 +41,6 @@ public final class Losses {
   /** The peers that answered with a disk that nobody had vouched for, and its generation. */
   private final Map<String, Long> unvouched = new TreeMap<>();
 
-  private final Set<StreamLog> endsNamed = Collections.newSetFromMap(new WeakHashMap<>());
-
   public Losses(String self, DiskWitness witness, Standing standing, LongSupplier clusterTime) {
     this.self = self;
     this.witness = witness;
@@ -53,19 +49,17 @@ public final class Losses {
     lostBefore = new TreeMap<>(witness.savedLosses());
   }
 
-  /** The stream's writer has sent the record with which it ends here, and then a mark. */
-  public void noteEndNamed(StreamLog log) {
-    endsNamed.add(log);
-  }
-
-  /** Whether a mark at the stream's end could pass over records that are lost. */
+  /**
+   * Whether a mark at the stream's end could pass over records that are lost. Only a mark or record
+   * from after the loss rules that out: any earlier one may have been sent again without the rest.
+   */
   public boolean mayPassLostRecords(int shard, @Nullable StreamLog log, long markTime) {
     Long lost = lostBefore.get(shard);
     if (lost == null || log == null) {
       return lost != null;
     }
     long whole = Math.max(log.mark().time(), log.lastTime() - 1);
-    return markTime > whole && whole < lost && !endsNamed.contains(log);
+    return markTime > whole && whole < lost;
   }
 
   /** Adds to the answer to a survey of shards. */

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A writer's progress line names no seq, so a node guesses where the stream ends and tries that.
@@ -100,7 +99,6 @@ class GuessedEndTest extends Story {
   }
 
   @Test
-  @ExpectedToFail(value = "L47", withExceptions = AssertionError.class)
   void norWithItsOldProgressLine() {
     loseTheSecondRecord();
     List.of(a, b, c).forEach(Machine::start);
@@ -118,9 +116,9 @@ class GuessedEndTest extends Story {
     settle();
     time.runFor(5 * SECOND);
 
-    save(a, entries(2, 2).setCompleteThrough(T + 2 * SECOND));
+    save(a, entries(2, 2).setCompleteThrough(a.node().now()));
+    time.runFor(SECOND);
     save(a, trialAfter(2));
-    save(a, batch(DEVICE, 3).setCompleteThrough(a.node().now()));
     emptyEachInTurn();
 
     save(a, trialAfter(2));

@@ -1,0 +1,148 @@
+package io.fabricwise.cli.records;
+
+import com.google.common.cache.CacheBuilder;
+import io.fabricwise.client.ClusterApi;
+import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.api.Recorded;
+import io.fabricwise.model.codec.Json;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one input in many requests. A cluster that may have lost records refuses a progress line
+ * that follows no record of its request, so that line is sent again behind the input's last record.
+ */
+final class Feed {
+  /** Beyond this, the quietest devices are forgotten, and their refusals stand. */
+  private static final int REMEMBERED_BYTES = 64 << 20;
+
+  private static final int ENTRY_OVERHEAD_BYTES = 256;
+  private static final int REPEATED_BYTES_PER_REQUEST = 2 << 20;
+
+  private record Head(@Nullable String device, long incarnation, long seq, long lastSeq) {}
+
+  private record Incarnation(String device, long number) {}
+
+  /** A blank or unreadable line has no incarnation, and a progress line has seq 0. */
+  private record Line(byte[] bytes, @Nullable Incarnation incarnation, long seq) {
+    static Line of(byte[] bytes) {
+      try {
+        Head head = Json.readReply(bytes, Head.class);
+        return new Line(
+            bytes,
+            new Incarnation(String.valueOf(head.device()), head.incarnation()),
+            Math.max(head.seq(), head.lastSeq()));
+      } catch (BadInputException leftToTheNode) {
+        return new Line(bytes, null, 0);
+      }
+    }
+  }
+
+  private final Function<byte[], Future<Recorded>> cluster;
+  private final Map<Incarnation, Line> lastRecords =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(REMEMBERED_BYTES)
+          .<Incarnation, Line>weigher((_, line) -> line.bytes().length + ENTRY_OVERHEAD_BYTES)
+          .build()
+          .asMap();
+
+  Feed(Function<byte[], Future<Recorded>> cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Sends the next whole lines. The outcome counts and numbers only those. */
+  Recorded send(byte[] part) throws IOException, InterruptedException {
+    Future<Recorded> reply = cluster.apply(part);
+    List<Line> lines = split(part);
+    Recorded outcome = ClusterApi.await(reply);
+    for (int tried = -1; ; ) {
+      Recorded.Refusal refusal = outcome.refusal();
+      int saved = refusal == null ? lines.size() : (int) refusal.line() - 1;
+      lines.subList(Math.clamp(tried, 0, saved), saved).forEach(this::remember);
+      if (refusal == null
+          || !refusal.bad()
+          || saved <= tried
+          || follows(lines.get(saved)) == null) {
+        return outcome;
+      }
+      tried = saved;
+      outcome = sendWithRepeats(lines, saved);
+    }
+  }
+
+  private Recorded sendWithRepeats(List<Line> lines, int from)
+      throws IOException, InterruptedException {
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    // For each line of the body, the index of the line that it is or that it goes before.
+    List<Integer> origins = new ArrayList<>();
+    Set<@Nullable Incarnation> seen = new HashSet<>();
+    int repeatedBytes = 0;
+    for (int i = from; i < lines.size(); i++) {
+      Line line = lines.get(i);
+      Line last = seen.add(line.incarnation()) ? follows(line) : null;
+      if (last != null && repeatedBytes < REPEATED_BYTES_PER_REQUEST) {
+        repeatedBytes += last.bytes().length;
+        append(body, last);
+        origins.add(i);
+      }
+      append(body, line);
+      origins.add(i);
+    }
+    Recorded reply = ClusterApi.await(cluster.apply(body.toByteArray()));
+    int repeats = origins.size() - (lines.size() - from);
+    long acknowledged = countBefore(lines, from) + reply.acknowledged() - repeats;
+    Recorded.Refusal refusal = reply.refusal();
+    if (refusal == null) {
+      return new Recorded(acknowledged, null);
+    }
+    int refused = origins.get((int) refusal.line() - 1);
+    return new Recorded(
+        Math.max(acknowledged, countBefore(lines, refused)),
+        new Recorded.Refusal(refused + 1, refusal.reason(), refusal.bad()));
+  }
+
+  /** The record that a progress line follows, if it is known. */
+  private @Nullable Line follows(Line line) {
+    return line.incarnation() == null || line.seq() != 0
+        ? null
+        : lastRecords.get(line.incarnation());
+  }
+
+  /** The highest seq counts, since an input may repeat older lines. */
+  private void remember(Line line) {
+    if (line.incarnation() != null && line.seq() != 0) {
+      lastRecords.merge(
+          line.incarnation(), line, (old, next) -> old.seq() > next.seq() ? old : next);
+    }
+  }
+
+  private static long countBefore(List<Line> lines, int end) {
+    return lines.subList(0, end).stream().filter(line -> line.incarnation() != null).count();
+  }
+
+  private static void append(ByteArrayOutputStream body, Line line) {
+    body.writeBytes(line.bytes());
+    body.write('\n');
+  }
+
+  private static List<Line> split(byte[] part) {
+    List<Line> lines = new ArrayList<>();
+    for (int start = 0, end = 0; start < part.length; start = ++end) {
+      while (end < part.length && part[end] != '\n') {
+        end++;
+      }
+      lines.add(Line.of(Arrays.copyOfRange(part, start, end)));
+    }
+    return lines;
+  }
+}

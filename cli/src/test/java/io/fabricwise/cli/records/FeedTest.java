@@ -1,0 +1,95 @@
+package io.fabricwise.cli.records;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.fabricwise.model.api.Recorded;
+import io.fabricwise.model.codec.Json;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** An input goes in parts to a cluster that has lost two disks. */
+class FeedTest {
+  private final Map<String, Long> lengths = new HashMap<>();
+  private final Feed feed = new Feed(body -> completedFuture(load(body)));
+  private int requests;
+
+  private Recorded load(byte[] body) {
+    requests++;
+    Set<String> numbered = new HashSet<>();
+    List<String> lines = new String(body, UTF_8).lines().toList();
+    long saved = 0;
+    for (int i = 0; i < lines.size(); i++) {
+      if (lines.get(i).isBlank()) {
+        continue;
+      }
+      JsonNode line = Json.parse(lines.get(i));
+      String device = line.get("device").asText();
+      long seq = line.path("seq").asLong();
+      if (seq == 0 && !numbered.contains(device)) {
+        return new Recorded(saved, new Recorded.Refusal(i + 1, "two disks", true));
+      } else if (seq > lengths.getOrDefault(device, 0L) + 1) {
+        return new Recorded(saved, new Recorded.Refusal(i + 1, "a hole", true));
+      }
+      numbered.add(device);
+      lengths.merge(device, seq, Math::max);
+      saved++;
+    }
+    return new Recorded(saved, null);
+  }
+
+  private static String record(String device, int seq) {
+    return "{\"device\":\"%s\",\"incarnation\":1,\"seq\":%d,\"key\":{\"seq\":9}}"
+        .formatted(device, seq);
+  }
+
+  private static String progress(String device) {
+    return "{\"device\":\"%s\",\"incarnation\":1,\"op\":\"progress\"}".formatted(device);
+  }
+
+  private Recorded send(String... lines) throws Exception {
+    return feed.send(String.join("\n", lines).getBytes(UTF_8));
+  }
+
+  @Test
+  void progressLinesFollowTheRecordsOfEarlierPartsWhichAreNotCountedAgain() throws Exception {
+    send(record("a", 1), record("b", 1));
+
+    assertThat(send(record("c", 1), "", progress("a"), progress("b"), progress("a")))
+        .isEqualTo(new Recorded(4, null));
+    assertThat(requests).isEqualTo(3);
+  }
+
+  @Test
+  void anOlderRecordIsNotTakenForTheLast() throws Exception {
+    send(record("a", 1), record("a", 2), record("a", 3), record("b", 1));
+    lengths.put("a", 1L);
+    send(record("a", 1), progress("a"));
+
+    assertThat(send(progress("b"), progress("a")))
+        .isEqualTo(new Recorded(1, new Recorded.Refusal(2, "a hole", true)));
+  }
+
+  @Test
+  void aDeviceWithNoRecordInThisInputStaysRefused() throws Exception {
+    send(record("a", 1));
+
+    assertThat(send(progress("a"), "", progress("b")))
+        .isEqualTo(new Recorded(1, new Recorded.Refusal(3, "two disks", true)));
+  }
+
+  @Test
+  void longRecordsAreRepeatedInSeveralRequests() throws Exception {
+    String padding = " ".repeat(3 << 20);
+    send(record("a", 1) + padding, record("b", 1) + padding);
+
+    assertThat(send(progress("a"), progress("b"))).isEqualTo(new Recorded(2, null));
+    assertThat(requests).isEqualTo(4);
+  }
+}

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.client.Channels;
 import io.fabricwise.client.ClusterFolder;
+import io.fabricwise.client.Members;
 import io.fabricwise.simulator.scenario.RecorderFault;
 import io.fabricwise.simulator.scenario.Span;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,6 +25,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Faults of recorders on other machines. The run cannot make those, so it watches for them: one
@@ -41,6 +44,8 @@ public final class OutsideFaults {
   /** A shorter silence is a slow node, unless the fault itself is planned to be short. */
   private static final double LEAST_OUTAGE_SECONDS = 3;
 
+  private record Outage(List<String> nodes, double from) {}
+
   private final Recorders recorders;
   private final ClusterFolder cluster;
   private final Recovery recovery;
@@ -48,6 +53,7 @@ public final class OutsideFaults {
   /** Nodes whose present outage stands for a fault already. */
   private final Set<String> claimed = ConcurrentHashMap.newKeySet();
 
+  private final Map<String, Long> firstRuns = new ConcurrentHashMap<>();
   private final List<String> failures = new CopyOnWriteArrayList<>();
   private final List<String> notes = new CopyOnWriteArrayList<>();
 
@@ -80,6 +86,25 @@ public final class OutsideFaults {
     return hitsAny(fault) ? cluster.names() : fault.target().among(cluster.names());
   }
 
+  /** To be called before any fault can have been made. */
+  public void noteRuns(List<RecorderFault> faults) throws IOException, InterruptedException {
+    for (RecorderFault fault : faults) {
+      if (fault.kind().endsProcess() && concerns(fault)) {
+        for (String node : candidates(fault)) {
+          runOf(node).ifPresent(run -> firstRuns.put(node, run));
+        }
+      }
+    }
+  }
+
+  private Optional<Long> runOf(String node) throws InterruptedException {
+    try {
+      return Optional.of(new Members(cluster, _ -> {}).runOf(node));
+    } catch (IOException silent) {
+      return Optional.empty();
+    }
+  }
+
   /**
    * Returns when the fault has come and gone, or the run has ended without it. {@code down} hears
    * its span so far.
@@ -87,60 +112,100 @@ public final class OutsideFaults {
   public void watch(
       RecorderFault fault, NodeFaults.Waiter waiter, DoubleSupplier seconds, Consumer<Span> down)
       throws InterruptedException {
+    try (HttpClient http = Channels.http(cluster)) {
+      for (double at = fault.at() - EARLY_SECONDS; ; at = seconds.getAsDouble()) {
+        Outage outage = awaitOutage(http, fault, at, waiter, seconds);
+        if (outage == null) {
+          failures.add(
+              fault.describe()
+                  + " could not be made from this machine, and was not seen to be made from outside");
+          return;
+        }
+        List<String> hit = outage.nodes();
+        long hitNanos =
+            System.nanoTime() - Math.round((seconds.getAsDouble() - outage.from()) * 1e9);
+        down.accept(new Span(outage.from(), Double.POSITIVE_INFINITY));
+        boolean back = awaitReturn(http, hit, waiter, seconds);
+        long served = System.nanoTime();
+        Span span = new Span(outage.from(), seconds.getAsDouble());
+        down.accept(span);
+        hit.forEach(claimed::remove);
+        if (back && fault.kind().endsProcess() && wasOnlySlow(hit)) {
+          continue;
+        }
+        notes.add(
+            String.format(
+                Locale.ROOT,
+                "the %s was made from outside: %s did not answer from %.1f s to %.1f s",
+                fault.describe(),
+                String.join(", ", hit),
+                span.from(),
+                span.to()));
+        for (String node : back ? hit : List.<String>of()) {
+          recovery.await(fault, node, hitNanos, served, () -> claimed.contains(node));
+        }
+        return;
+      }
+    }
+  }
+
+  /** Null if the run ends first. */
+  private @Nullable Outage awaitOutage(
+      HttpClient http,
+      RecorderFault fault,
+      double from,
+      NodeFaults.Waiter waiter,
+      DoubleSupplier seconds)
+      throws InterruptedException {
     List<String> nodes = candidates(fault);
     double least = Math.min(LEAST_OUTAGE_SECONDS, fault.span().seconds() / 2);
     Map<String, Double> lastAnswer = new HashMap<>();
-    List<String> hit = List.of();
-    try (HttpClient http = Channels.http(cluster)) {
-      for (double at = fault.at() - EARLY_SECONDS; hit.isEmpty() && waiter.until(at); ) {
-        double now = seconds.getAsDouble();
-        List<String> silent = silent(http, nodes);
-        for (String node : nodes) {
-          if (!silent.contains(node) || claimed.contains(node) || !lastAnswer.containsKey(node)) {
-            lastAnswer.put(node, now);
-          }
+    for (double at = from; waiter.until(at); ) {
+      double now = seconds.getAsDouble();
+      List<String> silent = silent(http, nodes);
+      for (String node : nodes) {
+        if (!silent.contains(node) || claimed.contains(node) || !lastAnswer.containsKey(node)) {
+          lastAnswer.put(node, now);
         }
-        hit = claim(fault, nodes, node -> now - lastAnswer.getOrDefault(node, now) >= least);
-        at = now + PROBE_SECONDS;
       }
-      if (hit.isEmpty()) {
-        failures.add(
-            fault.describe()
-                + " could not be made from this machine, and was not seen to be made from outside");
-        return;
+      List<String> hit =
+          claim(fault, nodes, node -> now - lastAnswer.getOrDefault(node, now) >= least);
+      if (!hit.isEmpty()) {
+        return new Outage(
+            hit,
+            hit.stream()
+                .mapToDouble(node -> lastAnswer.getOrDefault(node, now))
+                .min()
+                .orElseThrow());
       }
-      double from =
-          hit.stream()
-              .mapToDouble(node -> requireNonNull(lastAnswer.get(node)))
-              .min()
-              .orElseThrow();
-      long hitNanos = System.nanoTime() - Math.round((seconds.getAsDouble() - from) * 1e9);
-      down.accept(new Span(from, Double.POSITIVE_INFINITY));
-      boolean back = false;
-      for (long endedAt = System.nanoTime();
-          !back && System.nanoTime() - endedAt < RETURN_LIMIT.toNanos(); ) {
-        if (waiter.until(seconds.getAsDouble())) {
-          endedAt = System.nanoTime();
-        }
-        Thread.sleep(Math.round(PROBE_SECONDS * 1000));
-        back = silent(http, hit).isEmpty();
+      at = now + PROBE_SECONDS;
+    }
+    return null;
+  }
+
+  private boolean awaitReturn(
+      HttpClient http, List<String> nodes, NodeFaults.Waiter waiter, DoubleSupplier seconds)
+      throws InterruptedException {
+    boolean back = false;
+    for (long endedAt = System.nanoTime();
+        !back && System.nanoTime() - endedAt < RETURN_LIMIT.toNanos(); ) {
+      if (waiter.until(seconds.getAsDouble())) {
+        endedAt = System.nanoTime();
       }
-      Span span = new Span(from, seconds.getAsDouble());
-      down.accept(span);
-      hit.forEach(claimed::remove);
-      notes.add(
-          String.format(
-              Locale.ROOT,
-              "the %s was made from outside: %s did not answer from %.1f s to %.1f s",
-              fault.describe(),
-              String.join(", ", hit),
-              span.from(),
-              span.to()));
-      long served = System.nanoTime();
-      for (String node : back ? hit : List.<String>of()) {
-        recovery.await(fault, node, hitNanos, served, () -> claimed.contains(node));
+      Thread.sleep(Math.round(PROBE_SECONDS * 1000));
+      back = silent(http, nodes).isEmpty();
+    }
+    return back;
+  }
+
+  /** Whether one of them still has the process with which it began. */
+  private boolean wasOnlySlow(List<String> nodes) throws InterruptedException {
+    for (String node : nodes) {
+      if (runOf(node).filter(run -> run.equals(firstRuns.get(node))).isPresent()) {
+        return true;
       }
     }
+    return false;
   }
 
   /** The nodes that the fault has hit, or none if it has not yet hit all that it should. */

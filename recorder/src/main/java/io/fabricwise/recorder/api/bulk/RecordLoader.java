@@ -34,6 +34,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecordLoader {
   private static final int FRAME_BYTES = 2 << 20;
+
+  /**
+   * A replica votes on a frame in one piece, on the thread that all recording waits for, and within
+   * the time limit of one round. Its work goes with the streams, however small their batches are.
+   */
+  private static final int FRAME_BATCHES = 1024;
 
   private final Streams streams;
   private final ClusterHistory history;
@@ -202,11 +209,12 @@ public final class RecordLoader {
         batches.forEach(batch -> batch.dropFrom(line));
       }
       List<LineBatch> toSend = new ArrayList<>();
+      List<LineBatch> later = new ArrayList<>();
       for (LineBatch batch : batches) {
         if (freed.of(batch.stream()).isPresent()) {
           acknowledged += batch.lines();
         } else if (batch.lines() > 0) {
-          toSend.add(batch);
+          (toSend.size() < FRAME_BATCHES ? toSend : later).add(batch);
         }
       }
       List<LineBatch> onTrial = toSend.stream().filter(LineBatch::needsTrial).toList();
@@ -219,6 +227,7 @@ public final class RecordLoader {
         onTrial.stream().filter(not(failed::contains)).forEach(LineBatch::notePassedTrial);
         batches = toSend;
       }
+      batches = Stream.concat(batches.stream(), later.stream()).toList();
     }
     // Only the first batch of a stream may say when it began.
     begun.forEach(openedByProgress::remove);

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -44,6 +45,9 @@ final class Attempt {
    */
   private static final Duration KEEP_CONNECTING = Duration.ofSeconds(15);
 
+  /** A node that is catching up says {@code Retry-After}, and gets as long if no other answers. */
+  private static final Duration RETRY_AFTER = Duration.ofSeconds(1);
+
   /** How long the answer of a node that is cut off waits for a better one. */
   private static final Duration SECOND_OPINION = Duration.ofSeconds(1);
 
@@ -59,7 +63,8 @@ final class Attempt {
   private final long askedAtNanos = System.nanoTime();
   private final List<Server> candidates;
   private final Deque<Server> untried = new ArrayDeque<>();
-  private final List<String> failures = new ArrayList<>();
+  private final Map<Server, String> failures = new LinkedHashMap<>();
+  private final List<Server> catchingUp = new ArrayList<>();
   private final boolean posts;
 
   /** Gives the reply that stands if no node has a better one. Guarded by this. */
@@ -236,6 +241,11 @@ final class Attempt {
     } else {
       String problem =
           json ? Json.readReply(reply.body(), Problem.class).error() : "HTTP status " + status;
+      if (status == 503 && reply.headers().firstValue("retry-after").isPresent()) {
+        synchronized (this) {
+          catchingUp.add(server);
+        }
+      }
       if (status != 400) {
         throw new CompletionException(new IOException(problem));
       }
@@ -267,18 +277,31 @@ final class Attempt {
   private void onFailure(Server server, Throwable error) {
     server.failedAtNanos = System.nanoTime();
     synchronized (this) {
-      if (error instanceof HttpConnectTimeoutException
-          && System.nanoTime() - askedAtNanos < KEEP_CONNECTING.toNanos()) {
+      boolean mayGoOn = System.nanoTime() - askedAtNanos < KEEP_CONNECTING.toNanos();
+      if (error instanceof HttpConnectTimeoutException && mayGoOn) {
         untried.add(server);
       } else {
-        failures.add(
+        failures.put(
+            server,
             server.url + ": " + Objects.requireNonNullElse(error.getMessage(), "cannot connect"));
       }
-      if (failures.size() == candidates.size()) {
+      boolean allFailed = failures.size() == candidates.size();
+      if (allFailed && mayGoOn && secondBest == null && !catchingUp.isEmpty()) {
+        unlessDoneIn(RETRY_AFTER, result, this::retryThoseCatchingUp);
+      } else if (allFailed) {
         Optional.ofNullable(secondBest).ifPresent(Runnable::run);
         result.completeExceptionally(
-            new IOException("no node answered (" + String.join("; ", failures) + ")"));
+            new IOException("no node answered (" + String.join("; ", failures.values()) + ")"));
       }
+    }
+    tryNext();
+  }
+
+  private void retryThoseCatchingUp() {
+    synchronized (this) {
+      catchingUp.forEach(failures::remove);
+      untried.addAll(catchingUp);
+      catchingUp.clear();
     }
     tryNext();
   }

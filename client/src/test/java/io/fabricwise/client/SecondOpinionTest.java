@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,6 +69,22 @@ class SecondOpinionTest {
     ClusterApi api = serve(cutOff(answer(400, NO_RACK)), answer(503, Map.of("error", "starting")));
 
     assertThatThrownBy(() -> ask(api)).isInstanceOf(BadInputException.class);
+  }
+
+  @Test
+  void aNodeThatIsCatchingUpIsAskedAgainIfNoOtherAnswers() throws Exception {
+    AtomicInteger asked = new AtomicInteger();
+    HttpHandler soonReady =
+        exchange -> {
+          if (asked.incrementAndGet() == 1) {
+            exchange.getResponseHeaders().add("retry-after", "1");
+            answer(503, Map.of("error", "catching up")).handle(exchange);
+          } else {
+            answer(200, 1).handle(exchange);
+          }
+        };
+
+    assertThat(ask(serve(soonReady, answer(503, Map.of("error", "stopping"))))).isEqualTo("1");
   }
 
   @Test

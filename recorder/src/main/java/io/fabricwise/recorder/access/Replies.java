@@ -2,6 +2,7 @@ package io.fabricwise.recorder.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
@@ -22,6 +23,12 @@ public final class Replies {
 
   public static HttpResponse problem(HttpStatus status, String message) {
     return json(status, new Problem(message));
+  }
+
+  /** That mostly ends within a second or two, so a client that has no other node tries again. */
+  public static HttpResponse catchingUp() {
+    return problem(HttpStatus.SERVICE_UNAVAILABLE, "this node is catching up: ask another")
+        .mapHeaders(headers -> headers.toBuilder().addInt(HttpHeaderNames.RETRY_AFTER, 1).build());
   }
 
   public static HttpResponse starting() {

@@ -12,11 +12,10 @@ import io.fabricwise.wire.peer.Head;
 import io.fabricwise.wire.peer.Rank;
 import io.fabricwise.wire.peer.Trust;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
@@ -66,7 +65,7 @@ final class Ledger {
 
   private final Map<String, Trust> surveyed = new HashMap<>();
   private final Map<String, List<Debt>> debts = new HashMap<>();
-  private final Set<String> withoutDisk = new HashSet<>();
+  private final Map<String, DiskDoubt> doubtedDisks = new HashMap<>();
   private boolean predecessorWasLost;
 
   Ledger(String self, Shard shard) {
@@ -174,19 +173,17 @@ final class Ledger {
     surveyed.put(peer, trust);
   }
 
-  /**
-   * Notes that a surveyed peer has lost its disk, and says how many have yet to make up for one.
-   */
-  int noteLostDisk(String peer) {
+  /** Notes a surveyed peer's disk, and gives those that have yet to be made up for. */
+  Collection<DiskDoubt> noteDisk(String peer, DiskDoubt doubt) {
     if (!isAtLeast(peer, Trust.TRUST_CAUGHT_UP)) {
-      withoutDisk.add(peer);
+      doubtedDisks.put(peer, doubt);
     }
-    return withoutDisk.size();
+    return doubtedDisks.values();
   }
 
   void forget(String peer) {
     surveyed.remove(peer);
-    withoutDisk.remove(peer);
+    doubtedDisks.remove(peer);
     List.copyOf(debts.keySet()).forEach(device -> drop(device, debt -> debt.peer().equals(peer)));
   }
 

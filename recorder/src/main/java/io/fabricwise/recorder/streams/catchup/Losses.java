@@ -71,14 +71,15 @@ public final class Losses {
       heads.putAllRemembered(witness.rememberedOfPeers());
       heads.putRemembered(self, witness.rememberedByPeers());
       if (!witness.isVouchedFor()) {
-        heads.setUnvouchedGeneration(witness.generation());
+        heads.setUnvouchedGeneration(witness.generation()).setCopiedFiles(witness.isCopy());
       }
     }
   }
 
   /** A peer that is asked now, and answers with a lower generation, has lost its disk. */
   long leastGeneration(String peer) {
-    return remembered.getOrDefault(peer, 0L);
+    return Math.max(
+        remembered.getOrDefault(peer, 0L), witness.rememberedOfPeers().getOrDefault(peer, 0L));
   }
 
   /**
@@ -89,13 +90,12 @@ public final class Losses {
     Map<Integer, Long> before = Map.copyOf(lostBefore);
     heads.getLostBeforeMap().forEach((shard, time) -> lostBefore.merge(shard, time, Math::max));
     if (heads.hasUnvouchedGeneration() && heads.getUnvouchedGeneration() < least) {
-      for (int shard : counted) {
-        if (standing.isSecondLostDisk(from, shard)) {
-          lostBefore.put(shard, UNDATED);
-        }
-      }
+      noteDisk(from, DiskDoubt.LOST, counted);
     } else if (heads.hasUnvouchedGeneration() && !counted.isEmpty()) {
       unvouched.merge(from, heads.getUnvouchedGeneration(), Math::min);
+      if (heads.getCopiedFiles()) {
+        noteDisk(from, DiskDoubt.COPIED, counted);
+      }
     }
     heads.getRememberedMap().forEach((node, last) -> remembered.merge(node, last, Math::max));
     // It may only have written on since it answered, which a second answer shows.
@@ -109,6 +109,14 @@ public final class Losses {
     lostBefore.replaceAll((_, time) -> time == UNDATED && now != 0 ? now + AHEAD : time);
     if (!lostBefore.equals(before)) {
       witness.saveLosses(lostBefore);
+    }
+  }
+
+  private void noteDisk(String peer, DiskDoubt doubt, Set<Integer> shards) {
+    for (int shard : shards) {
+      if (standing.isSecondLostDisk(peer, doubt, shard)) {
+        lostBefore.put(shard, UNDATED);
+      }
     }
   }
 }

@@ -4,13 +4,16 @@ import static io.fabricwise.model.Times.SECOND;
 import static io.fabricwise.recorder.streams.simulation.Batches.batch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.fabricwise.wire.Batch;
 import io.fabricwise.wire.Refusal;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A writer's progress line names no seq, so a node guesses where the stream ends and tries that.
@@ -71,6 +74,36 @@ class GuessedEndTest extends Story {
     settle();
 
     assertRefusedByAnyTwo();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"abc", "cab", "acb", "cba", "bac", "bca"})
+  void orIfOneIsEmptyAndTheOtherACopyThatNobodyKnowsToBeOld(String order) {
+    loseTheSecondRecordToCopiesOf(b);
+    startInTurn(order, 5 * SECOND);
+    settle();
+
+    assertRefusedByAnyTwo();
+  }
+
+  @Test
+  @ExpectedToFail(value = "L65", withExceptions = AssertionError.class)
+  void orIfBothAreSuchCopies() {
+    loseTheSecondRecordToCopiesOf(a, b);
+    List.of(a, b, c).forEach(Machine::start);
+    settle();
+
+    assertThat(insist(a, trialAfter(1))).isPresent();
+  }
+
+  @Test
+  void aClusterThatIsMovedByCopyingHasLostNothing() {
+    List.of(a, b, c).forEach(Machine::cutPower);
+    List.of(a, b, c).forEach(each -> each.diskStamp++);
+    List.of(a, b, c).forEach(Machine::start);
+    settle();
+
+    save(a, trialAfter(1));
   }
 
   @Test
@@ -148,6 +181,19 @@ class GuessedEndTest extends Story {
     save(a, entries(2, 2));
     List.of(a, b).forEach(Machine::wipe);
     cluster.checkers.forgetWhatWasTold();
+  }
+
+  /** The copies are taken while the third node is down, so it remembers nothing later. */
+  private void loseTheSecondRecordToCopiesOf(Machine... copied) {
+    c.kill();
+    time.runFor(3 * SECOND);
+    Map<Machine, DiskImage> copies = Maps.toMap(List.of(copied), each -> each.disk.copy());
+    loseTheSecondRecord();
+    copies.forEach(
+        (machine, copy) -> {
+          machine.restore(copy);
+          machine.diskStamp++;
+        });
   }
 
   private void emptyEachInTurn() {

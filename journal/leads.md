@@ -24,7 +24,7 @@ Suspected faults that had not been shown. One that proved real has an id and a f
 
 **Real, and fixed:** a backup during a sweep (L40), sweeps changing causes (W57), wide keys (L41), a sound progress line called bad (C37), `BODY_BYTES` (C38), L28 in `why` (W85), and large cited records (C48).
 
-**An export during a sweep.** Read, not run. `export` reads a device in pages from any replica, as a backup did before L40, so it could hold a removed entry without its removal.
+**Real, and fixed:** an export during a sweep (L52, and L61 for what it and L54 had left), a backup from a swept and an unswept replica (L60), counts that 0.1.0 had let go (L62), and a stale list of uncited gaps (L63).
 
 ## Losses and lists
 
@@ -56,4 +56,4 @@ Seed 191 with `keep` is the checker's mistake too; see W67's file.
 
 **Running all real cases at once.** `-Dreal.cases=.`, as the manual gives it, meets the tests' default limit of 10 minutes. Give `-Dtest.seconds=7200`.
 
-**RealFrrTest[8] (HIJACK, missing UNMODELLED after the repair)**: NOT reproduced in repeated hijacks on busy cores, cause not found, nothing changed. Guess by reading: the selective 'for a moment' caveat of RecordedTable.admitSkipped, or the kernel's copy of the half route; N09's dating is not ruled out.
+**`RealFrrTest`'s hijack was once `unmodelled` after its repair.** Not reproduced. That was before N55, whose fix covers the likely cause. One way is left, by reading: a window ends between two listings that are over 3 s apart, after the table lost a route that the first still had. That takes a listing of 2 s, at which the kernel's device lags anyway.

@@ -17,6 +17,7 @@ import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Result;
 import io.fabricwise.recorder.api.bulk.BodyLines.Line;
 import io.fabricwise.recorder.query.ClusterHistory;
+import io.fabricwise.recorder.store.Mark;
 import io.fabricwise.recorder.store.ResentFeeds;
 import io.fabricwise.recorder.streams.Streams;
 import io.fabricwise.wire.Frame;
@@ -34,6 +35,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +44,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecordLoader {
   private static final int FRAME_BYTES = 2 << 20;
+
+  /**
+   * A replica votes on a frame in one piece, on the thread that all recording waits for, and within
+   * the time limit of one round. Its work goes with the streams, however small their batches are.
+   */
+  private static final int FRAME_BATCHES = 1024;
 
   private final Streams streams;
   private final ClusterHistory history;
@@ -59,6 +67,11 @@ public final class RecordLoader {
 
   /** The streams of which a line has given a seq. */
   private final Set<StreamId> numbered = new HashSet<>();
+
+  /** Where each stream is known to be complete, for the lines that stand for expired records. */
+  private final Map<StreamId, Mark> marks = new HashMap<>();
+
+  private final Set<StreamId> marksRead = new HashSet<>();
 
   private long lines;
   private int bytes;
@@ -87,6 +100,7 @@ public final class RecordLoader {
 
   private boolean addAll(List<Line> slice) {
     guessEnds(slice);
+    readMarks(slice);
     return slice.stream().allMatch(this::add);
   }
 
@@ -107,9 +121,13 @@ public final class RecordLoader {
             batch(run.first().stream(), run.first().seq(), open -> open.takes(records.getFirst()));
         // They differ only in their ids, which are not stored.
         byte[] entry = RecordCodec.encode(records.getFirst());
-        records.forEach(_ -> batch.add(number, run.time(), entry));
+        Mark mark = marks.getOrDefault(batch.stream(), Mark.NONE);
+        byte[] afterMark = RecordCodec.encode(run.recordsAfter(mark.time()).getFirst());
+        records.forEach(
+            each ->
+                batch.add(number, run.time(), each.id().seq() > mark.seq() ? afterMark : entry));
         nextSeqs.put(batch.stream(), batch.nextSeq());
-        bytes += entry.length * records.size();
+        bytes += afterMark.length * records.size();
       }
       case Line.Entry(StateRecord record, byte[] entry) -> {
         numbered.add(record.id().stream());
@@ -122,8 +140,11 @@ public final class RecordLoader {
       case Line.Mark(RecordJson.Progress progress) -> {
         StreamId stream = streamOf(progress);
         if (passes(guard.check(stream, progress.time(), number), number)) {
-          batch(stream, requireNonNull(nextSeqs.get(stream)), _ -> true)
-              .mark(number, progress.time());
+          long nextSeq = requireNonNull(nextSeqs.get(stream));
+          batch(stream, nextSeq, _ -> true).mark(number, progress.time());
+          if (numbered.contains(stream)) {
+            noteMark(stream, new Mark(nextSeq - 1, progress.time()));
+          }
         }
       }
     }
@@ -168,6 +189,33 @@ public final class RecordLoader {
     }
   }
 
+  /**
+   * An export does not say when the first of its expired records was written. The mark that it
+   * follows does, and only the records can carry that to every replica.
+   */
+  private void readMarks(List<Line> slice) {
+    List<StreamId> unknown = new ArrayList<>();
+    for (Line line : slice) {
+      if (line instanceof Line.Absent(Expired run) && marksRead.add(run.first().stream())) {
+        unknown.add(run.first().stream());
+      }
+    }
+    if (unknown.isEmpty()) {
+      return;
+    }
+    List<Result<StateRecord>> ends =
+        history.read(unknown.stream().map(stream -> toTheEnd(history, stream)).toList());
+    for (int i = 0; i < unknown.size(); i++) {
+      StreamId stream = unknown.get(i);
+      RestoreGuard.lifeOf(stream, ends.get(i).coverage())
+          .ifPresent(life -> noteMark(stream, new Mark(life.lastSeq(), life.completeThrough())));
+    }
+  }
+
+  private void noteMark(StreamId stream, Mark mark) {
+    marks.merge(stream, mark, (one, other) -> other.time() > one.time() ? other : one);
+  }
+
   static Read.Select toTheEnd(ClusterHistory history, StreamId stream) {
     return ClusterHistory.coverageOf(stream.device(), 0).during(history.now(), Long.MAX_VALUE);
   }
@@ -202,11 +250,12 @@ public final class RecordLoader {
         batches.forEach(batch -> batch.dropFrom(line));
       }
       List<LineBatch> toSend = new ArrayList<>();
+      List<LineBatch> later = new ArrayList<>();
       for (LineBatch batch : batches) {
         if (freed.of(batch.stream()).isPresent()) {
           acknowledged += batch.lines();
         } else if (batch.lines() > 0) {
-          toSend.add(batch);
+          (toSend.size() < FRAME_BATCHES ? toSend : later).add(batch);
         }
       }
       List<LineBatch> onTrial = toSend.stream().filter(LineBatch::needsTrial).toList();
@@ -219,6 +268,7 @@ public final class RecordLoader {
         onTrial.stream().filter(not(failed::contains)).forEach(LineBatch::notePassedTrial);
         batches = toSend;
       }
+      batches = Stream.concat(batches.stream(), later.stream()).toList();
     }
     // Only the first batch of a stream may say when it began.
     begun.forEach(openedByProgress::remove);

@@ -4,9 +4,11 @@ import static io.fabricwise.model.Times.SECOND;
 import static io.fabricwise.recorder.streams.simulation.Batches.batch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.fabricwise.wire.Batch;
 import io.fabricwise.wire.Refusal;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +76,36 @@ class GuessedEndTest extends Story {
     assertRefusedByAnyTwo();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"abc", "cab", "acb", "cba", "bac", "bca"})
+  void orIfOneIsEmptyAndTheOtherACopyThatNobodyKnowsToBeOld(String order) {
+    loseTheSecondRecordToCopiesOf(b);
+    startInTurn(order, 5 * SECOND);
+    settle();
+
+    assertRefusedByAnyTwo();
+  }
+
+  @Test
+  @ExpectedToFail(value = "L65", withExceptions = AssertionError.class)
+  void orIfBothAreSuchCopies() {
+    loseTheSecondRecordToCopiesOf(a, b);
+    List.of(a, b, c).forEach(Machine::start);
+    settle();
+
+    assertThat(insist(a, trialAfter(1))).isPresent();
+  }
+
+  @Test
+  void aClusterThatIsMovedByCopyingHasLostNothing() {
+    List.of(a, b, c).forEach(Machine::cutPower);
+    List.of(a, b, c).forEach(each -> each.diskStamp++);
+    List.of(a, b, c).forEach(Machine::start);
+    settle();
+
+    save(a, trialAfter(1));
+  }
+
   @Test
   void theLossIsRememberedThroughRestartsAndRefills() {
     loseTheSecondRecord();
@@ -100,7 +132,6 @@ class GuessedEndTest extends Story {
   }
 
   @Test
-  @ExpectedToFail(value = "L47", withExceptions = AssertionError.class)
   void norWithItsOldProgressLine() {
     loseTheSecondRecord();
     List.of(a, b, c).forEach(Machine::start);
@@ -118,9 +149,9 @@ class GuessedEndTest extends Story {
     settle();
     time.runFor(5 * SECOND);
 
-    save(a, entries(2, 2).setCompleteThrough(T + 2 * SECOND));
+    save(a, entries(2, 2).setCompleteThrough(a.node().now()));
+    time.runFor(SECOND);
     save(a, trialAfter(2));
-    save(a, batch(DEVICE, 3).setCompleteThrough(a.node().now()));
     emptyEachInTurn();
 
     save(a, trialAfter(2));
@@ -150,6 +181,19 @@ class GuessedEndTest extends Story {
     save(a, entries(2, 2));
     List.of(a, b).forEach(Machine::wipe);
     cluster.checkers.forgetWhatWasTold();
+  }
+
+  /** The copies are taken while the third node is down, so it remembers nothing later. */
+  private void loseTheSecondRecordToCopiesOf(Machine... copied) {
+    c.kill();
+    time.runFor(3 * SECOND);
+    Map<Machine, DiskImage> copies = Maps.toMap(List.of(copied), each -> each.disk.copy());
+    loseTheSecondRecord();
+    copies.forEach(
+        (machine, copy) -> {
+          machine.restore(copy);
+          machine.diskStamp++;
+        });
   }
 
   private void emptyEachInTurn() {

@@ -145,7 +145,8 @@ final class NamedChange {
    *
    * @param latest the last records with the line's number, in order
    */
-  private long editBefore(History history, StateRecord change, List<RecordId> latest, long lookBack) {
+  private long editBefore(
+      History history, StateRecord change, List<RecordId> latest, long lookBack) {
     List<StateRecord> halves = new ArrayList<>(restatements.sameChange(change.id()));
     halves.add(change);
     Ancestry.found(new Ancestry(history).records(latest)).reversed().stream()

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The destination has more than one prefix, and an undo must spare them all. */
 class SeveralPrefixesTest extends CauseCase {
@@ -110,7 +109,6 @@ class SeveralPrefixesTest extends CauseCase {
   }
 
   @Test
-  @ExpectedToFail(value = "W126", withExceptions = AssertionError.class)
   void bothFaultsAreNamedThoughTheLinesOfTheirRepairReachASwitchTogether() {
     RecordId pinned = fabric.at(10).addLine(40);
     Tuple discard = route("pinned", first, "discard", "");

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.loss;
 
+import com.google.common.base.Suppliers;
 import io.fabricwise.diagnosis.loss.tables.HiddenTransients;
 import io.fabricwise.diagnosis.loss.tables.Leak;
 import io.fabricwise.diagnosis.loss.tables.Part;
@@ -22,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Traces one flow class over other tables, and remembers which of its sites are transients. */
@@ -32,7 +34,7 @@ final class ClassRetracer {
   private final Set<List<Entry>> own;
   private final Set<Site> ownSites;
   private final Set<Site> others;
-  private final HeaderSet shutPorts;
+  private final Supplier<HeaderSet> inUse;
   private final Map<List<Entry>, Known<Boolean>> judged = new HashMap<>();
   private final Set<String> reached = new HashSet<>();
   private final Trace recorded;
@@ -78,15 +80,8 @@ final class ClassRetracer {
             .map(ClassRetracer::forwarding)
             .collect(Collectors.toSet());
 
-    boolean singlePorts =
-        recorded.failing().stream()
-            .allMatch(
-                each ->
-                    each.outcome() == Outcome.ACL_DENY
-                        && each.headers().ports() instanceof Ports.One);
     List<Branch> beside = failing.stream().filter(each -> !counted.contains(each.site())).toList();
-    shutPorts =
-        singlePorts ? Branch.sent(recorded.failing()).minus(Branch.sent(beside)) : HeaderSet.NONE;
+    inUse = Suppliers.memoize(() -> findInUse(beside));
     ownSites = recorded.failing().stream().map(Branch::site).collect(Collectors.toSet());
   }
 
@@ -137,10 +132,36 @@ final class ClassRetracer {
     return trace.ignoring(passing);
   }
 
-  /** A filter whose own ports go unused is not harmless to one that the spell takes from it. */
+  /** The spell's headers that no harmless filter has been seen to take. */
+  private HeaderSet findInUse(List<Branch> beside) {
+    HeaderSet lost = Branch.sent(recorded.failing()).minus(Branch.sent(beside));
+    HeaderSet left = part instanceof Part.AllBut rest ? lost.minus(rest.standing()) : lost;
+    Set<Site> unmet = new HashSet<>(others);
+    unmet.removeIf(site -> site.outcome() != Outcome.ACL_DENY);
+    for (PathHistory then = path; then != null; ) {
+      List<Branch> taken =
+          then.during(then.since(), then.until()).stream()
+              .flatMap(phase -> phase.failing().stream())
+              .filter(each -> each.outcome() == Outcome.ACL_DENY && others.contains(each.site()))
+              .toList();
+      left = left.minus(Branch.sent(taken));
+      taken.forEach(each -> unmet.remove(each.site()));
+      then = unmet.isEmpty() || left.isEmpty() ? null : then.earlier().orElse(null);
+    }
+    // Then a port that was unused has come into use.
+    boolean singlePorts =
+        recorded.failing().stream()
+            .allMatch(
+                each ->
+                    each.outcome() == Outcome.ACL_DENY
+                        && each.headers().ports() instanceof Ports.One);
+    return left.isEmpty() && singlePorts ? lost : left;
+  }
+
+  /** A filter whose own ports go unused is not harmless to those that an undo first brings it. */
   private boolean counts(Branch branch) {
     return !others.contains(branch.site())
-        || (branch.outcome() == Outcome.ACL_DENY && branch.sent().overlaps(shutPorts));
+        || (branch.outcome() == Outcome.ACL_DENY && branch.sent().overlaps(inUse.get()));
   }
 
   private Known<Boolean> judge(Branch branch) {

@@ -5,7 +5,9 @@ import com.google.common.collect.Sets;
 import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.counts.SharedDrops;
 import io.fabricwise.diagnosis.loss.counts.UnusedPorts;
+import io.fabricwise.diagnosis.loss.tables.Growth;
 import io.fabricwise.diagnosis.loss.tables.Leak;
+import io.fabricwise.diagnosis.loss.tables.Part;
 import io.fabricwise.diagnosis.loss.tables.Spell;
 import io.fabricwise.diagnosis.loss.tables.StandingLoss;
 import io.fabricwise.diagnosis.read.Ancestry;
@@ -57,7 +59,21 @@ final class SpellOrder {
     idle = shut.stream().map(Leak::site).collect(Collectors.toCollection(HashSet::new));
     unused = new ArrayList<>(Spell.of(shut));
     StandingLoss.Leaks all = new StandingLoss.Leaks(scope.paths(), lasting, until, until);
-    spells = find(all, _ -> true).map(found -> beside(found, all)).orElseGet(this::withLiftedDeny);
+    spells =
+        withoutUnusedRest(all)
+            .or(() -> find(all, _ -> true).map(found -> beside(found, all)))
+            .orElseGet(this::withLiftedDeny);
+  }
+
+  /** A loss is over once all that is left of it is on ports that nobody uses. */
+  private Optional<List<Spell>> withoutUnusedRest(StandingLoss.Leaks leaks) {
+    Spell all = new Spell(lasting, Part.ALL);
+    boolean onlyPorts =
+        all.isOfSomePorts(until)
+            && all.sitesAt(until).stream().allMatch(site -> site.outcome() == Outcome.ACL_DENY);
+    return (onlyPorts ? StandingLoss.ofWhatIsLeft(leaks) : Optional.<StandingLoss>empty())
+        .filter(this::isUnused)
+        .map(rest -> withoutUnused(rest, leaks));
   }
 
   List<Spell> inOrder() {
@@ -245,8 +261,21 @@ final class SpellOrder {
                     sites.stream().anyMatch(site -> SharedDrops.sharesCounts(site, branch.site())));
     Long began = rivalled ? lookBack.onset(spell, _ -> idle).time() : null;
     return began != null
-        && !SharedDrops.roseAt(sites, counts, began)
+        && !SharedDrops.roseAt(Sets.union(sites, firstSites(spell, began)), counts, began)
+        && Growth.of(ancestry, spell, moment, began).stream()
+            .noneMatch(growth -> SharedDrops.roseAt(sites, counts, growth.began()))
         && SharedDrops.lacksItsPackets(scope.history(), spell, counts, until);
+  }
+
+  /** A later deny may have taken its packets from the switch where it began. */
+  private Set<Site> firstSites(Spell spell, long began) {
+    return scope.paths().paths().stream()
+        .filter(path -> path.flow().from() <= began && began < path.flow().to())
+        .flatMap(path -> path.backAt(began).stream())
+        .flatMap(phase -> spell.part().of(phase.failing()).stream())
+        .map(Branch::site)
+        .filter(site -> !idle.contains(site))
+        .collect(Collectors.toSet());
   }
 
   /**

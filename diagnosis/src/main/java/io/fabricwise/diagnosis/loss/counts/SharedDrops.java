@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -46,10 +47,13 @@ public final class SharedDrops {
       Spell spell, Set<Site> older, PairCounts counts, LongSupplier onset, long until) {
     List<Leak> leaks = spell.leaks();
     boolean shared = areShared(spell, older, spell.moment(until));
-    List<Interval> after = within(counts, leaks.getFirst().from(), until);
-    if (!shared || counts.areProbes() || after.size() < 2) {
+    List<Interval> all = within(counts, spell.began(), until);
+    if (!shared || counts.areProbes() || all.size() < 2) {
       return false;
     }
+    // The drops of a port that has been opened again say nothing of those that are left.
+    List<Interval> left = within(counts, spell.unmendedSince(spell.moment(until)), until);
+    List<Interval> after = left.size() < 2 ? all : left;
     ToDoubleFunction<Interval> dropped = each -> dropped(each, older);
     if (within(counts, 0, until).stream().mapToDouble(dropped).sum() == 0) {
       return false;
@@ -162,6 +166,31 @@ public final class SharedDrops {
             .flatMap(spell -> spell.leaks().stream())
             .filter(leak -> own.stream().anyMatch(site -> sharesCounts(site, leak.site())))
             .toList());
+  }
+
+  /** A standing loss's drops, on each switch while no other spell had a part in them there. */
+  public static long lostAlone(
+      List<Leak> standing, List<Spell> spells, PairCounts counts, long until) {
+    return standing.stream()
+        .collect(Collectors.groupingBy(leak -> leak.site().device()))
+        .values()
+        .stream()
+        .mapToLong(own -> ownCounts(own, spells, counts).lostTo(own, until))
+        .sum();
+  }
+
+  /**
+   * The drops that a leak's switch counts together with a spell's, while no counted leak has them.
+   */
+  public static long mixedWith(
+      Leak leak, Spell spell, List<Leak> counted, PairCounts counts, long until) {
+    Predicate<Leak> alike = other -> sharesCounts(leak.site(), other.site());
+    List<Leak> together =
+        spell.leaks().stream()
+            .filter(alike.and(other -> other.overlaps(leak.from(), leak.to() - 1)))
+            .map(other -> other.during(leak.from(), leak.to()))
+            .toList();
+    return counts.apartFrom(counted.stream().filter(alike).toList()).lostTo(together, until);
   }
 
   /** A few stray packets may all fall after a change, though they come at any time. */

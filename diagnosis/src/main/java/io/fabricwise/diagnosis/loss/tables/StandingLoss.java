@@ -153,6 +153,12 @@ public record StandingLoss(Spell spell, Set<Site> sites, List<Spell> others, Lis
         : withOpened.isPresent() ? withOpened : withReopened;
   }
 
+  /** All that is lost at the leaks' moment, however long it has been. */
+  public static Optional<StandingLoss> ofWhatIsLeft(Leaks leaks) {
+    List<Branch> left = new Spell(leaks.lasting(), Part.ALL).failingAt(leaks.moment());
+    return left.isEmpty() ? Optional.empty() : split(leaks, Branch.sent(left), sitesOf(left));
+  }
+
   /** Its spell, without the other faults that took its packets on their way. */
   public Spell atItsSites() {
     return new Spell(

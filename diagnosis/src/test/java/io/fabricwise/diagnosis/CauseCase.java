@@ -19,7 +19,15 @@ abstract class CauseCase {
       place: acl(@"tor-2", "block", 500, 0.0.0.0/0, 10.0.2.0/24, 0, "deny") :- block(@"config", _).
       """;
 
-  final TinyFabric fabric = new TinyFabric();
+  final TinyFabric fabric;
+
+  CauseCase() {
+    this(new TinyFabric());
+  }
+
+  CauseCase(TinyFabric fabric) {
+    this.fabric = fabric;
+  }
 
   static Tuple line(String relation, String name) {
     return Tuple.of(relation, Map.of("name", name), Map.of());

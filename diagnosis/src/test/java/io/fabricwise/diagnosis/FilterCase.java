@@ -24,6 +24,12 @@ abstract class FilterCase extends CauseCase {
       place: acl(@"tor-2", N, R, 0.0.0.0/0, 10.0.2.0/24, P, A) :- filter(@"config", N, R, P, A).
       """;
 
+  FilterCase() {}
+
+  FilterCase(TinyFabric fabric) {
+    super(fabric);
+  }
+
   static Tuple filter(String name, int priority, int port, String action) {
     return Tuple.of(
         "filter",

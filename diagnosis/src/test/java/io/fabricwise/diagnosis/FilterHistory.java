@@ -27,7 +27,7 @@ import java.util.stream.Collectors;
  */
 final class FilterHistory {
   static final int END = 100;
-  private static final String PROGRAM =
+  static final String PROGRAM =
       """
       relation filter(name: text | on: text, priority: int, dst: prefix, port: int, action: text).
       relation hole(name: text | on: text).
@@ -36,6 +36,8 @@ final class FilterHistory {
       """;
   private static final List<Integer> PORTS = List.of(443, 80, 22, 8080, 5432);
   private static final int UNNAMED_PORT = 9999;
+  private static final int SERVER = 2;
+  private static final int IDLE_HOST = 200;
   private static final int LONE_HOST = 77;
 
   /** The packets to one port of one host. */
@@ -122,15 +124,16 @@ final class FilterHistory {
 
   private void chooseLoad() {
     for (int port : PORTS) {
-      load.put(new Kind(2, port), port == 443 ? 600 : pick(List.of(0, 0, 40, 300)));
+      load.put(new Kind(SERVER, port), port == 443 ? 600 : pick(List.of(0, 0, 40, 300)));
       load.put(new Kind(LONE_HOST, port), port == 443 ? pick(List.of(0, 60)) : 0);
     }
-    load.put(new Kind(2, UNNAMED_PORT), pick(List.of(0, 0, 10)));
+    load.put(new Kind(SERVER, UNNAMED_PORT), pick(List.of(0, 0, 10)));
     load.put(new Kind(LONE_HOST, UNNAMED_PORT), 0);
+    List.copyOf(load.keySet()).forEach(kind -> load.put(new Kind(IDLE_HOST, kind.port()), 0));
   }
 
   private boolean isUsed(int port) {
-    return load.get(new Kind(2, port)) > 0;
+    return load.get(new Kind(SERVER, port)) > 0;
   }
 
   private <T> T pick(List<T> all) {
@@ -147,12 +150,12 @@ final class FilterHistory {
     List<Edit> later =
         edits.stream().filter(edit -> edit.second() > 0 && edit.second() < second).toList();
     int port = pick(PORTS);
-    int choice = random.nextInt(20);
+    int choice = random.nextInt(22);
     if (choice < 4 && !permits.isEmpty()) {
       edit(second, pick(permits).name(), null);
     } else if (choice < 5 && !permits.isEmpty()) {
       Line old = pick(permits);
-      put(second, new Line(old.name(), old.on(), old.priority(), 0, port, "permit"));
+      put(second, new Line(old.name(), old.on(), old.priority(), old.host(), port, "permit"));
     } else if (choice < 8) {
       put(second, permit(leaf, port));
     } else if (choice < 13 && !later.isEmpty()) {
@@ -170,6 +173,10 @@ final class FilterHistory {
       linkFails = second;
       fabric.at(second + 0.002).by("reroute");
       fabric.underive("tor-0", TinyFabric.member(2, "agg-0-1"), failure);
+    } else if (choice == 20) {
+      put(second, new Line("server-" + leaf, leaf, 700, SERVER, 0, "permit"));
+    } else if (choice == 21 && linesAt(second).containsKey("default-" + leaf)) {
+      put(second, new Line("default-" + leaf, leaf, second, 0, 0, "deny"));
     } else if (random.nextBoolean()) {
       edit(second, "default-" + leaf, null);
     } else {

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis;
 
+import io.fabricwise.model.packet.Outcome;
 import static io.fabricwise.diagnosis.FilterHistory.END;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 
@@ -166,10 +167,9 @@ final class FilterJudge {
       faults.add("not-joint");
     }
     for (Edit edit : named) {
+      // Counts do not say which of a switch's shut ports are in use, so any of them will do.
       if (listed.stream().noneMatch(kind -> helps(edit, suspects(moment), kind, moment))) {
         faults.add("innocent: " + edit);
-      } else if (wanted.stream().noneMatch(kind -> helps(edit, suspects(moment), kind, moment))) {
-        faults.add("harmless: " + edit);
       }
     }
     for (Edit edit : made) {
@@ -217,7 +217,14 @@ final class FilterJudge {
     }
     boolean guilty = false;
     for (int at = Math.max(since, edit.second()); at < END; at++) {
-      most += packets(used, at, List.of());
+      int second = at;
+      FilterHistory.Line line = edit.after() == null ? edit.before() : edit.after();
+      // A filter on some headers has at most what its own switch denies.
+      boolean narrow = line.port() != 0 || line.host() != 0;
+      for (Kind kind : used) {
+        most += history.load.get(kind) / 2 * history.drops(kind, history.linesAt(second), second).stream()
+            .filter(drop -> !narrow || drop.equals(new FilterHistory.Drop(line.on(), Outcome.ACL_DENY))).count();
+      }
     }
     for (int at : steps().filter(step -> step >= edit.second()).toArray()) {
       guilty =

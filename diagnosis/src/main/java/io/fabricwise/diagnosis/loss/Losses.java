@@ -1,5 +1,10 @@
 package io.fabricwise.diagnosis.loss;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import io.fabricwise.model.packet.Outcome;
+import io.fabricwise.diagnosis.loss.tables.Growth;
+import io.fabricwise.diagnosis.loss.tables.Part;
 import com.google.common.collect.Range;
 import com.google.common.collect.Sets;
 import io.fabricwise.diagnosis.loss.counts.PairCounts;
@@ -75,6 +80,7 @@ public final class Losses {
   private final long countedUntil;
   private final UnexplainedLoss unexplained;
   private final List<Run> runs;
+  private final Supplier<Boolean> isBackground = Suppliers.memoize(this::findBackground);
   private final long recordedFrom;
   private final long since;
 
@@ -194,7 +200,19 @@ public final class Losses {
   }
 
   private boolean isLater(Run run, Spell fault) {
-    return !fault.isOpen() && unexplained.outlasts(run, fault.ended());
+    return fault.isOpen() ? run.isOver() && isBackground.get() : unexplained.outlasts(run, fault.ended());
+  }
+
+  /** Whether the only fault has shut the same headers from the start, and so must hide no outage. */
+  private boolean findBackground() {
+    Spell fault = faults.getLast();
+    if (faults.size() > 1
+        || !scope.isWholePair()
+        || fault.failingAt(until).stream().anyMatch(branch -> branch.outcome() != Outcome.ACL_DENY)) {
+      return false;
+    }
+    Onset onset = lookBack.onset(fault, _ -> Set.of());
+    return onset.fromTheStart() && Growth.of(ancestry, fault, until, onset.time()).isEmpty();
   }
 
   /** What could hide a later loss, or change the latest. What came before it cannot. */
@@ -425,6 +443,13 @@ public final class Losses {
   /** In order, as are the other lists. */
   public List<Spell> faults() {
     return faults;
+  }
+
+  /** A fault on the way takes a standing loss's packets with all the others. Those are its leaks. */
+  public List<Leak> ownLeaks(Spell spell) {
+    return spell.leaks().stream()
+        .filter(leak -> !(spell.part() instanceof Part.Only) || faults.stream().noneMatch(other -> other.takesFirst(leak.site(), leak.from())))
+        .toList();
   }
 
   public List<Leak> transients() {

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.loss;
 
+import java.util.ArrayList;
 import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.counts.SharedDrops;
 import io.fabricwise.diagnosis.loss.tables.Leak;
@@ -25,71 +26,75 @@ import org.jspecify.annotations.Nullable;
  * @param began when the first of them went
  */
 record LostPermits(Spell spell, long began) {
+  /** Some headers that fell to the denies at these sites. */
+  private record Fall(long time, HeaderSet headers, Set<Site> sites) {}
+
   /**
    * Empty unless it is a part, and not the whole.
    *
    * @param began the spell's beginning, if that is known
    */
-  static Optional<LostPermits> in(
-      Spell spell, long moment, @Nullable Long began, PairCounts counts) {
-    List<Leak> denies =
-        spell.at(moment).stream()
-            .filter(leak -> leak.site().outcome() == Outcome.ACL_DENY)
-            .toList();
-    boolean byCounts = counts.areKept() && !counts.areProbes();
-    HeaderSet lost = HeaderSet.NONE;
-    long first = moment;
-    for (PathHistory path : denies.stream().map(Leak::path).distinct().toList()) {
-      Spell own =
-          new Spell(
-              denies.stream().filter(leak -> leak.path().equals(path)).toList(), spell.part());
-      Set<Site> sites = own.sitesAt(moment);
-      Set<String> devices = sites.stream().map(Site::device).collect(Collectors.toSet());
-      HeaderSet left = Branch.sent(own.failingAt(moment));
-      PathHistory.Phase after = path.at(moment);
-      while (!left.isEmpty()
-          && after.from() > path.flow().from()
-          && (began == null || after.from() >= began)) {
-        PathHistory.Phase before = path.backAt(after.from() - 1).orElse(null);
-        if (before == null || before.dark()) {
-          break;
-        }
-        HeaderSet shut = left.intersection(before.passing());
-        left = left.minus(shut);
-        if (!byCounts) {
-          // A port that was only open for a while may have been a typo.
-          lost =
-              lost.minus(
-                  Branch.sent(
-                      before.failing().stream()
-                          .filter(each -> sites.contains(each.site()))
-                          .toList()));
-        }
-        if (!shut.isEmpty()
-            && after.changes().stream().anyMatch(change -> removesAFilter(change, devices))
-            && (!byCounts || SharedDrops.roseAt(sites, counts, after.from()))) {
-          lost = lost.union(shut);
-          first = Math.min(first, after.from());
-        }
-        after = before;
-      }
+  static Optional<LostPermits> in(Spell spell, long moment, @Nullable Long began, PairCounts counts) {
+    List<Leak> open = spell.at(moment);
+    List<Fall> falls = new ArrayList<>();
+    for (PathHistory path : open.stream().map(Leak::path).distinct().toList()) {
+      List<Leak> own = open.stream().filter(leak -> leak.path().equals(path)).toList();
+      List<Branch> denied = denies(new Spell(own, spell.part()).failingAt(moment));
+      falls.addAll(falls(path, denied, moment, Math.max(path.flow().from() + 1, began == null ? 0 : began), counts));
     }
-    Spell part = new Spell(denies, new Part.Only(lost));
+    HeaderSet lost = falls.stream().map(Fall::headers).reduce(HeaderSet.NONE, HeaderSet::union);
+    Part part = new Part.Only(lost);
     List<Leak> leaks =
-        denies.stream()
-            .filter(leak -> !new Spell(List.of(leak), part.part()).failingAt(moment).isEmpty())
+        open.stream()
+            .filter(leak -> falls.stream().anyMatch(fall -> fall.sites().contains(leak.site())))
+            .filter(leak -> !new Spell(List.of(leak), part).failingAt(moment).isEmpty())
             .toList();
-    boolean whole =
-        leaks.equals(spell.at(moment)) && lost.contains(Branch.sent(spell.failingAt(moment)));
-    return leaks.isEmpty() || whole
-        ? Optional.empty()
-        : Optional.of(new LostPermits(new Spell(leaks, part.part()), first));
+    if (leaks.isEmpty() || (leaks.equals(open) && lost.contains(Branch.sent(spell.failingAt(moment))))) {
+      return Optional.empty();
+    }
+    long first = falls.stream().mapToLong(Fall::time).min().orElseThrow();
+    return Optional.of(new LostPermits(new Spell(leaks, part), first));
   }
 
-  private static boolean removesAFilter(StateRecord change, Set<String> devices) {
+  /** Walks back to where the denied headers last arrived. With counts, the drops must have risen. */
+  private static List<Fall> falls(
+      PathHistory path, List<Branch> denied, long moment, long earliest, PairCounts counts) {
+    boolean byCounts = counts.areKept() && !counts.areProbes();
+    List<Fall> falls = new ArrayList<>();
+    HeaderSet left = Branch.sent(denied);
+    PathHistory.Phase after = path.at(moment);
+    while (after.from() >= earliest && !(left.isEmpty() && (byCounts || falls.isEmpty()))) {
+      PathHistory.Phase before = path.backAt(after.from() - 1).orElse(null);
+      if (before == null || before.dark()) {
+        break;
+      }
+      HeaderSet shut = left.intersection(before.passing());
+      left = left.minus(shut);
+      if (!byCounts) {
+        // A port that was open only for a while may have been a typo's.
+        HeaderSet earlier = Branch.sent(denies(before.failing())).minus(before.passing());
+        falls.replaceAll(fall -> new Fall(fall.time(), fall.headers().minus(earlier), fall.sites()));
+        falls.removeIf(fall -> fall.headers().isEmpty());
+      }
+      Set<Site> sites =
+          new Part.Only(shut).of(denies(after.failing())).stream().map(Branch::site).collect(Collectors.toSet());
+      if (after.changes().stream().anyMatch(change -> removesAFilter(change, sites))
+          && (!byCounts || SharedDrops.roseAt(sites, counts, after.from()))) {
+        falls.add(new Fall(after.from(), shut, sites));
+      }
+      after = before;
+    }
+    return falls;
+  }
+
+  private static List<Branch> denies(List<Branch> failing) {
+    return failing.stream().filter(branch -> branch.outcome() == Outcome.ACL_DENY).toList();
+  }
+
+  private static boolean removesAFilter(StateRecord change, Set<Site> sites) {
     String relation = change.tuple().relation();
     return !change.op().adds()
-        && devices.contains(change.device())
+        && sites.stream().anyMatch(site -> site.device().equals(change.device()))
         && (relation.equals(Relations.ACL) || relation.equals(Relations.FLOW));
   }
 }

@@ -59,21 +59,24 @@ final class SpellOrder {
     idle = shut.stream().map(Leak::site).collect(Collectors.toCollection(HashSet::new));
     unused = new ArrayList<>(Spell.of(shut));
     StandingLoss.Leaks all = new StandingLoss.Leaks(scope.paths(), lasting, until, until);
+    // A loss is over once all that is left of it is unused, and has not begun while all of it is.
     spells =
-        withoutUnusedRest(all)
+        apartFromUnused(all, until)
             .or(() -> find(all, _ -> true).map(found -> beside(found, all)))
+            .or(() -> Spell.of(lasting).reversed().stream().findFirst().flatMap(last -> apartFromUnused(all, last.began())))
             .orElseGet(this::withLiftedDeny);
   }
 
-  /** A loss is over once all that is left of it is on ports that nobody uses. */
-  private Optional<List<Spell>> withoutUnusedRest(StandingLoss.Leaks leaks) {
+  /** The spells of the other headers, if all that is lost at a moment is on unused ports. */
+  private Optional<List<Spell>> apartFromUnused(StandingLoss.Leaks leaks, long time) {
     Spell all = new Spell(lasting, Part.ALL);
-    boolean onlyPorts =
-        all.isOfSomePorts(until)
-            && all.sitesAt(until).stream().allMatch(site -> site.outcome() == Outcome.ACL_DENY);
-    return (onlyPorts ? StandingLoss.ofWhatIsLeft(leaks) : Optional.<StandingLoss>empty())
-        .filter(this::isUnused)
-        .map(rest -> withoutUnused(rest, leaks));
+    List<Branch> lost = all.failingAt(time);
+    if (lost.isEmpty()
+        || !all.isOfSomePorts(time)
+        || lost.stream().anyMatch(branch -> branch.outcome() != Outcome.ACL_DENY)) {
+      return Optional.empty();
+    }
+    return StandingLoss.of(lost, leaks).filter(this::isUnused).map(shut -> withoutUnused(shut, leaks));
   }
 
   List<Spell> inOrder() {
@@ -129,7 +132,27 @@ final class SpellOrder {
     } else if (doubts.addAll(standing.lacks())) {
       return Spell.of(leaks.lasting());
     }
-    return inOrder(untilTheDropsRose(standing, leaks), leaks);
+    return inOrder(untilTheDropsRose(withFirstOpened(standing, leaks).orElse(standing), leaks), leaks);
+  }
+
+  /**
+   * The same with the ports that were shut along with it and have been opened since, if the last
+   * other spell runs on from their loss into that of other ports, and would be dated from theirs.
+   */
+  private Optional<StandingLoss> withFirstOpened(StandingLoss standing, StandingLoss.Leaks leaks) {
+    Spell last = standing.others().getLast();
+    long moment = last.moment(until);
+    if (!SharedDrops.areShared(last, standing.sites(), moment)) {
+      return Optional.empty();
+    }
+    Long began = lookBack.onset(last, _ -> idle).time();
+    if (began == null || !began.equals(lookBack.onset(standing.spell(), _ -> idle).time())) {
+      return Optional.empty();
+    }
+    List<Branch> first = failingAt(last, began);
+    return Branch.sent(first).overlaps(Branch.sent(last.failingAt(moment)))
+        ? Optional.empty()
+        : standing.widened(leaks, first);
   }
 
   private List<Spell> inOrder(StandingLoss standing, StandingLoss.Leaks leaks) {
@@ -178,7 +201,10 @@ final class SpellOrder {
 
   /** A loss ends with the permit that was missed, and not with a later one that nobody uses. */
   private List<Spell> withoutUnused(StandingLoss standing, StandingLoss.Leaks leaks) {
-    Optional<StandingLoss> wider = withOpened(standing, leaks).filter(this::isUnused);
+    Optional<StandingLoss> wider =
+        withOpened(standing, leaks)
+            .filter(this::isUnused)
+            .or(() -> withFirstOpened(standing, leaks).filter(this::isUnused));
     if (wider.isPresent()) {
       return withoutUnused(wider.get(), leaks);
     }
@@ -260,22 +286,32 @@ final class SpellOrder {
                 branch ->
                     sites.stream().anyMatch(site -> SharedDrops.sharesCounts(site, branch.site())));
     Long began = rivalled ? lookBack.onset(spell, _ -> idle).time() : null;
-    return began != null
-        && !SharedDrops.roseAt(Sets.union(sites, firstSites(spell, began)), counts, began)
+    if (began == null) {
+      return false;
+    }
+    // A later deny may have taken its packets from the switch where they were first denied.
+    List<Branch> first =
+        failingAt(spell, began).stream()
+            .filter(branch -> branch.outcome() == Outcome.ACL_DENY && branch.sent().overlaps(headers))
+            .toList();
+    return !SharedDrops.roseAt(Sets.union(sites, sitesOf(first)), counts, began)
         && Growth.of(ancestry, spell, moment, began).stream()
             .noneMatch(growth -> SharedDrops.roseAt(sites, counts, growth.began()))
         && SharedDrops.lacksItsPackets(scope.history(), spell, counts, until);
   }
 
-  /** A later deny may have taken its packets from the switch where it began. */
-  private Set<Site> firstSites(Spell spell, long began) {
+  /** A spell's branches at a moment that may be before the window. */
+  private List<Branch> failingAt(Spell spell, long time) {
     return scope.paths().paths().stream()
-        .filter(path -> path.flow().from() <= began && began < path.flow().to())
-        .flatMap(path -> path.backAt(began).stream())
+        .filter(path -> path.flow().from() <= time && time < path.flow().to())
+        .flatMap(path -> path.backAt(time).stream())
         .flatMap(phase -> spell.part().of(phase.failing()).stream())
-        .map(Branch::site)
-        .filter(site -> !idle.contains(site))
-        .collect(Collectors.toSet());
+        .filter(branch -> !idle.contains(branch.site()))
+        .toList();
+  }
+
+  private static Set<Site> sitesOf(List<Branch> failing) {
+    return failing.stream().map(Branch::site).collect(Collectors.toSet());
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis.loss.counts;
 
+import io.fabricwise.rules.forwarding.HeaderSpace;
+import io.fabricwise.model.Tuple;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -188,13 +190,18 @@ public final class UnusedPorts {
     }
     PathHistory path = leak.path();
     FlowClass onItsPort = path.flow().onPort(leak.branch().headers().ports().example());
-    return Math.max(
-        predicted,
+    List<Branch> met =
         onItsPort.tracer(path.tablesAt(leak.from())).trace().failing().stream()
-                .filter(branch -> branch.site().equals(leak.site()))
-                .mapToDouble(Branch::share)
-                .sum()
-            / 2);
+            .filter(branch -> branch.site().equals(leak.site()))
+            .toList();
+    double share = met.stream().mapToDouble(Branch::share).sum();
+    // Other entries may leave only a few hosts to one that is about them all.
+    Tuple entry = leak.branch().last().matched().getLast().tuple();
+    HeaderSpace all = onItsPort.headers();
+    if (share > 0 && entry.prefix("src").contains(all.src()) && entry.prefix("dst").contains(all.dst())) {
+      share = Math.min(1, share / Branch.sent(met).shareOf(new HeaderSet(List.of(all))));
+    }
+    return Math.max(predicted, share / 2);
   }
 
   private void observe(

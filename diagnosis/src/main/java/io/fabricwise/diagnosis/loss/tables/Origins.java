@@ -94,7 +94,7 @@ public final class Origins {
   }
 
   /** For each record, the end of its chain of triggers. */
-  static Map<RecordId, Link> byRecord(Ancestry ancestry, Collection<StateRecord> records) {
+  public static Map<RecordId, Link> byRecord(Ancestry ancestry, Collection<StateRecord> records) {
     return climb(ancestry, records, (_, _) -> {});
   }
 

@@ -89,7 +89,7 @@ public record StandingLoss(Spell spell, Set<Site> sites, List<Spell> others, Lis
       return Optional.empty();
     }
     HeaderSet atTheEnd = Branch.sent(now.failing(unused));
-    Set<Site> sitesAtTheEnd = sitesOf(now.failing(unused));
+    List<Branch> failingAtTheEnd = now.failing(unused);
     HeaderSet standing = atTheEnd;
     // The latest time when only those were lost, and the change that then lost more.
     Moment alone = null;
@@ -129,7 +129,7 @@ public record StandingLoss(Spell spell, Set<Site> sites, List<Spell> others, Lis
         // If a port was shut again, all else must be as it was too, as after a typo is mended.
         if (!then.minus(standing).overlaps(atTheEnd) || then.contains(atTheEnd)) {
           withOpened = found.get();
-        } else if (sitesOf(failing).containsAll(sitesAtTheEnd)) {
+        } else if (hidesNoNewSite(failing, failingAtTheEnd)) {
           withReopened = withReopened.or(found);
         }
       }
@@ -153,10 +153,15 @@ public record StandingLoss(Spell spell, Set<Site> sites, List<Spell> others, Lis
         : withOpened.isPresent() ? withOpened : withReopened;
   }
 
-  /** All that is lost at the leaks' moment, however long it has been. */
-  public static Optional<StandingLoss> ofWhatIsLeft(Leaks leaks) {
-    List<Branch> left = new Spell(leaks.lasting(), Part.ALL).failingAt(leaks.moment());
-    return left.isEmpty() ? Optional.empty() : split(leaks, Branch.sent(left), sitesOf(left));
+  /** Whether each site that has come since would still have a loss of its own beside the old. */
+  private static boolean hidesNoNewSite(List<Branch> then, List<Branch> now) {
+    List<Branch> rest = new Part.AllBut(Branch.sent(then), Set.of()).of(now);
+    return Sets.union(sitesOf(then), sitesOf(rest)).containsAll(sitesOf(now));
+  }
+
+  /** What some branches lose, however long they have. */
+  public static Optional<StandingLoss> of(List<Branch> failing, Leaks leaks) {
+    return split(leaks, Branch.sent(failing), sitesOf(failing));
   }
 
   /** Its spell, without the other faults that took its packets on their way. */
@@ -167,7 +172,11 @@ public record StandingLoss(Spell spell, Set<Site> sites, List<Spell> others, Lis
 
   /** The same, with what the last of the others lost at a moment. */
   public Optional<StandingLoss> widened(Leaks leaks, long time) {
-    List<Branch> more = others.getLast().failingAt(time);
+    return widened(leaks, others.getLast().failingAt(time));
+  }
+
+  /** The same, with what these branches lose. */
+  public Optional<StandingLoss> widened(Leaks leaks, List<Branch> more) {
     return spell.part() instanceof Part.Only(HeaderSet standing)
             && !standing.contains(Branch.sent(more))
         ? split(

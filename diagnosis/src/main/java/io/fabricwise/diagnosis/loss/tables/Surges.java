@@ -79,7 +79,7 @@ public final class Surges {
     return paths.paths().stream()
         .anyMatch(
             path ->
-                path.flow().to() == time || !spell.losesTheSame(path.at(time - 1), path.at(time)));
+                path.flow().to() == time || !(spell.losesTheSame(path.at(time - 1), path.at(time)) || spell.isOnlyRefiltered(path, time)));
   }
 
   private Optional<Spell> transientAt(long time) {

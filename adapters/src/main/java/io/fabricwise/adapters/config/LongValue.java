@@ -18,7 +18,10 @@ final class LongValue {
   /** So that a file full of signs that are never closed is still read quickly. */
   private static final int MOST_LINES = 1_000;
 
-  private static final Pattern ASSIGNS = Pattern.compile("[\"']?\\s*+(:=|=>|[:=])\\s*+");
+  /** What follows a keyword whose value is assigned, also as in {@code password.old += }. */
+  static final Pattern ASSIGNS =
+      Pattern.compile("[\"']?\\s*+(:=|=>|[+?]=|[:=])\\s*+|[\\w.\\[\\]\"'-]++\\s++[+?]?=\\s++");
+
   private static final Pattern TAG = Pattern.compile("<([\\w:.-]++)$");
   private static final Pattern HERE_DOCUMENT = Pattern.compile("<<[-~]?\\s*+[\"']?(\\w+)");
   private static final Pattern QUOTE = Pattern.compile("\"\"\"|'''|[\"'`]");
@@ -58,7 +61,9 @@ final class LongValue {
 
   private static int endOf(List<String> lines, int first, String value, boolean assigned) {
     boolean alone = ENDS_IN_AN_OPENING.matcher(value).find();
-    return closing(lines, first, value, assigned).orElse(alone ? lastOf(lines, first) : first);
+    int last = closing(lines, first, value, assigned).orElse(alone ? lastOf(lines, first) : first);
+    // A list goes on after a quote that its first line left open, also one in a comment.
+    return assigned ? Math.max(last, closingBracket(lines, first, value).orElse(first)) : last;
   }
 
   /** A router's password may hold any character, so only an assignment opens in mid-word. */
@@ -76,6 +81,10 @@ final class LongValue {
     } else if (open.endsWith("\\")) {
       return until(lines, first, line -> !line.stripTrailing().endsWith("\\"));
     }
+    return closingBracket(lines, first, value);
+  }
+
+  private static OptionalInt closingBracket(List<String> lines, int first, String value) {
     int[] depth = {depth(value)};
     return depth[0] > 0
         ? until(lines, first, line -> (depth[0] += depth(line)) <= 0)

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +41,9 @@ public final class Masking {
 
   private static final Pattern UNREADABLE_WORD =
       Pattern.compile("(?<!\\S)(?![#!])\\S*" + UNREADABLE + "\\S*");
+
+  /** No dialect understands what follows: a comment, or a message to a BGP peer. */
+  private static final Pattern BEFORE_FREE_TEXT = Pattern.compile("#|\\sshutdown\\s+message\\s");
 
   /** Its key lasts as long as the process. */
   public static final Masking DEFAULT = new Masking(Hashing.hmacSha256(newKey()), List.of());
@@ -97,7 +101,7 @@ public final class Masking {
       Outline.Line original = whole.get(number);
       Outline.Line safe = kept.get(number);
       if (!statement.tuple().relation().equals(Outline.RELATION)) {
-        shown.add(new Shown(statement.tuple(), number, plain ? text : maskComment(text)));
+        shown.add(new Shown(statement.tuple(), number, plain ? text : maskFreeText(text)));
       } else if (original != null && safe != null) {
         shown.add(
             safe.equals(original)
@@ -118,12 +122,13 @@ public final class Masking {
     return Tuple.of(line.relation(), key, line.valueFields());
   }
 
-  /** No dialect understands the comment at the end of a line. */
-  private static String maskComment(String text) {
-    int start = text.indexOf('#') + 1;
-    return start == 0
-        ? text
-        : (text.substring(0, start) + " " + Vocabulary.addressesOf(text.substring(start))).strip();
+  private static String maskFreeText(String text) {
+    Matcher mark = BEFORE_FREE_TEXT.matcher(text);
+    if (!mark.find()) {
+      return text;
+    }
+    String kept = text.substring(0, mark.end()).strip();
+    return (kept + " " + Vocabulary.addressesOf(text.substring(mark.end()))).strip();
   }
 
   private static Map<Integer, Outline.Line> byNumber(List<String> lines) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -50,18 +51,22 @@ public final class Secrets {
   private static final Pattern SECRET_FILE =
       Pattern.compile(
           "(^|[-_./])(secrets?|(ht)?passw(or)?ds?|credentials?|shadow|psk|tokens?|(private)?keys?|pem)"
-              + "(\\.\\w+)?$|(^|/)(secrets?|private)/",
+              + "(\\.\\w+)?$|(^|/)(secrets?|private)/"
+              + "|(^|/)(secrets|(ht)?passw(or)?ds?|credentials)[-_./]",
           CASE_INSENSITIVE);
 
-  private static final Pattern BEGIN_KEY = Pattern.compile("-----BEGIN [A-Z0-9 ]*KEY");
-  private static final Pattern END_KEY = Pattern.compile("-----END ");
+  private static final Pattern BEGIN_KEY = Pattern.compile("----[- ]BEGIN [\\w ]*(KEY|key)");
+  private static final Pattern END_KEY = Pattern.compile("----[- ]END (?!.*----[- ]BEGIN )");
+
+  /** A heading of an INI or TOML file, whose lines are not indented. */
+  private static final Pattern SECTION =
+      Pattern.compile("\\[\\[?([A-Za-z][\\w .:/\"-]*+)]]?\\s*+([#;].*)?");
+
+  private static final Pattern ITEM = Pattern.compile("-(\\s|$)");
 
   /** What follows a keyword whose value is on the lines below, apart from a comment. */
   private static final Pattern OPENS_BLOCK =
       Pattern.compile("[\"']?\\s*+[:=]\\s*+[|>\\[{]?[-+]?\\s*+|\\s*+[>{\\\\]\\s*+");
-
-  /** Whatever follows this, the value may go on below: YAML has anchors, tags and folded text. */
-  private static final Pattern ASSIGNS = Pattern.compile("[\"']?\\s*+[:=]");
 
   private static final Pattern CLOSES = Pattern.compile("[\\s\\]}),;]*+");
 
@@ -77,16 +82,24 @@ public final class Secrets {
     // The indent of a keyword whose value is on the lines below it, as in YAML.
     int blockIndent = Integer.MAX_VALUE;
     int valueEnd = -1;
+    boolean inSection = false;
     for (String line : lines) {
       int indent = Outline.indent(line);
       inKey |= BEGIN_KEY.matcher(line).find();
+      Matcher section = SECTION.matcher(line);
+      boolean wasInSection = inSection;
+      if (masked.size() > valueEnd && section.matches()) {
+        wasInSection = false;
+        inSection = endsInAKeyword(section.group(1));
+      }
       if (indent == line.length()) {
         masked.add(line);
       } else if (allSecret
           || inKey
+          || wasInSection
           || indent > blockIndent
           || (masked.size() <= valueEnd && !CLOSES.matcher(line).matches())
-          || (indent == blockIndent && line.startsWith("- ", indent))) {
+          || (indent == blockIndent && ITEM.matcher(line.substring(indent)).lookingAt())) {
         masked.add(line.substring(0, indent) + MASK);
         inKey &= !END_KEY.matcher(line).find();
       } else {
@@ -94,8 +107,10 @@ public final class Secrets {
         String rest = line.substring(start);
         boolean opens = OPENS_BLOCK.matcher(rest).matches();
         if (!Outline.isComment(line.substring(indent))) {
+          // Whatever is assigned may go on below: YAML has anchors, tags and folded text.
           boolean goesOn =
-              ASSIGNS.matcher(rest).lookingAt()
+              LongValue.ASSIGNS.matcher(rest).lookingAt()
+                  || (WORD.matcher(line.strip()).matches() && endsInAKeyword(line))
                   || OPENS_BLOCK.matcher(COMMENT.matcher(rest).replaceFirst("")).matches();
           int column = line.startsWith("- ", indent) ? indent + 2 : indent;
           blockIndent = goesOn ? column : Integer.MAX_VALUE;
@@ -108,6 +123,11 @@ public final class Secrets {
       }
     }
     return masked;
+  }
+
+  private static boolean endsInAKeyword(String heading) {
+    List<String> words = WORD.matcher(heading).results().map(MatchResult::group).toList();
+    return KEYWORD.matcher(words.getLast().toLowerCase(Locale.ROOT)).find();
   }
 
   /** The line's length if it has no secret. */

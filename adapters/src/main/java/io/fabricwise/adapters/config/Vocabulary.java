@@ -47,6 +47,10 @@ final class Vocabulary {
 
   private static final Pattern FIRST_WORD = Pattern.compile("([\\w.-]++)(=|:?(?=\\s|$))");
 
+  /** As in {@code dev: X} or {@code - dev = X}. */
+  private static final Pattern SETTING =
+      Pattern.compile("(?:- )?[\"']?([\\w-]++)[\"']? ?[:=] ?(?=\\S)");
+
   /** The lines below are this line's argument. */
   private static final Pattern OPENS_TEXT =
       Pattern.compile("[:=] ?([&!]\\S*+ )*+[|>][-+\\d]{0,2}( #.*)?$");
@@ -60,13 +64,23 @@ final class Vocabulary {
     for (Outline.Line line : Outline.of(lines)) {
       String whole = lines.get(line.number() - 1);
       boolean isArgument = continued || line.within().stream().anyMatch(OPENS_TEXT.asPredicate());
-      kept.set(
-          line.number() - 1,
-          whole.substring(0, Outline.indent(whole))
-              + (isArgument ? addressesOf(line.text()) : keep(line.text())));
+      String text = isArgument ? addressesOf(line.text()) : keep(line);
+      kept.set(line.number() - 1, whole.substring(0, Outline.indent(whole)) + text);
       continued = line.text().endsWith("\\");
     }
     return kept;
+  }
+
+  /** Under an unknown heading such as {@code logins:}, a setting may only be called "switch". */
+  private static String keep(Outline.Line line) {
+    Matcher setting = SETTING.matcher(line.text());
+    boolean mayBeNoName =
+        setting.lookingAt()
+            && BEFORE_A_NAME.contains(setting.group(1).toLowerCase(Locale.ROOT))
+            && line.within().stream().anyMatch(heading -> keep(heading).contains(MASK));
+    return mayBeNoName
+        ? setting.group() + keep(line.text().substring(setting.end()))
+        : keep(line.text());
   }
 
   private static String keep(String text) {

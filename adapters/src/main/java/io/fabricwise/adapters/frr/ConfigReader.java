@@ -51,19 +51,23 @@ final class ConfigReader {
               + "(?: tag \\d+| (\\d{1,3})){0,2}");
   private static final Pattern ADDRESS =
       Pattern.compile("(?:ip|ipv6) address ((\\S+)/\\d+)(?: label \\S+)?");
+
+  /** FRR refuses a line that ends in a comment. */
   private static final Pattern MATCH =
-      Pattern.compile("match (ip address prefix-list|\\S+(?: \\S+(?= ))?) ?(.*)");
+      Pattern.compile("match (?!\\S+ .* [#!])(ip address prefix-list|\\S+(?: \\S+(?= ))?) ?(.*)");
+
   private static final Pattern OPTION =
       Pattern.compile(
           "(no )?bgp (ebgp-requires-policy|network import-check|default ipv4-unicast|shutdown)"
               + "(?: message .*)?");
   private static final Pattern PEERING =
       Pattern.compile(
-          "neighbor (\\S+)(?: interface(?: v6only)?)? (remote-as|peer-group|local-as) (\\S+).*");
+          "neighbor (\\S+)(?: interface(?: v6only)?)? (remote-as|peer-group|local-as) (\\S+)"
+              + "(?: no-prepend| replace-as| dual-as){0,3}");
   private static final Pattern SHUTDOWN =
       Pattern.compile("neighbor (\\S+) shutdown(?: message .*)?");
   private static final Pattern FLAG =
-      Pattern.compile("neighbor (\\S+) (activate|allowas-in|as-override)(?: \\S+)?");
+      Pattern.compile("neighbor (\\S+) (activate|allowas-in|as-override)(?: \\d+| origin)?");
   private static final Pattern DEACTIVATE = Pattern.compile("no neighbor (\\S+) activate");
   private static final Pattern POLICY =
       Pattern.compile(

@@ -48,6 +48,14 @@ class MaskingTest {
         "ipmitool -P \\\n%s power on",
         "realm %s\n  mtu 1500",
         "router bgp 65001\n neighbor 10.0.0.1 tcp-ao %s",
+        "logins:\n  switch: %s",
+        "\"logins\": {\n  \"dev\": \"%s\"\n}",
+        "[passwords]\nswitch = %s",
+        "router bgp 65001\n neighbor 10.0.0.1 remote-as 2 ! login is %s",
+        "router bgp 65001\n neighbor 10.0.0.1 activate !%s",
+        "router bgp 65001\n neighbor 10.0.0.1 shutdown message login is %s",
+        "router bgp 65001\n bgp shutdown message login is %s",
+        "route-map IN permit 5\n match ip address prefix-list DC # login is %s",
         "ip route 10.0.4.0/24 blackhole # login is %s"
       })
   void anArgumentOfAnyShapeIsMasked(String form) {
@@ -80,6 +88,7 @@ class MaskingTest {
         "announce route 10.0.4.0/24 next-hop 10.1.1.1 | announce route 10.0.4.0/24 next-hop 10.1.1.1",
         "ntp server 192.0.2.9 | ntp <masked> 192.0.2.9",
         "frobnicate 192.0.2.9 | <masked> 192.0.2.9",
+        "interface: eth0 | interface: eth0",
         "bindpw network | bindpw <masked>",
         "proxy -v 2c -c s3cr3t 192.0.2.9 .1.3 | proxy <masked> 192.0.2.9 <masked>"
       })
@@ -94,6 +103,18 @@ class MaskingTest {
             new Outline.Line(2, List.of("acl edge"), "deny 10.3.135.0/24")
                 .statement("leaf-1.conf")
                 .tuple());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "neighbor 10.0.0.1 local-as 3 no-prepend replace-as",
+        "neighbor 10.0.0.1 allowas-in origin",
+        "neighbor 10.0.0.1 shutdown message back at 5"
+      })
+  void aLineWithOptionsIsStillUnderstood(String line) {
+    assertThat(read(Masking.DEFAULT, "router bgp 1\n " + line).getLast().tuple().relation())
+        .isEqualTo("neighbor");
   }
 
   @Test

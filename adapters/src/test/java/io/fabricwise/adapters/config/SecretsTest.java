@@ -80,6 +80,17 @@ class SecretsTest {
         "secrets = [\n\"old\", # 1) until May\n\"hunter2\",\n]",
         "secret web\n{\n  value hunter2\n}",
         "<secret><rotate/>\nhunter2\n</secret>",
+        "password += \"\"\"\nhunter2\n\"\"\"",
+        "password.old = \"\"\"\nhunter2\n\"\"\"",
+        "passwords\n  hunter2",
+        "passwords:\n- a\n-\n  hunter2",
+        "passwords = [ # it's May's\"\n\"old\",\n\"hunter2\"\n]",
+        "secrets = [\"\"\"\nold\n\"\"\",\n\"hunter2\"\n]",
+        "[passwords]\nleaf = hunter2\n\nspine = hunter2\n[hosts]",
+        "---- BEGIN SSH2 ENCRYPTED PRIVATE KEY ----\nhunter2\n---- END SSH2 ENCRYPTED PRIVATE KEY ----",
+        "-----BEGIN OpenVPN Static key V1-----\nhunter2\n-----END OpenVPN Static key V1-----",
+        "password: \"hunter2-secret\"",
+        "server \"auth.example.com:443\" hunter2",
         "password = a(hunter2",
         "password hunter2(",
         "password a<<hunter2",
@@ -127,7 +138,17 @@ class SecretsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"ppp/chap-secrets", "secrets.yml", "secrets/radius", "tls.key", "passwd"})
+  @ValueSource(
+      strings = {
+        "ppp/chap-secrets",
+        "secrets.yml",
+        "secrets/radius",
+        "tls.key",
+        "passwd",
+        "secrets.yml.j2",
+        "secrets-prod.yml",
+        "credentials/prod"
+      })
   void masksAllOfAFileThatIsNamedForSecrets(String file) {
     assertThat(Secrets.mask(file, List.of("ops * hunter2 *"))).containsExactly(Secrets.MASK);
   }

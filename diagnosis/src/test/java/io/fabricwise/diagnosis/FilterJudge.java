@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis;
 
-import io.fabricwise.model.packet.Outcome;
 import static io.fabricwise.diagnosis.FilterHistory.END;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 
@@ -14,6 +13,7 @@ import io.fabricwise.model.answer.CauseRelation;
 import io.fabricwise.model.answer.Loss;
 import io.fabricwise.model.answer.LossList;
 import io.fabricwise.model.answer.Verdict;
+import io.fabricwise.model.packet.Outcome;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -222,8 +222,15 @@ final class FilterJudge {
       // A filter on some headers has at most what its own switch denies.
       boolean narrow = line.port() != 0 || line.host() != 0;
       for (Kind kind : used) {
-        most += history.load.get(kind) / 2 * history.drops(kind, history.linesAt(second), second).stream()
-            .filter(drop -> !narrow || drop.equals(new FilterHistory.Drop(line.on(), Outcome.ACL_DENY))).count();
+        most +=
+            history.load.get(kind)
+                / 2
+                * history.drops(kind, history.linesAt(second), second).stream()
+                    .filter(
+                        drop ->
+                            !narrow
+                                || drop.equals(new FilterHistory.Drop(line.on(), Outcome.ACL_DENY)))
+                    .count();
       }
     }
     for (int at : steps().filter(step -> step >= edit.second()).toArray()) {

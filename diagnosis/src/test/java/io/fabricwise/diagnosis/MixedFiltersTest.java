@@ -39,7 +39,8 @@ class MixedFiltersTest extends FilterCase {
     super(new TinyFabric(0));
   }
 
-  private static Tuple entry(String name, String on, int priority, Prefix dst, int port, String action) {
+  private static Tuple entry(
+      String name, String on, int priority, Prefix dst, int port, String action) {
     return Tuple.of(
         "filter",
         Map.of("name", name + "@" + on),
@@ -279,7 +280,9 @@ class MixedFiltersTest extends FilterCase {
     assertThat(answer.loss())
         .extracting(Loss::symptom, Loss::began, Loss::ended)
         .containsExactly(Outcome.SILENT, instant(40), instant(60));
-    assertThat(answer.context().earlier()).extracting(Loss::symptom).containsExactly(Outcome.ACL_DENY);
+    assertThat(answer.context().earlier())
+        .extracting(Loss::symptom)
+        .containsExactly(Outcome.ACL_DENY);
   }
 
   @Test
@@ -288,7 +291,7 @@ class MixedFiltersTest extends FilterCase {
     RecordId far = allow(0, FAR, 443);
     drop(NEAR, 0, 105, 100);
 
-    assertConfirmed(whySince(5), EACH_SUFFICIENT, near, far);
+    assertComplete(whySince(5), EACH_SUFFICIENT, near, far);
   }
 
   @Test

@@ -1,7 +1,5 @@
 package io.fabricwise.diagnosis.lists;
 
-import io.fabricwise.rules.forwarding.EntryCheck;
-import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.diagnosis.loss.Incidents;
 import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.counts.SharedDrops;
@@ -12,6 +10,7 @@ import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.diagnosis.trace.Findings;
+import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.StateRecord;
@@ -20,6 +19,7 @@ import io.fabricwise.model.answer.CauseRelation;
 import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.packet.Outcome;
+import io.fabricwise.rules.forwarding.EntryCheck;
 import io.fabricwise.rules.forwarding.HeaderSet;
 import io.fabricwise.rules.forwarding.HeaderSpace;
 import java.util.ArrayList;
@@ -58,14 +58,22 @@ record ChangeLeaks(
   Known<Own> among(Spell spell, long moment, Findings findings, long made) {
     Collection<List<Leak>> byEntry =
         spell.leaks().stream()
-            .collect(Collectors.groupingBy(leak -> List.of(leak.site().outcome(), leak.site().detail()), LinkedHashMap::new, Collectors.toList()))
+            .collect(
+                Collectors.groupingBy(
+                    leak -> List.of(leak.site().outcome(), leak.site().detail()),
+                    LinkedHashMap::new,
+                    Collectors.toList()))
             .values();
     if (byEntry.size() == 1 && findings.relation() != CauseRelation.EACH_SUFFICIENT) {
       return Known.fully(new Own(spell, List.of()));
     }
     List<StateRecord> filters = filters(findings);
     boolean narrow =
-        !filters.isEmpty() && filters.stream().allMatch(filter -> spell.leaks().stream().allMatch(leak -> isNarrow(filter.tuple(), leak)));
+        !filters.isEmpty()
+            && filters.stream()
+                .allMatch(
+                    filter ->
+                        spell.leaks().stream().allMatch(leak -> isNarrow(filter.tuple(), leak)));
     List<Leak> own = new ArrayList<>();
     List<Leak> foreign = new ArrayList<>();
     List<Lack> lacks = new ArrayList<>();
@@ -73,7 +81,9 @@ record ChangeLeaks(
       Spell alone = new Spell(leaks, spell.part());
       boolean denies = leaks.getFirst().site().outcome() == Outcome.ACL_DENY;
       boolean isOwn = !narrow;
-      if (denies && (narrow || (byEntry.size() > 1 && leaks.stream().allMatch(ChangeLeaks::isOfSomeHeaders)))) {
+      if (denies
+          && (narrow
+              || (byEntry.size() > 1 && leaks.stream().allMatch(ChangeLeaks::isOfSomeHeaders)))) {
         Known<Incidents.Explained> found = explainer.apply(alone, alone.moment(moment));
         Findings its = found.value().findings();
         lacks.addAll(found.lacks());
@@ -94,37 +104,59 @@ record ChangeLeaks(
       return new Known<>(new Own(spell, List.of()), lacks);
     }
     own.sort(Comparator.comparingLong(Leak::from));
-    return new Known<>(new Own(new Spell(own, spell.part()), filters.stream().map(StateRecord::device).distinct().sorted().toList()), lacks);
+    return new Known<>(
+        new Own(
+            new Spell(own, spell.part()),
+            filters.stream().map(StateRecord::device).distinct().sorted().toList()),
+        lacks);
   }
 
   /** The records of filters that these findings show the change to have brought or taken. */
   private List<StateRecord> filters(Findings findings) {
     Set<RecordId> named =
-        findings.causes().stream().filter(change::is).map(RootCause::vertex).collect(Collectors.toSet());
+        findings.causes().stream()
+            .filter(change::is)
+            .map(RootCause::vertex)
+            .collect(Collectors.toSet());
     List<RecordId> shown =
-        Stream.concat(findings.proof().stream(), findings.branches().stream().flatMap(branch -> branch.records().stream()))
+        Stream.concat(
+                findings.proof().stream(),
+                findings.branches().stream().flatMap(branch -> branch.records().stream()))
             .distinct()
             .toList();
     List<StateRecord> filters =
         Ancestry.found(ancestry.records(named.isEmpty() ? List.of() : shown)).stream()
-            .filter(record -> isFilter(record.tuple()) && EntryCheck.problem(record.tuple()).isEmpty())
+            .filter(
+                record -> isFilter(record.tuple()) && EntryCheck.problem(record.tuple()).isEmpty())
             .toList();
     Map<RecordId, Ancestry.Link> origins = Origins.byRecord(ancestry, filters);
     return filters.stream()
-        .filter(filter -> origins.get(filter.id()) instanceof Ancestry.Link.To(StateRecord origin) && named.contains(origin.id()))
+        .filter(
+            filter ->
+                origins.get(filter.id()) instanceof Ancestry.Link.To(StateRecord origin)
+                    && named.contains(origin.id()))
         .toList();
   }
 
   private static boolean isFilter(Tuple entry) {
     return entry.relation().equals(Relations.ACL)
-        || (entry.relation().equals(Relations.FLOW) && "deny".equals(String.valueOf(entry.find("action"))));
+        || (entry.relation().equals(Relations.FLOW)
+            && "deny".equals(String.valueOf(entry.find("action"))));
   }
 
   /** A permit that went leaves its packets to any deny on its switch. */
   private static boolean isAt(List<StateRecord> filters, List<Leak> leaks) {
     return filters.stream()
-        .anyMatch(filter -> leaks.stream().anyMatch(leak -> leak.site().device().equals(filter.device())
-                && (!filter.op().adds() || leak.site().detail().equals(Site.detailOf(filter.tuple())))));
+        .anyMatch(
+            filter ->
+                leaks.stream()
+                    .anyMatch(
+                        leak ->
+                            leak.site().device().equals(filter.device())
+                                && (!filter.op().adds()
+                                    || leak.site()
+                                        .detail()
+                                        .equals(Site.detailOf(filter.tuple())))));
   }
 
   private static boolean isNarrow(Tuple filter, Leak leak) {

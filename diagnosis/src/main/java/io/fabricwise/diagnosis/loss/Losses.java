@@ -1,10 +1,6 @@
 package io.fabricwise.diagnosis.loss;
 
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
-import io.fabricwise.model.packet.Outcome;
-import io.fabricwise.diagnosis.loss.tables.Growth;
-import io.fabricwise.diagnosis.loss.tables.Part;
 import com.google.common.collect.Range;
 import com.google.common.collect.Sets;
 import io.fabricwise.diagnosis.loss.counts.PairCounts;
@@ -12,9 +8,11 @@ import io.fabricwise.diagnosis.loss.counts.Run;
 import io.fabricwise.diagnosis.loss.counts.SomeHeaders;
 import io.fabricwise.diagnosis.loss.counts.UnexplainedLoss;
 import io.fabricwise.diagnosis.loss.counts.UnusedPorts;
+import io.fabricwise.diagnosis.loss.tables.Growth;
 import io.fabricwise.diagnosis.loss.tables.HeardOrder;
 import io.fabricwise.diagnosis.loss.tables.Leak;
 import io.fabricwise.diagnosis.loss.tables.Onset;
+import io.fabricwise.diagnosis.loss.tables.Part;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.loss.tables.Recoveries;
 import io.fabricwise.diagnosis.loss.tables.Spell;
@@ -30,6 +28,7 @@ import io.fabricwise.model.Relations;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.packet.Outcome;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -39,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -200,15 +200,20 @@ public final class Losses {
   }
 
   private boolean isLater(Run run, Spell fault) {
-    return fault.isOpen() ? run.isOver() && isBackground.get() : unexplained.outlasts(run, fault.ended());
+    return fault.isOpen()
+        ? run.isOver() && isBackground.get()
+        : unexplained.outlasts(run, fault.ended());
   }
 
-  /** Whether the only fault has shut the same headers from the start, and so must hide no outage. */
+  /**
+   * Whether the only fault has shut the same headers from the start, and so must hide no outage.
+   */
   private boolean findBackground() {
     Spell fault = faults.getLast();
     if (faults.size() > 1
         || !scope.isWholePair()
-        || fault.failingAt(until).stream().anyMatch(branch -> branch.outcome() != Outcome.ACL_DENY)) {
+        || fault.failingAt(until).stream()
+            .anyMatch(branch -> branch.outcome() != Outcome.ACL_DENY)) {
       return false;
     }
     Onset onset = lookBack.onset(fault, _ -> Set.of());
@@ -445,10 +450,16 @@ public final class Losses {
     return faults;
   }
 
-  /** A fault on the way takes a standing loss's packets with all the others. Those are its leaks. */
+  /**
+   * A fault on the way takes a standing loss's packets with all the others. Those are its leaks.
+   */
   public List<Leak> ownLeaks(Spell spell) {
     return spell.leaks().stream()
-        .filter(leak -> !(spell.part() instanceof Part.Only) || faults.stream().noneMatch(other -> other.takesFirst(leak.site(), leak.from())))
+        .filter(
+            leak ->
+                !(spell.part() instanceof Part.Only)
+                    || faults.stream()
+                        .noneMatch(other -> other.takesFirst(leak.site(), leak.from())))
         .toList();
   }
 

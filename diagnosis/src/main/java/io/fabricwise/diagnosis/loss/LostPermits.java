@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.loss;
 
-import java.util.ArrayList;
 import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.counts.SharedDrops;
 import io.fabricwise.diagnosis.loss.tables.Leak;
@@ -13,6 +12,7 @@ import io.fabricwise.model.Relations;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.HeaderSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -34,13 +34,20 @@ record LostPermits(Spell spell, long began) {
    *
    * @param began the spell's beginning, if that is known
    */
-  static Optional<LostPermits> in(Spell spell, long moment, @Nullable Long began, PairCounts counts) {
+  static Optional<LostPermits> in(
+      Spell spell, long moment, @Nullable Long began, PairCounts counts) {
     List<Leak> open = spell.at(moment);
     List<Fall> falls = new ArrayList<>();
     for (PathHistory path : open.stream().map(Leak::path).distinct().toList()) {
       List<Leak> own = open.stream().filter(leak -> leak.path().equals(path)).toList();
       List<Branch> denied = denies(new Spell(own, spell.part()).failingAt(moment));
-      falls.addAll(falls(path, denied, moment, Math.max(path.flow().from() + 1, began == null ? 0 : began), counts));
+      falls.addAll(
+          falls(
+              path,
+              denied,
+              moment,
+              Math.max(path.flow().from() + 1, began == null ? 0 : began),
+              counts));
     }
     HeaderSet lost = falls.stream().map(Fall::headers).reduce(HeaderSet.NONE, HeaderSet::union);
     Part part = new Part.Only(lost);
@@ -49,14 +56,17 @@ record LostPermits(Spell spell, long began) {
             .filter(leak -> falls.stream().anyMatch(fall -> fall.sites().contains(leak.site())))
             .filter(leak -> !new Spell(List.of(leak), part).failingAt(moment).isEmpty())
             .toList();
-    if (leaks.isEmpty() || (leaks.equals(open) && lost.contains(Branch.sent(spell.failingAt(moment))))) {
+    if (leaks.isEmpty()
+        || (leaks.equals(open) && lost.contains(Branch.sent(spell.failingAt(moment))))) {
       return Optional.empty();
     }
     long first = falls.stream().mapToLong(Fall::time).min().orElseThrow();
     return Optional.of(new LostPermits(new Spell(leaks, part), first));
   }
 
-  /** Walks back to where the denied headers last arrived. With counts, the drops must have risen. */
+  /**
+   * Walks back to where the denied headers last arrived. With counts, the drops must have risen.
+   */
   private static List<Fall> falls(
       PathHistory path, List<Branch> denied, long moment, long earliest, PairCounts counts) {
     boolean byCounts = counts.areKept() && !counts.areProbes();
@@ -73,11 +83,13 @@ record LostPermits(Spell spell, long began) {
       if (!byCounts) {
         // A port that was open only for a while may have been a typo's.
         HeaderSet earlier = Branch.sent(denies(before.failing())).minus(before.passing());
-        falls.replaceAll(fall -> new Fall(fall.time(), fall.headers().minus(earlier), fall.sites()));
+        falls.replaceAll(
+            fall -> new Fall(fall.time(), fall.headers().minus(earlier), fall.sites()));
         falls.removeIf(fall -> fall.headers().isEmpty());
       }
       Set<Site> sites =
-          new Part.Only(shut).of(denies(after.failing())).stream().map(Branch::site).collect(Collectors.toSet());
+          new Part.Only(shut)
+              .of(denies(after.failing())).stream().map(Branch::site).collect(Collectors.toSet());
       if (after.changes().stream().anyMatch(change -> removesAFilter(change, sites))
           && (!byCounts || SharedDrops.roseAt(sites, counts, after.from()))) {
         falls.add(new Fall(after.from(), shut, sites));

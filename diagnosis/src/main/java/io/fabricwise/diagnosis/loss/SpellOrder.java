@@ -63,7 +63,11 @@ final class SpellOrder {
     spells =
         apartFromUnused(all, until)
             .or(() -> find(all, _ -> true).map(found -> beside(found, all)))
-            .or(() -> Spell.of(lasting).reversed().stream().findFirst().flatMap(last -> apartFromUnused(all, last.began())))
+            .or(
+                () ->
+                    Spell.of(lasting).reversed().stream()
+                        .findFirst()
+                        .flatMap(last -> apartFromUnused(all, last.began())))
             .orElseGet(this::withLiftedDeny);
   }
 
@@ -76,7 +80,9 @@ final class SpellOrder {
         || lost.stream().anyMatch(branch -> branch.outcome() != Outcome.ACL_DENY)) {
       return Optional.empty();
     }
-    return StandingLoss.of(lost, leaks).filter(this::isUnused).map(shut -> withoutUnused(shut, leaks));
+    return StandingLoss.of(lost, leaks)
+        .filter(this::isUnused)
+        .map(shut -> withoutUnused(shut, leaks));
   }
 
   List<Spell> inOrder() {
@@ -132,7 +138,8 @@ final class SpellOrder {
     } else if (doubts.addAll(standing.lacks())) {
       return Spell.of(leaks.lasting());
     }
-    return inOrder(untilTheDropsRose(withFirstOpened(standing, leaks).orElse(standing), leaks), leaks);
+    return inOrder(
+        untilTheDropsRose(withFirstOpened(standing, leaks).orElse(standing), leaks), leaks);
   }
 
   /**
@@ -292,7 +299,8 @@ final class SpellOrder {
     // A later deny may have taken its packets from the switch where they were first denied.
     List<Branch> first =
         failingAt(spell, began).stream()
-            .filter(branch -> branch.outcome() == Outcome.ACL_DENY && branch.sent().overlaps(headers))
+            .filter(
+                branch -> branch.outcome() == Outcome.ACL_DENY && branch.sent().overlaps(headers))
             .toList();
     return !SharedDrops.roseAt(Sets.union(sites, sitesOf(first)), counts, began)
         && Growth.of(ancestry, spell, moment, began).stream()

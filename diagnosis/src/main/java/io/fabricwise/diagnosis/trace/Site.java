@@ -1,9 +1,9 @@
 package io.fabricwise.diagnosis.trace;
 
-import java.util.Map;
-import io.fabricwise.model.Value;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.model.Value;
 import io.fabricwise.model.packet.Outcome;
+import java.util.Map;
 
 /**
  * A place and way in which packets are lost, which stays the same while the paths to it change.

@@ -1,7 +1,5 @@
 package io.fabricwise.diagnosis.loss.counts;
 
-import io.fabricwise.rules.forwarding.HeaderSpace;
-import io.fabricwise.model.Tuple;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -13,9 +11,11 @@ import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.model.Times;
+import io.fabricwise.model.Tuple;
 import io.fabricwise.model.packet.Counts;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.HeaderSet;
+import io.fabricwise.rules.forwarding.HeaderSpace;
 import io.fabricwise.rules.forwarding.Ports;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -198,7 +198,9 @@ public final class UnusedPorts {
     // Other entries may leave only a few hosts to one that is about them all.
     Tuple entry = leak.branch().last().matched().getLast().tuple();
     HeaderSpace all = onItsPort.headers();
-    if (share > 0 && entry.prefix("src").contains(all.src()) && entry.prefix("dst").contains(all.dst())) {
+    if (share > 0
+        && entry.prefix("src").contains(all.src())
+        && entry.prefix("dst").contains(all.dst())) {
       share = Math.min(1, share / Branch.sent(met).shareOf(new HeaderSet(List.of(all))));
     }
     return Math.max(predicted, share / 2);

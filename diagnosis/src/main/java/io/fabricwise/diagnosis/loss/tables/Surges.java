@@ -79,7 +79,9 @@ public final class Surges {
     return paths.paths().stream()
         .anyMatch(
             path ->
-                path.flow().to() == time || !(spell.losesTheSame(path.at(time - 1), path.at(time)) || spell.isOnlyRefiltered(path, time)));
+                path.flow().to() == time
+                    || !(spell.losesTheSame(path.at(time - 1), path.at(time))
+                        || spell.isOnlyRefiltered(path, time)));
   }
 
   private Optional<Spell> transientAt(long time) {

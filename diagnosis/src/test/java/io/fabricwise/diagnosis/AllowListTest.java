@@ -7,6 +7,7 @@ import static io.fabricwise.model.answer.CauseRelation.SINGLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Loss;
 import io.fabricwise.model.answer.Missing;
@@ -14,6 +15,9 @@ import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.answer.Verdict;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.packet.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -68,6 +72,42 @@ class AllowListTest extends FilterCase {
     RecordId second = app.remove(secondAt, permit("http", 80));
 
     assertConfirmed(whySince(5), EACH_SUFFICIENT, deny, first, second);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"agg-0-0, agg-0-1, 80", "tor-0, tor-2, 80", "tor-0, tor-2, 443"})
+  void soAreThoseOfTwoSwitches(String one, String other, int alsoOnTheOther) {
+    String second =
+        """
+        relation more(name: text | priority: int, port: int, action: text).
+        also: acl(@"%s", N, R, 0.0.0.0/0, 10.0.2.0/24, P, A) :- more(@"config", N, R, P, A).
+        """
+            .formatted(other);
+    RuleApp app = new RuleApp(fabric, FILTERS.replace("tor-2", one) + second);
+    List<Tuple> lines = List.of(filter("default", 1, 0, "deny"), web(443), web(80));
+    List<RecordId> causes = new ArrayList<>();
+    for (Tuple line : lines) {
+      List<RecordId> added = List.of(app.put(0, line), app.put(0, onTheOther(line)));
+      causes.addAll(line.equals(lines.getFirst()) ? added : List.of());
+    }
+    for (int port : List.of(443, 80)) {
+      causes.add(app.remove(20, web(port)));
+    }
+    for (int port : new TreeSet<>(List.of(443, alsoOnTheOther))) {
+      causes.add(app.remove(20, onTheOther(web(port))));
+    }
+
+    Answer answer = whySince(5);
+    assertThat(answer.causes()).extracting(RootCause::vertex).hasSameElementsAs(causes);
+    assertThat(answer.missing()).isEmpty();
+  }
+
+  private static Tuple web(int port) {
+    return permit("p" + port, port);
+  }
+
+  private static Tuple onTheOther(Tuple filter) {
+    return Tuple.of("more", filter.keyFields(), filter.valueFields());
   }
 
   @ParameterizedTest

@@ -22,10 +22,12 @@ import io.fabricwise.model.answer.Vertex;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Reason;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restart changes nothing that is known. */
@@ -125,6 +127,93 @@ class CausesAcrossRestartsTest extends CauseCase {
     Answer answer = whySince(60);
     assertThat(answer.causes()).singleElement().isInstanceOf(RootCause.Entry.class);
     assertThat(answer.missing()).contains(new Missing("tor-0", Reason.GAP));
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {12, 25})
+  void aRemovalThatWasStillOnItsWayAtARestartIsNotBlamedOnADeploy(double deployed) {
+    Tuple plan = line("plan", "p");
+    Tuple pinned = route("pinned", rack(2), "group", "to-2");
+    fabric.derive("tor-0", pinned, fabric.at(2).derive("app", plan, fabric.addLine(12)));
+    fabric.underive("tor-0", ROUTE, fabric.at(3).removeLine(3));
+    fabric.underive("app", plan, fabric.at(10).removeLine(12));
+    fabric
+        .at(deployed)
+        .insert(
+            "app",
+            Tuple.of("deploy", Map.of("app", "routing"), Map.of("version", "2.0")),
+            new Source.Deploy("routing", "2.0"));
+    restartWithout(30, "tor-0", pinned);
+
+    Answer answer = whySince(60);
+    assertThat(answer.causes()).noneMatch(RootCause.Controller.class::isInstance);
+    assertThat(answer.missing()).contains(new Missing("tor-0", Reason.GAP));
+  }
+
+  @Test
+  void aLineThatWentWhileItsSwitchWasUnheardIsNoCauseBesideTheOneThatTookItsPlace() {
+    Tuple deny = TinyFabric.deny(rack(2), 0);
+    Tuple plan = line("plan", "p");
+    fabric.derive("tor-2", deny, fabric.at(5).derive("app", plan, fabric.addLine(12)));
+    restartWithout(30, "tor-2", deny);
+    fabric.underive("app", plan, fabric.at(22).removeLine(12));
+    RecordId second = fabric.at(25).addLine(13);
+    RecordId planned = fabric.derive("app", plan, second);
+    fabric.at(30).derive("tor-2", deny, planned);
+
+    assertComplete(whySince(60), SINGLE, second);
+    assertThat(whySince(60).loss().began()).isNull();
+    assertThat(whySince(60).loss().grew()).isNull();
+  }
+
+  @Test
+  void aRouteThatCameBackAndWentAgainUnheardDoesNotDateTheLossFromItsFirstRemoval() {
+    RuleApp app =
+        new RuleApp(
+            fabric,
+            """
+            relation pin(name: text).
+            pin: route(@"tor-0", "pinned", 10.0.2.0/24, "r", "group", "to-2") :- pin(@"config", _).
+            """);
+    app.put(1, line("pin", "p"));
+    fabric.underive("tor-0", ROUTE, fabric.at(2).removeLine(3));
+    app.remove(5, line("pin", "p"));
+    restartWithout(30, "tor-0");
+    Source source = new Source.Line("a.conf", 1, "r8", "ann", "pin");
+    fabric.at(22).insert("config", line("pin", "p"), source);
+    RecordId again =
+        fabric
+            .at(25)
+            .add("config", Op.DELETE, line("pin", "p"), new Source.Line("a.conf", 1, "r9", "", ""));
+
+    Answer answer = whySince(60);
+    assertThat(answer.causes()).extracting(RootCause::vertex).contains(again);
+    assertThat(answer.loss().began()).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"tor-2, tor-0", "tor-0, tor-2"})
+  void aFaultThatWasMendedUnheardIsNotJoinedToALaterOneElsewhere(String unheard, String other) {
+    Tuple deny = TinyFabric.deny(rack(2), 0);
+    fabric.derive(unheard, deny, fabric.at(5).addLine(12));
+    restartWithout(30, unheard, deny);
+    fabric.at(22).removeLine(12);
+    RecordId second = fabric.at(25).addLine(13);
+    fabric.derive(other, deny, second);
+
+    assertComplete(whySince(60), SINGLE, second);
+    assertThat(whySince(60).loss().began()).isNull();
+  }
+
+  @Test
+  void aWindowThatBeginsWhileTheInventoryRestatesKeepsAnOlderBeginning() {
+    fabric.derive("tor-2", TinyFabric.deny(rack(2), 0), fabric.at(5).addLine(12));
+    List<StateRecord> listed = fabric.through(20).export("inventory");
+    fabric.at(30).restart("inventory", 20);
+    listed.forEach(each -> fabric.at(32).insert("inventory", each.tuple(), each.source()));
+    fabric.add("inventory", Op.RESTATED, Gaps.RESTATED, null);
+
+    assertThat(whySince(31).loss().began()).isEqualTo(instant(5));
   }
 
   @Test

@@ -2,55 +2,72 @@ package io.fabricwise.diagnosis.causes;
 
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.model.answer.CauseRelation;
+import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.HeaderSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * An old line may end a loss alone, as a default deny does, while each change that began the loss
- * ends only its own part of it. Each of those is a fault, with the old line as its joint cause.
+ * Old lines may end a loss by themselves, as default denies do, while each change that began the
+ * loss ends only its own part of it. Each of those is a fault, with an old line as its joint cause.
  */
 final class WhatBeganIt {
   private WhatBeganIt() {}
 
   static Solution addedTo(Solution found, Trials trials, LossOnset onset) {
+    Predicate<Trial.Undo> beganIt = undo -> onset.includes(undo.change(), undo.branch());
     if (!onset.mayHaveWorked()
-        || found.causes().stream().anyMatch(undo -> onset.includes(undo.change(), undo.branch()))) {
+        || found.proofs().isEmpty()
+        || found.proofs().stream().anyMatch(proof -> proof.undone().stream().allMatch(beganIt))
+        || (found.size() == 1 && found.causes().stream().anyMatch(beganIt))) {
       return found;
     }
-    List<Trial> steps = new ArrayList<>();
+    List<Trial> steps = new ArrayList<>(found.steps());
     Trial latest = trials.root();
     while (!latest.trace().failing().isEmpty()) {
       Trial parent = latest;
       Branch branch = parent.trace().failing().getFirst();
       Optional<Trial> better =
-          trials
-              .extend(
-                  parent,
-                  change -> !found.changes().contains(change) && onset.includes(change, branch))
-              .stream()
-              .filter(child -> savesSomeHeaders(parent, child))
+          trials.extend(parent, change -> onset.includes(change, branch)).stream()
+              .filter(child -> savesSomeHeaders(parent, child) || passesTheDeny(parent, child))
               .findFirst();
       if (better.isEmpty()) {
         return found;
+      } else if (!parent.undone().isEmpty()) {
+        steps.add(parent);
       }
-      steps.add(parent);
       latest = better.get();
     }
-    return latest.undone().size() < 2 || !latest.delivered()
+    List<Trial.Undo> more =
+        latest.undone().stream().filter(undo -> !found.changes().contains(undo.change())).toList();
+    return latest.undone().size() < 2 || more.isEmpty() || !latest.delivered()
         ? found
         : new Solution(
-            Stream.concat(found.causes().stream(), latest.undone().stream()).toList(),
+            Stream.concat(found.causes().stream(), more.stream()).toList(),
             CauseRelation.EACH_SUFFICIENT,
             Stream.concat(found.proofs().stream(), Stream.of(latest)).toList(),
             steps);
   }
 
   private static boolean savesSomeHeaders(Trial parent, Trial child) {
-    HeaderSet before = Branch.sent(parent.trace().failing());
-    HeaderSet after = Branch.sent(child.trace().failing());
+    return losesFewer(parent, child, _ -> true);
+  }
+
+  /** The packets may still be lost further on, or on the other paths. */
+  private static boolean passesTheDeny(Trial parent, Trial child) {
+    Branch branch = child.last().branch();
+    return branch.outcome() == Outcome.ACL_DENY
+        && Steering.reaches(child.trace(), branch)
+        && Branch.sent(parent.trace().failing()).contains(Branch.sent(child.trace().failing()))
+        && losesFewer(parent, child, other -> other.site().equals(branch.site()));
+  }
+
+  private static boolean losesFewer(Trial parent, Trial child, Predicate<Branch> among) {
+    HeaderSet before = Branch.sent(parent.trace().failing().stream().filter(among).toList());
+    HeaderSet after = Branch.sent(child.trace().failing().stream().filter(among).toList());
     return before.contains(after) && !after.contains(before);
   }
 }

@@ -201,7 +201,7 @@ public final class Continuity {
       return Optional.empty();
     }
     List<Cause> causes = new ArrayList<>(reasons.stream().map(StateRecord::id).toList());
-    if (!cited.isEmpty() && cited.getLast().tuple().relation().equals(Relations.RULE)) {
+    if (endsInARule(cited)) {
       if (reasons.isEmpty()) {
         // The rule can be asked why, and a removal without it would pass for nobody's work.
         return Optional.empty();
@@ -226,13 +226,18 @@ public final class Continuity {
   /** The inputs that changed while the device was not heard, or else its app's new version. */
   private List<StateRecord> reasons(StateRecord held, List<StateRecord> cited, Restart restart) {
     List<StateRecord> changed = new ArrayList<>();
-    reads.<StateRecord>each(
+    List<StateRecord> inputs =
         cited.stream()
             .filter(input -> input.op().adds() && !DeviceKey.of(input).equals(DeviceKey.of(held)))
             .filter(input -> !Rulebooks.RELATIONS.contains(input.tuple().relation()))
-            .toList(),
-        input -> change(DeviceKey.of(input).query(), restart).ifPresent(changed::add));
-    if (changed.isEmpty() && !held.op().isBase()) {
+            .toList();
+    reads.<StateRecord>each(
+        inputs, input -> change(DeviceKey.of(input).query(), restart).ifPresent(changed::add));
+    // An earlier change may still have been on its way, and only a rule could tell if it mattered.
+    if (changed.isEmpty()
+        && !held.op().isBase()
+        && (endsInARule(cited)
+            || reads.filter(inputs, input -> !holdsAt(input, restart.restated())).isEmpty())) {
       reads.<String>each(
           Stream.concat(Stream.of(held), cited.stream())
               .map(StateRecord::device)
@@ -243,6 +248,15 @@ public final class Continuity {
                   .ifPresent(changed::add));
     }
     return changed;
+  }
+
+  private static boolean endsInARule(List<StateRecord> cited) {
+    return !cited.isEmpty() && cited.getLast().tuple().relation().equals(Relations.RULE);
+  }
+
+  private boolean holdsAt(StateRecord input, long time) {
+    return versions(DeviceKey.of(input).query(), time, time, false).items().stream()
+        .anyMatch(version -> ControlHistory.saySame(version, input));
   }
 
   /** The version that left a key otherwise after a restart than it was before. */

@@ -49,7 +49,8 @@ public final class RulelessDeploys {
   private Change.@Nullable Deploy thatIssued(StateRecord record) {
     List<StateRecord> causes = past.reads().causes(record);
     App app = appOf(record, causes);
-    if (app == null) {
+    // What went with a restart for no recorded reason is not known to be any version's work.
+    if (app == null || (Continuity.isImplied(record) && record.causes().isEmpty())) {
       return null;
     }
     // The app may have been deployed again while the record was on its way.

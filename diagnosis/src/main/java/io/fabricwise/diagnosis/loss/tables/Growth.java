@@ -74,7 +74,10 @@ public record Growth(Spell spell, long began) {
       time = phase.from() - 1;
       Map<Site, Double> after = shares(spell, phase);
       Map<Site, Double> before = shares(spell, stretch.at(time));
-      if (spell.losesTheSame(stretch.at(time), phase)) {
+      if (start == Long.MIN_VALUE && before.isEmpty() && phase.from() <= spell.began()) {
+        // The first loss added to none.
+        break;
+      } else if (spell.losesTheSame(stretch.at(time), phase)) {
         // Only the ports' weights may differ.
         double scale = total(after) > 0 ? total(before) / total(after) : 1;
         least *= scale;

@@ -18,4 +18,4 @@ An export does not say when its first expired record was written, so the loader 
 
 **Tests.** `LaterExportsTest` and `AnswersAfterLaterExportsTest`. They replace the expected failure, which asked the store for a coverage without the floor.
 
-**Cost.** One read for each request that has `expired` lines, and one look-up in `explain`. A device's last 32 such times are known. One that follows an absent incarnation number in the same export stays `expired`.
+**Cost.** One read for each request that has `expired` lines, and one look-up in `explain`. A device's last 32 such times are known. See also [L64](L64-restart-below-an-exports-floor.md), [L68](L68-skipped-number-ends-the-whole-past.md) and [W152](W152-earlier-time-denies-what-came-later.md).

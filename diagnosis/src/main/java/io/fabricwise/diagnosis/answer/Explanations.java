@@ -44,7 +44,11 @@ public final class Explanations {
   private final Marks marks;
   private final Ancestry ancestry;
 
-  public Explanations(History history) {
+  private final History whole;
+
+  /** {@code history} may end earlier than {@code whole}, which alone tells who is lagging. */
+  public Explanations(History history, History whole) {
+    this.whole = whole;
     spellings = new Spellings(history);
     marks = new Marks(spellings);
     ancestry = new Ancestry(marks);
@@ -139,7 +143,9 @@ public final class Explanations {
                 proof.vertices().stream().map(Vertex::device),
                 missing.stream().map(Missing::device))
             .toList();
-    List<Lagging> lagging = marks.behind(touched, marks.now() - Durations.PULL_BACK);
+    long due = marks.now() - Durations.PULL_BACK;
+    List<String> behind = marks.behind(touched, due).stream().map(Lagging::device).toList();
+    List<Lagging> lagging = new Marks(whole).behind(behind, due);
     List<Vertex> vertices = proof.vertices().stream().map(spellings::asStored).toList();
     return packet == null
         ? Explanation.of(missing, lagging, roots, vertices)

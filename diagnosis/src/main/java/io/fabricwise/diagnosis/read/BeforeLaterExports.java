@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.read;
 
+import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.ForwardingHistory;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Read;
@@ -18,10 +19,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class BeforeLaterExports extends ForwardingHistory<History> {
   private final long end;
+  private boolean hasCut;
 
+  /** With an {@code end} of {@code Long.MAX_VALUE}, every floor stands. */
   BeforeLaterExports(History history, long end) {
     super(history);
     this.end = end;
+  }
+
+  /** Whether some device has been shown without its later records. */
+  boolean hasCut() {
+    return hasCut;
   }
 
   @Override
@@ -48,6 +56,7 @@ final class BeforeLaterExports extends ForwardingHistory<History> {
         }
       }
     }
+    results.replaceAll(BeforeLaterExports::withoutExpiredRestarts);
     return results;
   }
 
@@ -60,7 +69,16 @@ final class BeforeLaterExports extends ForwardingHistory<History> {
     return null;
   }
 
-  private static <T> Result<T> cut(Result<T> result, WholePast past) {
+  /** A recorder gives those below an export's floor too, since a past may need them. */
+  private static <T> Result<T> withoutExpiredRestarts(Result<T> result) {
+    Coverage coverage = result.coverage();
+    return coverage.expiredBefore() > 0 && coverage.holes().size() > 1
+        ? new Result<>(result.items(), coverage.withoutExpiredRestarts())
+        : result;
+  }
+
+  private <T> Result<T> cut(Result<T> result, WholePast past) {
+    hasCut = true;
     return new Result<>(result.items(), past.cut(result.coverage()));
   }
 

@@ -3,7 +3,9 @@ package io.fabricwise.model.history;
 import static io.fabricwise.model.Checks.require;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -31,8 +33,21 @@ public record WholePast(long floor, long through, long lastSeq) {
       lives.add(
           new Coverage.Life(last.incarnation(), last.began(), last.completeThrough(), lastSeq));
     }
-    List<Coverage.Hole> holes =
-        all.holes().stream().filter(hole -> !hole.isFloor() && hole.from() <= through).toList();
+    Set<Long> afterAbsent = new HashSet<>();
+    for (int i = 1; i < lives.size(); i++) {
+      if (lives.get(i).incarnation() > lives.get(i - 1).incarnation() + 1) {
+        afterAbsent.add(lives.get(i).began());
+      }
+    }
+    List<Coverage.Hole> holes = new ArrayList<>();
+    for (Coverage.Hole hole : all.holes()) {
+      if (hole.reason() == Reason.GAP && hole.from() > 0 && afterAbsent.contains(hole.to())) {
+        // The export's source may have freed an incarnation there.
+        holes.add(new Coverage.Hole(hole.from(), hole.to(), Reason.EXPIRED));
+      } else if (!hole.isFloor() && hole.from() <= through) {
+        holes.add(hole);
+      }
+    }
     Forgotten forgotten = floor == 0 ? Forgotten.NOTHING : all.forgotten().sparing(List.of());
     return new Coverage(lives, holes, all.reachable(), forgotten).withFloor(floor);
   }

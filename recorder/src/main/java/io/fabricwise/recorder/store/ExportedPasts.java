@@ -23,8 +23,18 @@ final class ExportedPasts {
       List<Coverage.Life> lives, List<GapSummary.Event> leftOut, long ownFloor, Forgotten own) {
     List<WholePast> pasts = new ArrayList<>();
     long floor = ownFloor;
+    int first = 0;
     for (GapSummary.Event stretch : leftOut) {
-      WholePast past = before(stretch, floor, lives);
+      WholePast past = null;
+      // Those before the last stretch's own incarnation lie below the floor by now.
+      for (int i = first;
+          i < lives.size() && lives.get(i).incarnation() <= stretch.id().incarnation();
+          i++) {
+        long next = i + 1 < lives.size() ? lives.get(i + 1).began() : Long.MAX_VALUE;
+        WholePast here = before(stretch, floor, lives.get(i), next);
+        past = here == null ? past : here;
+        first = i;
+      }
       if (past != null) {
         pasts.add(past);
       }
@@ -42,31 +52,15 @@ final class ExportedPasts {
         .sparing(pasts.subList(Math.max(0, pasts.size() - WholePast.MOST), pasts.size()));
   }
 
-  /** It also ends before an absent incarnation, which the export's source may have freed. */
+  /** The past that ends in this incarnation, or null if none of it lies above the floor. */
   private static @Nullable WholePast before(
-      GapSummary.Event stretch, long floor, List<Coverage.Life> lives) {
-    WholePast past = null;
-    for (int i = 0; i < lives.size(); i++) {
-      Coverage.Life life = lives.get(i);
-      if (life.incarnation() > stretch.id().incarnation()
-          || (i > 0
-              && life.began() > floor
-              && life.incarnation() > lives.get(i - 1).incarnation() + 1)) {
-        break;
-      }
-      long through = life.completeThrough();
-      long lastSeq = life.lastSeq();
-      if (life.incarnation() == stretch.id().incarnation()) {
-        through = Math.min(through, stretch.from() - 1);
-        lastSeq = Math.min(lastSeq, stretch.id().seq() - 1);
-      }
-      if (i + 1 < lives.size()) {
-        through = Math.min(through, lives.get(i + 1).began() - 1);
-      }
-      if (through >= Math.max(life.began(), floor)) {
-        past = new WholePast(floor, through, lastSeq);
-      }
+      GapSummary.Event stretch, long floor, Coverage.Life life, long nextBegan) {
+    long through = Math.min(life.completeThrough(), nextBegan - 1);
+    long lastSeq = life.lastSeq();
+    if (life.incarnation() == stretch.id().incarnation()) {
+      through = Math.min(through, stretch.from() - 1);
+      lastSeq = Math.min(lastSeq, stretch.id().seq() - 1);
     }
-    return past;
+    return through >= Math.max(life.began(), floor) ? new WholePast(floor, through, lastSeq) : null;
   }
 }

@@ -4,6 +4,7 @@ import io.fabricwise.model.Op;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,20 +19,30 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SpentStreams {
   private final Registry registry;
+  private final Housekeeper housekeeper;
 
-  SpentStreams(Registry registry) {
+  SpentStreams(Registry registry, Housekeeper housekeeper) {
     this.registry = registry;
+    this.housekeeper = housekeeper;
   }
 
   /**
-   * Each with its length. They ended before a time, and have been here for a while.
+   * Each with its length. They ended before a time, and have been here for a while. The floor that
+   * covers them is on disk.
    *
    * @param uncited the streams whose gaps may go with them, since no record that stays cites one
    */
   public Map<StreamId, Long> find(
       StreamKind kind, long endedBefore, long stayMicros, Set<StreamId> uncited)
       throws IOException {
-    return findAmong(kind, endedBefore, stayMicros, uncited::contains);
+    Map<StreamId, Long> spent = findAmong(kind, endedBefore, stayMicros, uncited::contains);
+    try {
+      // Freeing is journaled and sweeping is not: a crash could keep the hole and lose its floor.
+      return spent.isEmpty() || housekeeper.checkpoint() ? spent : Map.of();
+    } catch (InterruptedException stopping) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the node is stopping");
+    }
   }
 
   /** The streams of changes that would be found if nothing cited their gaps. */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fabricwise.client.local.LocalCluster;
+import io.fabricwise.diagnosis.read.Marks;
+import io.fabricwise.diagnosis.read.StableExpiry;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Expired;
 import io.fabricwise.model.Op;
@@ -12,15 +14,19 @@ import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.Lagging;
 import io.fabricwise.model.answer.Listing;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.codec.RecordJson;
+import io.fabricwise.model.history.KeyFilter;
+import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -105,6 +111,68 @@ class LaterExportsTest {
       assertThat(tuples(cluster, A, 120, 120).missing())
           .containsExactly(new Missing("app", Reason.EXPIRED));
     }
+  }
+
+  @Test
+  void theTimeAfterANumberThatTheWriterSkippedStaysKnown() throws Exception {
+    try (SupervisedCluster cluster = new SupervisedCluster(LocalCluster.create(directory, 1))) {
+      cluster.record(A, version(1, 1, 10) + progress(1, 20) + version(7, 1, 30) + progress(7, 100));
+      assertThat(tuples(cluster, A, 30, 100).missing()).isEmpty();
+
+      cluster.record(A, expired(7, 2, 2, 150, 200) + version(7, 3, 160) + progress(7, 300));
+
+      assertThat(tuples(cluster, A, 30, 100).missing()).isEmpty();
+    }
+  }
+
+  @Test
+  void aRestartThatHadYetToRecordItsTuplesAgainIsStillAGap() throws Exception {
+    try (SupervisedCluster cluster = new SupervisedCluster(LocalCluster.create(directory, 1))) {
+      cluster.record(
+          A,
+          version(1, 1, 10)
+              + progress(1, 20)
+              + progress(2, 30)
+              + version(2, 1, 60)
+              + progress(2, 100));
+      assertThat(unknownToADiagnosis(cluster, 45)).contains(Reason.GAP);
+
+      cluster.record(A, expired(2, 2, 2, 150, 200) + version(2, 3, 160) + progress(2, 300));
+
+      assertThat(unknownToADiagnosis(cluster, 45)).contains(Reason.GAP);
+      assertThat(unknownToADiagnosis(cluster, 60)).isEmpty();
+      assertThat(unknownToADiagnosis(cluster, 201)).isEmpty();
+    }
+  }
+
+  @Test
+  void whatCameLaterIsNotDenied() throws Exception {
+    try (SupervisedCluster cluster = new SupervisedCluster(LocalCluster.create(directory, 1))) {
+      RecordId note = new RecordId("app", 1, 1);
+      Tuple tuple = Tuple.of("note", Map.of(), Map.of());
+      cluster.record(
+          A,
+          line(
+                  RecordJson.toJson(
+                      new StateRecord(note, at(10), Op.INSERT, tuple, "", List.of(), null)))
+              + progress(1, 100)
+              + expired(1, 2, 2, 150, 200)
+              + version(1, 3, 160)
+              + progress(1, 300));
+
+      assertThat(cluster.explain(A, note).lagging())
+          .containsExactly(new Lagging("app", Times.instant(at(300))));
+      assertThat(tuples(cluster, A, 50, 50).records()).as("a table that it had later").isEmpty();
+    }
+  }
+
+  private Optional<Reason> unknownToADiagnosis(SupervisedCluster cluster, int second) {
+    long time = at(second);
+    Read.Select policies = Read.Select.at("app", "policy", KeyFilter.ALL, time);
+    return StableExpiry.ask(
+        cluster.store(A).history(() -> start + Times.DAY),
+        Times.instant(time),
+        history -> new Marks(history).read(policies).coverage().unknownDuring(time, time));
   }
 
   private Listing tuples(SupervisedCluster cluster, String node, int since, int until) {

@@ -26,6 +26,7 @@ import io.fabricwise.wire.Refusal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -182,11 +183,8 @@ public final class RecordLoader {
       }
     }
     guessed.addAll(unknown);
-    List<Result<StateRecord>> ends =
-        history.read(unknown.stream().map(stream -> toTheEnd(history, stream)).toList());
-    for (int i = 0; i < unknown.size(); i++) {
-      noteEnd(unknown.get(i), ends.get(i).coverage());
-    }
+    Map<String, Coverage> ends = endsOf(unknown);
+    unknown.forEach(stream -> noteEnd(stream, requireNonNull(ends.get(stream.device()))));
   }
 
   /**
@@ -200,16 +198,24 @@ public final class RecordLoader {
         unknown.add(run.first().stream());
       }
     }
-    if (unknown.isEmpty()) {
-      return;
-    }
-    List<Result<StateRecord>> ends =
-        history.read(unknown.stream().map(stream -> toTheEnd(history, stream)).toList());
-    for (int i = 0; i < unknown.size(); i++) {
-      StreamId stream = unknown.get(i);
-      RestoreGuard.lifeOf(stream, ends.get(i).coverage())
+    Map<String, Coverage> ends = endsOf(unknown);
+    for (StreamId stream : unknown) {
+      RestoreGuard.lifeOf(stream, requireNonNull(ends.get(stream.device())))
           .ifPresent(life -> noteMark(stream, new Mark(life.lastSeq(), life.completeThrough())));
     }
+  }
+
+  /** One read for each device, since a read lists all its incarnations. */
+  private Map<String, Coverage> endsOf(List<StreamId> some) {
+    Map<String, Read.Select> reads = new LinkedHashMap<>();
+    some.forEach(stream -> reads.computeIfAbsent(stream.device(), _ -> toTheEnd(history, stream)));
+    Map<String, Coverage> ends = new HashMap<>();
+    if (!reads.isEmpty()) {
+      Iterator<Result<StateRecord>> results =
+          history.<StateRecord>read(List.copyOf(reads.values())).iterator();
+      reads.keySet().forEach(device -> ends.put(device, results.next().coverage()));
+    }
+    return ends;
   }
 
   private void noteMark(StreamId stream, Mark mark) {

@@ -39,7 +39,10 @@ record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled
     Losses.Latest latest = losses.latest();
     List<PathHistory.Unmodelled> met =
         latest instanceof Losses.Latest.Fault(Spell spell)
-            ? Stream.of(losses.unmodelledFrom(spell.moment(until)), losses.unmodelledBefore(spell))
+            ? Stream.of(
+                    losses.unmodelledFrom(spell.moment(until)),
+                    losses.unmodelledBefore(spell),
+                    losses.hidingOutagesFrom(Math.max(losses.span().since(), spell.began())))
                 .flatMap(List::stream)
                 .toList()
             : losses.unmodelledFrom(losses.span().since());

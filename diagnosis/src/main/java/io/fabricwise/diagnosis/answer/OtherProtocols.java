@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis.answer;
 
+import static io.fabricwise.diagnosis.loss.tables.ProtocolTables.REST;
+
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.loss.tables.ProtocolTables;
 import io.fabricwise.diagnosis.trace.Branch;
@@ -24,9 +26,6 @@ import java.util.stream.Collectors;
  */
 record OtherProtocols(List<Branch> lost, HeaderSet arriving) {
   static final OtherProtocols NONE = new OtherProtocols(List.of(), HeaderSet.NONE);
-
-  /** Stands for every protocol that no deny names. */
-  private static final String REST = "";
 
   /** What becomes of the packets that these branches stop for one protocol. */
   static OtherProtocols behind(List<Branch> branches, List<PathHistory> paths, long moment) {

@@ -45,7 +45,7 @@ public record Probes(
   private static final double UNEVEN = 0.3;
 
   /** Chance alone goes this many standard deviations beyond a share once in 30,000 intervals. */
-  private static final int DEVIATIONS = 4;
+  static final int DEVIATIONS = 4;
 
   /** So many take every way that any of them takes, since they use 64 source ports in turn. */
   static final long EVERY_WAY = 100;

@@ -18,6 +18,7 @@ final class Shortfall {
   private final List<Leak> leaks;
   private final long since;
   private final long until;
+  private final Map<Interval, Long> usual;
   private final Map<Interval, Long> inSwitches = new HashMap<>();
 
   Shortfall(PairCounts counts, SilentPlaces places, long since, long until) {
@@ -26,6 +27,7 @@ final class Shortfall {
     this.until = until;
     paths = counts.paths();
     leaks = paths.leaks();
+    usual = counts.areProbes() ? UsualProbeLoss.bounds(counts, since, until) : Map.of();
     counts.overlapping(since, until).reversed().stream()
         .filter(each -> !counts.areProbes() && !isClean(each) && !isSteady(each))
         .limit(MOST_LOOKED_INTO)
@@ -91,8 +93,9 @@ final class Shortfall {
       // An adapter may date a change late, and hosts take a moment to find each other again.
       long from = interval.from - Durations.PULL_BACK;
       long to = interval.to + Durations.PULL_BACK;
-      return probes.mostLostTo(leaks, from, to, interval.sent, interval.delivered > 0);
-
+      return Math.min(
+          usual.getOrDefault(interval, interval.sent),
+          probes.mostLostTo(leaks, from, to, interval.sent, interval.delivered > 0));
     } else if (isSteady(interval)) {
       return interval.dropped(drop -> isPredicted(drop, interval) || isOutside(drop, interval));
     }

@@ -7,7 +7,10 @@ import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.TableSource;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * One protocol's failing branches over time. What changes behind another's deny begins no phase.
@@ -16,10 +19,11 @@ public final class ProtocolLosses {
   private static final int MAX_TRACES = 2_000;
 
   private final TreeMap<Long, List<Branch>> failing = new TreeMap<>();
+  private final Set<String> others = new TreeSet<>();
 
   ProtocolLosses(String protocol, FlowClass flow, RecordedTables tables, long since) {
     for (long time = since; ; ) {
-      TableSource own = new ProtocolTables(protocol, tables.at(time), _ -> {});
+      TableSource own = new ProtocolTables(protocol, tables.at(time), others::add);
       failing.put(time, flow.tracer(own).trace().failing());
       var next = tables.changesAfter(time);
       if (next == null) {
@@ -31,6 +35,16 @@ public final class ProtocolLosses {
         return;
       }
     }
+  }
+
+  /** The other protocols whose denies it passed. */
+  Set<String> others() {
+    return others;
+  }
+
+  /** By when each state began. */
+  SortedMap<Long, List<Branch>> states() {
+    return failing;
   }
 
   /** Those of each state in {@code [from, to]}. */

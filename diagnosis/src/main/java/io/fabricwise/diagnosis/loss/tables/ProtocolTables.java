@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record ProtocolTables(String protocol, TableSource all, Consumer<String> met)
     implements TableSource {
+  /** Stands for every protocol that no deny names. */
+  public static final String REST = "";
+
   @Override
   public void load(List<Probe> probes) {
     all.load(probes);

@@ -84,8 +84,9 @@ def outage_after_a_quarantine(part):
     commit(fabric, t + ROUND, rack=acl("tor-1", "10.0.2.0/24"))
     answer = why(serve(part, fabric), "a", (fabric.pairs[0], t - SECOND, t + 2 * ROUND))
     loss = answer["loss"]
-    early = answer["complete"] and loss["share"] == 1 and micros(loss["began"]) < t + ROUND
-    part.fact("P21", "a total loss is dated from one host's quarantine", False, early)
+    rounds = [loss.get(time) and (micros(loss[time]) - t) // ROUND for time in ("began", "grew")]
+    claim = "a loss that grew: complete, its share, and the rounds in which it began and grew"
+    part.fact("P21", claim, [True, 1, [0, 1]], [answer["complete"], loss["share"], rounds])
 
 
 def repair_of_two_prefixes(part):

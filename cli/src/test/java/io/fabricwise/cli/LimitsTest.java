@@ -26,6 +26,7 @@ import io.fabricwise.wire.FrameReply;
 import io.fabricwise.wire.IngestGrpc;
 import io.grpc.ManagedChannel;
 import java.io.IOException;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -295,6 +296,31 @@ class LimitsTest {
     assertThat(node.explain("chain/1/" + limit).join().vertices()).hasSize(limit);
     assertThat(node.explain("chain/1/" + (limit + 1)).join().missing())
         .containsExactly(new Missing("chain", Reason.TOO_LARGE));
+  }
+
+  @Test
+  void theLongestProofsOnEveryThreadAtOnce() throws Exception {
+    int limit = Ancestry.MAX_VERTICES;
+    String value = ",\"value\":{\"v\":\"" + "x".repeat(200) + "\"}";
+    IntFunction<String> link =
+        seq -> line("long", seq, value + (seq == 1 ? "" : citing("long/1/" + (seq - 1))));
+    LocalCluster own = start(folder.resolve("asked"));
+    try (HttpClient http = Channels.http(own.folder())) {
+      ClusterApi asked = ClusterApi.over(http, own.folder());
+      assertThat(asked.record(lines(limit, link).getBytes(UTF_8)).join().refusal()).isNull();
+      URI url = own.folder().nodes().getFirst().url().resolve("/v1/explain?id=long/1/" + limit);
+      HttpRequest explain = HttpRequest.newBuilder(url).build();
+
+      List<CompletableFuture<HttpResponse<Void>>> sent =
+          Stream.generate(() -> http.sendAsync(explain, HttpResponse.BodyHandlers.discarding()))
+              .limit(16)
+              .toList();
+
+      assertThat(sent).map(reply -> reply.join().statusCode()).isSubsetOf(200, 503);
+      assertThat(asked.explain("long/1/" + limit).join().vertices()).hasSize(limit);
+    } finally {
+      own.down();
+    }
   }
 
   @Test

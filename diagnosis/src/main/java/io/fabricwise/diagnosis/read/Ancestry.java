@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import io.fabricwise.diagnosis.memory.WorkingMemory;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
@@ -71,6 +72,7 @@ public final class Ancestry {
 
   /** One link for each id, in order. */
   public List<Link> records(Collection<RecordId> ids) {
+    WorkingMemory.check();
     List<RecordId> unread = ids.stream().filter(id -> !byId.containsKey(id)).distinct().toList();
     if (!unread.isEmpty()) {
       history
@@ -163,6 +165,7 @@ public final class Ancestry {
   }
 
   private void read(List<Citation> unread) {
+    WorkingMemory.check();
     List<Result<StateRecord>> results =
         history.read(unread.stream().map(each -> select(each.cause(), each.time())).toList());
     List<Doubtful> doubtful = new ArrayList<>();
@@ -261,6 +264,7 @@ public final class Ancestry {
       }
       List<List<Link>> causes = causes(level);
       for (int i = 0; i < level.size(); i++) {
+        WorkingMemory.check();
         vertices.put(level.get(i), vertex(level.get(i), causes.get(i)));
       }
       links = causes.stream().flatMap(List::stream).toList();

@@ -67,8 +67,14 @@ sealed interface Call<T> {
      * @param byDevice every device that it holds
      * @param stayed the records that it has held for long enough
      * @param spent a hash of the streams that it could free if nothing cites their gaps
+     * @param incarnations how many it holds, of each device that has enough for one to be freed
      */
-    record Reply(long latest, Map<String, Long> byDevice, RecordSet stayed, int spent) {}
+    record Reply(
+        long latest,
+        Map<String, Long> byDevice,
+        RecordSet stayed,
+        int spent,
+        @Nullable Map<String, Integer> incarnations) {}
 
     @Override
     public Class<Cutoffs.Reply> replyType() {

@@ -15,6 +15,7 @@ import io.fabricwise.recorder.upkeep.Call.Causes.Risk;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +31,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -60,6 +62,7 @@ final class ChangeSweep {
   private final RecordSet stayed = new RecordSet();
   private final RecordSet doomed = new RecordSet();
   private final List<Integer> spent = new ArrayList<>();
+  private final Map<String, Map<String, Integer>> incarnationsByNode = new HashMap<>();
   private Destinations destinations = Destinations.ANY;
   private long markNanos;
 
@@ -188,6 +191,7 @@ final class ChangeSweep {
       require(reply.stayed() != null, "%s runs an older release", node);
       stayed.addAll(reply.stayed());
       spent.add(reply.spent());
+      incarnationsByNode.put(node, requireNonNullElse(reply.incarnations(), Map.of()));
       reply.byDevice().forEach((device, cutoff) -> cutoffs.merge(device, cutoff, Math::max));
       latest = Math.min(latest, reply.latest());
     }
@@ -262,8 +266,18 @@ final class ChangeSweep {
     return placement.nodesOf(device).stream().filter(among::contains).toList();
   }
 
+  /**
+   * The first of those with the most incarnations. One that missed a sweep holds some which the
+   * others have freed, and only a mark of its own copy can find them old.
+   */
   private List<String> oneReplica(String device) {
-    return replicas(device, sound).subList(0, 1);
+    Comparator<String> byIncarnations =
+        Comparator.comparingInt(
+            node -> requireNonNull(incarnationsByNode.get(node)).getOrDefault(device, 0));
+    return List.of(
+        replicas(device, sound).stream()
+            .reduce(BinaryOperator.maxBy(byIncarnations))
+            .orElseThrow());
   }
 
   private static List<Share> shares(

@@ -37,6 +37,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -189,6 +191,41 @@ class SweptCopiesTest {
             .containsExactly(new Ancestry.Link.Broken(new Missing("app", Reason.EXPIRED)));
       }
     }
+  }
+
+  @Test
+  void aReplicaThatWasAwayWhileAnIncarnationWasFreedFreesItToo() throws Exception {
+    List<String> devices = IntStream.range(0, 12).mapToObj(n -> "app-" + n).toList();
+    try (SupervisedCluster cluster = new SupervisedCluster(directory, "min_stay = 1s")) {
+      BiPredicate<String, Integer> holds =
+          (node, streams) ->
+              devices.stream()
+                  .allMatch(device -> cluster.store(node).streamsOf(device).size() == streams);
+      cluster.record(A, threeVersions(devices, 1) + threeVersions(devices, 2));
+      for (String device : devices) {
+        awaitSwept(cluster, C, new RecordId(device, 2, 1));
+      }
+      cluster.stop(C);
+      cluster.record(A, threeVersions(devices, 3));
+      eventually().until(() -> holds.test(A, 2) && holds.test(B, 2));
+
+      cluster.startAll();
+
+      eventually().until(() -> holds.test(C, 2));
+    }
+  }
+
+  private String threeVersions(List<String> devices, int incarnation) {
+    StringBuilder text = new StringBuilder();
+    for (String device : devices) {
+      for (int seq = 1; seq <= 3; seq++) {
+        RecordId id = new RecordId(device, incarnation, seq);
+        long time = now - 100 * DAY + incarnation * DAY + seq;
+        StateRecord record = new StateRecord(id, time, Op.INSERT, policy(seq), "", List.of(), null);
+        text.append(Json.write(RecordJson.toJson(record))).append('\n');
+      }
+    }
+    return text.toString();
   }
 
   @Test

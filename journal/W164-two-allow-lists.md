@@ -6,8 +6,8 @@
 
 **Cause.** A deny was harmless as a whole, once the few ports that reached it had proved unused.
 
-**Fix.** A replay ignores it only for headers that some unused deny has been seen to take.
+**Fix.** A replay ignores it only for headers that some unused deny has been seen to take, and not if it stops the lost packets at an earlier switch than before. Without that, a sound permit on the near leaf was blamed, since removing it moved the loss to an unused deny (`aSoundPermitIsNotBlamedBesideADiscardOnOnePath`).
 
 **Tests.** `MixedFiltersTest.bothListsAreNamedForAPortThatNeitherPermits` and `butNotTheFarOneForAPortThatWasUnusedAtTheNearOne`, seen to fail without the fix.
 
-**Cost.** A permit that goes while another fault hides it is named too, used or not.
+**Cost.** A permit that goes while another fault hides it is named too, used or not: see [W174](W174-permit-behind-a-blackhole.md).

@@ -309,6 +309,50 @@ class MixedFiltersTest extends FilterCase {
   }
 
   @Test
+  void aPermitThatWentBehindABlackholeIsOnlyALikelyCause() {
+    allow(0, FAR, 443, 80);
+    RecordId hole = app.put(20, hole(NEAR));
+    RecordId removal = app.remove(60, open(FAR, 80));
+    drop(FAR, 0, 20, 0);
+    discard(NEAR, 20, 105, 1_000);
+
+    assertThat(whySince(5).causes()).extracting(RootCause::vertex).contains(hole, removal);
+    assertThat(whySince(5).missing()).containsExactly(new Missing(FAR, Reason.UNRECORDED));
+  }
+
+  @Test
+  void aSoundPermitIsNotBlamedBesideADiscardOnOnePath() {
+    RecordId sound = app.put(0, open(NEAR, 443));
+    allow(0, NEAR, 22, 80);
+    allow(0, FAR, 443, 22);
+    app.put(40, hole("agg-0-0"));
+    RecordId removal = app.remove(40, open(FAR, 443));
+    drop(FAR, 0, 40, 0);
+    for (int second = 40; second < 105; second++) {
+      fabric.traffic(second, 1_000, 200);
+      fabric.count("agg-0-0", second, Outcome.DISCARD, 500);
+      fabric.count(FAR, second, Outcome.ACL_DENY, 300);
+    }
+
+    assertThat(whySince(5).causes())
+        .extracting(RootCause::vertex)
+        .contains(removal)
+        .doesNotContain(sound);
+  }
+
+  @Test
+  void straysThatVaryBlameNoRemoval() {
+    RecordId deny = allow(20, FAR, 443, 22);
+    app.remove(40, open(FAR, 22));
+    drop(FAR, 0, 20, 0);
+    for (int second = 20; second < 105; second++) {
+      drop(FAR, second, second + 1, second == 42 ? 13 : 8 + second % 5);
+    }
+
+    assertConfirmed(whySince(5), SINGLE, deny);
+  }
+
+  @Test
   void aHostsPermitOnOneOfTwoListsIsHarmless() {
     allow(0, NEAR, 443);
     allow(0, FAR, 443);

@@ -80,10 +80,11 @@ record ChangeLeaks(
     for (List<Leak> leaks : byEntry) {
       Spell alone = new Spell(leaks, spell.part());
       boolean denies = leaks.getFirst().site().outcome() == Outcome.ACL_DENY;
-      boolean isOwn = !narrow;
+      boolean isOwn = !narrow || (denies && isAt(filters, leaks));
       if (denies
           && (narrow
-              || (byEntry.size() > 1 && leaks.stream().allMatch(ChangeLeaks::isOfSomeHeaders)))) {
+              ? !isOwn
+              : byEntry.size() > 1 && leaks.stream().allMatch(ChangeLeaks::isOfSomeHeaders))) {
         Known<Incidents.Explained> found = explainer.apply(alone, alone.moment(moment));
         Findings its = found.value().findings();
         lacks.addAll(found.lacks());
@@ -95,7 +96,7 @@ record ChangeLeaks(
     Spell others = new Spell(foreign, spell.part());
     for (Leak leak : narrow ? List.copyOf(own) : List.<Leak>of()) {
       if (SharedDrops.mixedWith(leak, others, List.of(), counts, moment + 1) > 0
-          && !SharedDrops.roseAt(Set.of(leak.site()), counts, made)) {
+          && !SharedDrops.roseClearlyAt(Set.of(leak.site()), counts, made)) {
         lacks.add(Lack.of(leak.site().device(), Reason.UNRECORDED));
         own.remove(leak);
       }

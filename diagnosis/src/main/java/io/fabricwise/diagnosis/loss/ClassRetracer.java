@@ -11,6 +11,7 @@ import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.diagnosis.trace.TableSource;
 import io.fabricwise.diagnosis.trace.Trace;
+import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.Entry;
@@ -22,6 +23,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -34,7 +36,9 @@ final class ClassRetracer {
   private final Set<List<Entry>> own;
   private final Set<Site> ownSites;
   private final Set<Site> others;
+  private final HeaderSet beside;
   private final Supplier<HeaderSet> inUse;
+  private final Set<RecordId> untried = new HashSet<>();
   private final Map<List<Entry>, Known<Boolean>> judged = new HashMap<>();
   private final Set<String> reached = new HashSet<>();
   private final Trace recorded;
@@ -80,8 +84,13 @@ final class ClassRetracer {
             .map(ClassRetracer::forwarding)
             .collect(Collectors.toSet());
 
-    List<Branch> beside = failing.stream().filter(each -> !counted.contains(each.site())).toList();
-    inUse = Suppliers.memoize(() -> findInUse(beside));
+    beside =
+        Branch.sent(
+            failing.stream()
+                .filter(
+                    each -> each.outcome() == Outcome.ACL_DENY && !counted.contains(each.site()))
+                .toList());
+    inUse = Suppliers.memoize(this::findInUse);
     ownSites = recorded.failing().stream().map(Branch::site).collect(Collectors.toSet());
   }
 
@@ -97,6 +106,11 @@ final class ClassRetracer {
   /** The switches that any replay has reached. */
   Set<String> reached() {
     return reached;
+  }
+
+  /** The unused denies at which a replay lost ports that the spell has kept from them. */
+  Set<RecordId> untried() {
+    return untried;
   }
 
   /** What leaves open whether a replay's loss is a transient. */
@@ -133,8 +147,8 @@ final class ClassRetracer {
   }
 
   /** The spell's headers that no harmless filter has been seen to take. */
-  private HeaderSet findInUse(List<Branch> beside) {
-    HeaderSet lost = Branch.sent(recorded.failing()).minus(Branch.sent(beside));
+  private HeaderSet findInUse() {
+    HeaderSet lost = Branch.sent(recorded.failing()).minus(beside);
     HeaderSet left = part instanceof Part.AllBut rest ? lost.minus(rest.standing()) : lost;
     Set<Site> unmet = new HashSet<>(others);
     unmet.removeIf(site -> site.outcome() != Outcome.ACL_DENY);
@@ -160,8 +174,32 @@ final class ClassRetracer {
 
   /** A filter whose own ports go unused is not harmless to those that an undo first brings it. */
   private boolean counts(Branch branch) {
-    return !others.contains(branch.site())
-        || (branch.outcome() == Outcome.ACL_DENY && branch.sent().overlaps(inUse.get()));
+    if (!others.contains(branch.site())) {
+      return true;
+    } else if (branch.outcome() != Outcome.ACL_DENY) {
+      return false;
+    } else if (!branch.sent().overlaps(inUse.get())) {
+      return stopsThemSooner(branch);
+    }
+    // Counts do not say whether a permit that went behind a wider fault was in use.
+    if (!deniesSomePorts()) {
+      Optional.ofNullable(branch.last().matched().getLast().id()).ifPresent(untried::add);
+    }
+    return true;
+  }
+
+  private boolean deniesSomePorts() {
+    HeaderSet all = new HeaderSet(List.of(path.flow().headers()));
+    return recorded.failing().stream().allMatch(each -> each.outcome() == Outcome.ACL_DENY)
+        && !Branch.sent(recorded.failing()).contains(all);
+  }
+
+  /** Shutting the lost packets out at an earlier switch cures nothing, used or not. */
+  private boolean stopsThemSooner(Branch branch) {
+    return recorded.failing().stream()
+        .filter(lost -> lost.sent().minus(beside).overlaps(branch.sent()))
+        .flatMap(lost -> lost.hops().subList(0, lost.hops().size() - 1).stream())
+        .anyMatch(hop -> hop.device().equals(branch.last().device()));
   }
 
   private Known<Boolean> judge(Branch branch) {

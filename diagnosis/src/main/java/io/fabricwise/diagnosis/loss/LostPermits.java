@@ -91,7 +91,7 @@ record LostPermits(Spell spell, long began) {
           new Part.Only(shut)
               .of(denies(after.failing())).stream().map(Branch::site).collect(Collectors.toSet());
       if (after.changes().stream().anyMatch(change -> removesAFilter(change, sites))
-          && (!byCounts || SharedDrops.roseAt(sites, counts, after.from()))) {
+          && (!byCounts || SharedDrops.roseClearlyAt(sites, counts, after.from()))) {
         falls.add(new Fall(after.from(), shut, sites));
       }
       after = before;

@@ -64,10 +64,15 @@ public final class SharedDrops {
       // An entry that is a cause of both losses is named either way.
       return leaks.stream().noneMatch(leak -> older.contains(leak.site()));
     }
+    return !hasRisenClearly(before, after, dropped);
+  }
+
+  private static boolean hasRisenClearly(
+      List<Interval> before, List<Interval> after, ToDoubleFunction<Interval> dropped) {
     // Either alone also changes with the load.
-    return !(isBeyondChance(before, after, dropped)
+    return isBeyondChance(before, after, dropped)
         && hasRisen(before, after, each -> dropped.applyAsDouble(each) / each.sent)
-        && hasRisen(before, after, each -> dropped.applyAsDouble(each) / (each.to - each.from)));
+        && hasRisen(before, after, each -> dropped.applyAsDouble(each) / (each.to - each.from));
   }
 
   /** Whether a spell denies only some ports at a moment, and only where older entries deny too. */
@@ -89,6 +94,20 @@ public final class SharedDrops {
    * Whether these sites' switches dropped more than before, among the first packets after a time.
    */
   public static boolean roseAt(Set<Site> sites, PairCounts latest, long time) {
+    ToDoubleFunction<Interval> rate = each -> (double) dropped(each, sites) / each.sent;
+    double usual = justBefore(latest, time).stream().mapToDouble(rate).max().orElse(0);
+    return justAfter(latest, time).stream().anyMatch(each -> rate.applyAsDouble(each) > usual);
+  }
+
+  /** The same, and by more than strays vary. That is enough to blame a change by. */
+  public static boolean roseClearlyAt(Set<Site> sites, PairCounts latest, long time) {
+    List<Interval> before = justBefore(latest, time);
+    return roseAt(sites, latest, time)
+        && (before.isEmpty()
+            || hasRisenClearly(before, justAfter(latest, time), each -> dropped(each, sites)));
+  }
+
+  private static List<Interval> justAfter(PairCounts latest, long time) {
     List<Interval> after = new ArrayList<>();
     long end = Leak.OPEN;
     for (PairCounts counts = latest; counts != null; ) {
@@ -96,18 +115,16 @@ public final class SharedDrops {
       end = after.isEmpty() ? end : after.getFirst().from;
       counts = counts.paths().since() <= time ? null : counts.earlier().orElse(null);
     }
-    ToDoubleFunction<Interval> rate = each -> (double) dropped(each, sites) / each.sent;
-    double usual = justBefore(latest, time).stream().mapToDouble(rate).max().orElse(0);
+    List<Interval> first = new ArrayList<>();
     long passed = 0;
     for (Interval interval : after) {
       if (passed >= 2 * UnusedPorts.ENOUGH_PACKETS && interval.from > time + Durations.TRANSIENT) {
         break;
-      } else if (rate.applyAsDouble(interval) > usual) {
-        return true;
       }
+      first.add(interval);
       passed += interval.sent;
     }
-    return false;
+    return first;
   }
 
   /**

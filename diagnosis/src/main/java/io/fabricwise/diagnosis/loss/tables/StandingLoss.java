@@ -9,6 +9,7 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.rules.forwarding.HeaderSet;
 import io.fabricwise.rules.forwarding.HeaderSpace;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -129,7 +130,7 @@ public record StandingLoss(Spell spell, Set<Site> sites, List<Spell> others, Lis
         // If a port was shut again, all else must be as it was too, as after a typo is mended.
         if (!then.minus(standing).overlaps(atTheEnd) || then.contains(atTheEnd)) {
           withOpened = found.get();
-        } else if (hidesNoNewSite(failing, failingAtTheEnd)) {
+        } else if (hidesNoOutage(failing, failingAtTheEnd, then.minus(standing))) {
           withReopened = withReopened.or(found);
         }
       }
@@ -153,10 +154,16 @@ public record StandingLoss(Spell spell, Set<Site> sites, List<Spell> others, Lis
         : withOpened.isPresent() ? withOpened : withReopened;
   }
 
-  /** Whether each site that has come since would still have a loss of its own beside the old. */
-  private static boolean hidesNoNewSite(List<Branch> then, List<Branch> now) {
+  /**
+   * Whether no new site loses packets, or else the reopened headers are lost only at new sites,
+   * each of which has a loss of its own beside the old.
+   */
+  private static boolean hidesNoOutage(List<Branch> then, List<Branch> now, HeaderSet reopened) {
+    Set<Site> old = sitesOf(then);
     List<Branch> rest = new Part.AllBut(Branch.sent(then), Set.of()).of(now);
-    return Sets.union(sitesOf(then), sitesOf(rest)).containsAll(sitesOf(now));
+    return old.containsAll(sitesOf(now))
+        || (Sets.union(old, sitesOf(rest)).containsAll(sitesOf(now))
+            && Collections.disjoint(old, sitesOf(new Part.Only(reopened).of(now))));
   }
 
   /** What some branches lose, however long they have. */

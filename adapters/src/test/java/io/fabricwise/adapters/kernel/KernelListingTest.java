@@ -52,6 +52,9 @@ class KernelListingTest {
       inet all forwarding on rp_filter loose mc_forwarding off
       """;
 
+  /** Beside an {@code rp_filter}, a route that discards gives a second entry. */
+  private static final String UNFILTERED = USUAL.replace("rp_filter loose", "rp_filter off");
+
   private static List<String> selective(String listing) {
     return new KernelListing(listing)
         .selective("leaf", INVENTORY, new FormerPorts()).stream()
@@ -80,10 +83,13 @@ class KernelListingTest {
     "FDB, 02:00:00:00:00:99 dev eth3 master br0 static",
     "FDB, 02:00:00:00:00:99 dev eth3 master br0 permanent",
     "FDB, 02:00:00:00:00:99 dev eth3 extern_learn master br0",
+    "ROUTE, blackhole default tos 0x10",
+    "ROUTE, default from fd00::/64 via fd01::1 dev up",
+    "NEIGHBOUR, 10.1.1.9 dev hosts lladdr ff:ff:ff:ff:ff:ff PERMANENT",
     "LEGACY_IPTABLES, filter"
   })
   void anythingElseIsSelective(String part, String line) {
-    assertThat(selective(USUAL + "== " + part + "\n" + line)).hasSize(1);
+    assertThat(selective(UNFILTERED + "== " + part + "\n" + line)).hasSize(1);
   }
 
   @Test
@@ -122,6 +128,95 @@ class KernelListingTest {
 
     assertThat(selective(USUAL + silent + "== ROUTE\n10.1.2.96/27 via 10.255.0.0 dev up"))
         .contains("neighbour 10.255.0.0, a next hop, does not answer");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "10.255.9.0, PERMANENT, 1",
+    "10.255.9.0, extern_learn REACHABLE, 1",
+    "10.255.9.0, REACHABLE, 0",
+    "10.255.0.0, PERMANENT, 0"
+  })
+  void soIsOneThatIsPinnedUnlessWholeRacksGoByItToo(String hop, String state, int entries) {
+    String listing =
+        "== NEIGHBOUR\n%s dev up lladdr 02:00:00:00:00:99 %s\n== ROUTE\n10.1.2.96/27 via %s dev up"
+            .formatted(hop, state, hop);
+
+    assertThat(selective(USUAL + listing).stream().filter(text -> text.startsWith("neighbour")))
+        .hasSize(entries);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "XDP | 4: %s@if2: <BROADCAST,NOARP,UP> mtu 1500 link/ether 02:00:00:00:00:01",
+        "ARP_IGNORE | /proc/sys/net/ipv4/conf/%s/arp_ignore:8",
+        "NETCONF | inet %s forwarding off rp_filter off"
+      })
+  void aSettingThatStopsOtherHostsIsSelectiveOnARacksInterface(String part, String line) {
+    String listing =
+        USUAL
+            + "== ROUTE\n10.1.1.0/24 dev hosts scope link\n10.1.1.0/24 dev more scope link\n== "
+            + part
+            + "\n";
+
+    assertThat(selective(listing + line.formatted("hosts"))).hasSize(1);
+    assertThat(selective(listing + line.formatted("mgmt"))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"loose, 1", "off, 0"})
+  void aRouteThatDiscardsStopsWhatItsHostsSendIfSourcesAreChecked(String check, int entries) {
+    String listing = USUAL.replace("loose", check) + "== ROUTE\nblackhole 10.1.2.96/27 proto 196";
+
+    assertThat(new KernelListing(listing).selective("leaf", INVENTORY, new FormerPorts()))
+        .filteredOn(entry -> entry.find("by_source") != null)
+        .hasSize(entries);
+  }
+
+  private static boolean diverts(String listing) {
+    return new KernelListing(listing)
+        .selective("leaf", INVENTORY, new FormerPorts()).stream()
+            .anyMatch(entry -> entry.find("diverts") != null);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "from all lookup 100, default via 10.255.0.0 dev up, true",
+    "from all iif hosts lookup 100, 10.1.0.0/16 via 10.255.0.0 dev up, true",
+    "not from 192.0.2.5 lookup 100, default via 10.255.0.0 dev up, true",
+    "from 192.0.2.5 lookup 100, default via 192.0.2.1 dev mgmt, false",
+    "from all iif lo lookup 100, default via 192.0.2.1 dev mgmt, false",
+    "from all lookup [l3mdev-table], default via 192.0.2.1 dev mgmt, false",
+    "from all lookup 100, 192.0.2.0/24 dev mgmt, false",
+    "from all lookup 100, blackhole default, false"
+  })
+  void aRuleDivertsIfItsTableHasAWayForARacksPackets(String rule, String route, boolean diverts) {
+    assertThat(diverts(USUAL + "== RULE\n100:\t%s\n== ROUTE\n%s table 100".formatted(rule, route)))
+        .isEqualTo(diverts);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10.1.2.96/27, true", "192.0.2.5, false"})
+  void soDoesATranslationOfARacksAddressInAChainOfAnyName(String dst, boolean diverts) {
+    String listing =
+        """
+        == NFTABLES
+        table ip nat {
+        \tchain pre {
+        \t\ttype nat hook prerouting priority 0; policy accept;
+        \t\tjump web:old
+        \t}
+        \tchain web:old {
+        \t\tip daddr %s dnat to 10.1.2.9
+        \t}
+        }
+        """
+            .formatted(dst);
+
+    assertThat(selective(listing)).isNotEmpty();
+    assertThat(diverts(listing)).isEqualTo(diverts);
   }
 
   private static final String BRIDGE =
@@ -238,7 +333,7 @@ class KernelListingTest {
     Inventory cabled = Inventory.parse("fabric.txt", text.getBytes(UTF_8));
 
     assertThat(
-            new KernelListing(USUAL + "== ROUTE\n" + route)
+            new KernelListing(UNFILTERED + "== ROUTE\n" + route)
                 .selective("leaf", cabled, new FormerPorts()))
         .extracting(entry -> entry.text("leads_to"))
         .containsExactly(leadsTo);
@@ -386,6 +481,36 @@ class KernelListingTest {
             .isPresent();
     assertThat(live.history.export("leaf.kernel"))
         .anyMatch(record -> record.op().adds() && (gap || record.time() <= after));
+  }
+
+  @Test
+  void aRouteStaysRecordedWhenItIsFoundToLeadElsewhere() {
+    Inventory cabled =
+        Inventory.parse(
+            "fabric.txt",
+            "rack 2 10.1.2.0/24 other\nlink leaf:up a\nlink leaf:down b".getBytes(UTF_8));
+    String route = "== ROUTE\n10.1.2.96/27 via 10.255.0.0 dev up\n";
+    AtomicReference<String> listing = new AtomicReference<>(route + "10.255.1.0/31 dev down");
+    LiveHistory live = new LiveHistory();
+    try (Agent agent = live.newAgent();
+        var _ =
+            new KernelAdapter(
+                agent,
+                cabled,
+                List.of("leaf"),
+                _ -> listing.get(),
+                List.of(),
+                new KernelAdapter.Memory(),
+                _ -> {})) {
+      live.awaitKnownAfter(LiveHistory.now(), List.of("leaf.kernel"));
+      listing.set(route);
+      live.awaitKnownAfter(LiveHistory.now(), List.of("leaf.kernel"));
+    }
+
+    assertThat(live.history.export("leaf.kernel"))
+        .noneMatch(record -> record.op().removes())
+        .anyMatch(
+            record -> record.op().adds() && record.tuple().toString().contains("(somewhere)"));
   }
 
   private static final String TWO_PORTS = USUAL + TWO_BRIDGES.replace("master br1", "master br0");

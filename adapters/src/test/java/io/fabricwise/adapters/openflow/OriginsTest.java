@@ -315,6 +315,24 @@ class OriginsTest {
     assertThat(answer.complete()).as("only one end says so").isFalse();
   }
 
+  @Test
+  void thatIsNoLongerAGuessOnceThePortIsShut() throws Exception {
+    startHealthy();
+    rig.ovs.vsctl("set interface b-p1 bfd:enable=true");
+    why();
+
+    rig.ovs.ofctl("mod-port", "b", "1", "down");
+
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .untilAsserted(
+            () -> {
+              Answer answer = why();
+              assertThat(culprits(answer)).containsExactly("b rack-2");
+              assertThat(answer.complete()).isTrue();
+            });
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"watch_port:controller", "watch_port:9,watch_group:2"})
   void aBucketThatWatchesWhatWeDoNotIsNotTakenForDead(String watch) throws Exception {
@@ -658,6 +676,7 @@ class OriginsTest {
 
     assertThat(rig.live.history.export("a"))
         .map(StateRecord::tuple)
-        .anyMatch(entry -> entry.find("selective") != null && entry.text("text").contains("udp"));
+        .anyMatch(entry -> entry.find("selective") != null && entry.text("text").contains("udp"))
+        .anyMatch(entry -> entry.toString().contains("only_protocol=TCP"));
   }
 }

@@ -89,7 +89,7 @@ record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled
     lacks.addAll(more.lacks());
     List<Answer.Unseen> unproven = new ArrayList<>();
     if (latest instanceof Losses.Latest.Fault(Spell spell)) {
-      unproven.addAll(UnprovenLoss.of(scope, losses, spell));
+      unproven.addAll(UnprovenLoss.of(scope, ancestry, losses, spell));
     }
     Probes lost = run == null ? null : scope.counts().probes();
     if (run != null && lost != null) {
@@ -176,6 +176,9 @@ record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled
       unseen.addAll(unlisted.value());
       lacks.addAll(unlisted.lacks());
       lacks.addAll(NeighbourCaches.silent(scope, span, caveats));
+      List<Answer.Unseen> hidden = OtherProtocols.hidden(scope.paths().paths(), span.until());
+      unseen.addAll(hidden);
+      lacks.addAll(lacks(hidden));
     }
     if (openFault == null
         || !caveats.changes(Times.of(openFault) + Durations.PULL_BACK, span.until()).isEmpty()) {

@@ -6,6 +6,7 @@ import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.diagnosis.trace.TableSource;
 import io.fabricwise.diagnosis.trace.Trace;
+import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.HeaderSet;
 import io.fabricwise.rules.forwarding.HeaderSpace;
@@ -27,6 +28,30 @@ record OtherProtocols(List<Branch> lost, HeaderSet arriving) {
 
   /** Stands for every protocol that no deny names. */
   private static final String REST = "";
+
+  /** The places that lose packets of which a trace says that they arrive, as they do by TCP. */
+  static List<Answer.Unseen> hidden(List<PathHistory> paths, long moment) {
+    List<Answer.Unseen> hidden = new ArrayList<>();
+    for (PathHistory path : paths) {
+      if (path.flow().from() > moment || moment >= path.flow().to()) {
+        continue;
+      }
+      Set<Site> traced =
+          path.at(moment).failing().stream().map(Branch::site).collect(Collectors.toSet());
+      TableSource tables = new ProtocolTables(REST, path.tablesAt(moment), _ -> {});
+      for (Branch branch : path.flow().tracer(tables).trace().failing()) {
+        if (!traced.contains(branch.site())) {
+          hidden.add(
+              new Answer.Unseen(
+                  List.of(branch.last().device()),
+                  "whether anything but TCP is sent as %s, since it would be lost there"
+                      .formatted(branch.headers()),
+                  "ask about all ports"));
+        }
+      }
+    }
+    return hidden;
+  }
 
   /** What becomes of the packets that these branches stop for one protocol. */
   static OtherProtocols behind(List<Branch> branches, List<PathHistory> paths, long moment) {

@@ -257,6 +257,10 @@ final class ProbeReach {
     if (!(entry.find("prefix") instanceof Prefix prefix)) {
       return true;
     }
+    if (TRUE.equals(entry.find(Relations.BY_SOURCE))) {
+      return flows(scope, lastHeld).stream()
+          .anyMatch(flow -> flow.headers().src().overlaps(prefix));
+    }
     // A host also needs its gateway's ARP, and nothing says which of the rack's addresses that has.
     boolean discovery = entry.find(Relations.DISCOVERY) != null;
     return flows(scope, lastHeld).stream()

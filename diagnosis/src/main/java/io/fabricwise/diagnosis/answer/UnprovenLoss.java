@@ -6,23 +6,27 @@ import io.fabricwise.diagnosis.loss.Losses;
 import io.fabricwise.diagnosis.loss.Scope;
 import io.fabricwise.diagnosis.loss.tables.Leak;
 import io.fabricwise.diagnosis.loss.tables.Spell;
+import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
+import io.fabricwise.rules.forwarding.Decision;
 import io.fabricwise.rules.forwarding.Entry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Loss that the tables predict, where the switch may well be forwarding all the same. */
 final class UnprovenLoss {
   private UnprovenLoss() {}
 
   /** The doubts about a spell's last moment in the window. */
-  static List<Answer.Unseen> of(Scope scope, Losses losses, Spell spell) {
+  static List<Answer.Unseen> of(Scope scope, Ancestry ancestry, Losses losses, Spell spell) {
     long moment = spell.moment(losses.span().until());
     List<Answer.Unseen> doubts = new ArrayList<>();
     for (Leak leak : spell.at(moment)) {
@@ -42,6 +46,15 @@ final class UnprovenLoss {
                     .formatted(leak.site().detail()),
                 "see whether probes are lost, and whether both ends monitor the link"));
       }
+    }
+    Set<String> beforeUnseenLoss =
+        spell.at(moment).stream()
+            .filter(leak -> scope.counts().lostTo(List.of(leak), losses.countedUntil()) == 0)
+            .flatMap(leak -> leak.branch().hops().stream())
+            .map(Decision::device)
+            .collect(Collectors.toSet());
+    if (!beforeUnseenLoss.isEmpty()) {
+      doubts.addAll(new CaveatRecords(scope, ancestry, moment).diverting(beforeUnseenLoss, moment));
     }
     boolean observed = scope.counts().lostTo(spell.at(moment), losses.countedUntil()) > 0;
     doubts.addAll(unevenShares(scope, spell.at(moment), moment, observed));
@@ -94,7 +107,12 @@ final class UnprovenLoss {
 
   /** A monitor such as BFD also finds a sound link dead, if the far end does not run it. */
   private static boolean isOneEndsGuess(Scope scope, Leak leak, long moment) {
-    Entry death = Leak.death(leak.branch());
+    Entry death =
+        Leak.death(
+            leak.path().at(moment).failing().stream()
+                .filter(branch -> branch.site().equals(leak.site()))
+                .findFirst()
+                .orElse(leak.branch()));
     if (death == null || death.tuple().find(Relations.INFERRED) == null) {
       return false;
     }

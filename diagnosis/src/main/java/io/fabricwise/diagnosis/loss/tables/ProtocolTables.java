@@ -10,9 +10,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tables without the denies of other protocols than one.
+ * The tables without the entries for other protocols than one.
  *
- * @param met is told the protocol of each such deny that a trace reads
+ * @param met is told the protocol of each such entry that a trace reads
  */
 public record ProtocolTables(String protocol, TableSource all, Consumer<String> met)
     implements TableSource {

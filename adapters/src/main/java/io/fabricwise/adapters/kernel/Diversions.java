@@ -1,0 +1,66 @@
+package io.fabricwise.adapters.kernel;
+
+import static java.util.stream.Collectors.toSet;
+
+import io.fabricwise.adapters.inventory.Inventory;
+import io.fabricwise.model.Prefix;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Finds what may take a rack's packets past the main table, so that a fault there spares them. */
+final class Diversions {
+  private static final Pattern LOOKUP = Pattern.compile(" lookup (?!main\\b|local\\b)(\\S+)");
+  private static final Pattern SELECTOR = Pattern.compile("\\b(?:from|to) (\\S+)");
+  private static final Pattern OWN_PACKETS = Pattern.compile(" (iif lo|oif \\S+) ");
+  private static final Pattern IN_A_TABLE = Pattern.compile("(\\S+) .*\\btable (\\S+).*");
+  private static final Pattern REDIRECTS =
+      Pattern.compile("\\bip6? daddr (?!!=)(\\S+) .*\\b(dnat|fwd|daddr set)\\b");
+
+  private Diversions() {}
+
+  /**
+   * The policy rules that may look up a rack's packets in another table that has a way for them.
+   */
+  static Stream<String> rules(List<String> rules, List<String> routes, Inventory inventory) {
+    Set<String> tables =
+        routes.stream()
+            .map(IN_A_TABLE::matcher)
+            .filter(route -> route.matches() && leadsToARack(route.group(1), inventory))
+            .map(route -> route.group(2))
+            .collect(toSet());
+    return rules.stream()
+        .filter(rule -> LOOKUP.matcher(rule).results().anyMatch(it -> tables.contains(it.group(1))))
+        .filter(rule -> rule.contains("not ") || mayMatchARack(rule, inventory));
+  }
+
+  /** The firewall's rules that send packets for a rack somewhere else. */
+  static Stream<String> redirections(List<String> rules, Inventory inventory) {
+    return rules.stream()
+        .filter(
+            rule -> {
+              Matcher redirects = REDIRECTS.matcher(rule);
+              return redirects.find() && mayBeInARack(redirects.group(1), inventory);
+            });
+  }
+
+  /** A route that discards begins with its type. */
+  private static boolean leadsToARack(String dst, Inventory inventory) {
+    return dst.equals("default")
+        || (Prefix.tryParse(dst).isPresent() && mayBeInARack(dst, inventory));
+  }
+
+  private static boolean mayMatchARack(String rule, Inventory inventory) {
+    return !OWN_PACKETS.matcher(rule).find()
+        && SELECTOR.matcher(rule).results().allMatch(it -> mayBeInARack(it.group(1), inventory));
+  }
+
+  /** What is no prefix, such as "all" or a set, may be anything. */
+  private static boolean mayBeInARack(String addresses, Inventory inventory) {
+    return Prefix.tryParse(addresses)
+        .map(prefix -> inventory.racks().stream().anyMatch(rack -> rack.prefix().overlaps(prefix)))
+        .orElse(true);
+  }
+}

@@ -329,7 +329,7 @@ class OriginsTest {
             () -> {
               Answer answer = why();
               assertThat(culprits(answer)).containsExactly("b rack-2");
-              assertThat(answer.complete()).isTrue();
+              assertThat(answer.missing()).as("%s", answer.context().unseen()).isEmpty();
             });
   }
 

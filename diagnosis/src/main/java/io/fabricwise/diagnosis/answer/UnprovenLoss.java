@@ -13,6 +13,7 @@ import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Result;
 import io.fabricwise.rules.forwarding.Decision;
 import io.fabricwise.rules.forwarding.Entry;
 import java.util.ArrayList;
@@ -43,7 +44,7 @@ final class UnprovenLoss {
             new Answer.Unseen(
                 device,
                 "that the link to %s loses packets, since only one end takes it for dead"
-                    .formatted(leak.site().detail()),
+                    .formatted(requireNonNull(Leak.death(leak.branch())).tuple().get("peer")),
                 "see whether probes are lost, and whether both ends monitor the link"));
       }
     }
@@ -107,18 +108,20 @@ final class UnprovenLoss {
 
   /** A monitor such as BFD also finds a sound link dead, if the far end does not run it. */
   private static boolean isOneEndsGuess(Scope scope, Leak leak, long moment) {
-    Entry death =
-        Leak.death(
-            leak.path().at(moment).failing().stream()
-                .filter(branch -> branch.site().equals(leak.site()))
-                .findFirst()
-                .orElse(leak.branch()));
+    Entry death = Leak.death(leak.branch());
     if (death == null || death.tuple().find(Relations.INFERRED) == null) {
       return false;
     }
     Tuple.Key back = Tuple.Key.of(Relations.PORT_DOWN, Map.of("peer", leak.site().device()));
     Read.Select farEnd =
         Read.Select.at(leak.site().detail(), back.relation(), KeyFilter.exactly(back), moment);
-    return scope.history().<StateRecord>read(List.of(farEnd)).getFirst().items().isEmpty();
+    // The port may have been shut since the leak began.
+    Read.Select nearEnd =
+        Read.Select.at(
+            leak.site().device(), back.relation(), KeyFilter.exactly(death.tuple().key()), moment);
+    List<Result<StateRecord>> ends = scope.history().read(List.of(farEnd, nearEnd));
+    return ends.getFirst().items().isEmpty()
+        && ends.getLast().items().stream()
+            .allMatch(port -> port.tuple().find(Relations.INFERRED) != null);
   }
 }

@@ -6,23 +6,28 @@ import io.fabricwise.diagnosis.loss.Losses;
 import io.fabricwise.diagnosis.loss.Scope;
 import io.fabricwise.diagnosis.loss.tables.Leak;
 import io.fabricwise.diagnosis.loss.tables.Spell;
+import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Result;
+import io.fabricwise.rules.forwarding.Decision;
 import io.fabricwise.rules.forwarding.Entry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Loss that the tables predict, where the switch may well be forwarding all the same. */
 final class UnprovenLoss {
   private UnprovenLoss() {}
 
   /** The doubts about a spell's last moment in the window. */
-  static List<Answer.Unseen> of(Scope scope, Losses losses, Spell spell) {
+  static List<Answer.Unseen> of(Scope scope, Ancestry ancestry, Losses losses, Spell spell) {
     long moment = spell.moment(losses.span().until());
     List<Answer.Unseen> doubts = new ArrayList<>();
     for (Leak leak : spell.at(moment)) {
@@ -39,9 +44,18 @@ final class UnprovenLoss {
             new Answer.Unseen(
                 device,
                 "that the link to %s loses packets, since only one end takes it for dead"
-                    .formatted(leak.site().detail()),
+                    .formatted(requireNonNull(Leak.death(leak.branch())).tuple().get("peer")),
                 "see whether probes are lost, and whether both ends monitor the link"));
       }
+    }
+    Set<String> beforeUnseenLoss =
+        spell.at(moment).stream()
+            .filter(leak -> scope.counts().lostTo(List.of(leak), losses.countedUntil()) == 0)
+            .flatMap(leak -> leak.branch().hops().stream())
+            .map(Decision::device)
+            .collect(Collectors.toSet());
+    if (!beforeUnseenLoss.isEmpty()) {
+      doubts.addAll(new CaveatRecords(scope, ancestry, moment).diverting(beforeUnseenLoss, moment));
     }
     boolean observed = scope.counts().lostTo(spell.at(moment), losses.countedUntil()) > 0;
     doubts.addAll(unevenShares(scope, spell.at(moment), moment, observed));
@@ -101,6 +115,13 @@ final class UnprovenLoss {
     Tuple.Key back = Tuple.Key.of(Relations.PORT_DOWN, Map.of("peer", leak.site().device()));
     Read.Select farEnd =
         Read.Select.at(leak.site().detail(), back.relation(), KeyFilter.exactly(back), moment);
-    return scope.history().<StateRecord>read(List.of(farEnd)).getFirst().items().isEmpty();
+    // The port may have been shut since the leak began.
+    Read.Select nearEnd =
+        Read.Select.at(
+            leak.site().device(), back.relation(), KeyFilter.exactly(death.tuple().key()), moment);
+    List<Result<StateRecord>> ends = scope.history().read(List.of(farEnd, nearEnd));
+    return ends.getFirst().items().isEmpty()
+        && ends.getLast().items().stream()
+            .allMatch(port -> port.tuple().find(Relations.INFERRED) != null);
   }
 }

@@ -6,7 +6,7 @@
 
 **Cause.** It was described at the last moment when it was alone, or else where its packets died at the window's end.
 
-**Fix.** It has only the headers that it still loses. If another fault hides it all through the window, it is described from just before that, as predicted.
+**Fix.** It has only the headers that it still loses. If another fault hides it all through the window, it is described from just before that, as predicted. One that was mended has its end, though another fault keeps a few of its headers.
 
 **Tests.** `MixedFiltersTest.standingLossIsListedWithoutAPortThatHasBeenOpened` and `andWithItsOwnSymptomBehindAnotherFault`, seen to fail without the fix.
 

@@ -419,6 +419,17 @@ class MixedFiltersTest extends FilterCase {
   }
 
   @Test
+  void andWithItsEndThoughAQuarantineKeepsAFewOfItsHeaders() {
+    app.put(10, deny(FAR, 443));
+    app.put(30, quarantine(FAR));
+    app.remove(70, deny(FAR, 443));
+
+    assertThat(whySince(45).context().earlier())
+        .extracting(Loss::began, Loss::ended)
+        .containsExactly(tuple(instant(10), instant(70)));
+  }
+
+  @Test
   void anOutageThatIsOverIsNoEvidenceForAnIdleQuarantine() {
     app.put(20, deny(FAR, 0));
     app.put(30, quarantine(FAR));

@@ -6,7 +6,9 @@
 
 **Cause.** [L59](L59-later-export-expires-the-copy.md) ended the known past at any absent number, since the source may have freed it.
 
-**Fix.** No mark covers the time of an absent incarnation, so that time is a hole already, and the later ones have every record. The past goes on, and that hole is called `expired`.
+**Fix.** No mark covers the time of an absent incarnation, so that time is a hole already, and the later ones have every record. The past goes on, and only a question that ends in that hole is told `expired`.
+
+Calling the hole itself `expired` was built first. The search for causes looks for gaps by their reason, so it was undone.
 
 **Test.** `LaterExportsTest.theTimeAfterANumberThatTheWriterSkippedStaysKnown`.
 

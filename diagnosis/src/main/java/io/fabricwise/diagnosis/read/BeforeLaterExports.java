@@ -63,7 +63,7 @@ final class BeforeLaterExports extends ForwardingHistory<History> {
   private @Nullable WholePast pastOf(Result<?> result) {
     for (WholePast past : result.coverage().forgotten().spared()) {
       if (end <= past.through()) {
-        return past;
+        return WholePast.mayHaveBeenFreed(end, result.coverage()) ? null : past;
       }
     }
     return null;

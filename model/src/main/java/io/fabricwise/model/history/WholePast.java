@@ -3,9 +3,7 @@ package io.fabricwise.model.history;
 import static io.fabricwise.model.Checks.require;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -24,6 +22,20 @@ public record WholePast(long floor, long through, long lastSeq) {
   private static final String SIGN = "whole:";
   private static final Pattern WORD = Pattern.compile(SIGN + "(\\d{1,18}):(\\d{1,18}):(\\d{1,18})");
 
+  /** Whether a time lies where an incarnation is absent. An export's source may have freed it. */
+  public static boolean mayHaveBeenFreed(long time, Coverage all) {
+    for (int i = 1; i < all.lives().size(); i++) {
+      Coverage.Life before = all.lives().get(i - 1);
+      Coverage.Life after = all.lives().get(i);
+      if (Math.max(before.began() - 1, before.completeThrough()) < time
+          && time < after.began()
+          && after.incarnation() > before.incarnation() + 1) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** The coverage that the device had when nothing later had been recorded. */
   public Coverage cut(Coverage all) {
     List<Coverage.Life> lives = new ArrayList<>(all.upTo(through).lives());
@@ -33,21 +45,8 @@ public record WholePast(long floor, long through, long lastSeq) {
       lives.add(
           new Coverage.Life(last.incarnation(), last.began(), last.completeThrough(), lastSeq));
     }
-    Set<Long> afterAbsent = new HashSet<>();
-    for (int i = 1; i < lives.size(); i++) {
-      if (lives.get(i).incarnation() > lives.get(i - 1).incarnation() + 1) {
-        afterAbsent.add(lives.get(i).began());
-      }
-    }
-    List<Coverage.Hole> holes = new ArrayList<>();
-    for (Coverage.Hole hole : all.holes()) {
-      if (hole.reason() == Reason.GAP && hole.from() > 0 && afterAbsent.contains(hole.to())) {
-        // The export's source may have freed an incarnation there.
-        holes.add(new Coverage.Hole(hole.from(), hole.to(), Reason.EXPIRED));
-      } else if (!hole.isFloor() && hole.from() <= through) {
-        holes.add(hole);
-      }
-    }
+    List<Coverage.Hole> holes =
+        all.holes().stream().filter(hole -> !hole.isFloor() && hole.from() <= through).toList();
     Forgotten forgotten = floor == 0 ? Forgotten.NOTHING : all.forgotten().sparing(List.of());
     return new Coverage(lives, holes, all.reachable(), forgotten).withFloor(floor);
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import io.fabricwise.client.access.Grant;
 import io.fabricwise.client.access.Role;
 import io.fabricwise.model.StreamKind;
@@ -36,6 +37,8 @@ class ManyDevicesTest {
 
   @TempDir Path directory;
   private final List<String> marked = new ArrayList<>();
+  private boolean hasVoted;
+  private int checksWithPeers;
 
   @Test
   void nodesThatAreTooSlowForThemAllInOneRoundStillSaveThem() throws IOException {
@@ -52,14 +55,33 @@ class ManyDevicesTest {
     assertThat(outcome.refusal()).isEqualTo(new Recorded.Refusal(marked.size() + 1, "", false));
   }
 
+  @Test
+  void refusingThemAllTakesAFewRoundsAndNotOneForEach() throws IOException {
+    Recorded outcome = load(_ -> true, Refusal.Why.WHY_INVALID);
+
+    assertThat(outcome).isEqualTo(new Recorded(0, new Recorded.Refusal(1, "", true)));
+    assertThat(checksWithPeers).isLessThan(10);
+  }
+
   private Recorded load(Predicate<Frame> busy) throws IOException {
-    Streams streams =
+    return load(busy, Refusal.Why.WHY_BUSY);
+  }
+
+  private Recorded load(Predicate<Frame> refused, Refusal.Why why) throws IOException {
+    Streams fake =
         new FakeStreams(
             List.of("a"),
             () -> Times.DAY,
             EnumSet.allOf(StreamKind.class),
             0,
-            frame -> vote(frame, busy.test(frame)));
+            frame -> vote(frame, refused.test(frame), why));
+    Streams streams =
+        Reflection.newProxy(
+            Streams.class,
+            (_, method, arguments) -> {
+              checksWithPeers += method.getName().equals("refresh") && hasVoted ? 1 : 0;
+              return method.invoke(fake, arguments);
+            });
     String lines =
         IntStream.range(0, DEVICES)
             .mapToObj(n -> RecordJson.toJson(new RecordJson.Progress("d" + n, 1, Times.HOUR)))
@@ -72,12 +94,13 @@ class ManyDevicesTest {
     }
   }
 
-  private FrameReply vote(Frame frame, boolean busy) {
+  private FrameReply vote(Frame frame, boolean refused, Refusal.Why why) {
+    hasVoted = true;
     FrameReply.Builder reply = FrameReply.newBuilder();
     for (int i = 0; i < frame.getBatchesCount(); i++) {
       Batch batch = frame.getBatches(i);
-      if (busy) {
-        reply.addRefusalsBuilder().setBatch(i).setWhy(Refusal.Why.WHY_BUSY);
+      if (refused) {
+        reply.addRefusalsBuilder().setBatch(i).setWhy(why);
       } else if (batch.getCompleteThrough() != 0) {
         marked.add(batch.getDevice());
       }

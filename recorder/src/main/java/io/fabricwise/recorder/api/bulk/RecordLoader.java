@@ -314,11 +314,16 @@ public final class RecordLoader {
         batch -> frame.addBatches(batch.toBatch(openedByProgress.contains(batch.stream()))));
     FrameReply reply = await(streams.append(frame.build()));
     List<LineBatch> refused = new ArrayList<>();
+    Map<String, ClusterHistory.Extent> extents = extentsOfWrongGuesses(batches, reply);
     for (Refusal why : reply.getRefusalsList()) {
       LineBatch batch = batches.get(why.getBatch());
       refused.add(batch);
       if (why.getWhy() == Refusal.Why.WHY_INVALID && guessed.remove(batch.stream())) {
-        ClusterHistory.Extent extent = history.extent(batch.stream().device());
+        ClusterHistory.Extent extent = requireNonNull(extents.get(batch.stream().device()));
+        // Time may have run out for the many, and still do for one.
+        if (!extent.certain() && extents.size() > 1) {
+          extent = history.extent(batch.stream().device());
+        }
         if (!extent.certain()) {
           stillGuessed.add(batch.stream());
         }
@@ -361,6 +366,19 @@ public final class RecordLoader {
       }
     }
     return refused;
+  }
+
+  /** After two lost disks every guess of a frame may be refused, so they share one round. */
+  private Map<String, ClusterHistory.Extent> extentsOfWrongGuesses(
+      List<LineBatch> batches, FrameReply reply) {
+    List<String> devices =
+        reply.getRefusalsList().stream()
+            .filter(why -> why.getWhy() == Refusal.Why.WHY_INVALID)
+            .map(why -> batches.get(why.getBatch()).stream())
+            .filter(guessed::contains)
+            .map(StreamId::device)
+            .toList();
+    return devices.isEmpty() ? Map.of() : history.extents(devices);
   }
 
   /** Says whether that has dealt with the refusal of this seq. */

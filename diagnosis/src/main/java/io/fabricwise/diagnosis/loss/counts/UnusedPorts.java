@@ -11,9 +11,11 @@ import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.model.Times;
+import io.fabricwise.model.Tuple;
 import io.fabricwise.model.packet.Counts;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.HeaderSet;
+import io.fabricwise.rules.forwarding.HeaderSpace;
 import io.fabricwise.rules.forwarding.Ports;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -188,13 +190,20 @@ public final class UnusedPorts {
     }
     PathHistory path = leak.path();
     FlowClass onItsPort = path.flow().onPort(leak.branch().headers().ports().example());
-    return Math.max(
-        predicted,
+    List<Branch> met =
         onItsPort.tracer(path.tablesAt(leak.from())).trace().failing().stream()
-                .filter(branch -> branch.site().equals(leak.site()))
-                .mapToDouble(Branch::share)
-                .sum()
-            / 2);
+            .filter(branch -> branch.site().equals(leak.site()))
+            .toList();
+    double share = met.stream().mapToDouble(Branch::share).sum();
+    // Other entries may leave only a few hosts to one that is about them all.
+    Tuple entry = leak.branch().last().matched().getLast().tuple();
+    HeaderSpace all = onItsPort.headers();
+    if (share > 0
+        && entry.prefix("src").contains(all.src())
+        && entry.prefix("dst").contains(all.dst())) {
+      share = Math.min(1, share / Branch.sent(met).shareOf(new HeaderSet(List.of(all))));
+    }
+    return Math.max(predicted, share / 2);
   }
 
   private void observe(

@@ -34,7 +34,12 @@ record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled
   private static final BlindSpots NONE = new BlindSpots(List.of(), List.of());
 
   static Known<BlindSpots> of(
-      Scope scope, Ancestry ancestry, Losses losses, @Nullable Loss loss, List<RootCause> causes) {
+      Scope scope,
+      Ancestry ancestry,
+      Losses losses,
+      @Nullable Loss loss,
+      Answer.Attribution attribution) {
+    List<RootCause> causes = attribution.causes();
     long until = losses.span().until();
     Losses.Latest latest = losses.latest();
     List<PathHistory.Unmodelled> met =
@@ -102,6 +107,10 @@ record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled
     }
 
     lacks.addAll(lacks(unproven));
+    Known<List<Answer.Unseen>> unconfirmed =
+        UnseenCauses.of(ancestry, losses, loss, causes, attribution.relation());
+    unproven.addAll(unconfirmed.value());
+    lacks.addAll(unconfirmed.lacks());
     return new Known<>(
         new BlindSpots(
             Stream.concat(unproven.stream(), more.value().unseen().stream())

@@ -17,6 +17,11 @@ public final class Durations {
    */
   public static final long PULL_BACK = Lagging.AFTER_MICROS;
 
+  /**
+   * A line that is saved later than this after a loss began may have been written because of it.
+   */
+  public static final long PROMPT_SAVE = 10 * Times.SECOND;
+
   public static final long DEFAULT_WINDOW = 15 * Times.MINUTE;
 
   /** The share of packets that may vanish without it being a spell. */

@@ -1,0 +1,17 @@
+# N87: a line written during an outage became its only cause (narrowed, and open)
+
+**Found by** a model testing real FRR routers.
+
+**How it showed.** A password on one side took the sessions down, and the answer was incomplete. Someone then shut the dead sessions. That `shutdown` was the only cause, complete and confirmed, though undoing it restored nothing.
+
+**Cause.** A difference from the rules ended as soon as a line would explain it, however much older it was. That is meant for a line that is typed first and saved later.
+
+**Fix, in part.** A difference that is over 10 s old stays if anything points to another reason: another save of either router's file since just before it began, or a session that is down though the rules want it. Both causes are then named, incompletely. Otherwise the line is named as likely, and the answer says that the loss is older than it.
+
+**What is left.** An outage whose cause is in no file, followed by a line with the same effect. Its records are those of a line that was typed and saved a minute later, which must stay complete.
+
+**What failed.** Marking the difference's removal as `inferred`. No proof holds that record, since the route was already gone.
+
+**Tests.** `FabricTest.aLineThatIsWrittenDuringAnOutageDoesNotStandInForAnEarlierEdit` and `oneThatIsSavedLongAfterIsOnlyLikely`. The one after that is expected to fail.
+
+**Cost.** A line that is saved over 10 s after it was typed is no longer confirmed, and is incomplete if another save of that file came in between or just before.

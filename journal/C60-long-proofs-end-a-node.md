@@ -10,6 +10,6 @@ The vertices take several times the heap of their records, and the JSON was held
 **Fix.** `Ancestry` checks the working memory as it grows, which also covers the proof of `why`. The replies of the heavy routes are written in pieces of 64 KiB, with a check after each (`LargeReply`).
 Fewer threads for `explain` would only have moved the limit: one record's JSON can be six times its size, and a reply stays on the heap until it has been read.
 
-**Test.** `LimitsTest.theLongestProofsOnEveryThreadAtOnce`. Wide proofs, citations by key, large values and slow readers were tried on a real node, 32 at once.
+**Test.** `LimitsTest.manyOfTheLongestProofsAtOnce`. Wide proofs, citations by key, large values and slow readers were tried on a real node, 32 at once.
 
 **Cost.** On a tight heap, large proofs and exports start again and take turns. One that does not fit alone gets status 503.

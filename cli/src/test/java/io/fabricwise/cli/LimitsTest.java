@@ -299,9 +299,10 @@ class LimitsTest {
   }
 
   @Test
-  void theLongestProofsOnEveryThreadAtOnce() throws Exception {
+  void manyOfTheLongestProofsAtOnce() throws Exception {
     int limit = Ancestry.MAX_VERTICES;
-    String value = ",\"value\":{\"v\":\"" + "x".repeat(200) + "\"}";
+    // Six times as long in a reply as in the store.
+    String value = ",\"value\":{\"v\":" + Json.write("\1".repeat(80)) + "}";
     IntFunction<String> link =
         seq -> line("long", seq, value + (seq == 1 ? "" : citing("long/1/" + (seq - 1))));
     LocalCluster own = start(folder.resolve("asked"));
@@ -313,7 +314,7 @@ class LimitsTest {
 
       List<CompletableFuture<HttpResponse<Void>>> sent =
           Stream.generate(() -> http.sendAsync(explain, HttpResponse.BodyHandlers.discarding()))
-              .limit(16)
+              .limit(8)
               .toList();
 
       assertThat(sent).map(reply -> reply.join().statusCode()).isSubsetOf(200, 503);

@@ -19,4 +19,5 @@
 | `GrowthTest` | Passed | [C58](C58-one-round-for-thousands-of-devices.md). It judges memory and not time, so it also sends lines again that were only put off, as a writer is told to |
 | `LimitsTest` | Passed | C58 |
 | `StoredDataTest` | Passed | [C59](C59-client-gave-up-on-a-node-catching-up.md) |
+| `BudgetTest` | Passed later, three times on two busy cores | It sends the notes that fill the budget again if they were only put off. That this was its one failure is a guess. The record that must be taken afterwards still gets one try |
 | `ReplacementTest` | Passed | None. Its one failure was never traced |

@@ -1,6 +1,7 @@
 package io.fabricwise.recorder.node;
 
 import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -57,7 +58,7 @@ class BudgetTest {
   void alsoIfABurstJustBeforeTheLastMarkUsedUpTheBudget() throws Exception {
     String time = "\"time\":\"" + Instant.now().minusSeconds(10 * 86_400) + "\"";
     try (SupervisedCluster cluster = new SupervisedCluster(directory, "changes.budget = 1MiB")) {
-      cluster.record(A, notes(1).replaceAll("\"time\":\"[^\"]*\"", time));
+      fill(cluster, notes(1).replaceAll("\"time\":\"[^\"]*\"", time));
       awaitRefusing(cluster, cluster.folder.names());
 
       for (String node : cluster.folder.names()) {
@@ -166,7 +167,12 @@ class BudgetTest {
   }
 
   private void fill(SupervisedCluster cluster, int devices) {
-    cluster.record(A, notes(devices));
+    fill(cluster, notes(devices));
+  }
+
+  /** Cold nodes on busy cores may put megabytes off. The budget counts them only once flushed. */
+  private static void fill(SupervisedCluster cluster, String notes) {
+    assertThat(SupervisedCluster.insist(cluster.ask(A), notes.getBytes(UTF_8)).refusal()).isNull();
   }
 
   private String notes(int devices) {

@@ -1,4 +1,4 @@
-# N71: a fault that spares the probes and is in no listing (open)
+# N71: a fault that spares the probes and is in no listing (narrowed, and open)
 
 **Found by** a model reading the manual for wrong answers that it excuses.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The adapter reads what `nft`, `ip`, `tc` and `bridge` list, once a second.
 
-**Why it stays.** A wrongly learned neighbour is listed just as a right one is, and nothing records a server's true Ethernet address. The others need new sources: `bpftool`, a vendor's interface, or netlink's events. None was tried. The answer reads "No fault seen", and says that it rests on probes.
+**Fix, in part.** `FormerNeighbours` notices an address that passes from a reachable machine to another, and makes it selective for a minute. So two machines that fight over an address keep the answer incomplete. So does a rightful failover, in the windows that hold it. Doubting the address for good would end `no_fault` in any rack where machines move.
 
-**Test.** `KernelListingTest.aServersAddressThatAnotherMachineAnsweredForIsSelective`, expected to fail.
+**Why the rest stays.** A wrongly learned neighbour is listed just as a right one is, and nothing records a server's true Ethernet address. The others need new sources: `bpftool`, a vendor's interface, or netlink's events. None was tried. The answer reads "No fault seen", and says that it rests on probes.
+
+**Tests.** `KernelListingTest.anAddressThatIsTakenFromAMachineWhichJustAnsweredIsSelectiveForAMinute`, and `KernelListingTest.aServersAddressThatAnotherMachineAnsweredForIsSelective`, expected to fail.

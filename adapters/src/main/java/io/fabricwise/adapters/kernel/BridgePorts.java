@@ -114,18 +114,26 @@ final class BridgePorts {
                 ImmutableMultiset.copyOf(ports.stream().map(Port::settings).iterator()))
             .iterator()
             .next();
-    return ports.stream()
-        .filter(port -> !port.state().equals("forwarding") || !port.settings().equals(commonest))
-        .map(
-            port ->
-                "%s of %s %s"
-                    .formatted(
-                        port.name(),
-                        port.bridge(),
-                        port.state().equals("forwarding")
-                            ? "differs from the others: "
-                                + String.join(", ", Sets.difference(port.settings(), commonest))
-                            : "is " + port.state()));
+    // The probes' hosts keep their own addresses known, so they need no flooding.
+    Stream<String> unflooded =
+        Stream.of("flood off", "bcast_flood off")
+            .filter(commonest::contains)
+            .map(setting -> "most of %s have %s".formatted(ports.getFirst().bridge(), setting));
+    Stream<String> odd =
+        ports.stream()
+            .filter(
+                port -> !port.state().equals("forwarding") || !port.settings().equals(commonest))
+            .map(
+                port ->
+                    "%s of %s %s"
+                        .formatted(
+                            port.name(),
+                            port.bridge(),
+                            port.state().equals("forwarding")
+                                ? "differs from the others: "
+                                    + String.join(", ", Sets.difference(port.settings(), commonest))
+                                : "is " + port.state()));
+    return Stream.concat(odd, unflooded);
   }
 
   private static Port port(MatchResult match, Map<String, String> vlansByPort) {

@@ -250,6 +250,26 @@ class KernelListingTest {
   }
 
   @Test
+  void soAreAllIfNoneFloods() {
+    assertThat(selective(BRIDGE.replace("flood on", "flood off")))
+        .containsExactly("bridge port most of br0 have flood off");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REACHABLE, 99, 1", "REACHABLE, 08, 0", "STALE, 99, 0"})
+  void anAddressThatIsTakenFromAMachineWhichJustAnsweredIsSelectiveForAMinute(
+      String state, String next, int entries) {
+    FormerNeighbours former = new FormerNeighbours();
+    var first = new KernelListing(USUAL.replace("REACHABLE", state)).hosts("leaf", INVENTORY);
+    var then = new KernelListing(USUAL.replace(":08", ":" + next)).hosts("leaf", INVENTORY);
+
+    assertThat(former.taken(first, 0)).isEmpty();
+    assertThat(former.taken(then, Times.SECOND)).hasSize(entries);
+    assertThat(former.taken(then, 60 * Times.SECOND)).hasSize(entries);
+    assertThat(former.taken(then, 62 * Times.SECOND)).isEmpty();
+  }
+
+  @Test
   void besideARacksBridgeACabledPortThatBelongsToNothingIsSelective() {
     String links =
         """

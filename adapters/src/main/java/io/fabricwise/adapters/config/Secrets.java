@@ -55,8 +55,11 @@ public final class Secrets {
               + "|(^|/)(secrets|(ht)?passw(or)?ds?|credentials)[-_./]",
           CASE_INSENSITIVE);
 
-  private static final Pattern BEGIN_KEY = Pattern.compile("----[- ]BEGIN [\\w ]*(KEY|key)");
-  private static final Pattern END_KEY = Pattern.compile("----[- ]END (?!.*----[- ]BEGIN )");
+  private static final Pattern BEGIN_KEY =
+      Pattern.compile(
+          "-----BEGIN ([A-Z0-9 ]*KEY|OpenVPN [\\w -]*key)|---- BEGIN SSH2 [A-Z ]*KEY ----");
+  private static final Pattern END_KEY =
+      Pattern.compile("-----END (?!.*-----BEGIN )|---- END SSH2 ");
 
   /** A heading of an INI or TOML file, whose lines are not indented. */
   private static final Pattern SECTION =

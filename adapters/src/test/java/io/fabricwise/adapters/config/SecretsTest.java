@@ -111,6 +111,18 @@ class SecretsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "! ---- BEGIN key chains ----",
+        "# ---- BEGIN KEY CHAINS ----",
+        "! -----BEGIN key chains"
+      })
+  void aBannerIsNoKey(String banner) {
+    assertThat(Secrets.mask("leaf-1.conf", List.of(banner, "hostname leaf-1")))
+        .endsWith("hostname leaf-1");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"password = <<EOT", "<password>", "password = \"\"\"", "secrets = ["})
   void masksAValueThatIsStillBeingWritten(String opening) {
     assertThat(Secrets.mask("leaf-1.conf", List.of(opening, "hunter2", "hunter2")))

@@ -14,14 +14,14 @@
 
 ## Power cuts after this change
 
-The check that cuts the power under load ran once with each option, for 90 s where its default is 120, on busy cores. So there were few cuts. Every node came back with all that was acknowledged. It was not run again after the later changes to `Sealer`, `StoredStream` and `Tail`.
+The check that cuts the power under load ran once with each option, for 120 s on busy cores, after the last change to the store ([L66](L66-freed-before-its-sweep-is-saved.md)). So there were few cuts. Every node came back with all that was acknowledged.
 
 | Run | Cuts | Records |
 |---|--:|--:|
-| Three nodes | 2 | 6,401 |
-| One node | 9 | 20,617 |
-| With sweeps | 2 | 4,003 |
-| A disk error before the cut | 2 | 36,390 |
-| Four nodes, with moves | 4 | 1,035 |
-| With agents; 2 answers compared | 1 | 4,800 |
-| Names safe only once their folder is synced | 2 | 5,374 |
+| Three nodes | 3 | 7,169 |
+| One node | 5 | 12,713 |
+| With sweeps | 5 | 12,029 |
+| A disk error before the cut | 2 | 47,684 |
+| Four nodes, with moves | 3 | 773 |
+| With agents; no answer was compared | 1 | 2,232 |
+| Names safe only once their folder is synced | 2 | 6,623 |

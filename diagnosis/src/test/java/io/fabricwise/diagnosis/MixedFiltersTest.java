@@ -341,6 +341,16 @@ class MixedFiltersTest extends FilterCase {
   }
 
   @Test
+  void anUnusedDenyIsNoCauseBehindAnOlderQuarantine() {
+    RecordId quarantine = app.put(20, quarantine(NEAR));
+    app.put(40, deny(FAR, 23));
+    drop(NEAR, 0, 20, 0);
+    drop(NEAR, 20, 105, 100);
+
+    assertConfirmed(whySince(5), SINGLE, quarantine);
+  }
+
+  @Test
   void straysThatVaryBlameNoRemoval() {
     RecordId deny = allow(20, FAR, 443, 22);
     app.remove(40, open(FAR, 22));

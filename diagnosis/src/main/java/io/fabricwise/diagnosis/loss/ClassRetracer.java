@@ -13,9 +13,11 @@ import io.fabricwise.diagnosis.trace.TableSource;
 import io.fabricwise.diagnosis.trace.Trace;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
+import io.fabricwise.model.Tuple;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.Entry;
 import io.fabricwise.rules.forwarding.HeaderSet;
+import io.fabricwise.rules.forwarding.HeaderSpace;
 import io.fabricwise.rules.forwarding.Ports;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -158,7 +160,9 @@ final class ClassRetracer {
               .flatMap(phase -> phase.failing().stream())
               .filter(each -> each.outcome() == Outcome.ACL_DENY && others.contains(each.site()))
               .toList();
-      left = left.minus(Branch.sent(taken));
+      left =
+          left.minus(Branch.sent(taken))
+              .minus(HeaderSet.of(taken.stream().map(ClassRetracer::forAllItsHosts).toList()));
       taken.forEach(each -> unmet.remove(each.site()));
       then = unmet.isEmpty() || left.isEmpty() ? null : then.earlier().orElse(null);
     }
@@ -170,6 +174,12 @@ final class ClassRetracer {
                     each.outcome() == Outcome.ACL_DENY
                         && each.headers().ports() instanceof Ports.One);
     return left.isEmpty() && singlePorts ? lost : left;
+  }
+
+  /** A port that is unused is so also for a host whose packets a fault keeps from the deny. */
+  private static HeaderSpace forAllItsHosts(Branch denied) {
+    Tuple entry = denied.last().matched().getLast().tuple();
+    return new HeaderSpace(entry.prefix("src"), entry.prefix("dst"), denied.headers().ports());
   }
 
   /** A filter whose own ports go unused is not harmless to those that an undo first brings it. */

@@ -10,4 +10,4 @@
 
 **Test.** `LaterExportsTest.whatCameLaterIsNotDenied`.
 
-**Cost.** One more read in an `explain` that meets a lagging device.
+**Cost.** One more read in an `explain` that meets a lagging device. A table that the device first had later is listed as empty and `expired`, where empty and complete would be right.

@@ -100,6 +100,21 @@ class SweepEdgeTest {
   }
 
   @Test
+  void orWhetherAnOlderFaultHadLostOnlyAPartOfThePackets() {
+    fabric.derive("tor-0", deny(rack(2).withLength(25), 0), fabric.at(1).addLine(11));
+    RecordId later = fabric.at(5).addLine(12);
+    fabric.derive("tor-2", deny(rack(2), 0), later);
+    churn("tor-0");
+    Question now = Question.of("0", "2").during(instant(19), instant(20));
+
+    assertThat(askWithSwept("none", now).causes())
+        .extracting(RootCause::vertex)
+        .containsExactly(later);
+    assertThat(askWithSwept("tor-0", now).missing())
+        .containsExactly(new Missing("tor-0", Reason.EXPIRED));
+  }
+
+  @Test
   void aPairIsNotSaidToHaveNeverWorkedIfSweepsHideWhetherItDid() {
     // A line of the first state, which was late to take effect.
     RecordId line = new RecordId("config", 1, 4);

@@ -175,6 +175,13 @@ class KernelListingTest {
         .hasSize(entries);
   }
 
+  @Test
+  void oneThatForwardsDoesNot() {
+    String route = "10.1.2.96/27 via 10.255.0.0 dev up";
+
+    assertThat(selective(USUAL + "== ROUTE\n" + route)).containsExactly("route " + route);
+  }
+
   private static boolean diverts(String listing) {
     return new KernelListing(listing)
         .selective("leaf", INVENTORY, new FormerPorts()).stream()

@@ -1,4 +1,4 @@
-# N85: a shut port was said to have carrier
+# N85: a shut port was said to have carrier (open)
 
 **Found by** a model testing real Open vSwitch.
 
@@ -6,8 +6,6 @@
 
 **Cause.** The switch says that a port is not live just before it says that it is down, and only the first was recorded.
 
-**Fix.** Within one round the first message is passed over. If the second comes later, `port_down` is recorded again without the remark.
+**What was tried.** Passing over the first message within a round, and recording `port_down` again without the remark. That ended the remark, and brought [N91](N91-bounced-port-stayed-down.md), a complete wrong answer, so it was undone. A fix must also record the way back from down to suspected, and doubt the loss from then on.
 
-**Tests.** `NewsTest.aPortThatIsNotLiveJustBeforeItIsDownIsNotSuspected`, `OriginsTest.thatIsNoLongerAGuessOnceThePortIsShut`.
-
-**Cost.** None.
+**Test.** `OriginsTest.thatIsNoLongerAGuessOnceThePortIsShut`, expected to fail.

@@ -13,6 +13,8 @@ import java.util.stream.Stream;
 /** Finds what may take a rack's packets past the main table, so that a fault there spares them. */
 final class Diversions {
   private static final Pattern LOOKUP = Pattern.compile(" lookup (?!main\\b|local\\b)(\\S+)");
+  private static final Pattern PRIORITY = Pattern.compile("\\d{1,10}");
+  private static final Pattern MAIN_FOR_ALL = Pattern.compile("\\d+:\\s+from all lookup main\\s*");
   private static final Pattern SELECTOR = Pattern.compile("\\b(?:from|to) (\\S+)");
   private static final Pattern OWN_PACKETS = Pattern.compile(" (iif lo|oif \\S+) ");
   private static final Pattern IN_A_TABLE = Pattern.compile("(\\S+) .*\\btable (\\S+).*");
@@ -31,9 +33,22 @@ final class Diversions {
             .filter(route -> route.matches() && leadsToARack(route.group(1), inventory))
             .map(route -> route.group(2))
             .collect(toSet());
+    // Rules behind the main table get only what it has no route for.
+    long main =
+        rules.stream()
+            .filter(rule -> MAIN_FOR_ALL.matcher(rule).matches())
+            .mapToLong(Diversions::priority)
+            .max()
+            .orElse(Long.MAX_VALUE);
     return rules.stream()
+        .filter(rule -> priority(rule) <= main)
         .filter(rule -> LOOKUP.matcher(rule).results().anyMatch(it -> tables.contains(it.group(1))))
         .filter(rule -> rule.contains("not ") || mayMatchARack(rule, inventory));
+  }
+
+  private static long priority(String rule) {
+    Matcher priority = PRIORITY.matcher(rule);
+    return priority.lookingAt() ? Long.parseLong(priority.group()) : 0;
   }
 
   /** The firewall's rules that send packets for a rack somewhere else. */

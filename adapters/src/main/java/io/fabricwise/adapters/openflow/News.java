@@ -1,10 +1,8 @@
 package io.fabricwise.adapters.openflow;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -48,19 +46,6 @@ final class News {
         && groups == null
         && !groupsChanged
         && oldSettings == null;
-  }
-
-  /** Open vSwitch says that a port is not live just before it says that it is down. */
-  List<Port> settledPorts() {
-    Map<String, Port> next = new HashMap<>();
-    List<Port> settled = new ArrayList<>();
-    for (Port port : ports.reversed()) {
-      Port after = next.put(port.number(), port);
-      if (!port.suspected() || after == null || after.sends()) {
-        settled.add(port);
-      }
-    }
-    return settled.reversed();
   }
 
   /** Whether an entry was in a state that the records will not show, since it changed again. */

@@ -175,6 +175,15 @@ class KernelListingTest {
         .hasSize(entries);
   }
 
+  @ParameterizedTest
+  @CsvSource({"100, true", "32767, false"})
+  void aRuleBehindTheMainTableDivertsNothing(int priority, boolean diverts) {
+    String rules = "== RULE\n32766:\tfrom all lookup main\n" + priority + ":\tfrom all lookup 7\n";
+
+    assertThat(diverts(rules + "== ROUTE\ndefault via 192.0.2.1 dev up table 7"))
+        .isEqualTo(diverts);
+  }
+
   @Test
   void oneThatForwardsDoesNot() {
     String route = "10.1.2.96/27 via 10.255.0.0 dev up";

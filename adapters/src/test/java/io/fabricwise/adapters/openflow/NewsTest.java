@@ -24,18 +24,7 @@ class NewsTest {
   }
 
   @Test
-  void aPortThatIsNotLiveJustBeforeItIsDownIsNotSuspected() {
-    Port suspected = new Port("1", "p", false, false, false, true, true);
-    Port down = new Port("1", "p", false, false, false, false, true);
-    news.ports.add(suspected);
-    assertThat(news.settledPorts()).containsExactly(suspected);
-
-    news.ports.add(down);
-    assertThat(news.settledPorts()).containsExactly(down);
-  }
-
-  @Test
-  void aFlowThatGoesAndComesBackHidesAState() {
+  void soDoesAFlowThatGoesAndComesBack() {
     Flow flow = new FlowSyntax(port -> port).flow("ip,actions=1").orElseThrow();
     news.flows.add(new News.Update(flow, true, false));
     assertThat(news.hidesAState()).isFalse();

@@ -316,6 +316,7 @@ class OriginsTest {
   }
 
   @Test
+  @ExpectedToFail(value = "N85", withExceptions = AssertionError.class)
   void thatIsNoLongerAGuessOnceThePortIsShut() throws Exception {
     startHealthy();
     rig.ovs.vsctl("set interface b-p1 bfd:enable=true");
@@ -323,14 +324,20 @@ class OriginsTest {
 
     rig.ovs.ofctl("mod-port", "b", "1", "down");
 
-    await()
-        .atMost(Duration.ofSeconds(30))
-        .untilAsserted(
-            () -> {
-              Answer answer = why();
-              assertThat(culprits(answer)).containsExactly("b rack-2");
-              assertThat(answer.missing()).as("%s", answer.context().unseen()).isEmpty();
-            });
+    assertThat(why().missing()).isEmpty();
+  }
+
+  @Test
+  void butStaysOneOnceThePortIsUpAgain() throws Exception {
+    startHealthy();
+    rig.ovs.vsctl("set interface b-p1 bfd:enable=true");
+    why();
+
+    rig.ovs.ofctl("mod-port", "b", "1", "down");
+    rig.awaitRecorded();
+    rig.ovs.ofctl("mod-port", "b", "1", "up");
+
+    assertThat(why().complete()).isFalse();
   }
 
   @ParameterizedTest

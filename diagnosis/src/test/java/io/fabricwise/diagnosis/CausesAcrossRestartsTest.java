@@ -191,6 +191,18 @@ class CausesAcrossRestartsTest extends CauseCase {
     assertThat(answer.loss().began()).isNull();
   }
 
+  @Test
+  void withoutRulesNothingShowsWhetherItCameBack() {
+    fabric.underive("tor-0", ROUTE, fabric.at(5).removeLine(3));
+    restartWithout(30, "tor-0");
+    fabric.at(22).addLine(3);
+    fabric.at(25).removeLine(3);
+    RecordId repair = fabric.at(40).addLine(3);
+    fabric.at(41).derive("tor-0", ROUTE, repair);
+
+    assertThat(whySince(35).missing()).containsExactly(new Missing("tor-0", Reason.GAP));
+  }
+
   @ParameterizedTest
   @CsvSource({"tor-2, tor-0", "tor-0, tor-2"})
   void aFaultThatWasMendedUnheardIsNotJoinedToALaterOneElsewhere(String unheard, String other) {

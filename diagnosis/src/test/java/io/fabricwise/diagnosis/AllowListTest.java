@@ -102,6 +102,19 @@ class AllowListTest extends FilterCase {
     assertThat(answer.missing()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"-9, NEVER_WORKED", "10, CAUSE"})
+  void newPrioritiesOfAFaultyLineAreNoCauses(double written, Verdict verdict) {
+    RuleApp app = new RuleApp(fabric, FILTERS);
+    RecordId deny = app.put(written, filter("all", 1, 0, "deny"));
+    app.put(20, filter("all", 2, 0, "deny"));
+    RecordId last = app.put(30, filter("all", 3, 0, "deny"));
+
+    assertComplete(whySince(5), SINGLE, deny);
+    assertThat(whySince(5).verdict()).isEqualTo(verdict);
+    assertThat(impact(last, 5).pairs()).isEmpty();
+  }
+
   private static Tuple web(int port) {
     return permit("p" + port, port);
   }

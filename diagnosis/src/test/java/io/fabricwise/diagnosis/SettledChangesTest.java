@@ -62,10 +62,20 @@ class SettledChangesTest extends CauseCase {
   @Test
   void anEntryThatCitesByKeyHasSeenTheKeysFirstVersion() {
     RuleApp app = new RuleApp(fabric, FILTERS, false, true);
-    RecordId added = app.put(10, filter("block", 500, "10.0.2.0/24", "deny"));
+    RecordId added = app.put(10, filter("block", 500, "10.0.2.0/25", "deny"));
     RecordId widened = app.put(20, filter("block", 500, "10.0.0.0/16", "deny"));
 
     assertConfirmed(why(), EACH_SUFFICIENT, added, widened);
+  }
+
+  @Test
+  void alsoIfTheSecondAddsNoLossForThePair() {
+    RuleApp app = new RuleApp(fabric, FILTERS, false, true);
+    RecordId added = app.put(10, filter("block", 500, "10.0.2.0/24", "deny"));
+    app.put(20, filter("block", 500, "10.0.0.0/16", "deny"));
+
+    assertConfirmed(why(), SINGLE, added);
+    assertThat(why().context().repair()).isNull();
   }
 
   @Test

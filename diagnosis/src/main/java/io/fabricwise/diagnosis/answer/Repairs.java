@@ -82,6 +82,13 @@ final class Repairs {
         versions(history, record.device(), record.tuple().key(), record.time() - 1, until);
     Optional<StateRecord> before =
         versions.stream().filter(each -> each.time() < record.time()).findFirst();
+    // The first state may give a line several texts with one stamp.
+    List<Tuple> replaced =
+        versions.stream()
+            .takeWhile(each -> !each.id().equals(record.id()))
+            .filter(each -> each.op().adds())
+            .map(StateRecord::tuple)
+            .toList();
     // A line that had no earlier text is undone by any other that stands.
     return versions.stream()
         .filter(later -> later.time() > record.time())
@@ -90,7 +97,9 @@ final class Repairs {
                 before.isPresent()
                     ? Objects.equals(Fact.heldAfter(later), Fact.heldAfter(before.get()))
                     : !Objects.equals(Fact.heldAfter(later), Fact.heldAfter(record))
-                        && (later.op().removes() || later.time() > newTextsAfter)
+                        && (later.op().removes()
+                            || later.time() > newTextsAfter
+                            || (!replaced.isEmpty() && replaced.getLast().equals(later.tuple())))
                         && !isTakenBack(later, record, versions))
         .findFirst();
   }

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -92,11 +93,12 @@ final class Rescheduled {
     rerun.changes().stream()
         .filter(change -> change.until() < actual.settled(change.at()))
         .forEach(change -> Collections.addAll(steps, change.at(), change.until()));
+    Set<Place> overlapped = new HashSet<>();
     for (Write real : actual.laterWrites()) {
       Arrival arrival = real.arrival();
-      if (steps.contains(arrival.origin())
-          && rerun.when(arrival).isEmpty()
-          && prompt.get().when(arrival).isPresent()) {
+      if (!steps.contains(arrival.origin()) || rerun.when(arrival).isPresent()) {
+        continue;
+      } else if (prompt.get().when(arrival).isPresent()) {
         insert(real);
         // Another fault may have kept the real run from taking it back.
         prompt.get().laterWrites().stream()
@@ -116,8 +118,25 @@ final class Rescheduled {
                             Math.nextUp(Math.max(real.seconds(), later.seconds())),
                             later.tuple(),
                             later.isOn())));
+      } else if (overlapped.remove(Place.of(real))) {
+        insert(real);
+      } else if (isForestalled(real, prompt.get(), steps)) {
+        // The next real write to the entry is its repair.
+        overlapped.add(Place.of(real));
+        insert(real);
       }
     }
+  }
+
+  /** Whether, without delays, an earlier step has made the same write, and the rerun lacks both. */
+  private boolean isForestalled(Write real, ControlRun prompt, Set<Double> steps) {
+    return prompt.laterWrites().stream()
+        .filter(other -> precedes(other, real))
+        .reduce((_, later) -> later)
+        .filter(other -> steps.contains(other.arrival().origin()))
+        .filter(other -> rerun.when(other.arrival()).isEmpty())
+        .filter(other -> Objects.equals(other.tuple(), real.tuple()) && other.isOn() == real.isOn())
+        .isPresent();
   }
 
   private void insert(Write write) {

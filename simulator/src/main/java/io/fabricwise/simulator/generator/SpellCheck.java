@@ -169,7 +169,8 @@ final class SpellCheck {
     }
     double least = Way.share(sure);
     double most = Way.share(all);
-    double tolerance = SHARE_TOLERANCE + (needsCounts(all) ? samplingError(moment) : 0);
+    boolean counted = needsCounts(all) || needsCounts(sure);
+    double tolerance = SHARE_TOLERANCE + (counted ? samplingError(moment) : 0);
     boolean fits =
         least - tolerance <= loss.share()
             && loss.share() <= most + tolerance

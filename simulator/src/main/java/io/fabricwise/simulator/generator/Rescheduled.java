@@ -120,7 +120,7 @@ final class Rescheduled {
                             later.isOn())));
       } else if (overlapped.remove(Place.of(real))) {
         insert(real);
-      } else if (isForestalled(real, prompt.get(), steps)) {
+      } else if (isForestalled(real, prompt.get())) {
         // The next real write to the entry is its repair.
         overlapped.add(Place.of(real));
         insert(real);
@@ -129,11 +129,10 @@ final class Rescheduled {
   }
 
   /** Whether, without delays, an earlier step has made the same write, and the rerun lacks both. */
-  private boolean isForestalled(Write real, ControlRun prompt, Set<Double> steps) {
+  private boolean isForestalled(Write real, ControlRun prompt) {
     return prompt.laterWrites().stream()
         .filter(other -> precedes(other, real))
         .reduce((_, later) -> later)
-        .filter(other -> steps.contains(other.arrival().origin()))
         .filter(other -> rerun.when(other.arrival()).isEmpty())
         .filter(other -> Objects.equals(other.tuple(), real.tuple()) && other.isOn() == real.isOn())
         .isPresent();

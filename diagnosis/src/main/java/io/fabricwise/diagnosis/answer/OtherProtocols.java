@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis.answer;
 
+import static io.fabricwise.diagnosis.loss.tables.ProtocolTables.REST;
+
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.loss.tables.ProtocolTables;
 import io.fabricwise.diagnosis.trace.Branch;
@@ -25,9 +27,6 @@ import java.util.stream.Collectors;
  */
 record OtherProtocols(List<Branch> lost, HeaderSet arriving) {
   static final OtherProtocols NONE = new OtherProtocols(List.of(), HeaderSet.NONE);
-
-  /** Stands for every protocol that no deny names. */
-  private static final String REST = "";
 
   /** The places that lose packets of which a trace says that they arrive, as they do by TCP. */
   static List<Answer.Unseen> hidden(List<PathHistory> paths, long moment) {

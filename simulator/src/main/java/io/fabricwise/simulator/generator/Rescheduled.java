@@ -98,7 +98,8 @@ final class Rescheduled {
       Arrival arrival = real.arrival();
       if (!steps.contains(arrival.origin()) || rerun.when(arrival).isPresent()) {
         continue;
-      } else if (prompt.get().when(arrival).isPresent()) {
+      }
+      if (prompt.get().when(arrival).isPresent()) {
         insert(real);
         // Another fault may have kept the real run from taking it back.
         prompt.get().laterWrites().stream()

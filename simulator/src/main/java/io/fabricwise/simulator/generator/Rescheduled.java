@@ -96,6 +96,7 @@ final class Rescheduled {
     Set<Place> overlapped = new HashSet<>();
     for (Write real : actual.laterWrites()) {
       Arrival arrival = real.arrival();
+      boolean repairs = overlapped.remove(Place.of(real));
       if (!steps.contains(arrival.origin()) || rerun.when(arrival).isPresent()) {
         continue;
       }
@@ -119,7 +120,7 @@ final class Rescheduled {
                             Math.nextUp(Math.max(real.seconds(), later.seconds())),
                             later.tuple(),
                             later.isOn())));
-      } else if (overlapped.remove(Place.of(real))) {
+      } else if (repairs) {
         insert(real);
       } else if (isForestalled(real, prompt.get())) {
         // The next real write to the entry is its repair.

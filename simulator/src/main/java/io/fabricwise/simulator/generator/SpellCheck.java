@@ -169,10 +169,15 @@ final class SpellCheck {
     }
     double least = Way.share(sure);
     double most = Way.share(all);
-    boolean counted = needsCounts(all) || needsCounts(sure);
-    double tolerance = SHARE_TOLERANCE + (counted ? samplingError(moment) : 0);
+    double tolerance =
+        SHARE_TOLERANCE + (needsCounts(all) ? samplingError(timeline.steady(moment)) : 0);
+    // Left out, a transient may uncover a loss that depends on the port.
+    double alone = samplingError(timeline.steady(moment, counts.and(this::isSameSort)));
+    double below =
+        Math.max(
+            tolerance, needsCounts(sure) && Double.isFinite(alone) ? SHARE_TOLERANCE + alone : 0);
     boolean fits =
-        least - tolerance <= loss.share()
+        least - below <= loss.share()
             && loss.share() <= most + tolerance
             && (loss.share() < 1 || most >= 1);
     return complain(!fits, "share is %s, not %s", loss.share(), least);
@@ -188,9 +193,8 @@ final class SpellCheck {
             > 1;
   }
 
-  /** Four deviations, over the whole intervals for which the loss stayed as it was then. */
-  private double samplingError(double moment) {
-    Span steady = timeline.steady(moment);
+  /** Four deviations, over the whole intervals for which the loss stayed the same. */
+  private double samplingError(Span steady) {
     double from = Math.ceil(Math.max(0, Math.max(steady.from(), window.from())));
     double to = Math.floor(Math.min(steady.to(), window.to()));
     for (Change change : scenario.changes()) {

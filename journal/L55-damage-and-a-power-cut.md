@@ -14,7 +14,7 @@
 
 ## Power cuts after this change
 
-The check that cuts the power under load ran once with each option, for 120 s on busy cores, after the last change to the store ([L66](L66-freed-before-its-sweep-is-saved.md)). So there were few cuts. Every node came back with all that was acknowledged.
+The check that cuts the power under load ran once with each option, for 120 s on busy cores, after [L66](L66-freed-before-its-sweep-is-saved.md). Only [C63](C63-retention-stops-after-a-full-disk.md) has changed the store since. So there were few cuts. Every node came back with all that was acknowledged.
 
 | Run | Cuts | Records |
 |---|--:|--:|

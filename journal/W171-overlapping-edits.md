@@ -9,3 +9,5 @@
 **Tried.** [W139](W139-new-permit-and-blackhole-hid-a-removal.md), [W160](W160-swapped-port-outage-vanished.md) and [W165](W165-removal-lost-in-the-default-deny.md) ended most of the kind. The rest needs a spell for each set of headers with a history of its own, which would replace `StandingLoss` and `SpellOrder`. That was not tried.
 
 **Test.** `MixedFiltersTest.aPermitThatCameWithAnotherEditIsNamedWhenItGoes` is expected to fail.
+
+`RandomFiltersTest` is the generator that found it: up to five edits of allow-lists on one or both leaves, beside discard routes and a link failure, with and without counts. Its packets have no protocol, and its counts no noise. Its seed 45 is expected to fail too, and `-Dhistories=N` runs more seeds.

@@ -57,3 +57,25 @@ Seed 191 with `keep` is the checker's mistake too; see W67's file.
 **Running all real cases at once.** `-Dreal.cases=.`, as the manual gives it, meets the tests' default limit of 10 minutes. Give `-Dtest.seconds=7200`.
 
 **`RealFrrTest`'s hijack was once `unmodelled` after its repair.** Not reproduced. That was before N55, whose fix covers the likely cause. One way is left, by reading: a window ends between two listings that are over 3 s apart, after the table lost a route that the first still had. That takes a listing of 2 s, at which the kernel's device lags anyway.
+
+## Not followed
+
+Nobody has shown or ruled out these. Most were seen once, or only read.
+
+**Finds that were lost.** About 35 bugs were found in e6c1751 or in drafts on top of it. Their fixes and descriptions were lost before they were saved. The same areas were searched again: export and expiry,
+allow-lists, restarts, secrets and the kernel's listing. That gave L64, L66, W136, W138, W139 and most ids from L68, W149, N74 and C60 on. Nobody can tell whether all the lost ones are among them.
+
+| Area | Lead |
+|---|---|
+| Restore | `RestoreGuard` lets a progress line from before the backup pass for a stream that the backup lacks. It may vouch for a lost load of history |
+| Reads | `tuples` is complete during a restart that was not announced. `-0.0` is exported as `0.0` |
+| Export | Recording large later exports again took 1.5 to 3 times as long as at eccbd63, on a busy machine |
+| Cluster | A client asks only the nodes that are catching up again, even if another returns. `evidence` builds its JSON with no check of memory |
+| Shares | With `--port`, other ports' drops count as `observed`. A busy host's quarantine read 0.4% while 58% was dropped. A deny reads as `no_fault` if its clients gave up before the window |
+| Filters | A healthy pair under permits for single hosts is `never_worked`. Removing an unused permit can invent `grew` beside stray drops |
+| `impact` | A route fault's count included the drops of a later blackhole upstream. Denies on two spines were each given all the lost probes. `losses` and `impact` across gaps are unchecked |
+| Gaps | Beside a standing deny, a switch's gap makes `began` null, even for a loss that began minutes before it |
+| Causes | On real FRR, undoing a blackhole that was added during a total silent loss was said to restore all |
+| Probes | One answer said that 1,481 of 1,480 probes arrived. One with "Also lost" exited 0 with no "Not seen" |
+| Kernel | A rule behind the main table is passed over even when that has no route. A bridge with one port and `flood off` is a complete `no_fault`. A default route by source for IPv6 makes a healthy IPv4 pair incomplete |
+| Secrets | `--no-secrets-in` keeps `API_KEY_PROD=` and pairs of `name` and `value`. The default keeps a top-level `DEV=secret` and `enable: 20270104` |

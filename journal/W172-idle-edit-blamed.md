@@ -7,6 +7,7 @@
 **Cause.** A replay gets back past a line's first text only if it undoes the later ones too, and all that it undid was named.
 
 **Fix.** An edit of a named line is left out if, with the other causes undone, its old and new text lose the same packets at the same switches in the same way.
+The first form also left out an edit that widened a route filter, and so broke `FilterCausesTest.soIsAnEditThatWidensIt`. Where a route is missing, the edit is therefore still named.
 
 **Test.** `AllowListTest.newPrioritiesOfAFaultyLineAreNoCauses`, seen to fail first.
 

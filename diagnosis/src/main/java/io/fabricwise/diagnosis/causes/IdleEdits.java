@@ -5,6 +5,7 @@ import io.fabricwise.diagnosis.control.DeviceKey;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Trace;
 import io.fabricwise.model.Source;
+import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.HeaderSet;
 import java.util.HashMap;
 import java.util.List;
@@ -35,7 +36,10 @@ final class IdleEdits {
       return false;
     }
     List<Trial.Undo> withNewText = withOldText.stream().filter(each -> !each.equals(edit)).toList();
-    return loseAlike(trials.run(withOldText).trace(), trials.run(withNewText).trace());
+    Trace now = trials.run(withNewText).trace();
+    // Where a route is missing, no entry shows what else the new text keeps away.
+    return now.failing().stream().noneMatch(branch -> branch.outcome() == Outcome.NO_ROUTE)
+        && loseAlike(trials.run(withOldText).trace(), now);
   }
 
   private static boolean isEarlierText(Trial.Undo one, Trial.Undo edit) {

@@ -79,3 +79,5 @@ allow-lists, restarts, secrets and the kernel's listing. That gave L64, L66, W13
 | Probes | One answer said that 1,481 of 1,480 probes arrived. One with "Also lost" exited 0 with no "Not seen" |
 | Kernel | A rule behind the main table is passed over even when that has no route. A bridge with one port and `flood off` is a complete `no_fault`. A default route by source for IPv6 makes a healthy IPv4 pair incomplete |
 | Secrets | `--no-secrets-in` keeps `API_KEY_PROD=` and pairs of `name` and `value`. The default keeps a top-level `DEV=secret` and `enable: 20270104` |
+| Retention | A gap that is cited just as its incarnation is freed is lost, and reads as `expired`: 29 of 453 such citations in one run. C63 was not tried on a node that is over its budget |
+| Clocks | With a switch 1.5 s slow, a deny that was added again was blamed on its first version |

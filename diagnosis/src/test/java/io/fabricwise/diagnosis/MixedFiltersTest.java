@@ -209,6 +209,32 @@ class MixedFiltersTest extends FilterCase {
   }
 
   @Test
+  @ExpectedToFail(value = "W183", withExceptions = AssertionError.class)
+  void aDenyThatWasLiftedBehindABlackholeDoesNotGoOn() {
+    app.put(10, deny(NEAR, 22));
+    app.put(40, hole(NEAR));
+    app.remove(60, deny(NEAR, 22));
+    drop(NEAR, 0, 10, 0);
+    drop(NEAR, 10, 40, 500);
+    discard(NEAR, 40, 105, 1_000);
+
+    assertThat(whySince(70).context().earlier()).noneMatch(loss -> loss.ended() == null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "W184", withExceptions = AssertionError.class)
+  void aHarmlessDefaultDenyGetsNoneOfAQuarantinesDrops() {
+    app.put(0, open(FAR, 443));
+    app.put(0, open(FAR, 22));
+    app.put(20, quarantine(FAR));
+    RecordId line = allow(60, FAR);
+    drop(FAR, 0, 20, 0);
+    drop(FAR, 20, 105, 100);
+
+    assertThat(whySince(5).causes()).extracting(RootCause::vertex).doesNotContain(line);
+  }
+
+  @Test
   void aNewPermitEndsNoPartOfAQuarantine() {
     allow(0, FAR, 443, 22, 8080);
     app.put(10, quarantine(FAR));

@@ -2,7 +2,7 @@
 # How the command starts. Sourced by the checkout's launcher and by the archive's.
 # FABRICWISE_JAVA_OPTS adds JVM options, such as -Xmx8g.
 # It is empty because the JVM sizes its heap from the machine. Set it where a node shares its machine,
-# or has one to itself and needs more. The gain was not measured. See journal/launcher-archive.md.
+# or has one to itself and needs more. The gain was not measured. See journal/decisions/launcher-archive.md.
 
 # The JVM logs to standard output by default, where it would corrupt an answer.
 jvm_options='-Xlog:disable -Xlog:all=error,cds*=off,aot*=off:stderr

@@ -37,7 +37,7 @@ public final class AgentOptions {
    *
    * <p>Records then outlive a long outage and a restart of the process. It is off because the agent
    * knows of no folder that it may fill. Turn it on wherever the device has a disk. The gain was
-   * not measured. See journal/spool-damage.md.
+   * not measured. See journal/decisions/spool-damage.md.
    */
   public AgentOptions spool(Path folder, long bytes) {
     require(bytes > 0, "a spool needs some room");
@@ -61,7 +61,7 @@ public final class AgentOptions {
    *
    * <p>Records can then have times in the past. It is off because a live device must follow the
    * cluster's clock. Turn it on to load history, or to simulate. The gain was not measured. See
-   * journal/L08-shared-incarnation.md.
+   * journal/bugs/L08-shared-incarnation.md.
    */
   public AgentOptions startAt(long time) {
     require(time > 0, "a time must be after 1970");
@@ -75,7 +75,7 @@ public final class AgentOptions {
    *
    * <p>Counts that come late then still count. It is off because only the caller knows how far
    * behind it is. Turn it on if packets are counted from a queue. The gain was not measured. See
-   * journal/visible-expiry.md.
+   * journal/decisions/visible-expiry.md.
    */
   public AgentOptions countsWatermark(LongSupplier time) {
     countsWatermark = time;

@@ -282,7 +282,7 @@ public final class Device {
    *
    * <p>A writer that falls behind then shows as lagging, and stale state is not taken for current.
    * It is off because a writer that makes the changes itself is never behind. Call it in any
-   * adapter. The gain was not measured. See journal/openflow-adapter.md.
+   * adapter. The gain was not measured. See journal/decisions/openflow-adapter.md.
    */
   public void vouchThrough(long time) {
     outboxes().get(0).limitMarks(time);

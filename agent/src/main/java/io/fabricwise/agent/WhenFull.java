@@ -18,8 +18,8 @@ public enum WhenFull {
    * For a device that cannot wait: the change is left out, inside a recorded gap.
    *
    * <p>No call then waits or fails. It is off because it loses history. Choose it only where a wait
-   * would harm the network. The gain was not measured. See journal/L09-restated-drop-cites-later-
-   * version.md.
+   * would harm the network. The gain was not measured. See
+   * journal/bugs/L09-restated-drop-cites-later-version.md.
    */
   DROP
 }

@@ -27,7 +27,7 @@ final class Origins {
     this.stem = inventory.setting(name, "files").orElse(name);
     // With controller=, blame goes on from a flow into the app that sent it. Off because that app
     // must record the cookies that it claims. Set it for one that does. The gain was not measured.
-    // See journal/openflow-adapter.md.
+    // See journal/decisions/openflow-adapter.md.
     this.controller = inventory.setting(name, "controller");
     this.files = files;
     this.wiring = wiring;

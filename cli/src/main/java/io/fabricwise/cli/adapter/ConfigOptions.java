@@ -22,8 +22,8 @@ final class ConfigOptions {
   @Nullable String branch;
 
   // Sees edits that nobody commits. Off because a commit has a true author and revision. Use it
-  // where the files on disk are what is deployed. The gain was not measured. See journal/config-
-  // lines.md.
+  // where the files on disk are what is deployed. The gain was not measured. See
+  // journal/decisions/config-lines.md.
   @Option(
       names = "--uncommitted",
       description = "In a git repository, follow the files on disk instead of the commits.")
@@ -31,7 +31,7 @@ final class ConfigOptions {
 
   // Keeps lines readable in answers. Off because a stored secret cannot be taken back. Use it for
   // files that hold none, and whose lines a controller cites by their text. The gain was not
-  // measured. See journal/config-lines.md.
+  // measured. See journal/decisions/config-lines.md.
   @Option(
       names = "--no-secrets-in",
       paramLabel = "PATTERN",

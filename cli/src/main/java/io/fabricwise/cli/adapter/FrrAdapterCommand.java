@@ -35,7 +35,7 @@ final class FrrAdapterCommand extends AdapterCommand.RunOnInventory {
 
   // Lets routers on other machines reach the adapter. Only loopback is open by default, because
   // their protocol has no authentication. Give an address on the management network. The gain was
-  // not measured. See journal/explaining-bgp.md.
+  // not measured. See journal/decisions/explaining-bgp.md.
   @Option(
       names = "--listen",
       paramLabel = "ADDRESS",

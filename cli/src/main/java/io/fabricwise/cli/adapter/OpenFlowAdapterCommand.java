@@ -22,7 +22,7 @@ final class OpenFlowAdapterCommand extends AdapterCommand.RunOnInventory {
 
   // Lets an answer blame a line, and not just an entry. Off because the adapter cannot know where
   // the files are. Use it if flows are loaded from files. The gain was not measured. See
-  // journal/openflow-adapter.md.
+  // journal/decisions/openflow-adapter.md.
   @Option(
       names = "--flows",
       paramLabel = "DIR",

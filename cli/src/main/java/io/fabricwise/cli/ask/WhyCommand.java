@@ -52,7 +52,7 @@ public final class WhyCommand implements Callable<Integer> {
 
   // Lets an answer be repeated after its records have expired. Off because the file holds config
   // lines, outside the cluster's access control. Use it for a post-mortem. The gain was not
-  // measured. See journal/stored-formats.md.
+  // measured. See journal/decisions/stored-formats.md.
   @Option(names = "--save", paramLabel = "FILE", description = "Also write the evidence to a file.")
   @Nullable Path save;
 

@@ -198,7 +198,7 @@ public final class CredentialCommand {
   int revoke(
       @Parameters(paramLabel = "NAME") String name,
       // Shuts out a node whose key was stolen. Off because it costs its shards a copy. Use it only
-      // then. The gain was not measured. See journal/safe-runbooks.md.
+      // then. The gain was not measured. See journal/decisions/safe-runbooks.md.
       @Option(
               names = "--force",
               description = "Even if it is a member node's, which cuts that off.")

@@ -42,7 +42,7 @@ public final class InitCommand implements Callable<Integer> {
 
   // With zones, the loss of one costs a shard at most one copy. They are off because only the
   // operator knows what fails together. Name them if there are three or more. The gain was not
-  // measured. See journal/moving-shards.md.
+  // measured. See journal/decisions/moving-shards.md.
   @Parameters(
       arity = "1..*",
       paramLabel = "NAME=HOST:PORT[@ZONE]",
@@ -51,7 +51,8 @@ public final class InitCommand implements Callable<Integer> {
   List<String> nodes = List.of();
 
   // Lets clients trust the nodes by a root that they already have. Off so that a cluster needs no
-  // PKI. Use it where policy demands one. The gain was not measured. See journal/credentials.md.
+  // PKI. Use it where policy demands one. The gain was not measured. See
+  // journal/decisions/credentials.md.
   @Option(
       names = "--ca",
       paramLabel = "FILE",

@@ -85,7 +85,7 @@ public final class NodeCommand {
       @Parameters(paramLabel = "NAME") String name,
       // Frees a script at once. Off because a node must not be switched off until its shards have
       // moved. Use it if something else watches the moves. The gain was not measured. See
-      // journal/moving-shards.md.
+      // journal/decisions/moving-shards.md.
       @Option(names = "--no-wait", description = "Return once the moves are ordered.")
           boolean noWait,
       @Mixin FolderOption folder,

@@ -18,7 +18,7 @@ public record RehearsedFault(int id, String node, Kind kind, double mibPerSecond
   /**
    * Lets a scenario cut a node off, or slow or fill its disk, without root. It is off because
    * whoever can write that folder can stop the node. Set it only for rehearsals and tests. The gain
-   * was not measured. See journal/outside-check.md.
+   * was not measured. See journal/decisions/outside-check.md.
    */
   public static final String PROPERTY = "fabricwise.rehearsal";
 

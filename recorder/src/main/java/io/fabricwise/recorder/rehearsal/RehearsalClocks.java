@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>They let a scenario try a wrong clock without changing the machine's. They are off because the
  * clock is then wrong. Set them only for rehearsals and tests. The gain was not measured. See
- * journal/one-nodes-view.md.
+ * journal/decisions/one-nodes-view.md.
  */
 public record RehearsalClocks(long offset, long step, @Nullable Path stepFile) implements Clocks {
   public static RehearsalClocks fromProperties() {

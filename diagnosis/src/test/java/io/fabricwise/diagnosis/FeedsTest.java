@@ -276,6 +276,7 @@ class FeedsTest {
                   List.of(),
                   List.of(),
                   Optional.empty(),
+                  List.of(),
                   List.of());
             });
 

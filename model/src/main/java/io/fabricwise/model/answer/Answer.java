@@ -51,6 +51,8 @@ public record Answer(
    * @param confirmed whether replay showed that undoing the causes ends the loss
    * @param restores the share of the pair's packets that undoing the causes brings back; null
    *     unless confirmed
+   * @param trigger the change at which the loss began; null if the packets never arrived
+   * @param possible changes that are causes only on a guess
    * @param chain the short way from the first cause to the drop, among the vertices
    * @param differential null without a working flow
    */
@@ -59,21 +61,31 @@ public record Answer(
       @Nullable CauseRelation relation,
       boolean confirmed,
       @Nullable Double restores,
+      @Nullable RootCause trigger,
+      List<RootCause> possible,
       List<RecordId> chain,
       @Nullable Differential differential) {
     public static final Attribution NONE =
-        new Attribution(List.of(), null, false, null, List.of(), null);
+        new Attribution(List.of(), null, false, null, null, List.of(), List.of(), null);
 
     public Attribution {
       causes = causes.stream().sorted(RootCause.ORDER).toList();
+      // Answers that earlier releases saved have no such list.
+      possible =
+          requireNonNullElse(possible, List.<RootCause>of()).stream()
+              .sorted(RootCause.ORDER)
+              .toList();
       chain = List.copyOf(chain);
       check((relation == null) == causes.isEmpty(), "a relation goes with causes");
       check(!confirmed || !causes.isEmpty(), "nothing to confirm");
+      check(!confirmed || possible.isEmpty(), "a guess confirms nothing");
     }
 
     Stream<RecordId> cited() {
       return Stream.of(
               causes.stream().map(RootCause::vertex),
+              Stream.ofNullable(trigger).map(RootCause::vertex),
+              possible.stream().map(RootCause::vertex),
               chain.stream(),
               Stream.ofNullable(differential).flatMap(Differential::cited))
           .flatMap(ids -> ids);
@@ -251,6 +263,14 @@ public record Answer(
 
   public @Nullable Double restores() {
     return attribution.restores();
+  }
+
+  public @Nullable RootCause trigger() {
+    return attribution.trigger();
+  }
+
+  public List<RootCause> possible() {
+    return attribution.possible();
   }
 
   public List<RecordId> chain() {

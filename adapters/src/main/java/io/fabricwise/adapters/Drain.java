@@ -123,15 +123,26 @@ public final class Drain extends InputStream {
     }
   }
 
-  @Override
-  public synchronized int read(byte[] into, int offset, int most) throws IOException {
+  /** What {@link #read()} will return. */
+  public synchronized int peek() throws IOException {
+    ByteBuffer oldest = awaitBytes();
+    return oldest == null ? -1 : Byte.toUnsignedInt(oldest.get(oldest.position()));
+  }
+
+  /** Null at the end. */
+  private @Nullable ByteBuffer awaitBytes() throws IOException {
     if (backlog.isEmpty() && !await(LONGEST_READ)) {
       throw new IOException("it has been silent for " + LONGEST_READ.toSeconds() + " s");
-    }
-    ByteBuffer oldest = backlog.peek();
-    if (oldest == null && failure != null) {
+    } else if (backlog.isEmpty() && failure != null) {
       throw new IOException(failure);
-    } else if (oldest == null) {
+    }
+    return backlog.peek();
+  }
+
+  @Override
+  public synchronized int read(byte[] into, int offset, int most) throws IOException {
+    ByteBuffer oldest = awaitBytes();
+    if (oldest == null) {
       return -1;
     }
     int length = Math.min(most, oldest.remaining());

@@ -48,6 +48,7 @@ public final class GrpcTransport implements Transport {
   private ClusterFolder cluster;
 
   public GrpcTransport(ClusterFolder cluster) {
+    Channels.prepare();
     this.cluster = cluster;
     revocations = KnownRevocations.in(cluster.path());
     revoked.addAll(revocations.serials());

@@ -1,5 +1,6 @@
 package io.fabricwise.client;
 
+import io.grpc.netty.shaded.io.netty.util.internal.logging.InternalLoggerFactory;
 import io.fabricwise.client.access.Tls;
 import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
@@ -15,6 +16,14 @@ public final class Channels {
   public static final int MAX_MESSAGE_BYTES = 64 << 20;
 
   private Channels() {}
+
+  /**
+   * Call this before starting a thread that opens channels. Netty would set up SLF4J there, which
+   * can fail for good if another thread asks for its first logger at that moment.
+   */
+  public static void prepare() {
+    InternalLoggerFactory.getDefaultFactory();
+  }
 
   /** A client for the HTTP API. */
   public static HttpClient http(ClusterFolder cluster) {

@@ -1,5 +1,7 @@
 package io.fabricwise.adapters.bmp;
 
+import com.google.common.collect.Maps;
+import java.util.HashSet;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.agent.Device;
@@ -17,11 +19,15 @@ import java.util.Set;
  */
 public final class AdjRibIn {
   private static final int MAX_ENTRIES = 4_000_000;
+  private static final Prefix LINK_LOCAL = Prefix.parse("fe80::/10");
+  private static final Prefix FORGOTTEN = Prefix.parse("0.0.0.0");
 
   private record Key(Prefix prefix, boolean accepted) {}
 
   private final Device device;
   private final Map<Prefix, Map<Key, List<Long>>> peers = new HashMap<>();
+  private final Map<Prefix, Integer> unnumbered = new HashMap<>();
+  private final Set<Prefix> cutOff = new HashSet<>();
   private int entries;
 
   public AdjRibIn(Device device) {
@@ -33,6 +39,11 @@ public final class AdjRibIn {
     return Set.copyOf(peers.keySet());
   }
 
+  /** Those of unnumbered peers whose interface went down, and of which nothing was heard since. */
+  public Set<Prefix> cutOff() {
+    return Set.copyOf(cutOff);
+  }
+
   public boolean holds(Prefix peer, Prefix prefix, boolean accepted) {
     return peers.getOrDefault(peer, Map.of()).containsKey(new Key(prefix, accepted));
   }
@@ -41,12 +52,26 @@ public final class AdjRibIn {
   public Set<Prefix> apply(BmpMessage message) {
     Set<Prefix> changed = new LinkedHashSet<>();
     switch (message) {
-      case BmpMessage.PeerUp up -> routesOf(up.peer());
-      case BmpMessage.PeerDown(Prefix peer) when peers.containsKey(peer) -> {
-        List.copyOf(routesOf(peer).keySet()).forEach(key -> withdraw(peer, key, changed));
-        peers.remove(peer);
-        entries--;
-        device.delete(session(peer), null);
+      case BmpMessage.PeerUp up -> {
+        routesOf(up.peer());
+        cutOff.remove(up.peer());
+        if (LINK_LOCAL.contains(up.peer())) {
+          unnumbered.put(up.peer(), up.id());
+        }
+      }
+      case BmpMessage.PeerDown(Prefix peer, int id) when peer.equals(FORGOTTEN) -> {
+        List<Prefix> sessions =
+            List.copyOf(Maps.filterValues(unnumbered, each -> each == id).keySet());
+        // Of two sessions with one router, nothing says which it was.
+        if (sessions.size() == 1) {
+          end(sessions.getFirst(), changed);
+          cutOff.add(sessions.getFirst());
+        }
+      }
+      case BmpMessage.PeerDown(Prefix peer, _) -> {
+        // If it is a failed attempt, the router has heard of that address over the link.
+        cutOff.remove(peer);
+        end(peer, changed);
       }
       case BmpMessage.Update update -> {
         Prefix peer = update.peer();
@@ -57,10 +82,20 @@ public final class AdjRibIn {
           announce(peer, new Key(prefix, update.accepted()), update.asPath(), changed);
         }
       }
-      case BmpMessage.PeerDown _, BmpMessage.Other _ -> {}
+      case BmpMessage.Initiation _, BmpMessage.Other _ -> {}
     }
-    require(entries <= MAX_ENTRIES, "the router holds over %d BGP routes", MAX_ENTRIES);
+    require(entries + cutOff.size() <= MAX_ENTRIES, "the router holds over %d BGP routes", MAX_ENTRIES);
     return changed;
+  }
+
+  private void end(Prefix peer, Set<Prefix> changed) {
+    if (peers.containsKey(peer)) {
+      List.copyOf(routesOf(peer).keySet()).forEach(key -> withdraw(peer, key, changed));
+      peers.remove(peer);
+      unnumbered.remove(peer);
+      entries--;
+      device.delete(session(peer), null);
+    }
   }
 
   private Map<Key, List<Long>> routesOf(Prefix peer) {

@@ -1,5 +1,6 @@
 package io.fabricwise.adapters.bmp;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static io.fabricwise.model.Checks.require;
 import static io.fabricwise.model.codec.NetworkBytes.take;
 
@@ -14,6 +15,8 @@ final class BmpDecoder {
   private static final int ROUTE_MONITORING = 0;
   private static final int PEER_DOWN = 2;
   private static final int PEER_UP = 3;
+  private static final int INITIATION = 4;
+  private static final int DESCRIPTION = 1;
   private static final int GLOBAL_INSTANCE = 0;
   private static final int IPV6 = 0x80;
   private static final int POST_POLICY = 0x40;
@@ -29,19 +32,32 @@ final class BmpDecoder {
   /** From the message's type onward. */
   static BmpMessage decode(ByteBuffer message) {
     int type = message.get();
-    if ((type != ROUTE_MONITORING && type != PEER_DOWN && type != PEER_UP)
+    if (type == INITIATION) {
+      return initiation(message);
+    } else if ((type != ROUTE_MONITORING && type != PEER_DOWN && type != PEER_UP)
         || message.get() != GLOBAL_INSTANCE) {
       return new BmpMessage.Other();
     }
     int flags = message.get();
     take(message, 8);
     Prefix peer = address(message, flags);
-    take(message, 16);
+    int id = take(message, 16).getInt(4);
     return switch (type) {
-      case PEER_UP -> new BmpMessage.PeerUp(peer, address(message, flags));
-      case PEER_DOWN -> new BmpMessage.PeerDown(peer);
+      case PEER_UP -> new BmpMessage.PeerUp(peer, address(message, flags), id);
+      case PEER_DOWN -> new BmpMessage.PeerDown(peer, id);
       default -> (flags & ADJ_RIB_OUT) != 0 ? new BmpMessage.Other() : update(peer, flags, message);
     };
+  }
+
+  private static BmpMessage initiation(ByteBuffer fields) {
+    while (fields.hasRemaining()) {
+      int type = NetworkBytes.u16(fields);
+      ByteBuffer value = take(fields, NetworkBytes.u16(fields));
+      if (type == DESCRIPTION) {
+        return new BmpMessage.Initiation(US_ASCII.decode(value).toString());
+      }
+    }
+    return new BmpMessage.Initiation("");
   }
 
   private static Prefix address(ByteBuffer message, int flags) {

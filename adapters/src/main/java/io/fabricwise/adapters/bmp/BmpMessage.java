@@ -14,9 +14,19 @@ import java.util.List;
 public sealed interface BmpMessage {
   int MAX_BYTES = 1 << 20;
 
-  record PeerUp(Prefix peer, Prefix local) implements BmpMessage {}
+  /** The first message. FRR describes itself as "FRRouting 10.3". */
+  record Initiation(String software) implements BmpMessage {}
 
-  record PeerDown(Prefix peer) implements BmpMessage {}
+  /**
+   * @param id the peer's BGP identifier
+   */
+  record PeerUp(Prefix peer, Prefix local, int id) implements BmpMessage {}
+
+  /**
+   * @param peer 0.0.0.0 if FRR forgot it first, as it does when an unnumbered link goes down
+   * @param id 0 unless the session was up
+   */
+  record PeerDown(Prefix peer, int id) implements BmpMessage {}
 
   /**
    * @param accepted whether this is after inbound policy, and not before

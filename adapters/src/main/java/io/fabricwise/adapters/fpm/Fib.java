@@ -1,5 +1,9 @@
 package io.fabricwise.adapters.fpm;
 
+import static io.fabricwise.adapters.fpm.RouteMessage.MAIN_TABLE;
+import static io.fabricwise.adapters.fpm.Netlink.take;
+import static io.fabricwise.adapters.fpm.Netlink.attributes;
+import java.util.Objects;
 import static io.fabricwise.model.Checks.require;
 
 import com.google.common.collect.HashMultimap;
@@ -38,31 +42,20 @@ public final class Fib {
   private static final int RTM_DELROUTE = 25;
   private static final int RTM_NEWNEXTHOP = 104;
   private static final int RTM_DELNEXTHOP = 105;
-  private static final int RTA_DST = 1;
-  private static final int RTA_SRC = 2;
-  private static final int RTA_OIF = 4;
-  private static final int RTA_GATEWAY = 5;
-  private static final int RTA_MULTIPATH = 9;
-  private static final int RTA_TABLE = 15;
-  private static final int RTA_VIA = 18;
-  private static final int RTA_ENCAP = 22;
-  private static final int RTA_NH_ID = 30;
   private static final int NHA_ID = 1;
   private static final int NHA_GROUP = 2;
   private static final int NHA_BLACKHOLE = 4;
   private static final int NHA_OIF = 5;
   private static final int NHA_GATEWAY = 6;
   private static final int NHA_ENCAP = 8;
-  private static final int AF_INET = 2;
-  private static final int AF_INET6 = 10;
-  private static final int MAIN_TABLE = 254;
-  private static final int RTN_UNICAST = 1;
-  private static final int RTN_LOCAL = 2;
-  private static final Set<Integer> BLACKHOLE_UNREACHABLE_PROHIBIT = Set.of(6, 7, 8);
   private static final Map<Integer, String> PROTOCOLS =
       Map.of(2, "kernel", 186, "bgp", 196, "static");
 
-  private record Told(String protocol, List<Hop> hops, boolean uneven) {}
+  private record Told(String protocol, List<Hop> hops, boolean uneven) {
+    boolean isKernels() {
+      return protocol.equals("kernel");
+    }
+  }
 
   private final NextHops nextHops = new NextHops();
   private final Map<Prefix, Told> told = new HashMap<>();
@@ -73,6 +66,7 @@ public final class Fib {
   private final SetMultimap<Prefix, Integer> otherTables = HashMultimap.create();
 
   private final SetMultimap<Prefix, Prefix> sources = HashMultimap.create();
+  private @Nullable KernelTable kernel;
 
   /** Reads the netlink messages of one frame. */
   public static byte[] readFrame(DataInputStream in) throws IOException {
@@ -140,6 +134,39 @@ public final class Fib {
     using(nextHops.follow(earlier.nextHops)).forEach(this::resolve);
   }
 
+  /** Whether the kernel's own routes are checked against its listing. */
+  public boolean isListed() {
+    return kernel != null;
+  }
+
+  /**
+   * Whether the route cites a next hop that was never sent, as FRR 10.2 to 10.6 do for a subnet
+   * that comes up.
+   */
+  public boolean citesUnsent(Prefix prefix) {
+    Told route = told.get(prefix);
+    return kernel == null && route != null && route.hops().stream().anyMatch(nextHops::isUnsent);
+  }
+
+  /**
+   * From now on, a route that zebra got from the kernel is as the latest listing has it. Returns
+   * the prefixes that may have changed.
+   */
+  public Set<Prefix> apply(KernelTable listing) {
+    KernelTable before = kernel;
+    kernel = listing;
+    Set<Prefix> touched = new LinkedHashSet<>();
+    boolean samePorts = before != null && before.portsInUse().equals(listing.portsInUse());
+    for (Prefix prefix :
+        before != null && samePorts ? Sets.union(before.prefixes(), listing.prefixes()) : told.keySet()) {
+      Told route = told.get(prefix);
+      if (route != null && !waysOf(prefix, route, before).equals(waysOf(prefix, route, listing))) {
+        touched.add(prefix);
+      }
+    }
+    return resolveAll(touched);
+  }
+
   /**
    * Applies a frame whole, since FRR 8 sends a changed route as a delete and an add. Returns the
    * prefixes that may have changed.
@@ -166,6 +193,10 @@ public final class Fib {
         told.size() + otherTables.size() + sources.size() + nextHops.size() <= MAX_ENTRIES,
         "the table has over %d entries",
         MAX_ENTRIES);
+    return resolveAll(touched);
+  }
+
+  private Set<Prefix> resolveAll(Set<Prefix> touched) {
     for (Prefix prefix : List.copyOf(touched)) {
       boolean wasSubnet = subnetPorts.containsKey(prefix);
       resolve(prefix);
@@ -178,84 +209,29 @@ public final class Fib {
   }
 
   private void readRoute(ByteBuffer message, boolean adds, Set<Prefix> touched) {
-    ByteBuffer header = take(message, 12);
-    int family = header.get(0);
-    Map<Integer, ByteBuffer> attributes = attributes(message);
-    ByteBuffer wideTable = attributes.get(RTA_TABLE);
-    int table = wideTable == null ? Byte.toUnsignedInt(header.get(4)) : wideTable.getInt();
-    if (family != AF_INET && family != AF_INET6) {
+    RouteMessage route = RouteMessage.read(message);
+    if (route == null) {
       return;
     }
-    ByteBuffer destination = attributes.get(RTA_DST);
-    Prefix any = family == AF_INET ? Prefix.ANY_V4 : Prefix.ANY_V6;
-    Prefix prefix =
-        (destination == null ? any : address(destination))
-            .withLength(Byte.toUnsignedInt(header.get(1)));
+    Prefix prefix = route.prefix();
     touched.add(prefix);
-    if (header.get(2) != 0) {
-      ByteBuffer source = attributes.get(RTA_SRC);
-      Prefix from =
-          (source == null ? any : address(source)).withLength(Byte.toUnsignedInt(header.get(2)));
-      if (adds) {
-        sources.put(prefix, from);
-      } else {
-        sources.remove(prefix, from);
-      }
-    } else if (table != MAIN_TABLE && adds) {
-      otherTables.put(prefix, table);
-    } else if (table != MAIN_TABLE) {
-      otherTables.remove(prefix, table);
+    if (route.source() != null && adds) {
+      sources.put(prefix, route.source());
+    } else if (route.source() != null) {
+      sources.remove(prefix, route.source());
+    } else if (route.table() != MAIN_TABLE && adds) {
+      otherTables.put(prefix, route.table());
+    } else if (route.table() != MAIN_TABLE) {
+      otherTables.remove(prefix, route.table());
     } else if (adds) {
-      String protocol = PROTOCOLS.getOrDefault(Byte.toUnsignedInt(header.get(5)), "other");
-      Set<Byte> weights = new HashSet<>();
-      List<Hop> hops = hops(header.get(7), attributes, weights);
-      if (told.put(prefix, new Told(protocol, hops, weights.size() > 1)) != null
+      String protocol = PROTOCOLS.getOrDefault(route.protocol(), "other");
+      if (told.put(prefix, new Told(protocol, route.hops(), route.uneven())) != null
           && repeated.size() < MAX_ENTRIES) {
         repeated.add(prefix);
       }
     } else {
       told.remove(prefix);
     }
-  }
-
-  private static List<Hop> hops(int type, Map<Integer, ByteBuffer> attributes, Set<Byte> weights) {
-    ByteBuffer id = attributes.get(RTA_NH_ID);
-    ByteBuffer paths = attributes.get(RTA_MULTIPATH);
-    if (BLACKHOLE_UNREACHABLE_PROHIBIT.contains(type)) {
-      return List.of(Direct.of(Kind.DISCARD));
-    } else if (type != RTN_UNICAST && type != RTN_LOCAL) {
-      return List.of(Direct.of(Kind.UNKNOWN));
-    } else if (id != null) {
-      return List.of(new Ids(List.of(id.getInt()), false));
-    } else if (paths == null) {
-      return List.of(inline(attributes));
-    }
-    List<Hop> hops = new ArrayList<>();
-    while (paths.hasRemaining()) {
-      ByteBuffer path = take(paths, NetworkBytes.u16(paths) - 2);
-      weights.add(take(path, 6).get(1));
-      hops.add(inline(attributes(path)));
-    }
-    return hops;
-  }
-
-  private static Hop inline(Map<Integer, ByteBuffer> attributes) {
-    ByteBuffer via = attributes.get(RTA_VIA);
-    if (via != null) {
-      take(via, 2);
-    }
-    ByteBuffer index = attributes.get(RTA_OIF);
-    return direct(
-        via != null ? via : attributes.get(RTA_GATEWAY),
-        attributes.containsKey(RTA_ENCAP),
-        index == null ? null : new Port(index.getInt(), 0));
-  }
-
-  private static Hop direct(@Nullable ByteBuffer gateway, boolean wraps, @Nullable Port port) {
-    if (wraps || gateway == null) {
-      return new Direct(wraps ? Kind.UNKNOWN : Kind.CONNECTED, null, port);
-    }
-    return new Direct(Kind.FORWARD, address(gateway), port);
   }
 
   private void readNextHop(ByteBuffer message, boolean adds, Set<Prefix> touched) {
@@ -282,7 +258,7 @@ public final class Fib {
     } else {
       ByteBuffer index = attributes.get(NHA_OIF);
       Port port = new Port(index == null ? 0 : index.getInt(), family);
-      hop = direct(attributes.get(NHA_GATEWAY), attributes.containsKey(NHA_ENCAP), port);
+      hop = RouteMessage.direct(attributes.get(NHA_GATEWAY), attributes.containsKey(NHA_ENCAP), port);
     }
     touched.addAll(unknown);
     touched.addAll(using(nextHops.define(id, hop)));
@@ -307,11 +283,11 @@ public final class Fib {
     Told route = told.get(prefix);
     unknown.remove(prefix);
     subnetPorts.removeAll(prefix);
-    if (route == null) {
+    Set<Direct> hops = route == null ? Set.of() : waysOf(prefix, route, kernel);
+    if (route == null || (hops.isEmpty() && kernel != null && route.isKernels())) {
       routes.remove(prefix);
       return;
     }
-    Set<Direct> hops = nextHops.flatten(route.hops());
     List<Kind> kinds = hops.stream().map(Direct::kind).distinct().toList();
     Kind kind = kinds.size() == 1 ? kinds.getFirst() : Kind.UNKNOWN;
     String protocol = route.protocol();
@@ -321,6 +297,10 @@ public final class Fib {
     }
     if (kind == Kind.UNKNOWN) {
       unknown.add(prefix);
+      if (route.isKernels() && citesUnsent(prefix) && route.hops().getFirst() instanceof Ids id) {
+        // If it is a subnet, all of its interface's have that same number.
+        subnetPorts.put(prefix, -id.ids().getFirst());
+      }
     } else if (kind == Kind.CONNECTED) {
       hops.stream()
           .flatMap(hop -> Stream.ofNullable(hop.port()))
@@ -331,25 +311,19 @@ public final class Fib {
     routes.put(prefix, new FibRoute(protocol, kind, gateways));
   }
 
-  private static Map<Integer, ByteBuffer> attributes(ByteBuffer from) {
-    Map<Integer, ByteBuffer> attributes = new HashMap<>();
-    while (from.hasRemaining()) {
-      int length = NetworkBytes.u16(from);
-      // The top two bits of a type are flags.
-      attributes.put(from.getShort() & 0x3fff, take(from, length - 4));
-      take(from, Math.min(-length & 3, from.remaining()));
+  /** None for a route of the kernel's that it no longer lists. */
+  private Set<Direct> waysOf(Prefix prefix, Told route, @Nullable KernelTable listing) {
+    if (listing != null && route.isKernels()) {
+      return nextHops.flatten(listing.hops(prefix));
     }
-    return attributes;
-  }
-
-  /** Netlink's numbers are in the router's byte order, and its addresses in the network's. */
-  private static ByteBuffer take(ByteBuffer from, int length) {
-    return NetworkBytes.take(from, length).order(ByteOrder.LITTLE_ENDIAN);
-  }
-
-  private static Prefix address(ByteBuffer rest) {
-    int length = rest.remaining();
-    require(length == 4 || length == 16, "an address cannot have %d bytes", length);
-    return NetworkBytes.address(rest.slice(), length == 16);
+    Set<Direct> hops = nextHops.flatten(route.hops());
+    if (listing == null) {
+      return hops;
+    }
+    // The kernel takes a link without carrier out of every group. If none is left, a removal comes.
+    Set<Direct> live =
+        Sets.filter(
+            hops, hop -> hop.port() == null || listing.portsInUse().contains(hop.port().index()));
+    return live.isEmpty() ? hops : live;
   }
 }

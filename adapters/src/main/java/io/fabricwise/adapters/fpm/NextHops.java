@@ -128,6 +128,10 @@ final class NextHops {
         && named.ids().stream().anyMatch(id -> held(id) instanceof Ids group && group.uneven());
   }
 
+  boolean isUnsent(Hop hop) {
+    return hop instanceof Ids named && !sent.keySet().containsAll(named.ids());
+  }
+
   boolean isUnchecked(Hop hop) {
     return hop instanceof Ids named && named.ids().stream().anyMatch(unchecked::contains);
   }

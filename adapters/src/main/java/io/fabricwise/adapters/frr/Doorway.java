@@ -1,5 +1,9 @@
 package io.fabricwise.adapters.frr;
 
+import io.fabricwise.model.BadInputException;
+import java.util.Objects;
+import java.util.HashSet;
+import java.util.Set;
 import io.fabricwise.adapters.Drain;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.codec.NetworkBytes;
@@ -30,14 +34,31 @@ final class Doorway implements Closeable {
 
   private static final Duration PATIENCE = Duration.ofSeconds(15);
 
+  /** Another feed that shares the port. */
+  interface OtherFeed {
+    /** Reads the connection to its end if it is one of its own, and otherwise nothing of it. */
+    boolean take(String router, Drain connection) throws IOException;
+  }
+
   private final Semaphore room = new Semaphore(BACKLOG_BYTES);
   private final ServerSocketChannel server;
   private final Map<Prefix, String> routers;
   private final Consumer<String> log;
   private final Map<String, Drain> latest = new HashMap<>();
+  private final OtherFeed other;
+  private final Set<Drain> open = new HashSet<>();
   private @Nullable Prefix lastStranger;
 
   Doorway(ServerSocketChannel server, Map<Prefix, String> routers, Consumer<String> log) {
+    this(server, routers, (_, _) -> false, log);
+  }
+
+  Doorway(
+      ServerSocketChannel server,
+      Map<Prefix, String> routers,
+      OtherFeed other,
+      Consumer<String> log) {
+    this.other = other;
     this.server = server;
     this.routers = routers;
     this.log = log;
@@ -75,8 +96,29 @@ final class Doorway implements Closeable {
     channel.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, 1);
     channel.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, 1);
     channel.setOption(ExtendedSocketOptions.TCP_KEEPCOUNT, 3);
+    Drain connection = Drain.start(channel, room);
+    open.removeIf(each -> !each.isOpen());
+    open.add(connection);
+    Thread.startVirtualThread(() -> sort(router, connection));
+  }
+
+  private void sort(String router, Drain connection) {
+    try {
+      if (!other.take(router, connection)) {
+        offer(router, connection);
+        return;
+      }
+    } catch (IOException | BadInputException e) {
+      if (server.isOpen()) {
+        log.accept(router + ": closed a connection: " + Objects.toString(e.getMessage(), "it ended"));
+      }
+    }
+    connection.close();
+  }
+
+  private synchronized void offer(String router, Drain connection) {
     // A router that restarted has left its last connection half open.
-    Drain earlier = latest.put(router, Drain.start(channel, room));
+    Drain earlier = latest.put(router, connection);
     if (earlier != null) {
       earlier.close();
     }
@@ -103,6 +145,6 @@ final class Doorway implements Closeable {
   @Override
   public synchronized void close() throws IOException {
     server.close();
-    latest.values().forEach(Drain::close);
+    open.forEach(Drain::close);
   }
 }

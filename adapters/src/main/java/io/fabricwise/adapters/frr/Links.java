@@ -23,11 +23,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Infers failed links, which neither feed reports. A link has failed when its subnet has left the
- * table at both ends, no line shut either end, and its session ended with it. One that has neither
- * failed nor a subnet or session to show for itself is unseen.
+ * table at both ends, no line shut either end, and its session ended with it. An unnumbered one has
+ * when both ends gave up the session for want of the interface. One that has neither failed nor a subnet or session to show for itself is unseen.
  */
 final class Links {
   private static final String RULE = "carrier";
+  private static final String CUT_OFF =
+      "FRR does not report carrier: the link counts as failed because both ends lost the interface of their session, which has not come back";
 
   /**
    * FRR ends a session at once when the carrier goes. One that has only lost its addresses lasts
@@ -45,6 +47,9 @@ final class Links {
     /** After a line shut it or took its address, it is not up until the routers say so. */
     boolean awaited;
 
+    /** After a line shut an unnumbered link or its session, only a new session shows it again. */
+    boolean unwanted;
+
     /** Since when a session has been up without the link's subnet, if one has. */
     @Nullable Long outlivedSinceNanos;
   }
@@ -52,7 +57,9 @@ final class Links {
   private final LinkMonitor monitor;
   private final Consumer<Change> events;
   private final Map<Ends, Link> links = new HashMap<>();
-  private final Set<Spot> enabled = new HashSet<>();
+
+  /** The ends whose file wants an unnumbered session. */
+  private final Set<Ends> peering = new HashSet<>();
 
   private final Map<Ends, String> sessions = new HashMap<>();
   private final LongSupplier nanos;
@@ -79,7 +86,9 @@ final class Links {
       } else {
         switchedBy.put(Spot.of(tuple), id);
       }
-      set(enabled, Spot.of(tuple), holds);
+    } else if (tuple.relation().equals("peering")) {
+      set(peering, new Ends(tuple.text("router"), tuple.text("peer")), holds);
+      link(tuple.text("router"), tuple.text("peer")).unwanted |= !holds;
     } else if (tuple.relation().equals("session")) {
       Ends ends = new Ends(tuple.text("router"), tuple.text("peer"));
       if (holds) {
@@ -128,9 +137,7 @@ final class Links {
     boolean configured =
         link.subnets.stream()
             .anyMatch(
-                subnet ->
-                    enabled.contains(new Spot(near.name, subnet))
-                        && enabled.contains(new Spot(far.name, subnet)));
+subnet -> near.hasEnabled(subnet) && far.hasEnabled(subnet));
     boolean seen =
         link.subnets.stream()
             .anyMatch(subnet -> near.isConnectedTo(subnet) || far.isConnectedTo(subnet));
@@ -146,13 +153,24 @@ final class Links {
         !inSession
             && (link.outlivedSinceNanos == null
                 || nanos.getAsLong() - link.outlivedSinceNanos < AT_ONCE.toNanos());
+    boolean wanted =
+        peering.contains(new Ends(near.name, far.name))
+            && peering.contains(new Ends(far.name, near.name));
+    link.unwanted = !wanted || (link.unwanted && !inSession);
+    boolean cutOff =
+        !link.unwanted
+            && !inSession
+            && near.lostInterfaceTo(far.name)
+            && far.lostInterfaceTo(near.name);
     boolean down =
-        configured && (heard ? !seen && !link.awaited && (link.down || endedAtOnce) : link.down);
+        configured
+            ? (heard ? !seen && !link.awaited && (link.down || endedAtOnce) : link.down)
+            : cutOff;
     if (down != link.down) {
       link.down = down;
       RecordId event =
           down
-              ? monitor.inferDown(near.name, far.name, evidence(link))
+              ? monitor.inferDown(near.name, far.name, configured ? evidence(link) : CUT_OFF)
               : monitor.up(near.name, far.name).orElseThrow();
       Ends ends = ends(near.name, far.name);
       Tuple failure = Tuple.of(Relations.LINK_DOWN, Map.of("a", ends.a(), "b", ends.b()), Map.of());
@@ -189,7 +207,7 @@ final class Links {
         recordPort(near, far, false, line);
 
       } else if (!up
-          && !enabled.contains(spot)
+          && !near.hasEnabled(spot.prefix())
           && far.isConnectedTo(spot.prefix())
           && shut.putIfAbsent(end, line) == null) {
         recordPort(near, far, true, line);

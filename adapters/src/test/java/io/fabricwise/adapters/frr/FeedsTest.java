@@ -71,8 +71,8 @@ class FeedsTest {
 
     assertThat(messages)
         .contains(
-            new BmpMessage.PeerUp(FIRST, Prefix.parse("10.255.0.1")),
-            new BmpMessage.PeerDown(SECOND),
+            new BmpMessage.PeerUp(FIRST, Prefix.parse("10.255.0.1"), 0x0101010a),
+            new BmpMessage.PeerDown(SECOND, 0x0101010a),
             new BmpMessage.Update(FIRST, true, List.of(), List.of(RACK), List.of(65002L, 65001L)));
     assertThat(rib.holds(FIRST, RACK, false)).isTrue();
     assertThat(rib.holds(FIRST, RACK, true)).isFalse();

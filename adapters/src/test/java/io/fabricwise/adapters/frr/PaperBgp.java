@@ -59,7 +59,7 @@ final class PaperBgp {
       soon(router + " fpm", () -> fabric.drop(router, subnet));
       soon(
           router + " bmp",
-          () -> fabric.bmp(router, new BmpMessage.PeerDown(fabric.address(peer, router))));
+          () -> fabric.bmp(router, new BmpMessage.PeerDown(fabric.address(peer, router), 0)));
       fabric.leaves.forEach(origin -> soon(router, () -> review(new Path(router, peer, origin))));
     }
   }
@@ -78,7 +78,7 @@ final class PaperBgp {
           () -> {
             sessions.add(List.of(leaf, spine));
             BmpMessage up =
-                new BmpMessage.PeerUp(fabric.address(peer, router), fabric.address(router, peer));
+                new BmpMessage.PeerUp(fabric.address(peer, router), fabric.address(router, peer), 0);
             soon(router + " bmp", () -> fabric.bmp(router, up));
             fabric.leaves.forEach(
                 origin -> soon(router, () -> review(new Path(router, peer, origin))));

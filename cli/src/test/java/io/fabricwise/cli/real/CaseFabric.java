@@ -128,6 +128,8 @@ final class CaseFabric {
             log));
     for (String router : ROUTERS) {
       FrrDaemons.start(bench, namespace(router), router);
+      String adapter = "192.0.2." + 2 * (ROUTERS.indexOf(router) + 1);
+      FrrDaemons.sendRoutesIfNeeded(bench, namespace(router), adapter);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.fabricwise.adapters.lab.frr;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import com.google.common.io.Resources;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.fabricwise.adapters.lab.Bench;
@@ -18,6 +20,16 @@ public final class FrrDaemons {
   public static final List<Need> NEEDS =
       List.of(new Need(PROGRAMS + "bgpd", "frr"), new Need("vtysh", "frr"));
 
+  /**
+   * FRR 10 has no option for some of its paths, so a daemon sees the router's folder in their
+   * place. {@code ip netns exec} keeps the mounts to that one process.
+   */
+  private static final String IN_ITS_OWN_FOLDERS =
+      """
+      for path in /etc/frr /var/run/frr /var/lib/frr; do mkdir -p $path; mount --bind "$0" $path; done
+      exec "$@" -P 0 --vty_socket "$0" -z "$0/zserv.api" -i "$0/${1##*/}.pid"
+      """;
+
   private FrrDaemons() {}
 
   /**
@@ -32,21 +44,53 @@ public final class FrrDaemons {
     Files.writeString(run.resolve("vtysh.conf"), "");
     bench.run("chown", "-R", "frr:frr", run.toString());
     List<Process> daemons = new ArrayList<>();
-    for (String daemon : List.of("zebra -M dplane_fpm_nl", "staticd", "bgpd -M bmp")) {
+    for (String daemon : installed()) {
       String name = daemon.split(" ", -1)[0];
       Path socket = run.resolve(name + ".vty");
       Files.deleteIfExists(socket);
-      String command =
-          "%s%s -P 0 -f /dev/null --vty_socket %3$s -z %3$s/zserv.api -i %3$s/%4$s.pid"
-              .formatted(PROGRAMS, daemon, run, name);
+      List<String> command = new ArrayList<>(List.of("sh", "-ec", IN_ITS_OWN_FOLDERS, "" + run));
+      command.addAll(List.of((PROGRAMS + daemon).split(" ", -1)));
       Process process =
           bench.start(
-              router + "-" + name + ".log", Bench.inside(namespace, command.split(" ", -1)));
+              router + "-" + name + ".log",
+              Bench.inside(namespace, command.toArray(String[]::new)));
       bench.keep(() -> stop(process, name));
       daemons.add(process);
       Bench.await(name + " to start on " + router, () -> Files.exists(socket));
     }
     return daemons;
+  }
+
+  /** From FRR 9 on, zebra and staticd take their configuration from mgmtd. */
+  private static List<String> installed() {
+    List<String> daemons =
+        new ArrayList<>(List.of("zebra -M dplane_fpm_nl", "staticd", "bgpd -M bmp"));
+    if (isRecent()) {
+      daemons.addFirst("mgmtd");
+    }
+    return daemons;
+  }
+
+  private static boolean isRecent() {
+    return Files.exists(Path.of(PROGRAMS, "mgmtd"));
+  }
+
+  /** Has the router send its kernel's routes, unless this FRR is too old to need that. */
+  public static void sendRoutesIfNeeded(Bench bench, String namespace, String adapter)
+      throws IOException {
+    if (isRecent()) {
+      sendRoutes(bench, namespace, adapter);
+    }
+  }
+
+  /** Runs the script that docs/frr.md gives. */
+  public static Process sendRoutes(Bench bench, String namespace, String adapter)
+      throws IOException {
+    String script =
+        Resources.toString(Resources.getResource(FrrDaemons.class, "send-routes.sh"), UTF_8);
+    return bench.start(
+        namespace + "-routes.log",
+        Bench.inside(namespace, "bash", "-c", script, "send-routes", adapter));
   }
 
   public static String vtysh(Bench bench, String router, List<String> arguments)

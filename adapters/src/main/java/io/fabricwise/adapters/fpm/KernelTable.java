@@ -1,0 +1,94 @@
+package io.fabricwise.adapters.fpm;
+
+import io.fabricwise.adapters.fpm.NextHops.Port;
+import io.fabricwise.adapters.fpm.NextHops.Direct;
+import java.util.HashSet;
+import static io.fabricwise.model.Checks.require;
+
+import io.fabricwise.adapters.fpm.NextHops.Hop;
+import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.Prefix;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The routes that a kernel has by itself or by hand, from {@code ip route save table all}. FRR 10
+ * does not always say where they lead, nor that they have gone, nor that a link has left its groups.
+ */
+public final class KernelTable {
+  private static final int MAGIC = 0x45311224;
+
+  /** No FPM frame begins with it. */
+  public static final int FIRST_BYTE = MAGIC & 0xff;
+
+  private static final int MAX_MESSAGE_BYTES = 1 << 16;
+  private static final int MAX_ROUTES = 100_000;
+
+  private final Map<Prefix, List<Hop>> routes = new HashMap<>();
+  private final Set<Integer> portsInUse = new HashSet<>();
+
+  private KernelTable() {}
+
+  /** Reads one listing, and the four zero bytes that end it. */
+  public static KernelTable read(DataInputStream in) throws IOException {
+    require(readInt(in) == MAGIC, "this is not the output of `ip route save`");
+    KernelTable table = new KernelTable();
+    for (int length = readInt(in); length != 0; length = readInt(in)) {
+      require(length >= 16 && length <= MAX_MESSAGE_BYTES, "a route cannot have %d bytes", length);
+      byte[] rest = new byte[length - 4];
+      in.readFully(rest);
+      try {
+        table.add(RouteMessage.read(ByteBuffer.wrap(rest).order(ByteOrder.LITTLE_ENDIAN).position(12)));
+      } catch (BufferUnderflowException e) {
+        throw new BadInputException("a kernel's route is cut short", e);
+      }
+    }
+    return table;
+  }
+
+  private static int readInt(DataInputStream in) throws IOException {
+    return Integer.reverseBytes(in.readInt());
+  }
+
+  /** Of several for one prefix, the kernel lists first the one that it prefers. */
+  private void add(@Nullable RouteMessage route) {
+    if (route == null || route.hasNoCarrier()) {
+      return;
+    }
+    boolean main = route.table() == RouteMessage.MAIN_TABLE;
+    if (route.source() == null && (main || route.isOwnAddress()) && !route.isDaemons()) {
+      routes.putIfAbsent(route.prefix(), route.inlineHops());
+    }
+    for (Hop hop : route.inlineHops()) {
+      if (main && hop instanceof Direct(_, _, Port(int index, _))) {
+        portsInUse.add(index);
+      }
+    }
+    require(
+        routes.size() + portsInUse.size() <= MAX_ROUTES,
+        "the kernel has over %d routes of its own",
+        MAX_ROUTES);
+  }
+
+  /** The indexes of the interfaces that have carrier, and a route of any kind. */
+  Set<Integer> portsInUse() {
+    return portsInUse;
+  }
+
+  /** None if it has no such route. */
+  List<Hop> hops(Prefix prefix) {
+    return routes.getOrDefault(prefix, List.of());
+  }
+
+  Set<Prefix> prefixes() {
+    return routes.keySet();
+  }
+}

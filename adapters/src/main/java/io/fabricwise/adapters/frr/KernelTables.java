@@ -1,0 +1,47 @@
+package io.fabricwise.adapters.frr;
+
+import io.fabricwise.adapters.Drain;
+import io.fabricwise.adapters.fpm.KernelTable;
+import io.fabricwise.model.Times;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The latest listing of each router that sends its kernel's routes. Any thread may call it. */
+final class KernelTables {
+  /** One comes every second. After a longer pause, a change could not be dated. */
+  static final long LONGEST_PAUSE_MICROS = 3 * Times.SECOND;
+
+  record Listed(KernelTable table, long time) {}
+
+  private final Map<String, Listed> latest = new ConcurrentHashMap<>();
+  private final LongSupplier clock;
+
+  KernelTables(LongSupplier clock) {
+    this.clock = clock;
+  }
+
+  /** If the connection brings listings, reads them to its end and returns true. */
+  boolean take(String router, Drain connection) throws IOException {
+    if (connection.peek() != KernelTable.FIRST_BYTE) {
+      return false;
+    }
+    DataInputStream in = new DataInputStream(connection);
+    while (connection.peek() >= 0) {
+      KernelTable table = KernelTable.read(in);
+      latest.put(router, new Listed(table, clock.getAsLong()));
+    }
+    return true;
+  }
+
+  /** Null if none has come lately. */
+  @Nullable Listed of(String router) {
+    Listed listed = latest.get(router);
+    return listed == null || clock.getAsLong() - listed.time() > LONGEST_PAUSE_MICROS
+        ? null
+        : listed;
+  }
+}

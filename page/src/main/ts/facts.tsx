@@ -83,6 +83,9 @@ export function Facts({ answer }: { answer: Answer }) {
       {[...new Set(context.unseen.map((each) => each.advice))].map((each) =>
         fact("To check", each),
       )}
+      {context.assumed.map((each) =>
+        fact("Assumed", `on ${list(each.devices)}: that ${each.that}`),
+      )}
       {context.unmodelled.map((each) =>
         fact(
           "Unmodelled",

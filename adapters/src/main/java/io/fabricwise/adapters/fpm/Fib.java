@@ -1,5 +1,6 @@
 package io.fabricwise.adapters.fpm;
 
+import java.util.stream.IntStream;
 import static io.fabricwise.adapters.fpm.RouteMessage.MAIN_TABLE;
 import static io.fabricwise.adapters.fpm.Netlink.take;
 import static io.fabricwise.adapters.fpm.Netlink.attributes;
@@ -61,6 +62,7 @@ public final class Fib {
   private final Map<Prefix, Told> told = new HashMap<>();
   private final Map<Prefix, FibRoute> routes = new HashMap<>();
   private final Set<Prefix> repeated = new HashSet<>();
+  private final Set<Prefix> addresses = new HashSet<>();
   private final Set<Prefix> unknown = new HashSet<>();
   private final SetMultimap<Prefix, Integer> subnetPorts = HashMultimap.create();
   private final SetMultimap<Prefix, Integer> otherTables = HashMultimap.create();
@@ -132,6 +134,14 @@ public final class Fib {
    */
   public void follow(Fib earlier) {
     using(nextHops.follow(earlier.nextHops)).forEach(this::resolve);
+  }
+
+  /** Whether it only repeats an address in one of the router's subnets, as FRR 10 does for each. */
+  public boolean isOwnAddress(Prefix prefix) {
+    FibRoute route = routes.get(prefix);
+    return addresses.contains(prefix)
+        && route != null
+        && (route.kind() == Kind.CONNECTED || citesUnsent(prefix));
   }
 
   /** Whether the kernel's own routes are checked against its listing. */
@@ -225,13 +235,25 @@ public final class Fib {
       otherTables.remove(prefix, route.table());
     } else if (adds) {
       String protocol = PROTOCOLS.getOrDefault(route.protocol(), "other");
+      if (protocol.equals("kernel") && prefix.isAddress() && hasSubnetBy(prefix, route.hops())) {
+        addresses.add(prefix);
+      } else {
+        addresses.remove(prefix);
+      }
       if (told.put(prefix, new Told(protocol, route.hops(), route.uneven())) != null
           && repeated.size() < MAX_ENTRIES) {
         repeated.add(prefix);
       }
     } else {
       told.remove(prefix);
+      addresses.remove(prefix);
     }
+  }
+
+  private boolean hasSubnetBy(Prefix address, List<Hop> hops) {
+    return IntStream.range(1, address.length())
+        .mapToObj(length -> told.get(address.withLength(length)))
+        .anyMatch(wider -> wider != null && wider.isKernels() && wider.hops().equals(hops));
   }
 
   private void readNextHop(ByteBuffer message, boolean adds, Set<Prefix> touched) {

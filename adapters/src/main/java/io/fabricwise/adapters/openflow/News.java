@@ -1,5 +1,9 @@
 package io.fabricwise.adapters.openflow;
 
+import java.util.function.Function;
+import java.util.Optional;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -46,6 +50,24 @@ final class News {
         && groups == null
         && !groupsChanged
         && oldSettings == null;
+  }
+
+  /**
+   * The ports' states, without those in which one was only not live on its way down or up.
+   *
+   * @param before finds a port by its number, as it was before this news
+   */
+  List<Port> settledPorts(Function<String, Optional<Port>> before) {
+    Map<String, Port> next = new HashMap<>();
+    List<Port> settled = new ArrayList<>();
+    for (Port port : ports.reversed()) {
+      Port after = next.put(port.number(), port);
+      boolean wasSending = before.apply(port.number()).filter(Port::sends).isPresent();
+      if (!port.suspected() || after == null || (wasSending && after.sends())) {
+        settled.add(port);
+      }
+    }
+    return settled.reversed();
   }
 
   /** Whether an entry was in a state that the records will not show, since it changed again. */

@@ -1,5 +1,6 @@
 package io.fabricwise.adapters.openflow;
 
+import java.util.stream.IntStream;
 import com.google.common.io.Closer;
 import io.fabricwise.model.codec.NetworkBytes;
 import java.io.Closeable;
@@ -72,6 +73,11 @@ final class OldSettings implements Closeable {
     return new Values(
         speaks(OPENFLOW_1_2) ? continuing() : Set.of(),
         speaks(OPENFLOW_1_0) ? unflooded() : Set.of());
+  }
+
+  /** Whether a controller of 1.2 or older could connect. */
+  boolean areOffered() {
+    return IntStream.rangeClosed(OPENFLOW_1_0, OPENFLOW_1_2).anyMatch(this::speaks);
   }
 
   /** Without a list of versions, it offers all up to its own. */

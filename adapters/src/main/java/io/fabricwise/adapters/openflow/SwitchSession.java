@@ -27,6 +27,9 @@ final class SwitchSession implements AdapterLoop.Session {
   /** A table that is full evicts at every add, and listing it costs the switch. */
   private static final Duration AFTER_LISTING = Duration.ofMillis(250);
 
+  /** A port that goes down or comes up is said to be up and not live on the way. */
+  private static final Duration PORT_SETTLES = Duration.ofMillis(20);
+
   private static final Duration SILENCE_LIMIT = Duration.ofSeconds(10);
 
   /** An update carries no time. One that may be older than this is not passed off as new. */
@@ -56,7 +59,8 @@ final class SwitchSession implements AdapterLoop.Session {
   public void run(Supplier<Device> opener) throws IOException, InterruptedException {
     News whole = new News();
     try (Connection connection = Connection.open(address);
-        OldSettings old = new OldSettings(address, subscribe(connection, whole), SILENCE_LIMIT)) {
+        OldSettings old = new OldSettings(address, subscribe(connection, whole), SILENCE_LIMIT);
+        TableMisses misses = new TableMisses(address)) {
       OldSettings.Values settings = old.read();
       whole.oldSettings = settings;
       finishRound(connection, whole);
@@ -70,6 +74,9 @@ final class SwitchSession implements AdapterLoop.Session {
         whole.groupsChanged = true;
         finishRound(connection, whole);
         refreshFiles();
+      }
+      if (old.areOffered()) {
+        misses.record(device, bridge.strays(), agent.now());
       }
       int flows = bridge.restate(device, whole);
       long heard = agent.now();
@@ -90,6 +97,10 @@ final class SwitchSession implements AdapterLoop.Session {
 
         long asked = agent.now();
         boolean listed = finishRound(connection, news);
+        if (news.ports.stream().anyMatch(Port::suspected)) {
+          Thread.sleep(PORT_SETTLES);
+          listed |= finishRound(connection, news);
+        }
         evicting = news.evicting;
         // A table's setting is changed ahead of the flows that rely on it.
         if ((!news.isEmpty() && !busy) || asked - settingsRead > BRIEF_MICROS) {
@@ -97,6 +108,9 @@ final class SwitchSession implements AdapterLoop.Session {
           OldSettings.Values now = old.read();
           news.oldSettings = now.equals(settings) ? null : now;
           settings = now;
+        }
+        if (old.areOffered() && (settingsRead == asked || misses.goToAController())) {
+          misses.record(device, bridge.strays(), asked);
         }
         busy = !news.isEmpty();
         if (news.hidesAState() && agent.now() - heard > BRIEF_MICROS) {

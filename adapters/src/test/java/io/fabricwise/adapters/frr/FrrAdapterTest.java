@@ -1,5 +1,9 @@
 package io.fabricwise.adapters.frr;
 
+import io.fabricwise.adapters.lab.frr.FrrDaemons;
+import com.google.common.io.Resources;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Op;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
@@ -52,7 +56,11 @@ class FrrAdapterTest {
   }
 
   private static byte[] table() {
-    byte[] route = Frames.blackhole(Prefix.parse("10.0.4.0/24"), Frames.STATIC);
+    return table(Frames.STATIC);
+  }
+
+  private static byte[] table(int protocol) {
+    byte[] route = Frames.blackhole(Prefix.parse("10.0.4.0/24"), protocol);
     return Bytes.concat(Ints.toByteArray(0x0101_0004 + route.length), route);
   }
 
@@ -110,6 +118,50 @@ class FrrAdapterTest {
       assertThat(cluster.history.coverage("leaf", StreamKind.STATE).completeThrough())
           .isLessThan(cut + 100 * Times.MILLISECOND);
     }
+  }
+
+  @Test
+  void theDocumentedScriptShowsARemovalThatFpmLeavesOutAndItsEndIsAGap() throws Exception {
+    Bench.obstacle(List.of()).ifPresent(why -> abort(why));
+    assertThat(Files.readString(Path.of("../docs/frr.md")).replaceAll("(?m)^ +", ""))
+        .contains(
+            Resources.toString(Resources.getResource(FrrDaemons.class, "send-routes.sh"), UTF_8)
+                .replaceAll("(?m)^ +", ""));
+    List<String> log = new CopyOnWriteArrayList<>();
+    try (Bench bench = new Bench();
+        Agent agent = cluster.newAgent()) {
+      String network = bench.namespace("net");
+      bench.keep(
+          FrrAdapter.start(
+              agent,
+              inventory(),
+              () -> ConfigSource.open(files),
+              Namespaces.listen(network, FrrAdapter.FPM_PORT),
+              Namespaces.listen(network, FrrAdapter.BMP_PORT),
+              log::add));
+      bench.runIn(network, "ip", "route", "add", "blackhole", "10.0.4.0/24");
+      Process script = FrrDaemons.sendRoutes(bench, network, "127.0.0.1");
+      Path table = Files.write(bench.folder().resolve("table"), table(Frames.KERNEL));
+      String router = "exec 3<>/dev/tcp/127.0.0.1/2620; cat %s >&3; exec cat <&3".formatted(table);
+      bench.start("router.log", Bench.inside(network, "bash", "-c", router));
+      Bench.await("the route", () -> routeOps().contains(Op.INSERT));
+
+      bench.runIn(network, "ip", "route", "delete", "blackhole", "10.0.4.0/24");
+      Bench.await("its removal", () -> routeOps().contains(Op.DELETE));
+
+      List<ProcessHandle> parts = script.descendants().toList();
+      script.destroyForcibly();
+      parts.forEach(ProcessHandle::destroyForcibly);
+      Bench.await("a gap", () -> log.stream().anyMatch(line -> line.contains("stopped coming")));
+    }
+  }
+
+  private List<Op> routeOps() {
+    return !cluster.history.devices().contains("leaf") ? List.of() : cluster.history.export("leaf").stream()
+        .filter(record -> record.op().adds() || record.op().removes())
+        .filter(record -> record.tuple().relation().equals("route"))
+        .map(StateRecord::op)
+        .toList();
   }
 
   @Test

@@ -1,5 +1,8 @@
 package io.fabricwise.adapters.kernel;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -477,6 +480,7 @@ class KernelListingTest {
   private static List<String> recorded(LiveHistory live) {
     return live.history.export("leaf.kernel").stream()
         .filter(record -> record.op().adds() || record.op().removes())
+        .filter(record -> record.tuple().relation().equals("unmodelled"))
         .map((StateRecord record) -> record.op().name() + " " + record.tuple().text("text"))
         .toList();
   }
@@ -553,6 +557,17 @@ class KernelListingTest {
 
   /** Runs an adapter until its first listing is known, and returns what that held. */
   private static List<String> firstRecords(String listing, KernelAdapter.Memory memory) {
+    return recorded(firstListing(listing, memory));
+  }
+
+  private static List<String> assumed(String listing) {
+    return firstListing(listing, new KernelAdapter.Memory()).history.export("leaf.kernel").stream()
+        .filter(record -> record.op().adds() && record.tuple().relation().equals("assumed"))
+        .map(record -> record.tuple().text("that"))
+        .toList();
+  }
+
+  private static LiveHistory firstListing(String listing, KernelAdapter.Memory memory) {
     LiveHistory live = new LiveHistory();
     try (Agent agent = live.newAgent();
         var _ =
@@ -560,7 +575,7 @@ class KernelListingTest {
                 agent, INVENTORY, List.of("leaf"), _ -> listing, List.of(), memory, _ -> {})) {
       live.awaitKnownAfter(LiveHistory.now(), List.of("leaf.kernel"));
     }
-    return recorded(live);
+    return live;
   }
 
   static Stream<String> afterAPortOrAGatewayWent() {
@@ -579,18 +594,62 @@ class KernelListingTest {
     assertThat(firstRecords(listing, memory)).anyMatch(text -> text.contains("has gone"));
   }
 
-  @Test
-  @ExpectedToFail(value = "N69", withExceptions = AssertionError.class)
-  void soDoesOneThatIsStartedAfterwards() {
-    assertThat(afterAPortOrAGatewayWent())
-        .noneMatch(listing -> firstRecords(listing, new KernelAdapter.Memory()).isEmpty());
+  @ParameterizedTest
+  @MethodSource("afterAPortOrAGatewayWent")
+  void oneThatIsStartedAfterwardsSaysThatItCannotKnow(String listing) {
+    assertThat(assumed(listing)).anyMatch(that -> that.contains("no server's port or gateway went"));
   }
 
   @Test
-  @ExpectedToFail(value = "N71", withExceptions = AssertionError.class)
-  void aServersAddressThatAnotherMachineAnsweredForIsSelective() {
+  void norCanItKnowWhoAnsweredForAServerOrWhatNoListingShows() {
     String usurped = USUAL.replace("02:00:00:00:00:08 REACHABLE", "02:00:00:00:00:99 REACHABLE");
 
-    assertThat(selective(usurped)).isNotEmpty();
+    assertThat(assumed(usurped))
+        .anyMatch(that -> that.contains("no other machine answers"))
+        .anyMatch(that -> that.contains("BPF"));
+  }
+
+  private static String forwardChain(String tableFlags, String rule) {
+    return "== NFTABLES\ntable inet f {\n%s\tchain c {\n\t\ttype filter hook forward priority 0; policy accept;\n\t\t%s\n\t}\n}"
+        .formatted(tableFlags, rule);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "log level info",
+        "log group 2 snaplen 64 queue-threshold 5",
+        "ip saddr 10.1.1.9 log prefix \"x\" flags all",
+        "log flags tcp sequence,options flags ip options accept",
+        "counter name \"n\"",
+        "tcp dport 22 meta nftrace set 1"
+      })
+  void aRuleThatOnlyTellsOfPacketsIsNotSelectiveWhateverItsOptions(String rule) {
+    assertThat(selective(forwardChain("", rule))).isEmpty();
+    assertThat(selective(forwardChain("", rule + " drop"))).hasSize(1);
+    assertThat(selective(forwardChain("", "ip ttl set 1 " + rule))).hasSize(1);
+  }
+
+  @Test
+  void norIsOneInADormantTable() {
+    assertThat(selective(forwardChain("\tflags dormant\n", "drop"))).isEmpty();
+  }
+
+  @Test
+  void aFilterOnAPortsDefaultQdiscIsSelective(@TempDir Path programs) throws Exception {
+    String tc =
+        """
+        #!/bin/sh
+        case "$*" in
+          "qdisc show") echo "qdisc fq_codel 0: dev hosts root refcnt 2"; echo "qdisc fq_codel 0: dev up root" ;;
+          "filter show dev hosts") echo "filter parent 0: protocol ip pref 1 u32 chain 0" ;;
+        esac
+        """;
+    assertThat(Files.writeString(programs.resolve("tc"), tc).toFile().setExecutable(true)).isTrue();
+
+    String listing =
+        KernelAdapter.Host.LOCAL.run("sh", "-c", "PATH=" + programs + ":$PATH\n" + KernelListing.SCRIPT);
+
+    assertThat(selective(listing)).contains("filter on hosts").doesNotContain("filter on up");
   }
 }

@@ -316,7 +316,6 @@ class OriginsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "N85", withExceptions = AssertionError.class)
   void thatIsNoLongerAGuessOnceThePortIsShut() throws Exception {
     startHealthy();
     rig.ovs.vsctl("set interface b-p1 bfd:enable=true");
@@ -325,6 +324,18 @@ class OriginsTest {
     rig.ovs.ofctl("mod-port", "b", "1", "down");
 
     assertThat(why().missing()).isEmpty();
+  }
+
+  @Test
+  void aPortThatWasShutFirstBecomesAGuessOnceItIsUp() throws Exception {
+    startHealthy();
+    rig.ovs.ofctl("mod-port", "b", "1", "down");
+    rig.ovs.vsctl("set interface b-p1 bfd:enable=true");
+    assertThat(why().complete()).isTrue();
+
+    rig.ovs.ofctl("mod-port", "b", "1", "up");
+
+    assertThat(why().complete()).isFalse();
   }
 
   @Test
@@ -520,10 +531,9 @@ class OriginsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "N73", withExceptions = AssertionError.class)
   void norWhereAControllerOfAnOldVersionGetsIt() throws Exception {
     startHealthy();
-    rig.bench.start("controller.log", "ovs-ofctl", "-O", "OpenFlow10", "monitor", "a", "65534");
+    Process controller = rig.bench.start("controller.log", "ovs-ofctl", "-O", "OpenFlow10", "monitor", "a", "65534");
     rig.program("a", List.of());
     Bench.await(
         "misses to go to the controller",
@@ -533,6 +543,11 @@ class OriginsTest {
                 .contains("controller("));
 
     assertThat(why().complete()).isFalse();
+    assertThat(why().context().unseen()).anyMatch(it -> it.part().startsWith("what a controller"));
+
+    controller.destroy();
+    controller.waitFor();
+    assertThat(why().complete()).isTrue();
   }
 
   @Test

@@ -28,10 +28,10 @@ import org.jspecify.annotations.Nullable;
  * What the tables do not show: entries that cannot be modelled, and parts of a data plane that are
  * not recorded. Either may stop packets, unless recorded traffic shows that they arrive.
  */
-record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled) {
+record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled, List<Answer.Assumed> assumed) {
   static final int LISTED = 10;
 
-  private static final BlindSpots NONE = new BlindSpots(List.of(), List.of());
+  private static final BlindSpots NONE = new BlindSpots(List.of(), List.of(), List.of());
 
   static Known<BlindSpots> of(
       Scope scope,
@@ -98,6 +98,10 @@ record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled
     List<Answer.Unseen> unproven = new ArrayList<>();
     if (latest instanceof Losses.Latest.Fault(Spell spell)) {
       unproven.addAll(UnprovenLoss.of(scope, ancestry, losses, spell));
+      if (loss != null && loss.evidence() == Loss.Evidence.PREDICTED) {
+        long moment = spell.moment(until);
+        unproven.addAll(new CaveatRecords(scope, ancestry, moment).doubts(loss, moment));
+      }
     }
     Probes lost = run == null ? null : scope.counts().probes();
     if (run != null && lost != null) {
@@ -120,7 +124,8 @@ record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled
                 .distinct()
                 .limit(LISTED)
                 .toList(),
-            listed.stream().distinct().limit(LISTED).toList()),
+            listed.stream().distinct().limit(LISTED).toList(),
+            more.value().assumed()),
         lacks);
   }
 
@@ -161,7 +166,7 @@ record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled
     long after = recent ? Times.of(requireNonNull(known)) : scope.latest().from();
     List<Answer.Unmodelled> later = caveats.changes(after + Durations.PULL_BACK, until);
     return new Known<>(
-        new BlindSpots(unseen, later),
+        new BlindSpots(unseen, later, List.of()),
         ended != null || !recent || !later.isEmpty() ? lacks(unseen) : List.of());
   }
 
@@ -183,6 +188,7 @@ record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled
     Known<List<Answer.Unmodelled>> selective = caveats.selective(span, openFault != null);
     List<Lack> lacks = new ArrayList<>(selective.lacks());
     List<Answer.Unseen> unseen = new ArrayList<>();
+    List<Answer.Assumed> assumed = new ArrayList<>();
     if (openFault == null) {
       Known<List<Answer.Unseen>> unlisted = caveats.unlisted(span);
       unseen.addAll(unlisted.value());
@@ -195,9 +201,14 @@ record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled
     if (openFault == null
         || !caveats.changes(Times.of(openFault) + Durations.PULL_BACK, span.until()).isEmpty()) {
       long from = openFault == null ? span.since() : Math.max(span.since(), Times.of(openFault));
+      ProbeReach.Ways ways = ProbeReach.ways(scope, probes, span);
+      if (openFault == null) {
+        assumed.addAll(caveats.assumed(span));
+        assumed.addAll(ways.assumed());
+      }
       List<Answer.Unseen> unprobed =
           Stream.of(
-                  ProbeReach.unprobed(scope, probes, span),
+                  ways.unprobed(),
                   ProbeReach.pause(scope, probes, new Scope.Span(from, span.until())),
                   NeighbourCaches.untried(
                       scope, probes, new Scope.Span(from, span.until()), caveats),
@@ -207,7 +218,7 @@ record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled
       unseen.addAll(unprobed);
       lacks.addAll(lacks(unprobed));
     }
-    return new Known<>(new BlindSpots(unseen, selective.value()), lacks);
+    return new Known<>(new BlindSpots(unseen, selective.value(), assumed), lacks);
   }
 
   private static List<Lack> lacks(List<Answer.Unseen> unseen) {

@@ -43,6 +43,11 @@ final class HashOdds {
             });
   }
 
+  /** Those that have several ways for the same headers. */
+  List<String> switches() {
+    return choices.stream().filter(it -> it.among() > 1).map(it -> it.way().device()).toList();
+  }
+
   /** For each way out that a probe can take, the chance that none does. */
   <E> Map<E, Double> ofMissing(List<HeaderSpace> probes, Function<Decision, E> exit) {
     List<E> exits = choices.stream().map(choice -> exit.apply(choice.way())).toList();

@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis.answer;
 
+import java.util.TreeSet;
+import java.util.Locale;
 import io.fabricwise.diagnosis.loss.Scope;
 import io.fabricwise.diagnosis.loss.counts.Probes;
 import io.fabricwise.diagnosis.loss.tables.FlowClass;
@@ -41,8 +43,11 @@ import org.jspecify.annotations.Nullable;
 final class ProbeReach {
   private static final int MAX_TRACES = 2_000;
 
-  /** The fewest addresses that a probe may have meet this for up to four paths. */
-  private static final double MOST_LIKELY_MISSED = 0.05;
+  /**
+   * No record says which path a probe took, so some chance is left, which the answer states. Four
+   * addresses meet this for two paths, six for four, and eight for eight.
+   */
+  private static final double MOST_LIKELY_MISSED = 0.001;
 
   private static final Value TRUE = new Value.Bool(true);
 
@@ -72,10 +77,19 @@ final class ProbeReach {
     }
   }
 
+  /**
+   * @param unprobed what the probes did not cross at some moment, though the pair's packets could
+   * @param assumed that they took each of the other ways
+   */
+  record Ways(List<Answer.Unseen> unprobed, List<Answer.Assumed> assumed) {
+    static Ways missing(List<Answer.Unseen> unprobed) {
+      return new Ways(unprobed, List.of());
+    }
+  }
+
   private ProbeReach() {}
 
-  /** What the probes did not cross at some moment of a span, though the pair's packets could. */
-  static List<Answer.Unseen> unprobed(Scope scope, Probes probes, Scope.Span span) {
+  static Ways ways(Scope scope, Probes probes, Scope.Span span) {
     Set<Answer.Unseen> unprobed = new LinkedHashSet<>();
     for (PathHistory path : scope.paths().paths()) {
       FlowClass flow = path.flow();
@@ -94,13 +108,15 @@ final class ProbeReach {
                 "give the probes addresses in both prefixes, other than their last"));
       }
     }
-    return unprobed.isEmpty() ? unprobedWays(scope, probes, span) : List.copyOf(unprobed);
+    return unprobed.isEmpty() ? unprobedWays(scope, probes, span) : Ways.missing(List.copyOf(unprobed));
   }
 
   /** The ways that the tables send some of the packets, and none of the probes. */
-  private static List<Answer.Unseen> unprobedWays(Scope scope, Probes probes, Scope.Span span) {
+  private static Ways unprobedWays(Scope scope, Probes probes, Scope.Span span) {
     Map<HeaderSpace, RecordedTables> tables = new LinkedHashMap<>();
     long time = span.since();
+    double worst = 0;
+    Set<String> hashing = new TreeSet<>();
     for (int traces = 0; time <= span.until(); traces++) {
       Set<Exit> probed = new HashSet<>();
       Map<Exit, Double> missed = new HashMap<>();
@@ -118,9 +134,10 @@ final class ProbeReach {
             flow.whole().headers().equals(flow.headers())
                 ? all
                 : ways(flow.tracer(read.at(time)).trace()));
+        HashOdds odds = new HashOdds(whole);
+        hashing.addAll(odds.switches());
         if (probes.byAddresses()) {
-          new HashOdds(whole)
-              .ofMissing(probes.headers(), Exit::of)
+          odds.ofMissing(probes.headers(), Exit::of)
               .forEach((exit, chance) -> missed.merge(exit, chance, Math::min));
         }
         all.stream()
@@ -139,23 +156,36 @@ final class ProbeReach {
               .filter(way -> missed.getOrDefault(Exit.of(way), 0.0) > MOST_LIKELY_MISSED)
               .findFirst();
       if (!unprobed.isEmpty()) {
-        return unprobed;
+        return Ways.missing(unprobed);
       } else if (unlikely.isPresent()) {
-        return List.of(
+        return Ways.missing(List.of(
             new Answer.Unseen(
                 List.of(unlikely.get().device()),
                 "whether a probe is hashed to each of its next hops, since they are few for so many paths",
-                "give the probes more addresses, or hash=ports if every switch hashes ports"));
+                "give the probes more addresses, or hash=ports if every switch hashes ports")));
       } else if (traces == MAX_TRACES) {
-        return List.of(
+        return Ways.missing(List.of(
             new Answer.Unseen(
                 List.copyOf(scope.paths().sources()),
                 "whether the probes took every way, since the tables changed so often",
-                "ask about a shorter window"));
+                "ask about a shorter window")));
+      }
+      for (Decision way : asked) {
+        worst = Math.max(worst, missed.getOrDefault(Exit.of(way), 0.0));
       }
       time = nextChange(scope, tables.values(), time);
     }
-    return List.of();
+    String that =
+        "a probe was hashed to each next hop, "
+            + (probes.byAddresses()
+                ? String.format(
+                    Locale.ROOT,
+                    "which fails for a given one at most 1 time in %,d",
+                    Math.min(1_000_000, (long) (1 / worst)))
+                : "by its ports");
+    return new Ways(
+        List.of(),
+        hashing.isEmpty() ? List.of() : List.of(new Answer.Assumed(List.copyOf(hashing), that)));
   }
 
   private static long nextChange(Scope scope, Collection<RecordedTables> tables, long time) {

@@ -109,19 +109,19 @@ final class UnprovenLoss {
   /** A monitor such as BFD also finds a sound link dead, if the far end does not run it. */
   private static boolean isOneEndsGuess(Scope scope, Leak leak, long moment) {
     Entry death = Leak.death(leak.branch());
-    if (death == null || death.tuple().find(Relations.INFERRED) == null) {
+    if (death == null) {
       return false;
     }
     Tuple.Key back = Tuple.Key.of(Relations.PORT_DOWN, Map.of("peer", leak.site().device()));
     Read.Select farEnd =
         Read.Select.at(leak.site().detail(), back.relation(), KeyFilter.exactly(back), moment);
-    // The port may have been shut since the leak began.
+    // The port may have been shut or brought up since the leak began.
     Read.Select nearEnd =
         Read.Select.at(
             leak.site().device(), back.relation(), KeyFilter.exactly(death.tuple().key()), moment);
     List<Result<StateRecord>> ends = scope.history().read(List.of(farEnd, nearEnd));
     return ends.getFirst().items().isEmpty()
         && ends.getLast().items().stream()
-            .allMatch(port -> port.tuple().find(Relations.INFERRED) != null);
+            .anyMatch(port -> port.tuple().find(Relations.INFERRED) != null);
   }
 }

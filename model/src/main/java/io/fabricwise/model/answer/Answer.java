@@ -127,6 +127,7 @@ public record Answer(
    * @param untried versions of apps that the causes take on trust
    * @param unseen set where only the tables say that packets arrive, and they are not all there is
    * @param unmodelled lines and entries on the path whose effect is not known
+   * @param assumed where probes stand for the pair's packets, what that takes on trust
    * @param rewritten the entries that send some of the packets out of the rack that was asked about
    * @param only the headers that were asked about, if not all of the pair's
    */
@@ -142,12 +143,13 @@ public record Answer(
       List<Untried> untried,
       List<Unseen> unseen,
       List<Unmodelled> unmodelled,
+      List<Assumed> assumed,
       List<Rewritten> rewritten,
       @Nullable String only) {
     public static final Context NONE =
         new Context(
             null, List.of(), List.of(), List.of(), null, null, null, List.of(), List.of(),
-            List.of(), List.of(), List.of(), null);
+            List.of(), List.of(), List.of(), List.of(), null);
 
     public Context {
       earlier = List.copyOf(earlier);
@@ -155,9 +157,10 @@ public record Answer(
       unused = List.copyOf(unused);
       sampled = List.copyOf(sampled);
       untried = List.copyOf(untried);
-      // Answers that 0.1.0 saved have none of these.
+      // Answers that earlier releases saved may lack these.
       unseen = List.copyOf(requireNonNullElse(unseen, List.of()));
       unmodelled = List.copyOf(requireNonNullElse(unmodelled, List.of()));
+      assumed = List.copyOf(requireNonNullElse(assumed, List.of()));
       rewritten = List.copyOf(requireNonNullElse(rewritten, List.of()));
     }
   }
@@ -167,6 +170,9 @@ public record Answer(
 
   /** A part of some switches' data plane that is not recorded, and how to get evidence of it. */
   public record Unseen(List<String> devices, String part, String advice) {}
+
+  /** Something that no record can show, and without which probes do not speak for other packets. */
+  public record Assumed(List<String> devices, String that) {}
 
   /**
    * A line or entry whose effect on packets is not known.

@@ -1,5 +1,6 @@
 package io.fabricwise.adapters.lab.frr;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.io.Resources;
 import com.google.common.io.MoreFiles;
@@ -27,8 +28,11 @@ public final class FrrDaemons {
   private static final String IN_ITS_OWN_FOLDERS =
       """
       for path in /etc/frr /var/run/frr /var/lib/frr; do mkdir -p $path; mount --bind "$0" $path; done
-      exec "$@" -P 0 --vty_socket "$0" -z "$0/zserv.api" -i "$0/${1##*/}.pid"
+      exec "$@" -P 0 --vty_socket "$0" -z "$0/zserv.api"
       """;
+
+  /** A zebra that is wrapped to start an mgmtd of its own must be able to replace this one. */
+  private static final Map<String, String> PID_FILES = Map.of("mgmtd", "lab-mgmtd.pid");
 
   private FrrDaemons() {}
 
@@ -50,6 +54,7 @@ public final class FrrDaemons {
       Files.deleteIfExists(socket);
       List<String> command = new ArrayList<>(List.of("sh", "-ec", IN_ITS_OWN_FOLDERS, "" + run));
       command.addAll(List.of((PROGRAMS + daemon).split(" ", -1)));
+      command.addAll(List.of("-i", run.resolve(PID_FILES.getOrDefault(name, name + ".pid")).toString()));
       Process process =
           bench.start(
               router + "-" + name + ".log",

@@ -1,6 +1,7 @@
 package io.fabricwise.model.api;
 
 import static io.fabricwise.model.Checks.require;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fabricwise.model.BadInputException;
@@ -13,6 +14,7 @@ import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
+import java.time.temporal.ValueRange;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -32,6 +34,7 @@ public final class TypedTimes {
   private static final Duration LONGEST_NIGHT = Duration.ofHours(12);
 
   private static final int QUARTER_HOUR_SECONDS = 900;
+  private static final ValueRange REAL_OFFSET_SECONDS = ValueRange.of(-12 * 3_600, 14 * 3_600);
 
   private static final String OF_DAY = "\\d\\d?:\\d\\d(?::\\d\\d(?:\\.\\d+)?)?";
   private static final Pattern CLOCK =
@@ -44,10 +47,18 @@ public final class TypedTimes {
   private static final Pattern RANGE =
       Pattern.compile(
           "(?i)(?:from )?(.+?)(?: to | until | - | ?– ?|\\.\\.)(.+)|(?:from )?((?:(?:today|yesterday)(?: at)? )?"
+              + "(?:"
               + OF_DAY
-              + "(?: ?[ap]m)?)-("
+              + "|\\d\\d?)(?: ?[ap]m)?)-((?:"
               + OF_DAY
-              + ".*)");
+              + "|\\d\\d? ?[ap]m).*)");
+
+  private static final Pattern BARE_HOUR =
+      Pattern.compile("(?i)((today|yesterday)( at)? )?\\d\\d?");
+
+  /** As in {@code 9:00 -10:00}, which is an hour of the morning or a moment in Hawaii. */
+  private static final Pattern END_OR_OFFSET =
+      Pattern.compile("(?i)(?!\\d{4}-).*[\\dm] -(\\d\\d:\\d\\d)");
 
   /** Only after RFC 3339's T or seconds is a hyphen and two numbers surely an offset. */
   private static final Pattern DOUBTFUL_OFFSET =
@@ -118,7 +129,10 @@ public final class TypedTimes {
     if (until == null && range.matches()) {
       int first = range.group(1) != null ? 1 : 3;
       return between(range.group(first), range.group(first + 1), now);
-    } else if (when != null) {
+    } else if (until == null) {
+      requireOneReading(tidy(requireNonNullElse(when, requireNonNullElse(since, ""))));
+    }
+    if (when != null) {
       Instant then = moment(when, now);
       return when.contains(":") || clock(tidy(when)) != null
           ? new Span(then.minus(AROUND), then.plus(AROUND))
@@ -130,12 +144,65 @@ public final class TypedTimes {
         since == null ? null : moment(since, now), until == null ? null : moment(until, now));
   }
 
-  /** An end with no day or no zone takes it from the other. */
-  private static Span between(String since, String until, long now) {
+  private static void requireOneReading(String text) {
+    Matcher offset = END_OR_OFFSET.matcher(text);
+    Clock clock = offset.matches() ? clock(text) : null;
+    require(
+        clock == null
+            || ahead(clock.time(), LocalTime.parse(offset.group(1))).compareTo(LONGEST_NIGHT) >= 0,
+        "in '%s', the hyphen may begin a window's end or a zone: write 'A to B', or UTC before the offset",
+        text);
+  }
+
+  /** How long after one time of day the other next comes. */
+  private static Duration ahead(LocalTime from, LocalTime to) {
+    Duration between = Duration.between(from, to);
+    return to.isAfter(from) ? between : between.plusDays(1);
+  }
+
+  /**
+   * Beside an end with am or pm, one without is on the 12-hour clock too, in the half of the day
+   * that makes the window shorter: {@code 1:30 to 2pm}, but {@code 11:30 to 1pm}.
+   */
+  private static String inHalfOfDay(String text, String other, boolean isStart) {
+    Matcher marked = CLOCK.matcher(other);
+    String whole = BARE_HOUR.matcher(text).matches() ? text + ":00" : text;
+    Matcher open = CLOCK.matcher(whole);
+    if (!marked.matches() || marked.group("half") == null || !open.matches()) {
+      return text;
+    }
+    int hour = Integer.parseInt(open.group("hour"));
+    if (open.group("half") != null || hour == 0 || hour > 12) {
+      return whole;
+    }
+    LocalTime known = requireNonNull(clock(other)).time();
+    LocalTime morning = requireNonNull(clock(whole)).time().withHour(hour % 12);
+    Duration window = isStart ? ahead(morning, known) : ahead(known, morning);
+    boolean am = window.compareTo(Duration.ofHours(12)) <= 0;
+    boolean looksLike24Hours =
+        open.group("hour").startsWith("0") && !marked.group("hour").startsWith("0");
+    require(
+        (am || !looksLike24Hours) && agree(open, marked, "day") && agree(open, marked, "zone"),
+        "beside '%s', '%s' may be am or pm: say which",
+        other,
+        text);
+    return new StringBuilder(whole).insert(open.end("rest"), am ? "am" : "pm").toString();
+  }
+
+  private static boolean agree(Matcher one, Matcher other, String part) {
+    return one.group(part) == null
+        || other.group(part) == null
+        || one.group(part).equalsIgnoreCase(other.group(part));
+  }
+
+  /** An end with no day, zone or half of the day takes it from the other. */
+  private static Span between(String first, String last, long now) {
+    String since = inHalfOfDay(tidy(first), tidy(last), true);
+    String until = inHalfOfDay(tidy(last), tidy(first), false);
     Instant from = moment(since, now);
     Instant to = moment(until, now);
-    Clock start = clock(tidy(since));
-    Clock end = clock(tidy(until));
+    Clock start = clock(since);
+    Clock end = clock(until);
     Instant present = Times.instant(now);
     if (end != null) {
       end = end.inZoneOf(start);
@@ -149,7 +216,7 @@ public final class TypedTimes {
     }
     require(!from.isAfter(to), "the window ends (%s) before it begins (%s)", to, from);
     // A window that ends now is pulled back to what has been recorded.
-    return new Span(from, tidy(until).equalsIgnoreCase("now") ? null : to);
+    return new Span(from, until.equalsIgnoreCase("now") ? null : to);
   }
 
   private static @Nullable Clock clock(String text) {
@@ -163,6 +230,7 @@ public final class TypedTimes {
         text);
     int hour = Integer.parseInt(parts.group("hour"));
     String half = parts.group("half");
+    require(hour <= 12 || !"a".equalsIgnoreCase(half), "'%s' is not a time that exists", text);
     if (half != null && hour <= 12) {
       hour = hour % 12 + (half.equalsIgnoreCase("p") ? 12 : 0);
     }
@@ -189,7 +257,8 @@ public final class TypedTimes {
     ZoneId zone = ZoneId.of(name.contains("/") ? name : name.toUpperCase(Locale.ROOT));
     require(
         !(zone.normalized() instanceof ZoneOffset offset)
-            || offset.getTotalSeconds() % QUARTER_HOUR_SECONDS == 0,
+            || (offset.getTotalSeconds() % QUARTER_HOUR_SECONDS == 0
+                && REAL_OFFSET_SECONDS.isValidValue(offset.getTotalSeconds())),
         "'%s' is not a zone: if it is the window's end, write 'A to B'",
         name);
     return zone;

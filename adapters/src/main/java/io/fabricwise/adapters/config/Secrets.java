@@ -6,9 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Masks what is marked as a secret, before any dialect sees it. Vendors put type numbers and
@@ -19,6 +19,7 @@ public final class Secrets {
   public static final String MASK = "<masked>";
 
   private static final Pattern WORD = Pattern.compile("[A-Za-z0-9_-]+");
+  private static final Pattern PART = Pattern.compile("[A-Z]?[a-z]++|[A-Z]+(?![a-z])");
   private static final Pattern KEYWORD =
       Pattern.compile(
           "passw(or)?d|passphrase|secret|credential|key-?string|communit(y|ies)|webhook|securityname"
@@ -52,7 +53,7 @@ public final class Secrets {
       Pattern.compile(
           "(^|[-_./])(secrets?|(ht)?passw(or)?ds?|credentials?|shadow|psk|tokens?|(private)?keys?|pem)"
               + "(\\.\\w+)?$|(^|/)(secrets?|private)/"
-              + "|(^|/)(secrets|(ht)?passw(or)?ds?|credentials)[-_./]",
+              + "|(^|[-_./])(secrets|(ht)?passw(or)?ds?|credentials|tokens|keys)[-_./]",
           CASE_INSENSITIVE);
 
   private static final Pattern BEGIN_KEY =
@@ -62,7 +63,7 @@ public final class Secrets {
       Pattern.compile("-----END (?!.*-----BEGIN )|---- END SSH2 ");
 
   /** A heading of an INI or TOML file, whose lines are not indented. */
-  private static final Pattern SECTION =
+  static final Pattern SECTION =
       Pattern.compile("\\[\\[?([A-Za-z][\\w .:/\"-]*+)]]?\\s*+([#;].*)?");
 
   private static final Pattern ITEM = Pattern.compile("-(\\s|$)");
@@ -89,11 +90,11 @@ public final class Secrets {
     for (String line : lines) {
       int indent = Outline.indent(line);
       inKey |= BEGIN_KEY.matcher(line).find();
-      Matcher section = SECTION.matcher(line);
+      Matcher section = SECTION.matcher(line.strip());
       boolean wasInSection = inSection;
       if (masked.size() > valueEnd && section.matches()) {
         wasInSection = false;
-        inSection = endsInAKeyword(section.group(1));
+        inSection = namesASecret(section.group(1));
       }
       if (indent == line.length()) {
         masked.add(line);
@@ -113,7 +114,7 @@ public final class Secrets {
           // Whatever is assigned may go on below: YAML has anchors, tags and folded text.
           boolean goesOn =
               LongValue.ASSIGNS.matcher(rest).lookingAt()
-                  || (WORD.matcher(line.strip()).matches() && endsInAKeyword(line))
+                  || (WORD.matcher(line.strip()).matches() && namesASecret(line))
                   || OPENS_BLOCK.matcher(COMMENT.matcher(rest).replaceFirst("")).matches();
           int column = line.startsWith("- ", indent) ? indent + 2 : indent;
           blockIndent = goesOn ? column : Integer.MAX_VALUE;
@@ -128,9 +129,10 @@ public final class Secrets {
     return masked;
   }
 
-  private static boolean endsInAKeyword(String heading) {
-    List<String> words = WORD.matcher(heading).results().map(MatchResult::group).toList();
-    return KEYWORD.matcher(words.getLast().toLowerCase(Locale.ROOT)).find();
+  /** Whether a keyword is any part of a label, as of {@code API_KEY_PROD} or {@code keys.lab}. */
+  private static boolean namesASecret(String label) {
+    return Stream.concat(WORD.matcher(label).results(), PART.matcher(label).results())
+        .anyMatch(part -> KEYWORD.matcher(part.group().toLowerCase(Locale.ROOT)).find());
   }
 
   /** The line's length if it has no secret. */
@@ -153,7 +155,13 @@ public final class Secrets {
               || (word.equals("community")
                   && index == 1
                   && (previous.equals("set") || previous.equals("match")));
-      if (!isName && !isPolicy && KEYWORD.matcher(word).find()) {
+      // Elsewhere in a command, a keyword inside a word is part of a name that someone chose.
+      boolean isLabel =
+          index == 0
+              || LongValue.ASSIGNS.matcher(line).region(words.end(), line.length()).lookingAt();
+      if (!isName
+          && !isPolicy
+          && (isLabel ? namesASecret(words.group()) : KEYWORD.matcher(word).find())) {
         return words.end();
       }
       previous = word;

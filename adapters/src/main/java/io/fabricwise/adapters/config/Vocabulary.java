@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.io.Resources;
 import io.fabricwise.model.Prefix;
 import java.io.IOException;
@@ -23,6 +26,9 @@ import java.util.stream.IntStream;
  * What may be kept of a line whose syntax is unknown. Any argument could be a secret, so a line is
  * kept only as far as it is made of network words, their numbers and names. Beyond the first other
  * word, only addresses are kept. No word is kept for its looks, since a secret can look like any.
+ *
+ * <p>A name or a long number is known to be harmless only by where it stands: after its word in a
+ * command, or as the value of a listed setting, and in either case under headings that are known.
  */
 final class Vocabulary {
   private static final Splitter WORDS = Splitter.on(CharMatcher.whitespace()).omitEmptyStrings();
@@ -31,6 +37,7 @@ final class Vocabulary {
 
   private static final List<String> LISTED = listed("vocabulary.txt");
   private static final Set<String> COMMANDS = Set.copyOf(listed("commands.txt"));
+  private static final Set<String> SETTINGS = Set.copyOf(listed("settings.txt"));
   private static final Set<String> KNOWN =
       LISTED.stream().filter(word -> !word.equals("NAME")).collect(Collectors.toSet());
   private static final Set<String> BEFORE_A_NAME =
@@ -47,9 +54,8 @@ final class Vocabulary {
 
   private static final Pattern FIRST_WORD = Pattern.compile("([\\w.-]++)(=|:?(?=\\s|$))");
 
-  /** As in {@code dev: X} or {@code - dev = X}. */
-  private static final Pattern SETTING =
-      Pattern.compile("(?:- )?[\"']?([\\w-]++)[\"']? ?[:=] ?(?=\\S)");
+  /** What stands between a command's word and its argument. */
+  private static final Pattern IN_A_COMMAND = Pattern.compile("\\s+[\"'\\[]?\\s*");
 
   /** The lines below are this line's argument. */
   private static final Pattern OPENS_TEXT =
@@ -61,35 +67,51 @@ final class Vocabulary {
   static List<String> keep(List<String> lines) {
     List<String> kept = new ArrayList<>(Collections.nCopies(lines.size(), ""));
     boolean continued = false;
-    for (Outline.Line line : Outline.of(lines)) {
+    LoadingCache<String, Boolean> isKnown =
+        CacheBuilder.newBuilder().build(CacheLoader.from(text -> !keep(text, true).contains(MASK)));
+    for (Outline.Line line : Outline.of(nested(lines))) {
       String whole = lines.get(line.number() - 1);
       boolean isArgument = continued || line.within().stream().anyMatch(OPENS_TEXT.asPredicate());
-      String text = isArgument ? addressesOf(line.text()) : keep(line);
+      String text =
+          isArgument
+              ? addressesOf(line.text())
+              : keep(line.text(), line.within().stream().allMatch(isKnown::getUnchecked));
       kept.set(line.number() - 1, whole.substring(0, Outline.indent(whole)) + text);
       continued = line.text().endsWith("\\");
     }
     return kept;
   }
 
-  /** Under an unknown heading such as {@code logins:}, a setting may only be called "switch". */
-  private static String keep(Outline.Line line) {
-    Matcher setting = SETTING.matcher(line.text());
-    boolean mayBeNoName =
-        setting.lookingAt()
-            && BEFORE_A_NAME.contains(setting.group(1).toLowerCase(Locale.ROOT))
-            && line.within().stream().anyMatch(heading -> keep(heading).contains(MASK));
-    return mayBeNoName
-        ? setting.group() + keep(line.text().substring(setting.end()))
-        : keep(line.text());
+  /** Indents what stands under a heading without an indent: a section's lines, a list's items. */
+  private static List<String> nested(List<String> lines) {
+    List<String> nested = new ArrayList<>();
+    String inSection = "";
+    for (String line : lines) {
+      String text = line.strip();
+      if (Secrets.SECTION.matcher(text).matches()) {
+        inSection = " ";
+        nested.add(text);
+      } else {
+        int indent = 2 * Outline.indent(line) + (text.startsWith("- ") ? 1 : 0);
+        nested.add(inSection + " ".repeat(indent) + text);
+      }
+    }
+    return nested;
   }
 
-  private static String keep(String text) {
+  private static String keep(String text, boolean underKnownHeadings) {
     List<String> words = WORDS.splitToList(text);
     String previous = "";
+    int end = 0;
     int count = 0;
     for (String word : words) {
       for (String part : PARTS.split(word)) {
-        if (!isPlain(previous, part)) {
+        int start = text.indexOf(part, end);
+        boolean introduced =
+            underKnownHeadings
+                && (SETTINGS.contains(previous)
+                    || IN_A_COMMAND.matcher(text).region(end, start).matches());
+        if (!isPlain(introduced ? previous : "", part)) {
           return count == 0
               ? commandOf(text)
               : String.join(" ", words.subList(0, count))
@@ -97,6 +119,7 @@ final class Vocabulary {
                   + addressesOf(String.join(" ", words.subList(count, words.size())));
         }
         previous = part.toLowerCase(Locale.ROOT);
+        end = start + part.length();
       }
       count++;
     }

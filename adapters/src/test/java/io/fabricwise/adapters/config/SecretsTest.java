@@ -47,6 +47,15 @@ class SecretsTest {
         "<password>\n  hunter2\n</password>",
         "enable secret \\\n  hunter2",
         "API_TOKEN=hunter2",
+        "API_KEY_PROD=hunter2",
+        "export DB_PASS_2=hunter2",
+        "TOKEN_GITHUB hunter2",
+        "KEY2 = hunter2",
+        "{\"apiKeyProd\": \"hunter2\"}",
+        "<tokenOld>hunter2</tokenOld>",
+        "tokens_prod:\n  leaf: hunter2",
+        "[api_keys.staging]\ndev = hunter2\n[hosts]",
+        "  [secrets \"lab\"]\n  dev = hunter2\n[hosts]",
         "options:psk=hunter2",
         "{\"interface\": \"eth0\", \"apiKey\": \"hunter2\"}",
         "<Password>hunter2</Password>",
@@ -138,6 +147,9 @@ class SecretsTest {
         " neighbor SPINES send-community extended",
         " set community 65000:1 additive",
         " match community DRAINED",
+        " match community PRIV_NETS exact-match",
+        "ip route 10.0.3.0/24 10.255.0.1 vrf AUTH_ZONE",
+        "BYPASS_PORT=8080",
         "bgp community-list standard DRAINED seq 5 permit 65000:1",
         "service password-encryption",
         "ip route 10.0.3.0/24 10.255.0.1 TwentyFiveGigabitEthernet1/0/1",
@@ -159,6 +171,7 @@ class SecretsTest {
         "passwd",
         "secrets.yml.j2",
         "secrets-prod.yml",
+        "api_keys.prod.yml",
         "credentials/prod"
       })
   void masksAllOfAFileThatIsNamedForSecrets(String file) {

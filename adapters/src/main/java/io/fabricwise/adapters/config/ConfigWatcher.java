@@ -6,6 +6,8 @@ import io.fabricwise.adapters.AdapterLoop;
 import io.fabricwise.adapters.config.ConfigSource.Edit;
 import io.fabricwise.agent.Device;
 import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Relations;
+import io.fabricwise.model.Source;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
 import java.io.IOException;
@@ -72,7 +74,11 @@ public final class ConfigWatcher {
     // Opening may have waited long for the recorders.
     source.edits().forEach(edit -> all.put(edit.file(), edit));
     long read = clock.getAsLong();
+    boolean first = device.incarnation() == 1 && device.lastSeq() == 0;
     watcher.record(all, read);
+    if (first) {
+      device.insertAt(read, Tuple.of(Relations.FIRST_LOOK, Map.of(), Map.of()), Source.CLOCK);
+    }
     device.restated();
     watcher.lookedAt = read;
     return watcher;

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Who wrote and who removed one file's lines, in the step from one commit to another. Where the
- * history does not say, as in a partial clone or after a forced push, nobody is named.
+ * history does not say, as in a shallow or partial clone or after a forced push, nobody is named.
  */
 final class GitAuthors {
   private static final int MAX_COMMITS = 1_000;
@@ -61,10 +61,13 @@ final class GitAuthors {
   }
 
   private boolean isOfThisStep(ObjectId commit) {
-    if (before == null || isOneCommit()) {
-      return before == null || commit.equals(after);
-    }
     try (RevWalk walk = new RevWalk(repository.get())) {
+      if (walk.getObjectReader().getShallowCommits().contains(commit)) {
+        // Blame gives it every line that is older than the clone's history.
+        return false;
+      } else if (before == null || isOneCommit()) {
+        return before == null || commit.equals(after);
+      }
       return !walk.isMergedInto(walk.parseCommit(commit), walk.parseCommit(before));
     } catch (IOException _) {
       // The old head may have been pruned.

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Sets;
+import io.fabricwise.model.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,6 +56,13 @@ final class GitSource implements ConfigSource {
     this.path = path;
     this.branch = branch;
     repository = open();
+    String hash = repository.getConfig().getString("extensions", null, "objectformat");
+    if (hash != null && !hash.equalsIgnoreCase("sha1")) {
+      repository.close();
+      throw new BadInputException(
+          "%s names its commits by %s, and only sha1 can be read. Give --uncommitted to follow the files of a checkout"
+              .formatted(path, hash));
+    }
   }
 
   private Repository open() throws IOException {

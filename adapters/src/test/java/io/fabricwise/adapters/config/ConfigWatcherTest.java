@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fabricwise.adapters.frr.FrrDialect;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.Device;
+import io.fabricwise.model.Relations;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamKind;
@@ -50,7 +51,25 @@ class ConfigWatcherTest {
     List<StateRecord> all = history.export("config");
     List<StateRecord> news = all.subList(seen, all.size());
     seen = all.size();
-    return news;
+    return news.stream().filter(record -> !isFirstLook(record)).toList();
+  }
+
+  private static boolean isFirstLook(StateRecord record) {
+    return record.tuple().relation().equals(Relations.FIRST_LOOK);
+  }
+
+  @Test
+  void onlyTheFirstReadingOfASourceEndsInAFirstLook() throws IOException {
+    write("one\ntwo\n");
+    ConfigWatcher watcher = watch();
+    write("one\ntwo\nthree\n");
+    news(watcher);
+    news(watch());
+
+    assertThat(history.export("config"))
+        .filteredOn(ConfigWatcherTest::isFirstLook)
+        .map(record -> record.id().toString())
+        .containsExactly("config/1/3");
   }
 
   private static String brief(StateRecord record) {

@@ -3,8 +3,10 @@ package io.fabricwise.adapters.config;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fabricwise.adapters.config.ConfigSource.Edit;
+import io.fabricwise.model.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -178,5 +180,31 @@ class GitSourceTest {
       Edit edit = source.edits().getFirst();
       assertThat(edit.lineRevision().apply(1).author()).isEmpty();
     }
+  }
+
+  @Test
+  void aLineFromBeforeAShallowClonesFirstCommitHasNoAuthor() throws Exception {
+    commit("ann", "first\n");
+    RevCommit boundary = commit("bob", "first\nsecond\n");
+    commit("cat", "first\nsecond\nthird\n");
+    Files.writeString(folder.resolve(".git/shallow"), boundary.name() + "\n");
+
+    try (ConfigSource source = ConfigSource.open(folder)) {
+      Edit edit = source.edits().getFirst();
+      assertThat(List.of(1, 2, 3))
+          .map(line -> edit.lineRevision().apply(line).author())
+          .containsExactly("", "", "cat");
+    }
+  }
+
+  @Test
+  void aSha256RepositoryIsRefusedWithTheWayOut() throws Exception {
+    Files.writeString(
+        folder.resolve(".git/config"),
+        "[core]\nrepositoryformatversion = 1\n[extensions]\nobjectformat = sha256\n");
+
+    assertThatThrownBy(() -> ConfigSource.open(folder))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContainingAll("sha256", "--uncommitted");
   }
 }

@@ -26,9 +26,11 @@ import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -80,6 +82,7 @@ public final class ChangeSearch {
   private final List<Missing> missing = new ArrayList<>();
   private final Restatements restatements;
   private final Set<String> swept = new HashSet<>();
+  private final Map<String, List<StateRecord>> firstLooks = new HashMap<>();
   private @Nullable Writers searched;
   private boolean listsRestatements;
   private int stubs;
@@ -190,7 +193,11 @@ public final class ChangeSearch {
       ChangeFilter filter,
       int limit) {
     long start = Times.of(window.since());
-    Predicate<StateRecord> matches = record -> isChange(record) && filter.matches(record);
+    Predicate<StateRecord> matches =
+        record ->
+            isChange(record)
+                && filter.matches(record)
+                && (listsRestatements || !wasThereAtFirst(record));
     Iterator<List<StateRecord>> batches =
         Iterators.partition(
             Streams.stream(records).takeWhile(record -> record.time() >= start).iterator(),
@@ -341,6 +348,25 @@ public final class ChangeSearch {
       missing.add(record);
     }
     return (floor == 0 || floor > start) && stubs++ < maxRecords;
+  }
+
+  /** Such a line has the time of its recording, and may have been written years before. */
+  private boolean wasThereAtFirst(StateRecord record) {
+    return record.source() instanceof Source.Line
+        && firstLooks
+            .computeIfAbsent(
+                record.device(),
+                device ->
+                    history
+                        .read(
+                            new Read.Select(
+                                device, Relations.FIRST_LOOK, KeyFilter.ALL, 0, history.now()))
+                        .items())
+            .stream()
+            .anyMatch(
+                look ->
+                    look.id().incarnation() == record.id().incarnation()
+                        && record.id().seq() < look.id().seq());
   }
 
   private static boolean isChange(StateRecord record) {

@@ -36,6 +36,9 @@ public final class EnvironmentException extends IOException {
           () -> "Free some of the disk",
           "Disk quota exceeded",
           () -> "Raise the disk quota",
+          "failed to map segment",
+          () ->
+              "Name a temporary folder that is not mounted noexec, with FABRICWISE_JAVA_OPTS=-Djava.io.tmpdir=FOLDER",
           "lock",
           () -> "See whether the node is running already");
 

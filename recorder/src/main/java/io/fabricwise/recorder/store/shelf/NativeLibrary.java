@@ -21,11 +21,13 @@ final class NativeLibrary {
       Path folder = Files.createTempDirectory("fabricwise-rocksdb");
       try {
         NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
+      } catch (UnsatisfiedLinkError e) {
+        throw new IOException(e.getMessage());
       } finally {
         MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
       }
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot unpack RocksDB into the temporary folder", e);
+      throw new UncheckedIOException("cannot load RocksDB from the temporary folder", e);
     }
     RocksDB.loadLibrary();
   }

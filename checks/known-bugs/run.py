@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the scripts that show the README's known issues, and lists each outcome.
+"""Runs the scripts that show the issues of docs/known-issues.md, and lists each outcome.
 
 Each script is expected to fail: it exits 1 while its bug is there, 0 once it is gone, and 2 if it
 could not set up. This command fails if a bug is gone, so that its fix removes the script, or if a

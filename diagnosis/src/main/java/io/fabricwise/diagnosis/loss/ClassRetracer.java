@@ -179,7 +179,7 @@ final class ClassRetracer {
   /** A port that is unused is so also for a host whose packets a fault keeps from the deny. */
   private static HeaderSpace forAllItsHosts(Branch denied) {
     Tuple entry = denied.last().matched().getLast().tuple();
-    return new HeaderSpace(entry.prefix("src"), entry.prefix("dst"), denied.headers().ports());
+    return denied.headers().between(entry.prefix("src"), entry.prefix("dst"));
   }
 
   /** A filter whose own ports go unused is not harmless to those that an undo first brings it. */

@@ -161,7 +161,7 @@ final class WorkingFlows {
 
   private Optional<WorkingFlow> delivered(
       Rack src, Rack dst, Branch failing, long time, Paths.Basis basis) {
-    HeaderSpace headers = new HeaderSpace(src.prefix(), dst.prefix(), flow.headers().ports());
+    HeaderSpace headers = flow.headers().between(src.prefix(), dst.prefix());
     return new FlowClass(src, dst, headers, time, flow.monitors())
         .traceAt(scope.history(), time)
         .deliveredLike(failing)

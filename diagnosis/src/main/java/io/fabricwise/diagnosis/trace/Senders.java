@@ -43,9 +43,7 @@ final class Senders {
       } else if (next != null) {
         for (HeaderSpace later : at(next)) {
           arriving.add(
-              way.rewrites()
-                  ? new HeaderSpace(later.sources(), part.destinations(), later.ports())
-                  : later);
+              way.rewrites() ? later.between(later.sources(), part.destinations()) : later);
         }
       }
     }

@@ -1,32 +1,91 @@
 package io.fabricwise.rules.forwarding;
 
+import static io.fabricwise.model.Checks.check;
+
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.packet.Header;
 import java.util.List;
+import java.util.Optional;
 
 /**
- * The packets from some addresses to others, on some ports.
+ * The packets from some addresses to others, of some protocols, on some ports. A packet of a
+ * protocol without ports, such as ICMP, is on none of the ports that an entry can name.
  *
  * @param from the neighbour whose flow tables sent them, or else empty. Other switches leave it
  *     out, so that the many ways to one switch are traced once from there.
  */
-public record HeaderSpace(AddressSet sources, AddressSet destinations, Ports ports, String from) {
+public record HeaderSpace(
+    AddressSet sources, AddressSet destinations, Protocols protocols, Ports ports, String from) {
   private static final int MAX_DESCRIPTIONS = 1_024;
 
+  public HeaderSpace {
+    check(exists(protocols, ports), "%s has no ports", protocols);
+    ports = protocols.havePorts() ? ports : Ports.all();
+  }
+
+  /** Of every protocol. */
   public HeaderSpace(Prefix src, Prefix dst, Ports ports) {
     this(src, dst, ports, "");
   }
 
+  /** Of every protocol. */
   public HeaderSpace(Prefix src, Prefix dst, Ports ports, String from) {
-    this(AddressSet.of(src), AddressSet.of(dst), ports, from);
-  }
-
-  public HeaderSpace(AddressSet sources, AddressSet destinations, Ports ports) {
-    this(sources, destinations, ports, "");
+    this(AddressSet.of(src), AddressSet.of(dst), Protocols.all(), ports, from);
   }
 
   public static HeaderSpace of(Header header) {
     return new HeaderSpace(header.src(), header.dst(), new Ports.One(header.dstPort()));
+  }
+
+  private static boolean exists(Protocols protocols, Ports ports) {
+    return ports instanceof Ports.AllBut || protocols.havePorts();
+  }
+
+  /** The same protocols and ports between other addresses. */
+  public HeaderSpace between(AddressSet src, AddressSet dst) {
+    return new HeaderSpace(src, dst, protocols, ports, from);
+  }
+
+  public HeaderSpace between(Prefix src, Prefix dst) {
+    return between(AddressSet.of(src), AddressSet.of(dst));
+  }
+
+  public HeaderSpace withPorts(Ports other) {
+    return new HeaderSpace(sources, destinations, protocols, other, from);
+  }
+
+  public HeaderSpace withProtocols(Protocols other) {
+    return new HeaderSpace(sources, destinations, other, ports, from);
+  }
+
+  HeaderSpace sentBy(String neighbour) {
+    return new HeaderSpace(sources, destinations, protocols, ports, neighbour);
+  }
+
+  /** Whether it has every protocol and every port. */
+  public boolean isEveryService() {
+    return protocols.equals(Protocols.all()) && ports.equals(Ports.all());
+  }
+
+  /** Those of its packets that are of these protocols and on these ports, if there are any. */
+  public Optional<HeaderSpace> within(Protocols someProtocols, Ports somePorts) {
+    return protocols
+        .intersection(someProtocols)
+        .flatMap(
+            both ->
+                ports
+                    .intersection(somePorts)
+                    .filter(common -> exists(both, common))
+                    .map(common -> new HeaderSpace(sources, destinations, both, common, from)));
+  }
+
+  public Optional<HeaderSpace> intersection(HeaderSpace other) {
+    return overlaps(other)
+        ? between(
+                sources.intersection(other.sources).orElseThrow(),
+                destinations.intersection(other.destinations).orElseThrow())
+            .within(other.protocols, other.ports)
+        : Optional.empty();
   }
 
   /** The narrowest prefix that holds all the sources. */
@@ -41,19 +100,19 @@ public record HeaderSpace(AddressSet sources, AddressSet destinations, Ports por
 
   /** The same packets, whoever sent them. */
   public HeaderSpace fromAnyone() {
-    return new HeaderSpace(sources, destinations, ports);
+    return sentBy("");
   }
 
   /** The widest part between two plain prefixes that holds one of its packets. */
   public HeaderSpace around(HeaderSpace packet) {
-    return new HeaderSpace(
-        sources.prefixAround(packet.src()), destinations.prefixAround(packet.dst()), ports, from);
+    return between(sources.prefixAround(packet.src()), destinations.prefixAround(packet.dst()));
   }
 
   public boolean overlaps(HeaderSpace other) {
     return ports.overlaps(other.ports)
         && destinations.overlaps(other.destinations)
-        && sources.overlaps(other.sources);
+        && sources.overlaps(other.sources)
+        && (protocols.equals(other.protocols) || within(other.protocols, other.ports).isPresent());
   }
 
   /** As parts between plain prefixes, or as one with its exceptions if those would be too many. */
@@ -61,7 +120,7 @@ public record HeaderSpace(AddressSet sources, AddressSet destinations, Ports por
     List<String> plain =
         sources
             .prefixes()
-            .flatMap(src -> destinations.prefixes().map(dst -> new HeaderSpace(src, dst, ports)))
+            .flatMap(src -> destinations.prefixes().map(dst -> between(src, dst)))
             .limit(MAX_DESCRIPTIONS + 1)
             .map(HeaderSpace::toString)
             .toList();
@@ -70,6 +129,10 @@ public record HeaderSpace(AddressSet sources, AddressSet destinations, Ports por
 
   @Override
   public String toString() {
-    return sources + " to " + destinations + (ports.equals(Ports.all()) ? "" : ", " + ports);
+    return sources
+        + " to "
+        + destinations
+        + (ports.equals(Ports.all()) ? "" : ", " + ports)
+        + (protocols.equals(Protocols.all()) ? "" : ", " + protocols);
   }
 }

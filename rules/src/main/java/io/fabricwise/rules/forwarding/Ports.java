@@ -1,13 +1,14 @@
 package io.fabricwise.rules.forwarding;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A set of destination ports: one port, or all but a few. */
 public sealed interface Ports {
   static Ports all() {
-    return new AllBut(List.of());
+    return AllBut.NONE;
   }
 
   boolean contains(long port);
@@ -18,6 +19,21 @@ public sealed interface Ports {
   default boolean overlaps(Ports other) {
     return (this instanceof AllBut && other instanceof AllBut)
         || (this instanceof One ? other.contains(example()) : contains(other.example()));
+  }
+
+  default Optional<Ports> intersection(Ports other) {
+    if (this instanceof AllBut(List<Integer> some) && other instanceof AllBut(List<Integer> more)) {
+      return Optional.of(new AllBut(Stream.concat(some.stream(), more.stream()).toList()));
+    }
+    return Optional.of(this instanceof One ? this : other).filter(_ -> overlaps(other));
+  }
+
+  /** The other ports, in sets that do not overlap. */
+  default List<Ports> complement() {
+    return switch (this) {
+      case One(int port) -> List.of(new AllBut(List.of(port)));
+      case AllBut(List<Integer> ports) -> ports.stream().<Ports>map(One::new).toList();
+    };
   }
 
   record One(int port) implements Ports {
@@ -38,8 +54,10 @@ public sealed interface Ports {
   }
 
   record AllBut(List<Integer> ports) implements Ports {
+    private static final AllBut NONE = new AllBut(List.of());
+
     public AllBut {
-      ports = ports.stream().sorted().toList();
+      ports = ports.stream().distinct().sorted().toList();
     }
 
     @Override

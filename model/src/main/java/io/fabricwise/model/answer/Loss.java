@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * One spell of loss.
  *
  * @param at the switches where the packets die; empty if silent loss could not be placed
- * @param share of the pair's packets. When only some ports are hit and no traffic shows their
- *     weight, a port that an entry names counts as much as all the others together.
+ * @param share of the pair's packets: as counted, or else by the tables, where a port that an entry
+ *     names weighs as much as all the others together
+ * @param shareBounds present if it shares a counter with other loss. The share is then the most.
  * @param began null if it began before anything that is still recorded
  * @param grew when a later change last added to it, if one did. The share holds from then.
  * @param ended null if it lasted to the end of the window
@@ -25,13 +26,14 @@ public record Loss(
     Outcome symptom,
     List<String> at,
     double share,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Bounds shareBounds,
     @Nullable Instant began,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant grew,
     @Nullable Instant ended,
     Evidence evidence,
     List<String> headers) {
 
-  /** Whether counts show the loss, or it follows from the tables alone. */
+  /** Whether counted packets are shown to be this loss's own, or it follows from the tables alone. */
   public enum Evidence {
     OBSERVED,
     PREDICTED;
@@ -41,6 +43,12 @@ public record Loss(
       return name().toLowerCase(Locale.ROOT);
     }
   }
+
+  /** The least and the most that a share can be. */
+  public record Bounds(double least, double most) {}
+
+  /** A share, and what it rests on. */
+  public record Share(double value, Evidence evidence, @Nullable Bounds bounds) {}
 
   public Loss {
     check(symptom != Outcome.DELIVERED, "delivery is not a symptom");
@@ -57,10 +65,15 @@ public record Loss(
       @Nullable Instant ended,
       Evidence evidence,
       List<String> headers) {
-    this(symptom, at, share, began, null, ended, evidence, headers);
+    this(symptom, at, share, null, began, null, ended, evidence, headers);
   }
 
   public Loss grownAt(Instant time) {
-    return new Loss(symptom, at, share, began, time, ended, evidence, headers);
+    return new Loss(symptom, at, share, shareBounds, began, time, ended, evidence, headers);
+  }
+
+  public Loss with(Share its) {
+    return new Loss(
+        symptom, at, its.value(), its.bounds(), began, grew, ended, its.evidence(), headers);
   }
 }

@@ -1,0 +1,129 @@
+package io.fabricwise.diagnosis.loss.counts;
+
+import io.fabricwise.model.answer.Loss;
+import io.fabricwise.rules.forwarding.HeaderSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** The part of the counted packets that a loss took, since the tables last changed that loss. */
+final class CountedShare {
+  /** Fewer packets than this give no share in percent. */
+  private static final long FEWEST_PACKETS = 100;
+
+  /** A float leaves out the rounding errors in a sum of parts. */
+  private record Way(Counter counter, float part) {}
+
+  private final Drops drops;
+  private final Drops.Owner owner;
+
+  private CountedShare(Drops drops, Drops.Owner owner) {
+    this.drops = drops;
+    this.owner = owner;
+  }
+
+  /** Empty if too few packets were sent in whole intervals since then, or it took none of them. */
+  static Optional<Loss.Share> of(Drops drops, Drops.Owner owner, long from, long to) {
+    return new CountedShare(drops, owner).during(from, to);
+  }
+
+  private Optional<Loss.Share> during(long from, long to) {
+    List<Interval> steady = steady(from, to);
+    Optional<Loss.Share> whole = over(steady);
+    if (whole.isEmpty() || whole.get().bounds() == null) {
+      return whole;
+    }
+    // It may have had its counters to itself for a time, or its packets may be known for the last.
+    NavigableSet<Long> cuts = new TreeSet<>(List.of(0L, Long.MAX_VALUE));
+    drops.fedBy(owner, from, to).forEach(stretch -> cuts.add(stretch.from()));
+    long left = RecordedDrops.AT_ONCE;
+    for (Interval interval : steady.reversed()) {
+      left -= RecordedDrops.cost(interval);
+      if (left < 0) {
+        cuts.add(interval.to);
+        break;
+      }
+    }
+    List<Loss.Share> parts =
+        cuts.tailSet(0L, false).descendingSet().stream()
+            .map(end -> steady.stream().filter(each -> each.within(floor(cuts, end), end)).toList())
+            .flatMap(part -> over(part).stream())
+            .toList();
+    return parts.stream()
+        .filter(part -> part.bounds() == null)
+        .findFirst()
+        .or(() -> parts.stream().findFirst())
+        .or(() -> whole);
+  }
+
+  private static long floor(NavigableSet<Long> cuts, long end) {
+    return cuts.headSet(end, false).last();
+  }
+
+  /** The intervals of a span in which the tables lost the same of it as at the span's end. */
+  private List<Interval> steady(long from, long to) {
+    NavigableMap<Long, Feeders> before = drops.ledger.tables().headMap(to, false);
+    Map<Way, HeaderSet> last = before.isEmpty() ? Map.of() : own(before.lastEntry().getValue());
+    Set<Feeders> same =
+        before.descendingMap().values().stream()
+            .takeWhile(state -> isAlike(own(state), last))
+            .collect(Collectors.toSet());
+    return drops.ledger.intervals().stream()
+        .filter(each -> each.within(from, to) && same.containsAll(drops.ledger.met(each)))
+        .toList();
+  }
+
+  /** Its headers, by where they end and how many of their paths lead there. */
+  private Map<Way, HeaderSet> own(Feeders state) {
+    Map<Way, HeaderSet> own = new HashMap<>();
+    for (Feeders.Feeder feeder : state.all()) {
+      if (owner.at().test(feeder.site()) && feeder.headers().overlaps(owner.headers())) {
+        Counter counter = Counter.of(feeder.site());
+        state
+            .ways(counter)
+            .forEach(
+                (headers, part) -> {
+                  if (headers.overlaps(feeder.headers())) {
+                    own.merge(
+                        new Way(counter, part.floatValue()),
+                        headers.intersection(owner.headers()),
+                        HeaderSet::union);
+                  }
+                });
+      }
+    }
+    return own;
+  }
+
+  private static boolean isAlike(Map<Way, HeaderSet> one, Map<Way, HeaderSet> other) {
+    return one.keySet().equals(other.keySet())
+        && one.keySet().stream()
+            .allMatch(
+                way -> {
+                  HeaderSet its = one.getOrDefault(way, HeaderSet.NONE);
+                  HeaderSet theirs = other.getOrDefault(way, HeaderSet.NONE);
+                  return its.equals(theirs) || (its.contains(theirs) && theirs.contains(its));
+                });
+  }
+
+  private Optional<Loss.Share> over(List<Interval> intervals) {
+    double sent = Interval.sent(intervals);
+    DropBounds lost =
+        sent < FEWEST_PACKETS
+            ? DropBounds.NONE
+            : drops.of(owner, intervals.getFirst().from, intervals.getLast().to);
+    if (lost.most() == 0) {
+      return Optional.empty();
+    }
+    Loss.Bounds bounds =
+        new Loss.Bounds(Math.min(1, lost.least() / sent), Math.min(1, lost.most() / sent));
+    return Optional.of(
+        new Loss.Share(bounds.most(), Loss.Evidence.OBSERVED, lost.isExact() ? null : bounds));
+  }
+}

@@ -1,0 +1,131 @@
+package io.fabricwise.diagnosis.loss.counts;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
+import io.fabricwise.diagnosis.trace.Site;
+import io.fabricwise.rules.forwarding.HeaderSet;
+import io.fabricwise.rules.forwarding.HeaderSpace;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Whose a ledger's drops are. One is a loss's own if nothing else can have fed its counter, or if
+ * its recorded packet shows so. The others only bound it.
+ */
+final class Drops {
+  /** One loss: the packets with some headers that end at some sites. */
+  record Owner(HeaderSet headers, Predicate<Site> at) {
+    HeaderSet own(Stretch stretch) {
+      return stretch.headersAt(at).intersection(headers);
+    }
+
+    HeaderSet rivals(Stretch stretch) {
+      return stretch.headersAt(at.negate()).union(stretch.headersAt(at).minus(headers));
+    }
+
+    boolean feeds(Stretch stretch) {
+      return stretch.headersAt(at).overlaps(headers);
+    }
+  }
+
+  final Ledger ledger;
+  private final RecordedDrops recorded;
+  private final Supplier<Suspects> suspects;
+
+  Drops(Ledger ledger, RecordedDrops recorded) {
+    this.ledger = ledger;
+    this.recorded = recorded;
+    suspects = Suppliers.memoize(() -> new Suspects(ledger));
+  }
+
+  /** The stretches that overlap {@code [from, to)}, and that a loss can have fed. */
+  List<Stretch> fedBy(Owner owner, long from, long to) {
+    return ledger.stretches().stream()
+        .filter(each -> from < each.to() && each.from() < to && owner.feeds(each))
+        .toList();
+  }
+
+  DropBounds of(Owner owner, long from, long to) {
+    return fedBy(owner, from, to).stream()
+        .map(stretch -> of(owner, stretch, from, to))
+        .reduce(DropBounds.NONE, DropBounds::plus);
+  }
+
+  DropBounds of(Owner owner, Stretch stretch, long from, long to) {
+    List<Interval> dropping = stretch.dropping(from, to);
+    long all = dropping.stream().mapToLong(stretch.counter::in).sum();
+    HeaderSet rivals = owner.rivals(stretch);
+    if (all == 0 || rivals.isEmpty()) {
+      return DropBounds.exactly(all);
+    }
+    HeaderSet own = owner.own(stretch);
+    Tally whole = new Tally();
+    Tally rest = new Tally();
+    Map<Interval, RecordedDrops.Seen> seen = recorded.in(stretch.counter, dropping);
+    seen.forEach(
+        (interval, packets) -> {
+          (packets.whole() ? whole : rest).seen.addAll(packets.headers());
+          whole.counted += packets.whole() ? stretch.counter.in(interval) : 0;
+        });
+    rest.counted = all - whole.counted;
+    DropBounds bounds = whole.divide(own, rivals, whole.headers());
+    if (rest.counted == 0) {
+      return bounds;
+    }
+    // A packet outweighs what silence suggests.
+    HeaderSet left = suspects.get().of(stretch);
+    boolean upheld = left.contains(whole.headers()) && left.contains(rest.headers());
+    return bounds.plus(rest.divide(own, rivals, upheld ? left : stretch.headers));
+  }
+
+  /** Whether the records show that it lost a packet in {@code [from, to)}. */
+  boolean show(Owner owner, long from, long to) {
+    List<Stretch> open = new ArrayList<>();
+    for (Stretch stretch : fedBy(owner, from, to).reversed()) {
+      DropBounds bounds = of(owner, stretch, from, to);
+      if (bounds.least() > 0) {
+        return true;
+      } else if (bounds.most() > 0) {
+        open.add(stretch);
+      }
+    }
+    return !open.isEmpty()
+        && suspects.get().steps().stream()
+            .filter(step -> open.contains(step.higher()))
+            .anyMatch(step -> !owner.rivals(step.higher()).overlaps(step.headers()));
+  }
+
+  /** Some of a counter's drops, and the packets that were recorded of them. */
+  private static final class Tally {
+    final Multiset<HeaderSpace> seen = LinkedHashMultiset.create();
+    long counted;
+
+    HeaderSet headers() {
+      return HeaderSet.of(seen.elementSet());
+    }
+
+    /** {@code fed} has the header of each of them. */
+    DropBounds divide(HeaderSet own, HeaderSet rivals, HeaderSet fed) {
+      if (!own.overlaps(fed)) {
+        return DropBounds.NONE;
+      } else if (!rivals.overlaps(fed)) {
+        return DropBounds.exactly(counted);
+      }
+      long least = Math.min(counted, seen(own, rivals));
+      return new DropBounds(least, Math.max(least, counted - seen(rivals, own)));
+    }
+
+    private long seen(HeaderSet among, HeaderSet butNot) {
+      long packets = 0;
+      for (Multiset.Entry<HeaderSpace> flow : seen.entrySet()) {
+        HeaderSet header = new HeaderSet(List.of(flow.getElement()));
+        packets += among.overlaps(header) && !butNot.overlaps(header) ? flow.getCount() : 0;
+      }
+      return packets;
+    }
+  }
+}

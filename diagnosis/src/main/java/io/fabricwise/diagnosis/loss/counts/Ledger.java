@@ -1,0 +1,165 @@
+package io.fabricwise.diagnosis.loss.counts;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import io.fabricwise.diagnosis.loss.tables.PairPaths;
+import io.fabricwise.diagnosis.read.Durations;
+import io.fabricwise.diagnosis.trace.Site;
+import io.fabricwise.model.packet.Counts;
+import io.fabricwise.rules.forwarding.HeaderSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** A pair's counts laid beside its tables: each counter as a series of {@link Stretch}es. */
+final class Ledger {
+  /** It takes this many packets on a way to show that none of them has some header. */
+  static final double ENOUGH_PACKETS = 2_000;
+
+  private final NavigableMap<Long, Feeders> tables = new TreeMap<>();
+  private final List<Interval> intervals = new ArrayList<>();
+  private final List<Stretch> stretches = new ArrayList<>();
+
+  /** {@code counts} follow on one another, the oldest first. */
+  Ledger(List<PairCounts> counts, long until) {
+    for (PairCounts some : counts) {
+      addTables(some);
+      long from = intervals.isEmpty() ? 0 : intervals.getLast().to;
+      some.overlapping(from, until).stream().filter(it -> it.from >= from).forEach(intervals::add);
+    }
+    cut();
+    stretches.sort(Comparator.comparingLong(Stretch::from));
+  }
+
+  private void addTables(PairCounts counts) {
+    PairPaths paths = counts.paths();
+    TreeSet<Long> changes = new TreeSet<>();
+    paths.during(0, Long.MAX_VALUE - 1).forEach(phase -> changes.add(phase.from()));
+    paths.paths().forEach(path -> changes.add(path.flow().to()));
+    tables.tailMap(changes.first()).clear();
+    for (long time : changes.headSet(Long.MAX_VALUE)) {
+      Feeders next = new Feeders(paths, time, counts.probes());
+      if (tables.isEmpty() || !tables.lastEntry().getValue().all().equals(next.all())) {
+        tables.put(time, next);
+      }
+    }
+  }
+
+  private void cut() {
+    Map<Counter, Integer> began = new HashMap<>();
+    Map<Counter, Map<Site, HeaderSet>> open = Map.of();
+    List<Feeders> met = List.of();
+    for (int i = 0; i <= intervals.size(); i++) {
+      List<Feeders> meets = i < intervals.size() ? List.copyOf(met(intervals.get(i))) : List.of();
+      if (meets.equals(met)) {
+        continue;
+      }
+      Map<Counter, Map<Site, HeaderSet>> next = together(meets);
+      for (Counter counter : open.keySet()) {
+        Map<Site, HeaderSet> feeders = requireNonNull(open.get(counter));
+        if (!feeders.equals(next.get(counter))) {
+          add(counter, feeders, intervals.subList(requireNonNull(began.remove(counter)), i));
+        }
+      }
+      for (Counter counter : next.keySet()) {
+        began.putIfAbsent(counter, i);
+      }
+      open = next;
+      met = meets;
+    }
+  }
+
+  private static Map<Counter, Map<Site, HeaderSet>> together(List<Feeders> states) {
+    Map<Counter, Map<Site, HeaderSet>> all = new LinkedHashMap<>();
+    for (Feeders state : states) {
+      state
+          .byCounter()
+          .forEach(
+              (counter, feeders) -> {
+                Map<Site, HeaderSet> known = all.computeIfAbsent(counter, _ -> new LinkedHashMap<>());
+                feeders.forEach((site, headers) -> known.merge(site, headers, Ledger::wider));
+              });
+    }
+    return all;
+  }
+
+  private static HeaderSet wider(HeaderSet one, HeaderSet other) {
+    return one.equals(other) || one.contains(other)
+        ? one
+        : other.contains(one) ? other : one.union(other);
+  }
+
+  /** A long silence at either end is a stretch of its own, as it is no less telling there. */
+  private void add(Counter counter, Map<Site, HeaderSet> feeders, List<Interval> all) {
+    int first = longSilence(counter, all);
+    int end = Math.max(first, all.size() - longSilence(counter, Lists.reverse(all)));
+    for (List<Interval> part :
+        List.of(all.subList(0, first), all.subList(first, end), all.subList(end, all.size()))) {
+      if (!part.isEmpty()) {
+        stretches.add(new Stretch(counter, feeders, part));
+      }
+    }
+  }
+
+  private static int longSilence(Counter counter, List<Interval> intervals) {
+    List<Interval> silent = intervals.stream().takeWhile(each -> counter.in(each) == 0).toList();
+    long lasted = silent.stream().mapToLong(each -> each.to - each.from).sum();
+    return lasted > Durations.TRANSIENT && Interval.sent(silent) >= ENOUGH_PACKETS
+        ? silent.size()
+        : 0;
+  }
+
+  /** The tables that an interval's packets may have met, on their way or by another clock. */
+  Collection<Feeders> met(Interval interval) {
+    long from = interval.from - Durations.SILENT_FLOOR_AT_A_CHANGE;
+    long first = Objects.requireNonNullElse(tables.floorKey(from), from);
+    return tables.subMap(first, interval.to + Counts.GRACE_MICROS).values();
+  }
+
+  /** Those of a stretch's intervals in which all its feeders were there throughout. */
+  List<Interval> steady(Stretch stretch) {
+    return stretch.intervals.stream()
+        .filter(each -> each.sent > 0)
+        .filter(
+            each ->
+                met(each).stream()
+                    .allMatch(state -> stretch.feeders.equals(state.byCounter().get(stretch.counter))))
+        .toList();
+  }
+
+  /** For each feeder of a stretch, how many packets would have fed it, had they all been its. */
+  Map<HeaderSet, Double> exposures(Stretch stretch) {
+    Map<Feeders, Long> sent = new LinkedHashMap<>();
+    steady(stretch).forEach(each -> sent.merge(met(each).iterator().next(), each.sent, Long::sum));
+    Map<HeaderSet, Double> exposures = new LinkedHashMap<>();
+    sent.forEach(
+        (state, packets) ->
+            state
+                .ways(stretch.counter)
+                .forEach((headers, way) -> exposures.merge(headers, packets * way, Double::sum)));
+    return exposures;
+  }
+
+  /** In order of beginning. */
+  List<Stretch> stretches() {
+    return stretches;
+  }
+
+  List<Interval> intervals() {
+    return intervals;
+  }
+
+  /** The tables from each time at which their loss changed. */
+  NavigableMap<Long, Feeders> tables() {
+    return tables;
+  }
+}

@@ -1,0 +1,115 @@
+package io.fabricwise.diagnosis.loss.counts;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.common.math.DoubleMath;
+import io.fabricwise.rules.forwarding.HeaderSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What the counts alone show of who fed a counter. They never divide it. They can only rule out
+ * headers that were silent right up to its drops, or from right after them, and show that some are
+ * in use by a step at the very moment when those came or went.
+ */
+final class Suspects {
+  /** Anything that is likelier than this by chance shows nothing. */
+  private static final double CHANCE = 0.001;
+
+  /** A step is measured against at most this many intervals on each side. */
+  private static final int COMPARED = 60;
+
+  /** The counter was higher all through one side of an edge, where these headers fed it too. */
+  record Step(Stretch higher, HeaderSet headers) {}
+
+  private final Ledger ledger;
+  private final Map<Stretch, HeaderSet> sinceSilence;
+  private final Map<Stretch, HeaderSet> untilSilence;
+  private final List<Step> steps = new ArrayList<>();
+
+  Suspects(Ledger ledger) {
+    this.ledger = ledger;
+    sinceSilence = pass(Comparator.comparingLong(Stretch::from));
+    untilSilence = pass(Comparator.comparingLong(Stretch::to).reversed());
+    findSteps();
+  }
+
+  /** The headers that may have fed a stretch with drops. */
+  HeaderSet of(Stretch stretch) {
+    HeaderSet one = requireNonNull(sinceSilence.get(stretch));
+    HeaderSet other = requireNonNull(untilSilence.get(stretch));
+    return one.equals(other) ? one : one.overlaps(other) ? one.intersection(other) : stretch.headers;
+  }
+
+  List<Step> steps() {
+    return steps;
+  }
+
+  private Map<Stretch, HeaderSet> pass(Comparator<Stretch> order) {
+    Map<Stretch, HeaderSet> suspects = new HashMap<>();
+    Silences silences = new Silences();
+    for (Stretch stretch :
+        ledger.stretches().stream().sorted(order.thenComparingLong(each -> each.drops)).toList()) {
+      if (stretch.drops == 0) {
+        ledger.exposures(stretch).forEach(silences::add);
+        continue;
+      }
+      // A few stray packets may all fall on one side of an edge, though they come at any time.
+      double sent = Interval.sent(stretch.intervals);
+      HeaderSet left =
+          stretch.headers.minus(
+              silences.silent(passed -> Math.pow(sent / (sent + passed), stretch.drops) < CHANCE));
+      // If all were silent, any of them may have come into use.
+      suspects.put(stretch, left.isEmpty() ? stretch.headers : left);
+      silences.end(left.isEmpty() ? stretch.headers : left);
+    }
+    return suspects;
+  }
+
+  private void findSteps() {
+    Map<Counter, Stretch> latest = new LinkedHashMap<>();
+    for (Stretch later : ledger.stretches()) {
+      List<Interval> after = ledger.steady(later);
+      Stretch earlier = after.isEmpty() ? null : latest.put(later.counter, later);
+      if (earlier != null) {
+        List<Interval> before = Lists.reverse(ledger.steady(earlier));
+        addStep(earlier, before, later, after);
+        addStep(later, after, earlier, before);
+      }
+    }
+  }
+
+  /** Both lists begin at the edge. */
+  private void addStep(Stretch low, List<Interval> lows, Stretch high, List<Interval> highs) {
+    List<Interval> usual = lows.subList(0, Math.min(COMPARED, lows.size()));
+    int above =
+        (int)
+            highs.stream()
+                .limit(COMPARED)
+                .takeWhile(each -> usual.stream().allMatch(it -> exceeds(high.counter, each, it)))
+                .count();
+    // By chance, each order of the intervals is as likely as any other.
+    double orders =
+        DoubleMath.factorial(usual.size() + above)
+            / (DoubleMath.factorial(usual.size()) * DoubleMath.factorial(above));
+    if (1 / orders < CHANCE) {
+      HeaderSet added = of(high).minus(low.headers);
+      if (!added.isEmpty()) {
+        steps.add(new Step(high, added));
+      }
+    }
+  }
+
+  /** Both by the packet and by the second, since either alone also changes with the load. */
+  private static boolean exceeds(Counter counter, Interval one, Interval other) {
+    double its = counter.in(one);
+    double theirs = counter.in(other);
+    return its * other.sent > theirs * one.sent
+        && its * (other.to - other.from) > theirs * (one.to - one.from);
+  }
+}

@@ -1,0 +1,209 @@
+package io.fabricwise.diagnosis.loss.counts;
+
+import com.google.common.collect.Iterables;
+import io.fabricwise.diagnosis.read.Known;
+import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.trace.Site;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.answer.Loss;
+import io.fabricwise.model.history.Reason;
+import io.fabricwise.rules.forwarding.HeaderSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a pair's traffic shows of the loss in its tables: who uses some headers, and how many
+ * packets a loss took. Spans are {@code [from, to)}, and those of the loss, not of the window. It
+ * reads as far before the window as a question needs, up to a day.
+ */
+public final class Traffic {
+  private static final long LONGEST_LOOK = Times.DAY;
+
+  /** Clients that were sending when their packets began to be lost show within this long. */
+  private static final long FIRST_TRIES = Times.MINUTE;
+
+  /** Some of the counts, from a time to the end of the window. */
+  private final class Look {
+    final List<PairCounts> counts;
+    final Drops drops;
+    private @Nullable Look longer;
+
+    Look(List<PairCounts> counts) {
+      this.counts = counts;
+      drops = new Drops(new Ledger(counts, until), recorded);
+    }
+
+    long since() {
+      return counts.getFirst().since();
+    }
+
+    @Nullable Look longer() {
+      if (longer == null && until - since() < LONGEST_LOOK && counts.getFirst().areKept()) {
+        longer =
+            counts
+                .getFirst()
+                .earlier()
+                .map(before -> new Look(Stream.concat(Stream.of(before), counts.stream()).toList()))
+                .orElse(null);
+      }
+      return longer;
+    }
+
+    /** Whether it reaches back to where a loss began. */
+    boolean covers(Drops.Owner owner, long from) {
+      return since() <= from
+          || drops.ledger.tables().headMap(since(), true).values().stream()
+              .flatMap(state -> state.all().stream())
+              .noneMatch(feeder -> feeder.headers().overlaps(owner.headers()));
+    }
+  }
+
+  private final PairCounts counts;
+  private final long until;
+  private final RecordedDrops recorded;
+  private final Look window;
+
+  /** It goes by the intervals that begin before {@code until}. */
+  public Traffic(PairCounts counts, long until) {
+    this.counts = counts;
+    this.until = until;
+    recorded = new RecordedDrops(counts.history(), counts.pair());
+    window = new Look(List.of(counts));
+  }
+
+  private Iterable<Look> looks() {
+    return () -> Stream.iterate(window, Objects::nonNull, Look::longer).iterator();
+  }
+
+  /**
+   * Whether the pair uses some headers that were lost all through a span. Clients give up, so only
+   * a silence that reaches back to its beginning shows that none does.
+   *
+   * @param from 0 if it is not known
+   * @return with no lacks if it is unknown for want of traffic, or of any counts but the probes'
+   */
+  public Known<Use> use(HeaderSet headers, long from, long to) {
+    if (!counts.areKept() || counts.areProbes()) {
+      return Known.fully(Use.UNKNOWN);
+    }
+    Drops.Owner owner = new Drops.Owner(headers, _ -> true);
+    Look last = window;
+    for (Look look : looks()) {
+      last = look;
+      if (look.drops.show(owner, from, to)) {
+        return Known.fully(Use.IN_USE);
+      } else if (look.covers(owner, from) && isSilent(look.drops, owner, from, to)) {
+        break;
+      }
+    }
+    List<Look> seen = new ArrayList<>(List.of(last));
+    if (from > 0 && !last.covers(owner, from)) {
+      seen.add(new Look(List.of(counts.over(from - FIRST_TRIES, from + Times.HOUR))));
+    }
+    List<Lack> lacks = new ArrayList<>();
+    for (Look look : seen) {
+      List<Lack> shared = sharedCounters(look.drops, owner, from, to);
+      // What shows who fed a counter at another time shows it in use at this one.
+      if (look.drops.show(owner, from, to)
+          || (!shared.isEmpty() && look.drops.show(owner, 0, Long.MAX_VALUE))) {
+        return Known.fully(Use.IN_USE);
+      }
+      lacks.addAll(shared);
+      lacks.addAll(lacksAtFirst(look, from, to));
+    }
+    if (lacks.isEmpty() && isSilent(last.drops, owner, from, to)) {
+      return Known.fully(Use.UNUSED);
+    }
+    lacks.addAll(counts.lacks(Math.max(from, counts.since()), Math.min(to, until)));
+    return new Known<>(Use.UNKNOWN, lacks);
+  }
+
+  /** A rule that is older than all the counts must not leave every answer incomplete for ever. */
+  private List<Lack> lacksAtFirst(Look look, long from, long to) {
+    long end = Math.min(from + FIRST_TRIES, Math.min(to, until));
+    return look.counts.stream()
+        .flatMap(some -> some.lacks(Math.max(from, some.since()), end).stream())
+        .filter(lack -> lack.missing().reason() == Reason.GAP)
+        .toList();
+  }
+
+  private static boolean isSilent(Drops drops, Drops.Owner owner, long from, long to) {
+    if (drops.of(owner, from, to).most() > 0) {
+      return false;
+    }
+    Silences silences = new Silences();
+    for (Stretch stretch : drops.fedBy(owner, 0, Long.MAX_VALUE)) {
+      if (stretch.drops == 0 || (from < stretch.to() && stretch.from() < to)) {
+        drops.ledger.exposures(stretch).forEach(silences::add);
+      }
+    }
+    return silences.silent(_ -> true).contains(owner.headers());
+  }
+
+  /** The switches with drops that may or may not be a loss's. */
+  private List<Lack> sharedCounters(Drops drops, Drops.Owner owner, long from, long to) {
+    return drops.fedBy(owner, from, to).stream()
+        .filter(stretch -> !drops.of(owner, stretch, from, to).isExact())
+        .map(stretch -> stretch.counter.device())
+        .map(device -> device.isEmpty() ? counts.source() : device)
+        .distinct()
+        .map(device -> Lack.of(device, Reason.UNRECORDED))
+        .toList();
+  }
+
+  /** How many packets with some headers ended at some sites, in the intervals that a span meets. */
+  public DropBounds drops(HeaderSet headers, Predicate<Site> at, long from, long to) {
+    return bounds(headers, at, from, to).value();
+  }
+
+  /** The same, with the switches whose counters keep the bounds apart. */
+  public Known<DropBounds> bounds(HeaderSet headers, Predicate<Site> at, long from, long to) {
+    Drops.Owner owner = new Drops.Owner(headers, at);
+    Drops drops = telling(owner, from, to);
+    DropBounds bounds = drops.of(owner, from, to);
+    return new Known<>(
+        bounds, bounds.isExact() ? List.of() : sharedCounters(drops, owner, from, to));
+  }
+
+  /** The shortest look that leaves no doubt about a span's drops, or else the longest. */
+  private Drops telling(Drops.Owner owner, long from, long to) {
+    for (Look look : looks()) {
+      if (look.covers(owner, from) && look.drops.of(owner, from, to).isExact()) {
+        return look.drops;
+      }
+    }
+    return Iterables.getLast(looks()).drops;
+  }
+
+  /**
+   * The share of a loss as it was at the end of a span.
+   *
+   * @param predicted what the tables make it
+   * @param wholePair whether the share is to be of all the pair's packets, as the counts are
+   */
+  public Loss.Share share(
+      HeaderSet headers, Predicate<Site> at, long from, long to, double predicted, boolean wholePair) {
+    Drops.Owner owner = new Drops.Owner(headers, at);
+    Loss.Share share = new Loss.Share(predicted, Loss.Evidence.PREDICTED, null);
+    for (Look look : looks()) {
+      if (look.drops.show(owner, from, to)) {
+        Optional<Loss.Share> counted =
+            wholePair && predicted < 1
+                ? CountedShare.of(look.drops, owner, from, to)
+                : Optional.empty();
+        share = counted.orElse(new Loss.Share(predicted, Loss.Evidence.OBSERVED, null));
+        if (share.bounds() == null) {
+          break;
+        }
+      } else if (look.covers(owner, from) && look.drops.of(owner, from, to).most() == 0) {
+        break;
+      }
+    }
+    return share;
+  }
+}

@@ -33,7 +33,9 @@ public record Loss(
     Evidence evidence,
     List<String> headers) {
 
-  /** Whether counted packets are shown to be this loss's own, or it follows from the tables alone. */
+  /**
+   * Whether counted packets are shown to be this loss's own, or it follows from the tables alone.
+   */
   public enum Evidence {
     OBSERVED,
     PREDICTED;

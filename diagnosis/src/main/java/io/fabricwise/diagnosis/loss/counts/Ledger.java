@@ -85,7 +85,8 @@ final class Ledger {
           .byCounter()
           .forEach(
               (counter, feeders) -> {
-                Map<Site, HeaderSet> known = all.computeIfAbsent(counter, _ -> new LinkedHashMap<>());
+                Map<Site, HeaderSet> known =
+                    all.computeIfAbsent(counter, _ -> new LinkedHashMap<>());
                 feeders.forEach((site, headers) -> known.merge(site, headers, Ledger::wider));
               });
     }
@@ -132,7 +133,8 @@ final class Ledger {
         .filter(
             each ->
                 met(each).stream()
-                    .allMatch(state -> stretch.feeders.equals(state.byCounter().get(stretch.counter))))
+                    .allMatch(
+                        state -> stretch.feeders.equals(state.byCounter().get(stretch.counter))))
         .toList();
   }
 

@@ -39,7 +39,8 @@ final class Silences {
   HeaderSet silent(DoublePredicate telling) {
     return HeaderSet.of(
         passed.entrySet().stream()
-            .filter(each -> each.getValue() >= Ledger.ENOUGH_PACKETS && telling.test(each.getValue()))
+            .filter(
+                each -> each.getValue() >= Ledger.ENOUGH_PACKETS && telling.test(each.getValue()))
             .flatMap(each -> each.getKey().parts().stream())
             .toList());
   }

@@ -43,7 +43,9 @@ final class Suspects {
   HeaderSet of(Stretch stretch) {
     HeaderSet one = requireNonNull(sinceSilence.get(stretch));
     HeaderSet other = requireNonNull(untilSilence.get(stretch));
-    return one.equals(other) ? one : one.overlaps(other) ? one.intersection(other) : stretch.headers;
+    return one.equals(other)
+        ? one
+        : one.overlaps(other) ? one.intersection(other) : stretch.headers;
   }
 
   List<Step> steps() {
@@ -63,7 +65,8 @@ final class Suspects {
       double sent = Interval.sent(stretch.intervals);
       HeaderSet left =
           stretch.headers.minus(
-              silences.silent(passed -> Math.pow(sent / (sent + passed), stretch.drops) < CHANCE));
+              silences.silent(
+                  passed -> Math.pow(sent / (sent + passed), (double) stretch.drops) < CHANCE));
       // If all were silent, any of them may have come into use.
       suspects.put(stretch, left.isEmpty() ? stretch.headers : left);
       silences.end(left.isEmpty() ? stretch.headers : left);

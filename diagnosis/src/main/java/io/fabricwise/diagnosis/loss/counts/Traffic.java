@@ -187,7 +187,12 @@ public final class Traffic {
    * @param wholePair whether the share is to be of all the pair's packets, as the counts are
    */
   public Loss.Share share(
-      HeaderSet headers, Predicate<Site> at, long from, long to, double predicted, boolean wholePair) {
+      HeaderSet headers,
+      Predicate<Site> at,
+      long from,
+      long to,
+      double predicted,
+      boolean wholePair) {
     Drops.Owner owner = new Drops.Owner(headers, at);
     Loss.Share share = new Loss.Share(predicted, Loss.Evidence.PREDICTED, null);
     for (Look look : looks()) {

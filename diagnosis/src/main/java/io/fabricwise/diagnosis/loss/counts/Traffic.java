@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.loss.counts;
 
-import com.google.common.collect.Iterables;
 import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.diagnosis.trace.Site;
@@ -172,12 +171,14 @@ public final class Traffic {
 
   /** The shortest look that leaves no doubt about a span's drops, or else the longest. */
   private Drops telling(Drops.Owner owner, long from, long to) {
+    Drops drops = window.drops;
     for (Look look : looks()) {
-      if (look.covers(owner, from) && look.drops.of(owner, from, to).isExact()) {
-        return look.drops;
+      drops = look.drops;
+      if (look.covers(owner, from) && drops.of(owner, from, to).isExact()) {
+        break;
       }
     }
-    return Iterables.getLast(looks()).drops;
+    return drops;
   }
 
   /**

@@ -1,17 +1,17 @@
 package io.fabricwise.cli;
 
-import io.fabricwise.client.local.LocalCluster;
-import io.fabricwise.client.ClusterFolder;
-import io.fabricwise.agent.GrpcTransport;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import java.lang.reflect.Field;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fabricwise.agent.GrpcTransport;
+import io.fabricwise.client.ClusterFolder;
+import io.fabricwise.client.local.LocalCluster;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
+import java.lang.reflect.Field;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.slf4j.LoggerFactory;
 
 class LoggingTest {

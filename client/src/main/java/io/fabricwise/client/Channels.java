@@ -1,11 +1,11 @@
 package io.fabricwise.client;
 
-import io.grpc.netty.shaded.io.netty.util.internal.logging.InternalLoggerFactory;
 import io.fabricwise.client.access.Tls;
 import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.grpc.ManagedChannelBuilder;
 import io.grpc.TlsChannelCredentials;
+import io.grpc.netty.shaded.io.netty.util.internal.logging.InternalLoggerFactory;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;

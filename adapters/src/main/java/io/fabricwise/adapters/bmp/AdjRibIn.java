@@ -1,13 +1,13 @@
 package io.fabricwise.adapters.bmp;
 
-import com.google.common.collect.Maps;
-import java.util.HashSet;
 import static io.fabricwise.model.Checks.require;
 
+import com.google.common.collect.Maps;
 import io.fabricwise.agent.Device;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.Tuple;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -84,7 +84,8 @@ public final class AdjRibIn {
       }
       case BmpMessage.Initiation _, BmpMessage.Other _ -> {}
     }
-    require(entries + cutOff.size() <= MAX_ENTRIES, "the router holds over %d BGP routes", MAX_ENTRIES);
+    require(
+        entries + cutOff.size() <= MAX_ENTRIES, "the router holds over %d BGP routes", MAX_ENTRIES);
     return changed;
   }
 

@@ -1,8 +1,8 @@
 package io.fabricwise.adapters.bmp;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static io.fabricwise.model.Checks.require;
 import static io.fabricwise.model.codec.NetworkBytes.take;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.codec.NetworkBytes;

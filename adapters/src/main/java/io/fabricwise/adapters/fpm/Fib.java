@@ -1,10 +1,8 @@
 package io.fabricwise.adapters.fpm;
 
-import java.util.stream.IntStream;
-import static io.fabricwise.adapters.fpm.RouteMessage.MAIN_TABLE;
-import static io.fabricwise.adapters.fpm.Netlink.take;
 import static io.fabricwise.adapters.fpm.Netlink.attributes;
-import java.util.Objects;
+import static io.fabricwise.adapters.fpm.Netlink.take;
+import static io.fabricwise.adapters.fpm.RouteMessage.MAIN_TABLE;
 import static io.fabricwise.model.Checks.require;
 
 import com.google.common.collect.HashMultimap;
@@ -17,7 +15,6 @@ import io.fabricwise.adapters.fpm.NextHops.Ids;
 import io.fabricwise.adapters.fpm.NextHops.Port;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Prefix;
-import io.fabricwise.model.codec.NetworkBytes;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
@@ -31,6 +28,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -168,7 +166,9 @@ public final class Fib {
     Set<Prefix> touched = new LinkedHashSet<>();
     boolean samePorts = before != null && before.portsInUse().equals(listing.portsInUse());
     for (Prefix prefix :
-        before != null && samePorts ? Sets.union(before.prefixes(), listing.prefixes()) : told.keySet()) {
+        before != null && samePorts
+            ? Sets.union(before.prefixes(), listing.prefixes())
+            : told.keySet()) {
       Told route = told.get(prefix);
       if (route != null && !waysOf(prefix, route, before).equals(waysOf(prefix, route, listing))) {
         touched.add(prefix);
@@ -280,7 +280,8 @@ public final class Fib {
     } else {
       ByteBuffer index = attributes.get(NHA_OIF);
       Port port = new Port(index == null ? 0 : index.getInt(), family);
-      hop = RouteMessage.direct(attributes.get(NHA_GATEWAY), attributes.containsKey(NHA_ENCAP), port);
+      hop =
+          RouteMessage.direct(attributes.get(NHA_GATEWAY), attributes.containsKey(NHA_ENCAP), port);
     }
     touched.addAll(unknown);
     touched.addAll(using(nextHops.define(id, hop)));

@@ -1,11 +1,10 @@
 package io.fabricwise.adapters.fpm;
 
-import io.fabricwise.adapters.fpm.NextHops.Port;
-import io.fabricwise.adapters.fpm.NextHops.Direct;
-import java.util.HashSet;
 import static io.fabricwise.model.Checks.require;
 
+import io.fabricwise.adapters.fpm.NextHops.Direct;
 import io.fabricwise.adapters.fpm.NextHops.Hop;
+import io.fabricwise.adapters.fpm.NextHops.Port;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Prefix;
 import java.io.DataInputStream;
@@ -14,6 +13,7 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The routes that a kernel has by itself or by hand, from {@code ip route save table all}. FRR 10
- * does not always say where they lead, nor that they have gone, nor that a link has left its groups.
+ * does not always say where they lead, nor that they have gone, nor that a link has left its
+ * groups.
  */
 public final class KernelTable {
   private static final int MAGIC = 0x45311224;
@@ -46,7 +47,8 @@ public final class KernelTable {
       byte[] rest = new byte[length - 4];
       in.readFully(rest);
       try {
-        table.add(RouteMessage.read(ByteBuffer.wrap(rest).order(ByteOrder.LITTLE_ENDIAN).position(12)));
+        table.add(
+            RouteMessage.read(ByteBuffer.wrap(rest).order(ByteOrder.LITTLE_ENDIAN).position(12)));
       } catch (BufferUnderflowException e) {
         throw new BadInputException("a kernel's route is cut short", e);
       }

@@ -1,10 +1,7 @@
 package io.fabricwise.adapters.frr;
 
-import io.fabricwise.model.BadInputException;
-import java.util.Objects;
-import java.util.HashSet;
-import java.util.Set;
 import io.fabricwise.adapters.Drain;
+import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.codec.NetworkBytes;
 import java.io.Closeable;
@@ -16,7 +13,10 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -110,7 +110,8 @@ final class Doorway implements Closeable {
       }
     } catch (IOException | BadInputException e) {
       if (server.isOpen()) {
-        log.accept(router + ": closed a connection: " + Objects.toString(e.getMessage(), "it ended"));
+        log.accept(
+            router + ": closed a connection: " + Objects.toString(e.getMessage(), "it ended"));
       }
     }
     connection.close();

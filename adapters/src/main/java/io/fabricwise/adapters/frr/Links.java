@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Infers failed links, which neither feed reports. A link has failed when its subnet has left the
  * table at both ends, no line shut either end, and its session ended with it. An unnumbered one has
- * when both ends gave up the session for want of the interface. One that has neither failed nor a subnet or session to show for itself is unseen.
+ * when both ends gave up the session for want of the interface. One that has neither failed nor a
+ * subnet or session to show for itself is unseen.
  */
 final class Links {
   private static final String RULE = "carrier";
@@ -135,9 +136,7 @@ final class Links {
   private void check(Router near, Router far) {
     Link link = link(near.name, far.name);
     boolean configured =
-        link.subnets.stream()
-            .anyMatch(
-subnet -> near.hasEnabled(subnet) && far.hasEnabled(subnet));
+        link.subnets.stream().anyMatch(subnet -> near.hasEnabled(subnet) && far.hasEnabled(subnet));
     boolean seen =
         link.subnets.stream()
             .anyMatch(subnet -> near.isConnectedTo(subnet) || far.isConnectedTo(subnet));

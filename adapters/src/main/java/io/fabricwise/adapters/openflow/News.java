@@ -1,15 +1,15 @@
 package io.fabricwise.adapters.openflow;
 
-import java.util.function.Function;
-import java.util.Optional;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What a switch said before a barrier's reply. */

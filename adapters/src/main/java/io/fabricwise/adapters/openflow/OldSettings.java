@@ -1,6 +1,5 @@
 package io.fabricwise.adapters.openflow;
 
-import java.util.stream.IntStream;
 import com.google.common.io.Closer;
 import io.fabricwise.model.codec.NetworkBytes;
 import java.io.Closeable;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
  * Reads the settings that later versions of OpenFlow dropped. A switch that also speaks an old

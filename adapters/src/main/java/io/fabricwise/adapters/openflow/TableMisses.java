@@ -54,7 +54,9 @@ final class TableMisses implements Closeable {
     this.address = address;
   }
 
-  /** Even {@code ovs-ofctl} is such a controller while it runs, so its end is looked for at once. */
+  /**
+   * Even {@code ovs-ofctl} is such a controller while it runs, so its end is looked for at once.
+   */
   boolean goToAController() {
     return TO_A_CONTROLLER.equals(held);
   }

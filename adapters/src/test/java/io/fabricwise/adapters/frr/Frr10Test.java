@@ -48,7 +48,8 @@ class Frr10Test {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"discard-removed", "address-removed", "rack-plugged-in", "links-repaired"})
+  @ValueSource(
+      strings = {"discard-removed", "address-removed", "rack-plugged-in", "links-repaired"})
   void andEndsWhenTheKernelSaysSo(String step) throws IOException {
     Answer answer = after(step, true);
 
@@ -69,7 +70,11 @@ class Frr10Test {
 
   @Test
   void aSubnetThatComesBackIsKnownByItsLineThoughItsNextHopIsNeverSent() throws IOException {
-    assertThat(new RecordedFabric("frr/frr-10.3.txt.gz", false).through("rack-plugged-in").history.export("b"))
+    assertThat(
+            new RecordedFabric("frr/frr-10.3.txt.gz", false)
+                .through("rack-plugged-in")
+                .history
+                .export("b"))
         .filteredOn(record -> record.op().adds() && record.tuple().relation().equals("route"))
         .filteredOn(record -> record.tuple().prefix("dst").toString().startsWith("10.0.1."))
         .isNotEmpty()

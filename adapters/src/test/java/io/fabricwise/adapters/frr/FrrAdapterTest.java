@@ -1,13 +1,10 @@
 package io.fabricwise.adapters.frr;
 
-import io.fabricwise.adapters.lab.frr.FrrDaemons;
-import com.google.common.io.Resources;
-import io.fabricwise.model.StateRecord;
-import io.fabricwise.model.Op;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
+import com.google.common.io.Resources;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import io.fabricwise.adapters.LiveHistory;
@@ -15,11 +12,14 @@ import io.fabricwise.adapters.config.ConfigSource;
 import io.fabricwise.adapters.inventory.Inventory;
 import io.fabricwise.adapters.lab.Bench;
 import io.fabricwise.adapters.lab.Namespaces;
+import io.fabricwise.adapters.lab.frr.FrrDaemons;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.AgentOptions;
 import io.fabricwise.agent.Transport;
+import io.fabricwise.model.Op;
 import io.fabricwise.model.Placement;
 import io.fabricwise.model.Prefix;
+import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
 import io.fabricwise.wire.Frame;
@@ -157,11 +157,13 @@ class FrrAdapterTest {
   }
 
   private List<Op> routeOps() {
-    return !cluster.history.devices().contains("leaf") ? List.of() : cluster.history.export("leaf").stream()
-        .filter(record -> record.op().adds() || record.op().removes())
-        .filter(record -> record.tuple().relation().equals("route"))
-        .map(StateRecord::op)
-        .toList();
+    return !cluster.history.devices().contains("leaf")
+        ? List.of()
+        : cluster.history.export("leaf").stream()
+            .filter(record -> record.op().adds() || record.op().removes())
+            .filter(record -> record.tuple().relation().equals("route"))
+            .map(StateRecord::op)
+            .toList();
   }
 
   @Test

@@ -78,7 +78,8 @@ final class PaperBgp {
           () -> {
             sessions.add(List.of(leaf, spine));
             BmpMessage up =
-                new BmpMessage.PeerUp(fabric.address(peer, router), fabric.address(router, peer), 0);
+                new BmpMessage.PeerUp(
+                    fabric.address(peer, router), fabric.address(router, peer), 0);
             soon(router + " bmp", () -> fabric.bmp(router, up));
             fabric.leaves.forEach(
                 origin -> soon(router, () -> review(new Path(router, peer, origin))));

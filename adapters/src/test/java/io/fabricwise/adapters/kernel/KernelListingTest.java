@@ -1,8 +1,5 @@
 package io.fabricwise.adapters.kernel;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -15,6 +12,8 @@ import io.fabricwise.model.Prefix;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -24,11 +23,11 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KernelListingTest {
   private static final Inventory INVENTORY =
@@ -597,7 +596,8 @@ class KernelListingTest {
   @ParameterizedTest
   @MethodSource("afterAPortOrAGatewayWent")
   void oneThatIsStartedAfterwardsSaysThatItCannotKnow(String listing) {
-    assertThat(assumed(listing)).anyMatch(that -> that.contains("no server's port or gateway went"));
+    assertThat(assumed(listing))
+        .anyMatch(that -> that.contains("no server's port or gateway went"));
   }
 
   @Test
@@ -648,7 +648,8 @@ class KernelListingTest {
     assertThat(Files.writeString(programs.resolve("tc"), tc).toFile().setExecutable(true)).isTrue();
 
     String listing =
-        KernelAdapter.Host.LOCAL.run("sh", "-c", "PATH=" + programs + ":$PATH\n" + KernelListing.SCRIPT);
+        KernelAdapter.Host.LOCAL.run(
+            "sh", "-c", "PATH=" + programs + ":$PATH\n" + KernelListing.SCRIPT);
 
     assertThat(selective(listing)).contains("filter on hosts").doesNotContain("filter on up");
   }

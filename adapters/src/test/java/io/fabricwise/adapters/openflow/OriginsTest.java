@@ -39,7 +39,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Who is blamed for an entry, on two real bridges: rack 1, a, b, rack 2. */
 class OriginsTest {
@@ -533,7 +532,8 @@ class OriginsTest {
   @Test
   void norWhereAControllerOfAnOldVersionGetsIt() throws Exception {
     startHealthy();
-    Process controller = rig.bench.start("controller.log", "ovs-ofctl", "-O", "OpenFlow10", "monitor", "a", "65534");
+    Process controller =
+        rig.bench.start("controller.log", "ovs-ofctl", "-O", "OpenFlow10", "monitor", "a", "65534");
     rig.program("a", List.of());
     Bench.await(
         "misses to go to the controller",

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * What the tables do not show: entries that cannot be modelled, and parts of a data plane that are
  * not recorded. Either may stop packets, unless recorded traffic shows that they arrive.
  */
-record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled, List<Answer.Assumed> assumed) {
+record BlindSpots(
+    List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled, List<Answer.Assumed> assumed) {
   static final int LISTED = 10;
 
   private static final BlindSpots NONE = new BlindSpots(List.of(), List.of(), List.of());

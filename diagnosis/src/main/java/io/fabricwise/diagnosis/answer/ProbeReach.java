@@ -1,7 +1,5 @@
 package io.fabricwise.diagnosis.answer;
 
-import java.util.TreeSet;
-import java.util.Locale;
 import io.fabricwise.diagnosis.loss.Scope;
 import io.fabricwise.diagnosis.loss.counts.Probes;
 import io.fabricwise.diagnosis.loss.tables.FlowClass;
@@ -30,9 +28,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -108,7 +108,9 @@ final class ProbeReach {
                 "give the probes addresses in both prefixes, other than their last"));
       }
     }
-    return unprobed.isEmpty() ? unprobedWays(scope, probes, span) : Ways.missing(List.copyOf(unprobed));
+    return unprobed.isEmpty()
+        ? unprobedWays(scope, probes, span)
+        : Ways.missing(List.copyOf(unprobed));
   }
 
   /** The ways that the tables send some of the packets, and none of the probes. */
@@ -158,17 +160,19 @@ final class ProbeReach {
       if (!unprobed.isEmpty()) {
         return Ways.missing(unprobed);
       } else if (unlikely.isPresent()) {
-        return Ways.missing(List.of(
-            new Answer.Unseen(
-                List.of(unlikely.get().device()),
-                "whether a probe is hashed to each of its next hops, since they are few for so many paths",
-                "give the probes more addresses, or hash=ports if every switch hashes ports")));
+        return Ways.missing(
+            List.of(
+                new Answer.Unseen(
+                    List.of(unlikely.get().device()),
+                    "whether a probe is hashed to each of its next hops, since they are few for so many paths",
+                    "give the probes more addresses, or hash=ports if every switch hashes ports")));
       } else if (traces == MAX_TRACES) {
-        return Ways.missing(List.of(
-            new Answer.Unseen(
-                List.copyOf(scope.paths().sources()),
-                "whether the probes took every way, since the tables changed so often",
-                "ask about a shorter window")));
+        return Ways.missing(
+            List.of(
+                new Answer.Unseen(
+                    List.copyOf(scope.paths().sources()),
+                    "whether the probes took every way, since the tables changed so often",
+                    "ask about a shorter window")));
       }
       for (Decision way : asked) {
         worst = Math.max(worst, missed.getOrDefault(Exit.of(way), 0.0));

@@ -1,10 +1,10 @@
 package io.fabricwise.adapters.lab.frr;
 
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import com.google.common.io.Resources;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.io.Resources;
 import io.fabricwise.adapters.lab.Bench;
 import io.fabricwise.adapters.lab.Lab.Need;
 import java.io.IOException;
@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** One router's FRR daemons, which share nothing with any that the machine runs. */
 public final class FrrDaemons {
@@ -54,7 +55,8 @@ public final class FrrDaemons {
       Files.deleteIfExists(socket);
       List<String> command = new ArrayList<>(List.of("sh", "-ec", IN_ITS_OWN_FOLDERS, "" + run));
       command.addAll(List.of((PROGRAMS + daemon).split(" ", -1)));
-      command.addAll(List.of("-i", run.resolve(PID_FILES.getOrDefault(name, name + ".pid")).toString()));
+      command.addAll(
+          List.of("-i", run.resolve(PID_FILES.getOrDefault(name, name + ".pid")).toString()));
       Process process =
           bench.start(
               router + "-" + name + ".log",

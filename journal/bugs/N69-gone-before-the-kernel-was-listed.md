@@ -1,4 +1,4 @@
-# N69: a port or gateway that went before the kernel was listed (open)
+# N69: a port or gateway that went before the kernel was listed
 
 **Found by** a model fixing N48, N57 and N59, as what they left.
 
@@ -16,3 +16,5 @@
 | Count the gateways as a part of ARP's way | It would cover the gateway. Every first listing beside running probes would then be incomplete for a minute, against a wrong answer in the one minute after such an edit |
 
 **Test.** `KernelListingTest.soDoesOneThatIsStartedAfterwards`, expected to fail.
+
+**Since then.** See [what adapters cannot see](what-adapters-cannot-see.md), which supersedes the above.

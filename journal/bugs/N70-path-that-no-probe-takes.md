@@ -1,4 +1,4 @@
-# N70: a fault on a path that no probe is hashed to (narrowed, and open)
+# N70: a fault on a path that no probe is hashed to
 
 **Found by** a model looking for ways in which the tests on real routers can fail by chance.
 
@@ -13,3 +13,5 @@
 **Tests.** `BlindSpotsTest.probesThatAreHashedByTheirAddressesMustBeEnoughForThePaths`, which failed before, and the one after it, which is expected to fail.
 
 **Cost.** A pair with over four paths needs more addresses, or `hash=ports`, for a complete `no_fault`. A new optional value field, `by_addresses`.
+
+**Since then.** See [what adapters cannot see](what-adapters-cannot-see.md), which supersedes the above.

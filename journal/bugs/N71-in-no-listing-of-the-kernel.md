@@ -1,4 +1,4 @@
-# N71: a fault that spares the probes and is in no listing (narrowed, and open)
+# N71: a fault that spares the probes and is in no listing
 
 **Found by** a model reading the manual for wrong answers that it excuses.
 
@@ -11,3 +11,5 @@
 **Why the rest stays.** A wrongly learned neighbour is listed just as a right one is, and nothing records a server's true Ethernet address. The others need new sources: `bpftool`, a vendor's interface, or netlink's events. None was tried. The answer reads "No fault seen", and says that it rests on probes.
 
 **Tests.** `KernelListingTest.anAddressThatIsTakenFromAMachineWhichJustAnsweredIsSelectiveForAMinute`, and `KernelListingTest.aServersAddressThatAnotherMachineAnsweredForIsSelective`, expected to fail.
+
+**Since then.** See [what adapters cannot see](what-adapters-cannot-see.md), which supersedes the above.

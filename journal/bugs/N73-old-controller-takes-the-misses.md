@@ -1,4 +1,4 @@
-# N73: a table miss that an old controller forwards is called a loss (open)
+# N73: a table miss that an old controller forwards is called a loss
 
 **Found by** a model reading the manual for wrong answers that it excuses.
 
@@ -9,3 +9,5 @@
 **Why it stays.** OpenFlow tells one connection nothing of the others, nor of the packets that they send. Doubting every miss on a bridge that offers those versions, as bridges do by default, would make every removed route incomplete. That was not built.
 
 **Test.** `OriginsTest.norWhereAControllerOfAnOldVersionGetsIt`, on a real switch, expected to fail.
+
+**Since then.** See [what adapters cannot see](what-adapters-cannot-see.md), which supersedes the above.

@@ -1,4 +1,4 @@
-# N85: a shut port was said to have carrier (open)
+# N85: a shut port was said to have carrier
 
 **Found by** a model testing real Open vSwitch.
 
@@ -9,3 +9,5 @@
 **What was tried.** Passing over the first message within a round, and recording `port_down` again without the remark. That ended the remark, and brought [N91](N91-bounced-port-stayed-down.md), a complete wrong answer, so it was undone. A fix must also record the way back from down to suspected, and doubt the loss from then on.
 
 **Test.** `OriginsTest.thatIsNoLongerAGuessOnceThePortIsShut`, expected to fail.
+
+**Since then.** See [what adapters cannot see](what-adapters-cannot-see.md), which supersedes the above.

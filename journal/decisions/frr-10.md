@@ -1,0 +1,43 @@
+# FRR 10, whose FPM leaves things out (N98)
+
+**Problem.** On FRR 10.3, four of five real cases failed and the fifth invented a loss. Both feeds were recorded on two real routers, on 8.4.4 and on 10.3, a step at a time, and compared.
+
+| Step | FPM of 8.4.4 | FPM of 10.3 |
+|---|---|---|
+| A kernel route is deleted | A removal | Nothing at all |
+| An address is removed, a port is shut or loses carrier | A removal | Nothing about that subnet |
+| The subnet comes back | Its next hop, and the route | The route, citing a next hop that is never sent |
+| One of two ECMP links fails | The route, with a smaller group | The route again, **with the same group**, which the kernel has shrunk |
+| An address is added | Its subnet | Its subnet, and a host route for itself |
+
+The last two were not known. The fourth was hidden because failed links were never named: with only the removals mended, every single link failure would have been a complete, false loss of half
+the packets. The releases in `Omissions` come from FRR's source (298bc623e7, c1f29b4e87, 0c72a78930, e55b5babbc, and `zebra_nhg_rib_compare_old_nhe` from 10.2). Only 10.3 was run.
+
+## Options
+
+Only the last two were built.
+
+| Option | Why, or why not |
+|---|---|
+| Look for another sign of a removal in FPM or BMP | My first guess was that the next hop's removal would give it away. There is none: not one byte follows a deleted kernel route |
+| Hang up, so that zebra sends its table again | It reconnects after a fixed 3 s. That is a gap, and nothing says when to make it, so a router with one lasting kernel route would have gaps for ever |
+| The old `fpm` module as a second feed | By its source it reconnects every 5 s at most, so a link's failure would be dated up to 5 s after its effects |
+| Have diagnosis compare the table with `adapter kernel`'s listing | The adapter's own model needs the subnets to explain routes. It would also teach diagnosis more of Linux |
+| A relay that mends the FPM stream | A JVM between zebra and its socket, which stops zebra when it pauses |
+| **The router sends `ip route save`** | Eight lines of bash, on FPM's port, in the netlink that the adapter already reads. All five cases pass |
+| **Without that, doubt by release** | What may have gone is unmodelled, and the answer and the log say what to run |
+
+The rule: *a route that zebra got from the kernel is as the kernel lists it, and a next hop counts while its interface has a live route.* The rest of the adapter then sees what 8.4 would have sent.
+Whole listings were chosen over `ip monitor`'s events, since the kernel announces no IPv4 route that it flushes, and since two feeds of events race where a listing only corrects itself.
+
+## What each part gained
+
+| Part | Seen |
+|---|---|
+| Starting mgmtd, and private folders in place of `-f` | The lab starts |
+| The listing | Of the five real cases, none failed |
+| Leaving out host routes for own addresses | Three of 22 replayed checks had failed: a wrong address was blamed with two entries of unknown origin beside its line, and such a route outlived its subnet |
+
+**Cost.** One more service on a router with 10.2 or later, and its table on the wire once a second. The real cases and the lab start it there, so they do not show FRR 10 without it. `Frr10Test` does, from a recording.
+
+**Left.** A group that is older than one of its subnets is still doubted at first contact, though 10.2 mends such groups and the listing could show that.

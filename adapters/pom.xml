@@ -13,6 +13,10 @@
   <artifactId>fabricwise-adapters</artifactId>
   <description>Records real switches, routers and their configuration.</description>
 
+  <properties>
+    <forkCount>0.25C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.fabricwise</groupId>

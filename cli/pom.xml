@@ -13,6 +13,12 @@
   <artifactId>fabricwise-cli</artifactId>
   <description>The fabricwise command.</description>
 
+  <properties>
+    <forkCount>0.34C</forkCount>
+    <!-- The longest tests, on real routers, then come first, and none runs alone at the end. -->
+    <surefire.runOrder>reversealphabetical</surefire.runOrder>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.fabricwise</groupId>

@@ -76,3 +76,14 @@ converged() {
     vtysh_on "$router" -c 'show bgp summary json' | grep -q '"failedPeers":0'
   done
 }
+
+# For a case's `before`: the sessions run between link-local addresses.
+unnumber() {
+  for router in "${LEAVES[@]}" "${SPINES[@]}"; do
+    local peers=("${SPINES[@]}") lines=
+    [[ $router = leaf* ]] || peers=("${LEAVES[@]}")
+    for peer in "${peers[@]}"; do lines+="\n neighbor $peer interface peer-group UP"; done
+    on "$router" sysctl -qw net.ipv6.conf.all.forwarding=1
+    edit "$router.conf" "/ 10\.255\./d; s/timers connect 1/&$lines/"
+  done
+}

@@ -164,9 +164,8 @@ public final class Fib {
     KernelTable before = kernel;
     kernel = listing;
     Set<Prefix> touched = new LinkedHashSet<>();
-    boolean samePorts = before != null && before.portsInUse().equals(listing.portsInUse());
     for (Prefix prefix :
-        before != null && samePorts
+        before != null && before.hasTheNextHopsOf(listing)
             ? Sets.union(before.prefixes(), listing.prefixes())
             : told.keySet()) {
       Told route = told.get(prefix);
@@ -342,6 +341,10 @@ public final class Fib {
     Set<Direct> hops = nextHops.flatten(route.hops());
     if (listing == null) {
       return hops;
+    } else if (hops.isEmpty()) {
+      // FPM left it in doubt what the group holds.
+      return nextHops.flatten(
+          route.hops().stream().flatMap(group -> listing.members(group).stream()).toList());
     }
     // The kernel takes a link without carrier out of every group. If none is left, a removal comes.
     Set<Direct> live =

@@ -1,5 +1,6 @@
 package io.fabricwise.adapters.fpm;
 
+import io.fabricwise.adapters.fpm.NextHops.Ids;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.adapters.fpm.NextHops.Direct;
@@ -34,6 +35,7 @@ public final class KernelTable {
   private static final int MAX_ROUTES = 100_000;
 
   private final Map<Prefix, List<Hop>> routes = new HashMap<>();
+  private final Map<Hop, List<Hop>> groups = new HashMap<>();
   private final Set<Integer> portsInUse = new HashSet<>();
 
   private KernelTable() {}
@@ -69,13 +71,18 @@ public final class KernelTable {
     if (route.source() == null && (main || route.isOwnAddress()) && !route.isDaemons()) {
       routes.putIfAbsent(route.prefix(), route.inlineHops());
     }
+    if (route.id() != null
+        && route.inlineHops().stream()
+            .allMatch(hop -> hop instanceof Direct direct && direct.gateway() != null)) {
+      groups.put(new Ids(List.of(route.id()), false), route.inlineHops());
+    }
     for (Hop hop : route.inlineHops()) {
       if (main && hop instanceof Direct(_, _, Port(int index, _))) {
         portsInUse.add(index);
       }
     }
     require(
-        routes.size() + portsInUse.size() <= MAX_ROUTES,
+        routes.size() + groups.size() + portsInUse.size() <= MAX_ROUTES,
         "the kernel has over %d routes of its own",
         MAX_ROUTES);
   }
@@ -83,6 +90,15 @@ public final class KernelTable {
   /** The indexes of the interfaces that have carrier, and a route of any kind. */
   Set<Integer> portsInUse() {
     return portsInUse;
+  }
+
+  /** What is in a numbered group. None if no route shows it. */
+  List<Hop> members(Hop group) {
+    return groups.getOrDefault(group, List.of());
+  }
+
+  boolean hasTheNextHopsOf(KernelTable other) {
+    return portsInUse.equals(other.portsInUse) && groups.equals(other.groups);
   }
 
   /** None if it has no such route. */

@@ -1,5 +1,6 @@
 package io.fabricwise.adapters.frr;
 
+import com.google.common.primitives.Bytes;
 import io.fabricwise.model.Prefix;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -21,7 +22,15 @@ final class Frames {
   }
 
   static byte[] route(Prefix prefix, int nextHopId) {
-    byte[] bare = route(prefix, BGP, List.of());
+    return citing(nextHopId, route(prefix, BGP, List.of()));
+  }
+
+  /** As the router's script sends them. */
+  static byte[] listing(byte[]... routes) {
+    return Bytes.concat(new byte[] {0x24, 0x12, 0x31, 0x45}, Bytes.concat(routes), new byte[4]);
+  }
+
+  static byte[] citing(int nextHopId, byte[] bare) {
     ByteBuffer out = ByteBuffer.allocate(bare.length + 8).order(ByteOrder.LITTLE_ENDIAN).put(bare);
     return number(out.putInt(0, out.capacity()), 30, nextHopId).array();
   }

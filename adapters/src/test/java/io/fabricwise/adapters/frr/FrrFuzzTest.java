@@ -1,5 +1,6 @@
 package io.fabricwise.adapters.frr;
 
+import io.fabricwise.adapters.fpm.KernelTable;
 import static io.fabricwise.adapters.frr.FeedsTest.capture;
 import static io.fabricwise.adapters.frr.FeedsTest.stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -61,6 +62,10 @@ class FrrFuzzTest extends FuzzSuite {
     Program program = BgpProgram.load();
     return List.of(
         Target.of("fpm", FrrFuzzTest::readFpm, () -> List.of(capture("fpm"), framed)),
+        Target.of(
+            "kernel-routes",
+            input -> readAll(input, KernelTable::read),
+            () -> List.of(Frames.listing(inline, Frames.citing(7, inline)))),
         Target.of("bmp", FrrFuzzTest::readBmp, () -> List.of(capture("bmp"))),
         Target.of(
                 "frr-config",

@@ -1,5 +1,7 @@
 package io.fabricwise.adapters.frr;
 
+import io.fabricwise.adapters.fpm.KernelTable;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.adapters.fpm.Fib;
@@ -60,6 +62,15 @@ class NextHopGroupsTest {
   void aGroupThatIsOlderThanItsLinksSubnetIsDoubted() {
     assertThat(firstTable(new Fib(), Frames.nextHop(11, 2, null)).route(RACK)).isEqualTo(BOTH);
     assertThat(firstTable(new Fib(), Frames.nextHop(39, 2, null)).route(RACK)).isEqualTo(UNKNOWN);
+  }
+
+  @Test
+  void unlessTheKernelListsIt() throws IOException {
+    Fib fib = firstTable(new Fib(), Frames.nextHop(39, 2, null));
+    byte[] listed = Frames.citing(17, Frames.route(RACK, Frames.BGP, List.of(FIRST)));
+
+    assertThat(fib.apply(KernelTable.read(FeedsTest.stream(Frames.listing(listed))))).contains(RACK);
+    assertThat(fib.route(RACK)).isEqualTo(forward(FIRST));
   }
 
   @Test

@@ -41,9 +41,10 @@ const inferred = (vertices: Vertex[]) => [
 ];
 
 /** Replies go to the sender's port, which is not known. */
-const reversed = ({ src, dst, src_host, dst_host }: Parameters) => ({
+const reversed = ({ src, dst, protocol, src_host, dst_host }: Parameters) => ({
   src: dst,
   dst: src,
+  protocol,
   src_host: dst_host,
   dst_host: src_host,
 });

@@ -13,8 +13,8 @@ import { Verdict } from "./verdict";
 import { When } from "./when";
 
 export function Why({ place }: { place: Parameters }) {
-  const { src, dst, since, until, when, port, src_host, dst_host } = place;
-  const question = { src, dst, since, until, when, port, src_host, dst_host };
+  const { src, dst, since, until, when, port, protocol, src_host, dst_host } = place;
+  const question = { src, dst, since, until, when, port, protocol, src_host, dst_host };
   const loaded = useReply("why", src && dst ? question : null);
   return (
     <>
@@ -55,6 +55,10 @@ function Ask({ question }: { question: Parameters }) {
       <label class="narrow">
         Port
         <input name="port" inputMode="numeric" placeholder="any" defaultValue={question.port} />
+      </label>
+      <label class="narrow">
+        Protocol
+        <input name="protocol" placeholder="any" defaultValue={question.protocol} />
       </label>
       {["src_host", "dst_host"]
         .filter((name) => question[name])

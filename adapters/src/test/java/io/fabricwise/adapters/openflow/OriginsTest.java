@@ -546,7 +546,12 @@ class OriginsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"tcp, ', TCP'", "'udp,tp_dst=53', ', port 53, UDP'"})
+  @CsvSource({
+    "tcp, ', TCP'",
+    "udp, ', UDP'",
+    "icmp, ', ICMP'",
+    "'udp,tp_dst=53', ', port 53, UDP'"
+  })
   void aDropOfOneProtocolIsSaidToLoseOnlyThat(String match, String only) throws Exception {
     startHealthy();
 
@@ -679,11 +684,9 @@ class OriginsTest {
     String tcp = "priority=30,tcp,tp_dst=53,actions=output:a-b";
 
     rig.program("a", List.of(TO_B, tcp, "priority=20,udp,tp_dst=53,actions=drop"));
-    rig.awaitRecorded();
 
-    assertThat(rig.live.history.export("a"))
-        .map(StateRecord::tuple)
-        .anyMatch(entry -> entry.find("selective") != null && entry.text("text").contains("udp"))
-        .anyMatch(entry -> entry.toString().contains("only_protocol=TCP"));
+    Answer answer = why();
+    assertThat(culprits(answer)).containsExactly("a.flows:3");
+    assertThat(answer.loss().headers()).containsExactly("10.0.1.0/24 to 10.0.2.0/24, port 53, UDP");
   }
 }

@@ -45,10 +45,16 @@ record RandomFlows(Random random) {
         "group_id=4,type=all");
   }
 
+  String protocol() {
+    return List.of("tcp", "tcp", "udp", "udp", "icmp").get(random.nextInt(5));
+  }
+
   private String match() {
-    StringBuilder match =
-        new StringBuilder(
-            random.nextInt(5) == 0 ? "tcp,tp_dst=" + PORTS[random.nextInt(PORTS.length)] : "ip");
+    String protocol = random.nextInt(3) == 0 ? protocol() : "ip";
+    StringBuilder match = new StringBuilder(protocol);
+    if (protocol.matches("tcp|udp") && random.nextInt(4) > 0) {
+      match.append(",tp_dst=").append(PORTS[random.nextInt(PORTS.length)]);
+    }
     if (random.nextInt(4) == 0) {
       match.append(",in_port=").append(random.nextInt(1, 6));
     }

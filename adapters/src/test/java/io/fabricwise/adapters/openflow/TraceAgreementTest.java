@@ -9,12 +9,13 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
+import io.fabricwise.model.packet.Header;
+import io.fabricwise.model.packet.IpProtocol;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.Decision;
 import io.fabricwise.rules.forwarding.Entry;
 import io.fabricwise.rules.forwarding.HeaderSpace;
 import io.fabricwise.rules.forwarding.Pipeline;
-import io.fabricwise.rules.forwarding.Ports;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -87,20 +88,23 @@ class TraceAgreementTest {
                   ? RandomFlows.PORTS[random.nextInt(4)]
                   : random.nextInt(1, 65_536);
           int rack = src.v4Address() >> 8 & 0xff;
+          String protocol = draws.protocol();
+          int number = IpProtocol.parse(protocol).orElseThrow();
           String packet =
-              "in_port=%d,tcp,nw_src=%s,nw_dst=%s,tp_dst=%d,nw_ttl=255,dp_hash=%d"
+              "in_port=%d,%s,nw_src=%s,nw_dst=%s,%snw_ttl=255,dp_hash=%d"
                   .formatted(
                       1 + rack % 2,
+                      protocol,
                       src.addressText(),
                       dst.addressText(),
-                      port,
+                      IpProtocol.hasPorts(number) ? protocol + "_dst=" + port + "," : "",
                       random.nextInt(1, 65_536));
           String trace = oracle.trace(BRIDGES.get(rack / 2), packet);
 
           List<Way> ways = new ArrayList<>();
           follow(
               BRIDGES.get(rack / 2),
-              new HeaderSpace(src, dst, new Ports.One(port)),
+              HeaderSpace.of(new Header(src, dst, number, 0, port)),
               List.of(),
               Set.of(),
               ways);

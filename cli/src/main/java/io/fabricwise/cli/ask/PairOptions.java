@@ -30,6 +30,14 @@ final class PairOptions {
   }
 
   @Option(
+      names = "--protocol",
+      paramLabel = "NAME",
+      description = "Only packets of this IP protocol: tcp, udp, icmp or a number.")
+  void protocol(String protocol) {
+    put("protocol", protocol);
+  }
+
+  @Option(
       names = "--src-host",
       paramLabel = "ADDRESS",
       description = "Only packets from this address or prefix.")

@@ -44,10 +44,7 @@ record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled
     Losses.Latest latest = losses.latest();
     List<PathHistory.Unmodelled> met =
         latest instanceof Losses.Latest.Fault(Spell spell)
-            ? Stream.of(
-                    losses.unmodelledFrom(spell.moment(until)),
-                    losses.unmodelledBefore(spell),
-                    losses.hidingOutagesFrom(Math.max(losses.span().since(), spell.began())))
+            ? Stream.of(losses.unmodelledFrom(spell.moment(until)), losses.unmodelledBefore(spell))
                 .flatMap(List::stream)
                 .toList()
             : losses.unmodelledFrom(losses.span().since());
@@ -188,9 +185,6 @@ record BlindSpots(List<Answer.Unseen> unseen, List<Answer.Unmodelled> unmodelled
       unseen.addAll(unlisted.value());
       lacks.addAll(unlisted.lacks());
       lacks.addAll(NeighbourCaches.silent(scope, span, caveats));
-      List<Answer.Unseen> hidden = OtherProtocols.hidden(scope.paths().paths(), span.until());
-      unseen.addAll(hidden);
-      lacks.addAll(lacks(hidden));
     }
     if (openFault == null
         || !caveats.changes(Times.of(openFault) + Durations.PULL_BACK, span.until()).isEmpty()) {

@@ -88,7 +88,7 @@ final class ProbeReach {
       if (probes.headers().stream().noneMatch(flow.whole().headers()::overlaps)) {
         unprobed.add(
             new Answer.Unseen(
-                List.of(flow.dst().tor()),
+                flow.dst().switches(),
                 "the way from %s to %s, which no probe takes"
                     .formatted(flow.src().prefix(), flow.dst().prefix()),
                 "give the probes addresses in both prefixes, other than their last"));

@@ -56,6 +56,7 @@ final class UnprovenLoss {
             .collect(Collectors.toSet());
     if (!beforeUnseenLoss.isEmpty()) {
       doubts.addAll(new CaveatRecords(scope, ancestry, moment).diverting(beforeUnseenLoss, moment));
+      doubts.addAll(BridgedRacks.among(beforeUnseenLoss, scope, moment));
     }
     boolean observed = scope.counts().lostTo(spell.at(moment), losses.countedUntil()) > 0;
     doubts.addAll(unevenShares(scope, spell.at(moment), moment, observed));

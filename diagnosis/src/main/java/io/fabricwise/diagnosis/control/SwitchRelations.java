@@ -28,7 +28,8 @@ public final class SwitchRelations {
   /** A switch reports these by itself, mostly by no declared rule. */
   public static final List<String> REPORTED = List.of(Relations.PORT_DOWN, Relations.TABLE_FULL);
 
-  private static final List<String> DECIDING_FIELDS = List.of("action", "via", "to");
+  private static final List<String> DECIDING_FIELDS =
+      List.of("action", "via", "to", Relations.VRF, Relations.ONLY_PROTOCOL);
 
   private SwitchRelations() {}
 

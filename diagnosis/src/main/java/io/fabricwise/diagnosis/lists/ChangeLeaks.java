@@ -18,8 +18,10 @@ import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.CauseRelation;
 import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.packet.IpProtocol;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.EntryCheck;
+import io.fabricwise.rules.forwarding.EntryFields;
 import io.fabricwise.rules.forwarding.HeaderSet;
 import io.fabricwise.rules.forwarding.HeaderSpace;
 import java.util.ArrayList;
@@ -163,6 +165,7 @@ record ChangeLeaks(
   private static boolean isNarrow(Tuple filter, Leak leak) {
     HeaderSpace all = leak.path().flow().headers();
     return filter.number("port") != 0
+        || EntryFields.protocol(filter).orElseThrow() != IpProtocol.ANY
         || !filter.prefix("src").contains(all.src())
         || !filter.prefix("dst").contains(all.dst());
   }

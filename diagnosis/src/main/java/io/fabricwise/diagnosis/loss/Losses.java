@@ -10,7 +10,6 @@ import io.fabricwise.diagnosis.loss.counts.UnexplainedLoss;
 import io.fabricwise.diagnosis.loss.counts.UnusedPorts;
 import io.fabricwise.diagnosis.loss.tables.Growth;
 import io.fabricwise.diagnosis.loss.tables.HeardOrder;
-import io.fabricwise.diagnosis.loss.tables.HiddenLeak;
 import io.fabricwise.diagnosis.loss.tables.Leak;
 import io.fabricwise.diagnosis.loss.tables.Onset;
 import io.fabricwise.diagnosis.loss.tables.Part;
@@ -26,7 +25,6 @@ import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.model.Relations;
-import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Reason;
@@ -337,29 +335,6 @@ public final class Losses {
           });
     }
     return List.copyOf(met);
-  }
-
-  /** The denies of one protocol behind which a loss of others ended since a moment, in no spell. */
-  public List<PathHistory.Unmodelled> hidingOutagesFrom(long from) {
-    List<PathHistory.Unmodelled> hiding = new ArrayList<>();
-    for (PathHistory path : scope.paths().paths()) {
-      for (HiddenLeak leak : HiddenLeak.of(path)) {
-        Branch deny =
-            leak.to() > from && leak.to() <= until ? leak.denyAt(leak.to() - 1).orElse(null) : null;
-        if (deny != null
-            && lasting.stream()
-                .anyMatch(own -> own.site().equals(deny.site()) && own.covers(leak.to()))) {
-          hiding.add(
-              new PathHistory.Unmodelled(
-                  deny.last().device(),
-                  false,
-                  deny.last().matched().getLast().id(),
-                  "behind it, %s lost other protocols until %s"
-                      .formatted(leak.branch().last().device(), Times.instant(leak.to()))));
-        }
-      }
-    }
-    return hiding.stream().distinct().toList();
   }
 
   /** Where a spell may have begun before the tables show it, since nothing was seen to arrive. */

@@ -1,7 +1,6 @@
 package io.fabricwise.diagnosis.loss;
 
 import static io.fabricwise.model.Checks.require;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.fabricwise.diagnosis.loss.tables.FlowClass;
@@ -11,13 +10,16 @@ import io.fabricwise.model.Prefix;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.packet.RackPair;
+import io.fabricwise.rules.forwarding.AddressSet;
 import io.fabricwise.rules.forwarding.HeaderSpace;
 import io.fabricwise.rules.forwarding.Ports;
+import io.fabricwise.rules.forwarding.Protocols;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The two racks of a question, as pairs of their prefixes. Refuses racks that are not listed. */
@@ -51,13 +53,14 @@ final class RackEnds {
         typed);
     List<Rack> own =
         found.stream()
-            .filter(
-                rack ->
-                    rack.number() == last.number()
-                        && (host == null || rack.prefix().contains(host)))
+            .filter(rack -> rack.number() == last.number() && (host == null || rack.holds(host)))
             .toList();
     require(
-        !own.isEmpty(), "%s is not in rack %s, which is %s", host, last.number(), last.prefix());
+        !own.isEmpty(),
+        "%s is not in rack %s, which is %s",
+        host,
+        last.number(),
+        last.endpoint().addresses());
     return own;
   }
 
@@ -79,7 +82,7 @@ final class RackEnds {
   }
 
   List<String> sources() {
-    return pairs.stream().map(both -> both.getFirst().tor()).distinct().toList();
+    return pairs.stream().flatMap(both -> both.getFirst().switches().stream()).distinct().toList();
   }
 
   /** Each from when its source was recording and both of its prefixes were listed. */
@@ -89,14 +92,18 @@ final class RackEnds {
     for (List<Rack> both : pairs) {
       Rack src = both.getFirst();
       Rack dst = both.getLast();
-      long recording = requireNonNull(sources.get(src.tor())).began();
+      long recording = src.recordedFrom(sources);
       // An inventory that was written after recording began describes racks that were there.
       boolean older = recording < inventory.coverage().began() && listed(both) == firstListed;
       HeaderSpace headers =
-          new HeaderSpace(
-              part(src, question.src(), question.srcHost()),
-              part(dst, question.dst(), question.dstHost()),
-              question.port() == null ? Ports.all() : new Ports.One(question.port()));
+          HeaderSpace.all(
+                  part(src, question.src(), question.srcHost()),
+                  part(dst, question.dst(), question.dstHost()))
+              .withPorts(question.port() == null ? Ports.all() : new Ports.One(question.port()))
+              .withProtocols(
+                  question.protocol() == null
+                      ? Protocols.all()
+                      : new Protocols.One(question.protocol()));
       FlowClass flow =
           new FlowClass(
               src,
@@ -116,9 +123,11 @@ final class RackEnds {
   }
 
   /** Whoever names a rack by an address in it is asking about that address. */
-  private static Prefix part(Rack rack, String typed, @Nullable Prefix host) {
-    return host != null
-        ? host
-        : Prefix.tryParse(typed.strip()).filter(rack.prefix()::contains).orElse(rack.prefix());
+  private static AddressSet part(Rack rack, String typed, @Nullable Prefix host) {
+    AddressSet all = rack.endpoint().addresses();
+    return Optional.ofNullable(host)
+        .or(() -> Prefix.tryParse(typed.strip()))
+        .flatMap(part -> all.intersection(AddressSet.of(part)))
+        .orElse(all);
   }
 }

@@ -161,7 +161,8 @@ final class WorkingFlows {
 
   private Optional<WorkingFlow> delivered(
       Rack src, Rack dst, Branch failing, long time, Paths.Basis basis) {
-    HeaderSpace headers = flow.headers().between(src.prefix(), dst.prefix());
+    HeaderSpace headers =
+        flow.headers().between(src.endpoint().addresses(), dst.endpoint().addresses());
     return new FlowClass(src, dst, headers, time, flow.monitors())
         .traceAt(scope.history(), time)
         .deliveredLike(failing)

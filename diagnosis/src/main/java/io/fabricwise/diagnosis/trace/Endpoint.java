@@ -2,26 +2,90 @@ package io.fabricwise.diagnosis.trace;
 
 import static io.fabricwise.model.Checks.check;
 
+import io.fabricwise.model.Prefix;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.Value;
+import io.fabricwise.model.history.KeyFilter;
+import io.fabricwise.rules.forwarding.AddressSet;
+import io.fabricwise.rules.forwarding.Decision;
+import io.fabricwise.rules.forwarding.Entry;
 import io.fabricwise.rules.forwarding.Location;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
-/** Where a rack's packets enter the fabric, and may leave it. */
-public record Endpoint(List<Attachment> attachments) {
-  /** Those whose switches are up share the rack's packets by their weights. */
-  public record Attachment(Location at, double weight) {}
+/**
+ * A rack's addresses, and where their packets enter the fabric. An address belongs to the rack with
+ * the longest prefix.
+ *
+ * @param addresses its prefix, without the racks inside that
+ * @param enclosing the prefixes of the racks that it lies inside, such as an outside of 0.0.0.0/0
+ * @param attachments those that it has throughout
+ * @param further those that come and go, if it has ever had any
+ */
+public record Endpoint(
+    AddressSet addresses,
+    List<Prefix> enclosing,
+    List<Attachment> attachments,
+    Optional<Further> further) {
+
+  /** Those that are up share the rack's packets by their weights. */
+  public record Attachment(Location at, double weight) {
+    public static Attachment to(String device) {
+      return new Attachment(Location.of(device), 1);
+    }
+  }
+
+  /**
+   * A rack's {@code attachment} tuples. A trace reads them as a table, so that a loss is followed
+   * across a change to them as across any other.
+   *
+   * @param switches those that they name in the span that is asked about
+   * @param writtenBy those recorded by then were written with the rack, and are as old as it is
+   */
+  public record Further(Probe listing, List<String> switches, long writtenBy) {}
 
   public Endpoint {
     check(!attachments.isEmpty(), "a rack hangs off at least one switch");
-    attachments = List.copyOf(attachments);
   }
 
-  /** In equal shares at these switches. */
-  public static Endpoint on(List<String> switches) {
-    return new Endpoint(
-        switches.stream().distinct().map(each -> new Attachment(Location.of(each), 1)).toList());
+  /** Whether an {@code attachment} tuple is one for these addresses of its rack. */
+  public static boolean attaches(Tuple attachment, Prefix addresses) {
+    Value only = attachment.find("prefix");
+    Prefix prefix = only == null ? null : KeyFilter.prefixOf(only);
+    return attachment.find("switch") != null && (prefix == null || prefix.contains(addresses));
   }
 
+  /** All that it hangs off in the span that is asked about, the rack's own first. */
   public List<String> switches() {
-    return attachments.stream().map(each -> each.at().device()).toList();
+    return Stream.concat(
+            attachments.stream().map(each -> each.at().device()),
+            further.stream().flatMap(some -> some.switches().stream()))
+        .distinct()
+        .toList();
+  }
+
+  /** Its attachments while these are the entries of {@link Further#listing}. */
+  List<Attachment> attachmentsWith(List<Entry> listed) {
+    return listed.isEmpty()
+        ? attachments
+        : Stream.concat(
+                attachments.stream(),
+                listed.stream()
+                    .map(Entry::tuple)
+                    .filter(tuple -> attaches(tuple, addresses.prefix()))
+                    .map(tuple -> tuple.text("switch"))
+                    .sorted()
+                    .map(Attachment::to))
+            .distinct()
+            .toList();
+  }
+
+  /** Whether a switch delivers packets for this rack to one that it lies inside. */
+  boolean isMissedBy(Decision delivery) {
+    return !enclosing.isEmpty()
+        && addresses.overlaps(delivery.leaving().dst())
+        && addresses.prefix().contains(delivery.leaving().dst())
+        && enclosing.contains(delivery.entries().getLast().tuple().prefix("prefix"));
   }
 }

@@ -33,7 +33,8 @@ final class Precedent {
   /** A switch's decisions, with its own entries in them; null if its rules have to be run. */
   @SuppressWarnings("ReferenceEquality") // The very same entries need no comparing.
   @Nullable List<Decision> appliedTo(Arrival other, TableSource tables) {
-    if (!other.headers().equals(arrival.headers())) {
+    if (!other.headers().equals(arrival.headers())
+        || !other.at().vrf().equals(arrival.at().vrf())) {
       return null;
     }
     Entry[] own = new Entry[entries.size()];

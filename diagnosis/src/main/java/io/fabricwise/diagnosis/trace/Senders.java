@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -24,8 +23,10 @@ final class Senders {
   }
 
   /** The headers of which some packets come to a wanted decision. */
-  static HeaderSet of(SequencedMap<Arrival, List<Decision>> ways, Predicate<Decision> wanted) {
-    return HeaderSet.of(new Senders(ways, wanted).at(ways.firstEntry().getKey()));
+  static HeaderSet of(Reached reached, Predicate<Decision> wanted) {
+    Senders senders = new Senders(reached.ways(), wanted);
+    return HeaderSet.of(
+        reached.starts().keySet().stream().flatMap(start -> senders.at(start).stream()).toList());
   }
 
   private Set<HeaderSpace> at(Arrival arrival) {

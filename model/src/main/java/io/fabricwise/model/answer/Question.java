@@ -4,6 +4,7 @@ import static io.fabricwise.model.Checks.require;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.fabricwise.model.Prefix;
+import io.fabricwise.model.packet.IpProtocol;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param since the default is 15 minutes before the end
  * @param until the default is now
  * @param port only packets to this port
+ * @param protocol only packets of the IP protocol with this number
  * @param srcHost only packets from this address or prefix in the source rack
  * @param dstHost likewise in the destination rack
  * @param working the flow to compare with, instead of the one found automatically
@@ -27,6 +29,7 @@ public record Question(
     @Nullable Instant since,
     @Nullable Instant until,
     @Nullable Integer port,
+    @Nullable Integer protocol,
     @Nullable Prefix srcHost,
     @Nullable Prefix dstHost,
     @Nullable Reference working,
@@ -48,6 +51,30 @@ public record Question(
         until,
         since);
     require(port == null || (port >= 1 && port <= 65_535), "a port is 1 to 65535, not %s", port);
+    if (protocol != null) {
+      require(
+          protocol > IpProtocol.ANY && protocol <= IpProtocol.LAST,
+          "a protocol is 1 to 255, not %s",
+          protocol);
+      require(
+          port == null || IpProtocol.hasPorts(protocol),
+          "%s has no ports: leave out the port or the protocol",
+          IpProtocol.name(protocol));
+    }
+  }
+
+  /** About every protocol. */
+  public Question(
+      String src,
+      String dst,
+      @Nullable Instant since,
+      @Nullable Instant until,
+      @Nullable Integer port,
+      @Nullable Prefix srcHost,
+      @Nullable Prefix dstHost,
+      @Nullable Reference working,
+      @Nullable Instant asked) {
+    this(src, dst, since, until, port, null, srcHost, dstHost, working, asked);
   }
 
   public static Question of(String src, String dst) {
@@ -55,7 +82,8 @@ public record Question(
   }
 
   public Question during(@Nullable Instant newSince, @Nullable Instant newUntil) {
-    return new Question(src, dst, newSince, newUntil, port, srcHost, dstHost, working, asked);
+    return new Question(
+        src, dst, newSince, newUntil, port, protocol, srcHost, dstHost, working, asked);
   }
 
   public Question during(Window window) {
@@ -63,14 +91,19 @@ public record Question(
   }
 
   public Question narrowed(@Nullable Integer newPort, @Nullable Prefix from, @Nullable Prefix to) {
-    return new Question(src, dst, since, until, newPort, from, to, working, asked);
+    return new Question(src, dst, since, until, newPort, protocol, from, to, working, asked);
+  }
+
+  /** Only about one IP protocol, such as {@link IpProtocol#TCP}. */
+  public Question forProtocol(int number) {
+    return new Question(src, dst, since, until, port, number, srcHost, dstHost, working, asked);
   }
 
   public Question comparedWith(Reference flow) {
-    return new Question(src, dst, since, until, port, srcHost, dstHost, flow, asked);
+    return new Question(src, dst, since, until, port, protocol, srcHost, dstHost, flow, asked);
   }
 
   public Question askedAt(Instant moment) {
-    return new Question(src, dst, since, until, port, srcHost, dstHost, working, moment);
+    return new Question(src, dst, since, until, port, protocol, srcHost, dstHost, working, moment);
   }
 }

@@ -5,8 +5,10 @@ import static io.fabricwise.model.Checks.require;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.packet.IpProtocol;
 import java.time.Instant;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -24,6 +26,7 @@ public final class QuestionParameters {
           "until",
           "when",
           "port",
+          "protocol",
           "src_host",
           "dst_host",
           "working_src",
@@ -47,6 +50,7 @@ public final class QuestionParameters {
     put.accept("since", question.since());
     put.accept("until", question.until());
     put.accept("port", question.port());
+    put.accept("protocol", question.protocol());
     put.accept("src_host", question.srcHost());
     put.accept("dst_host", question.dstHost());
     if (question.working() != null) {
@@ -74,6 +78,7 @@ public final class QuestionParameters {
         time(texts, "since", now),
         time(texts, "until", now),
         number(texts, "port"),
+        protocol(texts.get("protocol")),
         prefix(texts, "src_host"),
         prefix(texts, "dst_host"),
         working,
@@ -113,6 +118,16 @@ public final class QuestionParameters {
         name,
         text);
     return text == null ? null : Integer.valueOf(text);
+  }
+
+  private static @Nullable Integer protocol(@Nullable String text) {
+    if (text == null) {
+      return null;
+    }
+    OptionalInt number = IpProtocol.parse(text);
+    require(
+        number.isPresent(), "a protocol is tcp, udp, icmp or a number up to 255, not '%s'", text);
+    return number.getAsInt();
   }
 
   private static @Nullable Prefix prefix(Map<String, String> texts, String name) {

@@ -14,20 +14,23 @@ public final class IpProtocol {
   public static final int ICMP = 1;
   public static final int TCP = 6;
   public static final int UDP = 17;
+  public static final int ICMPV6 = 58;
   public static final int LAST = 255;
 
   private static final ImmutableBiMap<String, Integer> NUMBERS =
       ImmutableBiMap.of(
-          "ICMP", ICMP, "TCP", TCP, "UDP", UDP, "GRE", 47, "ESP", 50, "ICMPV6", 58, "SCTP", 132);
+          "ICMP", ICMP, "TCP", TCP, "UDP", UDP, "GRE", 47, "ESP", 50, "ICMPV6", ICMPV6, "SCTP",
+          132);
 
   /** With DCCP, SCTP and UDP-Lite. */
   private static final Set<Integer> WITH_PORTS = Set.of(TCP, UDP, 33, 132, 136);
 
   private IpProtocol() {}
 
-  /** A name in any case, or a number up to 255. */
+  /** A {@link #name} in any case, or a number up to 255. */
   public static OptionalInt parse(String text) {
-    Integer number = NUMBERS.getOrDefault(text.toUpperCase(Locale.ROOT), Ints.tryParse(text));
+    String word = text.strip().toUpperCase(Locale.ROOT);
+    Integer number = NUMBERS.getOrDefault(word, Ints.tryParse(word.replace("PROTOCOL ", "")));
     return number == null || number < ANY || number > LAST
         ? OptionalInt.empty()
         : OptionalInt.of(number);

@@ -12,6 +12,8 @@ import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Result;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Finds the racks that a question names by their switches. */
 final class RackNames {
@@ -26,6 +28,7 @@ final class RackNames {
         asked.since(),
         asked.until(),
         asked.port(),
+        asked.protocol(),
         asked.srcHost(),
         asked.dstHost(),
         flow == null
@@ -53,15 +56,18 @@ final class RackNames {
   }
 
   private static List<Long> racksOn(History history, String device, long time) {
-    Result<StateRecord> all =
+    List<Result<StateRecord>> all =
         history.read(
-            Read.Select.at(Relations.INVENTORY_DEVICE, Relations.RACK, KeyFilter.ALL, time));
-    if (!all.coverage().reachable()) {
+            Stream.of(Relations.RACK, Relations.ATTACHMENT)
+                .map(each -> Read.Select.at(Relations.INVENTORY_DEVICE, each, KeyFilter.ALL, time))
+                .toList());
+    if (!all.stream().allMatch(each -> each.coverage().reachable())) {
       throw new Routes.NotNowException("too few nodes answer to find the rack of " + device);
     }
-    return all.items().stream()
+    return all.stream()
+        .flatMap(each -> each.items().stream())
         .map(StateRecord::tuple)
-        .filter(rack -> rack.text("switch").equalsIgnoreCase(device))
+        .filter(rack -> device.equalsIgnoreCase(Objects.toString(rack.find("switch"), "")))
         .map(rack -> rack.number("rack"))
         .distinct()
         .sorted()

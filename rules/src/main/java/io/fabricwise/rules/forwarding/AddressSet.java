@@ -97,7 +97,7 @@ public final class AddressSet {
         && (holes.isEmpty() || other.holes.isEmpty() || intersection(other).isPresent());
   }
 
-  Optional<AddressSet> intersection(AddressSet other) {
+  public Optional<AddressSet> intersection(AddressSet other) {
     if (!overlaps(other.prefix) || !other.overlaps(prefix)) {
       return Optional.empty();
     }
@@ -127,7 +127,8 @@ public final class AddressSet {
         .toList();
   }
 
-  private Optional<AddressSet> without(Collection<Prefix> parts) {
+  /** What these prefixes leave of it, if anything. */
+  public Optional<AddressSet> without(Collection<Prefix> parts) {
     return of(prefix, Stream.concat(holes.stream(), parts.stream()));
   }
 

@@ -1,6 +1,7 @@
 package io.fabricwise.rules.forwarding;
 
 import com.google.common.collect.Iterables;
+import io.fabricwise.model.Relations;
 import io.fabricwise.rules.lang.Atom;
 import io.fabricwise.rules.lang.Builtin;
 import io.fabricwise.rules.lang.Declaration;
@@ -30,8 +31,26 @@ record EventRule(
   static final int DST = 2;
   static final int PORT = 3;
 
-  /** A table's column must contain, or for the port may equal, the event's column {@code field}. */
-  record HeaderTest(int column, int field) {}
+  /** Stands for an event's field {@code protocol}, wherever it is. */
+  static final int PROTOCOL = -1;
+
+  /** A table's column must contain an address of the event, or may equal its port or protocol. */
+  record HeaderTest(int column, int field) {
+    boolean isOnAddress() {
+      return field == SRC || field == DST;
+    }
+  }
+
+  /** An event as a rule reads it, and the column of its protocol, if it has one. */
+  private record Event(Atom atom, int protocol) {
+    List<Expr> header() {
+      List<Expr> fields = new ArrayList<>(atom.terms().subList(SRC, PORT + 1));
+      if (protocol > PORT) {
+        fields.add(atom.terms().get(protocol));
+      }
+      return fields;
+    }
+  }
 
   static EventRule of(Rule rule, Map<String, Declaration> declarations) {
     CompiledRule compiled = CompiledRule.of(rule, declarations);
@@ -39,7 +58,9 @@ record EventRule(
       throw new RuleException(
           rule.at(), "a forwarding rule starts with an event that has a header");
     }
-    Atom event = rule.reads().getFirst().atom();
+    Atom first = rule.reads().getFirst().atom();
+    Event event =
+        new Event(first, Declaration.of(first, declarations).columnOf(Relations.PROTOCOL));
     List<Step> steps = compiled.plan(new BitSet());
     List<List<HeaderTest>> tests = new ArrayList<>();
     for (Step step : steps) {
@@ -57,14 +78,14 @@ record EventRule(
         tests.add(tests.isEmpty() ? List.of() : headerTests(step.literal(), event));
       }
     }
-    return new EventRule(event.relation(), compiled, steps, List.copyOf(tests));
+    return new EventRule(first.relation(), compiled, steps, List.copyOf(tests));
   }
 
   String name() {
     return compiled.rule().name();
   }
 
-  private static List<HeaderTest> headerTests(Literal literal, Atom event) {
+  private static List<HeaderTest> headerTests(Literal literal, Event event) {
     List<HeaderTest> tests = new ArrayList<>();
     switch (literal) {
       case Literal.Reads read -> {
@@ -82,18 +103,20 @@ record EventRule(
   }
 
   private static void collect(
-      Expr condition, boolean whole, Atom table, Atom event, List<HeaderTest> tests) {
+      Expr condition, boolean whole, Atom table, Event event, List<HeaderTest> tests) {
     if (!(condition instanceof Expr.Call call)) {
       refuseHeader(condition, event);
       return;
     }
     if (call.arguments().size() == 2) {
       int column = columnOf(call.arguments().get(0), table);
-      int field = columnOf(call.arguments().get(1), event);
+      int field = columnOf(call.arguments().get(1), event.atom());
+      boolean onProtocol = field > PORT && field == event.protocol();
       boolean onAddress =
           whole && call.function() == Builtin.CONTAINS && (field == SRC || field == DST);
-      if (column > 0 && (onAddress || (call.function() == Builtin.EQUAL && field == PORT))) {
-        tests.add(new HeaderTest(column, field));
+      if (column > 0
+          && (onAddress || (call.function() == Builtin.EQUAL && (field == PORT || onProtocol)))) {
+        tests.add(new HeaderTest(column, onProtocol ? PROTOCOL : field));
         return;
       }
     }
@@ -101,8 +124,8 @@ record EventRule(
   }
 
   // Any other use could tell apart headers that no entry tells apart, and the split would miss it.
-  private static void refuseHeader(Expr expr, Atom event) {
-    for (Expr field : event.terms().subList(SRC, PORT + 1)) {
+  private static void refuseHeader(Expr expr, Event event) {
+    for (Expr field : event.header()) {
       if (!(field instanceof Expr.Variable || field instanceof Expr.Wildcard)
           || !Collections.disjoint(field.variables(), expr.variables())) {
         throw new RuleException(

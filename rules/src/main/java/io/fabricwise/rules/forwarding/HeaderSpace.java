@@ -33,8 +33,15 @@ public record HeaderSpace(
     this(AddressSet.of(src), AddressSet.of(dst), Protocols.all(), ports, from);
   }
 
+  public static HeaderSpace all(AddressSet sources, AddressSet destinations) {
+    return new HeaderSpace(sources, destinations, Protocols.all(), Ports.all(), "");
+  }
+
   public static HeaderSpace of(Header header) {
-    return new HeaderSpace(header.src(), header.dst(), new Ports.One(header.dstPort()));
+    Protocols.One protocol = new Protocols.One(header.protocol());
+    return new HeaderSpace(header.src(), header.dst(), Ports.all())
+        .withProtocols(protocol)
+        .withPorts(protocol.havePorts() ? new Ports.One(header.dstPort()) : Ports.all());
   }
 
   private static boolean exists(Protocols protocols, Ports ports) {

@@ -14,9 +14,6 @@ public sealed interface Protocols {
 
   boolean contains(long number);
 
-  /** One protocol of the set. */
-  int example();
-
   /** Whether some of these protocols have ports. */
   boolean havePorts();
 
@@ -24,8 +21,9 @@ public sealed interface Protocols {
     if (this instanceof AllBut(List<Integer> some) && other instanceof AllBut(List<Integer> more)) {
       return Optional.of(new AllBut(Stream.concat(some.stream(), more.stream()).toList()));
     }
-    Protocols one = this instanceof One ? this : other;
-    return Optional.of(one).filter(_ -> contains(one.example()) && other.contains(one.example()));
+    return this instanceof One(int number)
+        ? Optional.of(this).filter(_ -> other.contains(number))
+        : other.intersection(this);
   }
 
   /** The other protocols, in sets that do not overlap. */
@@ -40,11 +38,6 @@ public sealed interface Protocols {
     @Override
     public boolean contains(long other) {
       return other == number;
-    }
-
-    @Override
-    public int example() {
-      return number;
     }
 
     @Override
@@ -73,17 +66,12 @@ public sealed interface Protocols {
     }
 
     @Override
-    public int example() {
-      int number = 1;
-      while (numbers.contains(number)) {
-        number++;
-      }
-      return number;
-    }
-
-    @Override
     public boolean havePorts() {
       return true;
+    }
+
+    AllBut without(int number) {
+      return new AllBut(Stream.concat(numbers.stream(), Stream.of(number)).toList());
     }
 
     @Override

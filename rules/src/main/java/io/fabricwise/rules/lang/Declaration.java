@@ -9,6 +9,8 @@ import io.fabricwise.model.Value;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -107,11 +109,17 @@ public final class Declaration {
    */
   public Value @Nullable [] row(String device, Tuple tuple) {
     boolean declaredShape = shape.equals(tuple.shape());
+    return rowOf(
+        device,
+        column ->
+            declaredShape ? tuple.get(tupleIndexes[column]) : tuple.find(column(column).name()));
+  }
+
+  private Value @Nullable [] rowOf(String device, IntFunction<@Nullable Value> cells) {
     Value[] row = new Value[tupleIndexes.length];
     row[0] = new Value.Text(device);
     for (int column = 1; column < row.length; column++) {
-      Value found =
-          declaredShape ? tuple.get(tupleIndexes[column]) : tuple.find(column(column).name());
+      Value found = cells.apply(column);
       Value typed = found == null ? null : typed(found, types[column]);
       if (typed == null) {
         return null;
@@ -119,6 +127,11 @@ public final class Declaration {
       row[column] = typed;
     }
     return row;
+  }
+
+  /** The same, from fields that are found by their names. */
+  public Value @Nullable [] row(String device, Function<String, @Nullable Value> fields) {
+    return rowOf(device, column -> fields.apply(column(column).name()));
   }
 
   /** The tuple of a row. Its device is {@code row[0].toString()}. */

@@ -7,10 +7,12 @@ import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.history.KeyFilter;
+import io.fabricwise.model.packet.Header;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.lang.Program;
 import io.fabricwise.rules.lang.RuleException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -214,7 +216,7 @@ class PipelineTest {
   @Test
   void aProgramThatTestsAHeaderInAnotherWayIsRefused() {
     Program standard = Pipeline.standard().program();
-    String rule = "low: end(@S, A, B, P, \"discard\", \"\") :- packet(@S, A, B, P), P < 1024.";
+    String rule = "low: end(@S, A, B, P, \"discard\", \"\") :- packet(@S, A, B, P, _), P < 1024.";
     Program changed = standard.with(Program.parseRule("test", rule, standard.declarations()));
     assertThatThrownBy(() -> new Pipeline(changed))
         .isInstanceOf(RuleException.class)
@@ -233,6 +235,10 @@ class PipelineTest {
           inside(TO, random),
           random.nextInt(4),
           random.nextBoolean() ? "deny" : "permit");
+      Tuple filter = tuples.removeLast();
+      Map<String, Object> key = new HashMap<>(filter.keyFields());
+      key.put("protocol", List.of(0, 0, "tcp", 17, "icmp").get(random.nextInt(5)));
+      tuples.add(Tuple.of("acl", key, filter.valueFields()));
     }
     route("pinned", inside(TO, random), random.nextBoolean() ? "discard" : "next", "b");
     List<Decision> ways = explore();
@@ -240,10 +246,13 @@ class PipelineTest {
 
     for (int i = 0; i < 50; i++) {
       HeaderSpace packet =
-          new HeaderSpace(
-              FROM.host(random.nextInt(256)),
-              TO.host(random.nextInt(256)),
-              new Ports.One(1 + random.nextInt(5)));
+          HeaderSpace.of(
+              new Header(
+                  FROM.host(random.nextInt(256)),
+                  TO.host(random.nextInt(256)),
+                  List.of(1, 6, 17, 47, 132).get(random.nextInt(5)),
+                  0,
+                  1 + random.nextInt(5)));
       Decision taken = Pipeline.standard().forward("sw", packet, random.nextInt(), this::select);
       assertThat(ways)
           .filteredOn(

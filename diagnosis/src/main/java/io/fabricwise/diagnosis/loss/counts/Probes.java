@@ -1,24 +1,20 @@
 package io.fabricwise.diagnosis.loss.counts;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.summingDouble;
-
 import com.google.common.collect.Lists;
 import io.fabricwise.diagnosis.loss.tables.Leak;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.read.Inventory;
 import io.fabricwise.diagnosis.trace.Branch;
-import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.Value;
+import io.fabricwise.model.packet.IpProtocol;
 import io.fabricwise.model.packet.RackPair;
 import io.fabricwise.rules.forwarding.HeaderSpace;
 import io.fabricwise.rules.forwarding.Ports;
+import io.fabricwise.rules.forwarding.Protocols;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -39,7 +35,7 @@ public record Probes(
     SortedMap<Integer, String> setups,
     boolean byAddresses) {
 
-  private static final String PROTOCOL = "UDP";
+  private static final Protocols UDP = new Protocols.One(IpProtocol.UDP);
 
   /** Real switches spread a few dozen flows unevenly, so a path may take this much more. */
   private static final double UNEVEN = 0.3;
@@ -59,7 +55,8 @@ public record Probes(
       if (!new Value.Bool(false).equals(from.find("sends"))
           && from.prefix("address").v6() == to.prefix("address").v6()) {
         Ports port = new Ports.One((int) to.number("port"));
-        headers.add(new HeaderSpace(from.prefix("address"), to.prefix("address"), port));
+        headers.add(
+            new HeaderSpace(from.prefix("address"), to.prefix("address"), port).withProtocols(UDP));
       }
     }
     if (headers.isEmpty()) {
@@ -111,7 +108,8 @@ public record Probes(
       double most = 0;
       for (PathHistory.Phase phase :
           leak.path().during(Math.max(from, leak.from()), Math.min(to, leak.to() - 1))) {
-        List<Branch> taking = takingProbes(leak, phase, from, to);
+        List<Branch> taking =
+            phase.failing().stream().filter(branch -> branch.site().equals(leak.site())).toList();
         for (Branch branch : taking) {
           List<HeaderSpace> met = headers.stream().filter(branch.headers()::overlaps).toList();
           if (met.size() == headers.size()
@@ -131,40 +129,8 @@ public record Probes(
     return new Exposure(Math.min(1, part + (1 - part) * ofAll), !exposed.isEmpty());
   }
 
-  /** A leak's own branches or, if it stops only another protocol, those of the faults it hides. */
-  private List<Branch> takingProbes(Leak leak, PathHistory.Phase phase, long from, long to) {
-    List<Branch> own =
-        phase.failing().stream().filter(branch -> branch.site().equals(leak.site())).toList();
-    if (own.stream().allMatch(branch -> branch.onlyProtocol().orElse(PROTOCOL).equals(PROTOCOL))) {
-      return own;
-    } else if (own.stream()
-        .noneMatch(branch -> headers.stream().anyMatch(branch.headers()::overlaps))) {
-      return List.of();
-    }
-    return leak
-        .path()
-        .lossesOf(PROTOCOL)
-        .during(Math.max(from, phase.from()), Math.min(to, leak.to() - 1))
-        .stream()
-        .map(lost -> hidden(lost, phase))
-        .max(Comparator.comparingDouble(Probes::share))
-        .orElse(List.of());
-  }
-
   private static double share(List<Branch> branches) {
     return branches.stream().mapToDouble(Branch::share).sum();
-  }
-
-  /** Those at places that lose more than the phase's own trace shows. */
-  private static List<Branch> hidden(List<Branch> lost, PathHistory.Phase phase) {
-    Map<Site, Double> shares =
-        lost.stream().collect(groupingBy(Branch::site, summingDouble(Branch::share)));
-    return lost.stream()
-        .filter(
-            branch ->
-                shares.getOrDefault(branch.site(), 0.0)
-                    > phase.lostShare(branch.site()::equals) + 1e-9)
-        .toList();
   }
 
   /** The sources take turns, and each spreads its probes over the addresses of its family. */

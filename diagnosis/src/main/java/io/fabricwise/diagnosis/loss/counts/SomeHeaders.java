@@ -26,7 +26,8 @@ public final class SomeHeaders {
             .filter(path -> !path.during(until, until).isEmpty())
             .noneMatch(
                 path ->
-                    arrive(history, pair, path.flow().dst().tor(), path.flow().headers(), until));
+                    path.flow().dst().switches().stream()
+                        .anyMatch(tor -> arrive(history, pair, tor, path.flow().headers(), until)));
   }
 
   private static boolean arrive(

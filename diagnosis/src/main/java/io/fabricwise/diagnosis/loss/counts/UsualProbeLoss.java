@@ -16,11 +16,7 @@ final class UsualProbeLoss {
   /** The most that the window's last tables can lose in each interval, once that is known. */
   static Map<Interval, Long> bounds(PairCounts counts, long since, long until) {
     List<PathHistory.Phase> phases = counts.paths().during(until, until).toList();
-    // What changes behind a deny of one protocol begins no phase.
-    if (phases.stream().allMatch(phase -> phase.failing().isEmpty())
-        || phases.stream()
-            .flatMap(phase -> phase.failing().stream())
-            .anyMatch(branch -> branch.onlyProtocol().isPresent())) {
+    if (phases.stream().allMatch(phase -> phase.failing().isEmpty())) {
       return Map.of();
     }
     // An adapter may date a change early or late.

@@ -99,14 +99,17 @@ public final class StartUp {
     List<Result<StateRecord>> routes =
         history.read(
             Stream.of(flow.src(), flow.dst())
-                .map(
+                .flatMap(
                     rack ->
-                        new Read.Select(
-                            rack.tor(),
-                            Relations.ROUTE,
-                            KeyFilter.ALL.where("dst", rack.prefix()),
-                            flow.from(),
-                            end))
+                        rack.switches().stream()
+                            .map(
+                                tor ->
+                                    new Read.Select(
+                                        tor,
+                                        Relations.ROUTE,
+                                        KeyFilter.ALL.where("dst", rack.prefix()),
+                                        flow.from(),
+                                        end)))
                 .toList());
     return routes.stream()
         .mapToLong(

@@ -11,6 +11,7 @@ import com.google.protobuf.ByteString;
 import io.fabricwise.model.Expired;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Shape;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.codec.BlockHeader;
@@ -182,9 +183,13 @@ class RefusalTest extends Story {
   void theKeysThatAreCheckedAreThoseOfTheStandardPipeline() {
     assertThat(TableKeys.TABLES)
         .allSatisfy(
-            (name, shape) ->
-                assertThat(Pipeline.standard().program().declarations().get(name).shape())
-                    .isEqualTo(shape));
+            (name, shape) -> {
+              Shape declared = Pipeline.standard().program().declarations().get(name).shape();
+              // An entry may leave its protocol out.
+              List<String> required =
+                  declared.keyNames().stream().filter(key -> !key.equals("protocol")).toList();
+              assertThat(Shape.of(name, required, declared.valueNames())).isEqualTo(shape);
+            });
   }
 
   @Test

@@ -1,0 +1,75 @@
+package io.fabricwise.diagnosis.read;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.Result;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+
+/** A tuple that the inventory lists over {@code [from, to)}, with its last record in that time. */
+record Listed(StateRecord record, long from, long to) {
+  Tuple tuple() {
+    return record.tuple();
+  }
+
+  String device() {
+    return tuple().text("device");
+  }
+
+  /** Each key's listings are in order. */
+  static List<Listed> in(
+      Result<StateRecord> found, long since, long until, BiPredicate<Tuple, Tuple> saySame) {
+    Coverage coverage = found.coverage();
+    List<Listed> all = new ArrayList<>();
+    Map<Tuple.Key, StateRecord> live = new LinkedHashMap<>();
+    Map<Tuple.Key, Long> from = new HashMap<>();
+    long restatedBy = restatedBy(coverage, since);
+    for (StateRecord record : found.items()) {
+      Tuple.Key key = record.tuple().key();
+      StateRecord before = record.op().adds() ? live.put(key, record) : live.remove(key);
+      if (before != null && record.op().adds() && saySame.test(before.tuple(), record.tuple())) {
+        continue;
+      } else if (before != null) {
+        all.add(new Listed(before, requireNonNull(from.get(key)), record.time()));
+      }
+      // What was restated by a restart that began before the span was listed for some unknown
+      // time before that.
+      boolean restated =
+          (record.time() <= since || (before == null && record.time() <= restatedBy))
+              && record.id().incarnation() != coverage.incarnationAt(coverage.began());
+      from.put(key, restated ? 0 : record.time());
+    }
+    live.forEach(
+        (key, last) ->
+            all.add(
+                new Listed(last, requireNonNull(from.get(key)), lostAt(last, coverage, until))));
+    return all;
+  }
+
+  /** When the incarnation of a moment had restated its tuples; 0 if it is the first. */
+  private static long restatedBy(Coverage coverage, long time) {
+    return coverage.lives().stream()
+        .skip(1)
+        .filter(life -> life.incarnation() == coverage.incarnationAt(time))
+        .mapToLong(life -> TableTimeline.knownFrom(coverage, life.began()))
+        .findFirst()
+        .orElse(0);
+  }
+
+  /** When a restart left the record out, if one did. */
+  private static long lostAt(StateRecord record, Coverage coverage, long until) {
+    return coverage.lives().stream()
+        .filter(life -> life.incarnation() > record.id().incarnation() && life.began() <= until)
+        .filter(life -> TableTimeline.knownFrom(coverage, life.began()) <= until)
+        .mapToLong(Coverage.Life::began)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
+  }
+}

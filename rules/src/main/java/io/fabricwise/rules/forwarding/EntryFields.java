@@ -1,0 +1,94 @@
+package io.fabricwise.rules.forwarding;
+
+import io.fabricwise.model.Relations;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.Value;
+import io.fabricwise.model.packet.IpProtocol;
+import io.fabricwise.rules.lang.Declaration;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The fields that an entry may leave out, and those that cannot bear on forwarding. */
+public final class EntryFields {
+  private static final Set<String> REMARKS =
+      Set.of(
+          "author",
+          "comment",
+          "cookie",
+          "description",
+          "note",
+          "owner",
+          "reason",
+          "tag",
+          "ticket",
+          "version",
+          Relations.INFERRED,
+          Relations.PLUMBING);
+
+  /** A route's protocol is the one that taught it. Diagnosis reads the adapters' fields itself. */
+  private static final Map<String, Set<String>> REMARKS_OF =
+      Map.of(
+          Relations.ROUTE, Set.of(Relations.PROTOCOL),
+          Relations.REJECTED, Set.of(Relations.PROTOCOL),
+          Relations.FLOW, Set.of(Relations.ETHERNET_TO, Relations.UNMODELLED),
+          Relations.LINK, Set.of(Relations.UNSEEN, "interface", "port", "speed"),
+          Relations.PORT_DOWN, Set.of("interface", "port"),
+          Relations.ATTACHED, Set.of("interface", "port", Relations.RACK),
+          Relations.RACK, Set.of("name", "pod", "port", "row", "site"),
+          Relations.ATTACHMENT, Set.of("port"));
+
+  /** A cable or a rack in another VRF is still there, and is not modelled. */
+  private static final Set<String> KEPT_BY_VRF =
+      Set.of(
+          Relations.ACL,
+          Relations.REWRITE,
+          Relations.ROUTE,
+          Relations.REJECTED,
+          Relations.MEMBER,
+          Relations.FLOW);
+
+  private EntryFields() {}
+
+  /** Whether a value field is known to say nothing of where packets go. */
+  public static boolean isRemark(String relation, String field) {
+    return REMARKS.contains(field) || REMARKS_OF.getOrDefault(relation, Set.of()).contains(field);
+  }
+
+  public static String vrf(Tuple tuple) {
+    Value vrf = tuple.find(Relations.VRF);
+    return vrf == null || vrf.toString().isEmpty() ? Location.DEFAULT_VRF : vrf.toString();
+  }
+
+  /** Whether the packets in this VRF never meet the entry. */
+  public static boolean isOutside(String vrf, Tuple entry) {
+    return !vrf(entry).equals(vrf) && KEPT_BY_VRF.contains(entry.relation());
+  }
+
+  /** The IP protocol that a filter is for; empty if its fields name none, or two. */
+  public static OptionalInt protocol(Tuple filter) {
+    Value named = filter.find(Relations.PROTOCOL);
+    Value only = filter.find(Relations.ONLY_PROTOCOL);
+    if (named == null) {
+      return only == null ? OptionalInt.of(IpProtocol.ANY) : IpProtocol.parse(only.toString());
+    }
+    OptionalInt number = IpProtocol.parse(named.toString());
+    return only == null || number.equals(IpProtocol.parse(only.toString()))
+        ? number
+        : OptionalInt.empty();
+  }
+
+  /** A field as the rules read it; null if it is missing or names no protocol. */
+  static @Nullable Value read(Tuple entry, String field) {
+    if (!field.equals(Relations.PROTOCOL)) {
+      return entry.find(field);
+    }
+    OptionalInt number = protocol(entry);
+    return number.isPresent() ? Value.of(number.getAsInt()) : null;
+  }
+
+  static boolean matchesProtocols(Declaration table) {
+    return table.shape().keyNames().contains(Relations.PROTOCOL);
+  }
+}

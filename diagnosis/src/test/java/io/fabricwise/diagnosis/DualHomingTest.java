@@ -247,6 +247,21 @@ class DualHomingTest {
     assertThat(answer.loss().share()).isEqualTo(0.5);
   }
 
+  @Test
+  void theCountsOfADeadSwitchAreNotMissed() {
+    attach(0, "tor-1");
+    for (int second = 0; second < 60; second++) {
+      fabric.count("tor-0", second, null, second < 10 ? 100 : 200);
+      fabric.count("tor-2", second, Outcome.DELIVERED, 200);
+      if (second < 10) {
+        fabric.count("tor-1", second, null, 100);
+      }
+    }
+    kill(10, "tor-1");
+
+    assertThat(ask(20, 40).verdict()).isEqualTo(Verdict.NO_FAULT);
+  }
+
   private void listRackZeroOn(String device) {
     plug(0, device);
     Map<String, Object> key = Map.of("rack", 0, "prefix", rack(0));

@@ -88,6 +88,15 @@ class RackAddressesTest {
     }
   }
 
+  @Test
+  void aSwitchThatHasARacksSubnetMayBeItsSecondThoughTheInventoryDoesNotSaySo() {
+    Tuple unseen = Tuple.of("unseen", Map.of("part", "bridges"), Map.of("advice", "probe"));
+    fabric.insert("agg-1-0", unseen, Source.INVENTORY);
+    fabric.derive("agg-1-0", route("main", rack(2), "local", ""), fabric.at(10).addLine(12));
+
+    assertThat(ask("0", "2").missing()).containsExactly(new Missing("agg-1-0", Reason.UNMODELLED));
+  }
+
   @Nested
   class OnASwitchThatRecordsOnlyItsRoutes {
     private RecordId removal;

@@ -56,8 +56,13 @@ final class UnprovenLoss {
             .collect(Collectors.toSet());
     if (!beforeUnseenLoss.isEmpty()) {
       doubts.addAll(new CaveatRecords(scope, ancestry, moment).diverting(beforeUnseenLoss, moment));
-      doubts.addAll(BridgedRacks.among(beforeUnseenLoss, scope, moment));
     }
+    spell.at(moment).stream()
+        .filter(leak -> scope.counts().lostTo(List.of(leak), losses.countedUntil()) == 0)
+        .forEach(
+            leak ->
+                doubts.addAll(
+                    RackWiring.doubts(scope.history(), leak.path(), leak.branch(), moment)));
     boolean observed = scope.counts().lostTo(spell.at(moment), losses.countedUntil()) > 0;
     doubts.addAll(unevenShares(scope, spell.at(moment), moment, observed));
     return doubts.stream().distinct().toList();

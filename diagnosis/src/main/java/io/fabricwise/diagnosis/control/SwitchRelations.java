@@ -3,6 +3,7 @@ package io.fabricwise.diagnosis.control;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.packet.Outcome;
+import io.fabricwise.rules.forwarding.EntryFields;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -29,7 +30,7 @@ public final class SwitchRelations {
   public static final List<String> REPORTED = List.of(Relations.PORT_DOWN, Relations.TABLE_FULL);
 
   private static final List<String> DECIDING_FIELDS =
-      List.of("action", "via", "to", Relations.VRF, Relations.ONLY_PROTOCOL);
+      List.of("action", "via", "to", Relations.VRF, Relations.PROTOCOL, Relations.ONLY_PROTOCOL);
 
   private SwitchRelations() {}
 
@@ -42,7 +43,11 @@ public final class SwitchRelations {
   public static boolean alike(@Nullable Tuple a, @Nullable Tuple b) {
     return (a == null || b == null)
         ? (a == null && b == null)
-        : DECIDING_FIELDS.stream().allMatch(name -> Objects.equals(a.find(name), b.find(name)));
+        : DECIDING_FIELDS.stream()
+            .allMatch(
+                name ->
+                    Objects.equals(a.find(name), b.find(name))
+                        || EntryFields.isRemark(a.relation(), name));
   }
 
   /** Whether one more entry on the same switch could save such packets without moving them. */

@@ -209,7 +209,8 @@ final class RackListings {
     KeyFilter filter = KeyFilter.ALL.where("prefix", prefix);
     Result<StateRecord> own =
         history.read(Read.Select.at(device, Relations.ATTACHED, filter, until));
-    return !own.items().isEmpty() && own.coverage().completeThrough() >= since;
+    return !own.coverage().reachable()
+        || (!own.items().isEmpty() && own.coverage().completeThrough() >= since);
   }
 
   private List<Prefix> inside(Listed rack) {

@@ -1,0 +1,88 @@
+package io.fabricwise.diagnosis.answer;
+
+import io.fabricwise.diagnosis.loss.tables.FlowClass;
+import io.fabricwise.diagnosis.loss.tables.PathHistory;
+import io.fabricwise.diagnosis.trace.Branch;
+import io.fabricwise.diagnosis.trace.Probe;
+import io.fabricwise.model.Relations;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.history.History;
+import io.fabricwise.model.history.KeyFilter;
+import io.fabricwise.model.history.Read;
+import io.fabricwise.model.packet.Outcome;
+import io.fabricwise.rules.forwarding.Entry;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Where a switch's subnets say that a rack is wired otherwise than the inventory does. That matters
+ * on a switch with unseen parts, whose bridges and tunnels may carry what its routes would lose.
+ */
+final class RackWiring {
+  private RackWiring() {}
+
+  /** The doubts about a loss that only the tables show. */
+  static List<Answer.Unseen> doubts(History history, PathHistory path, Branch lost, long time) {
+    List<Answer.Unseen> doubts = new ArrayList<>();
+    String first = lost.hops().getFirst().device();
+    if (hasUnseenParts(history, first, time)) {
+      whyBridged(path, first, time)
+          .map(
+              why ->
+                  new Answer.Unseen(
+                      List.of(first),
+                      "the loss itself, since %s, so the packets may be bridged or tunnelled"
+                          .formatted(why),
+                      "see whether probes are lost"))
+          .ifPresent(doubts::add);
+    }
+    String last = lost.last().device();
+    if (endsInTheRacksSubnet(path.flow(), lost) && hasUnseenParts(history, last, time)) {
+      doubts.add(
+          new Answer.Unseen(
+              List.of(last),
+              "the loss itself, since it has the subnet %s, so that rack may hang off it too"
+                  .formatted(path.flow().dst().prefix()),
+              "if it does, add that to the inventory"));
+    }
+    return doubts;
+  }
+
+  private static boolean hasUnseenParts(History history, String device, long time) {
+    Read.Select unseen = Read.Select.at(device, Relations.UNSEEN, KeyFilter.ALL, time);
+    return !history.read(unseen).items().isEmpty();
+  }
+
+  private static boolean endsInTheRacksSubnet(FlowClass flow, Branch lost) {
+    if (lost.outcome() != Outcome.WRONG_RACK) {
+      return false;
+    }
+    Tuple last = lost.last().matched().getLast().tuple();
+    return last.relation().equals(Relations.ROUTE)
+        && last.prefix("dst").equals(flow.dst().prefix());
+  }
+
+  /** Hosts hand a packet to a switch's routes only as their gateway, and for another subnet. */
+  private static Optional<String> whyBridged(PathHistory path, String device, long time) {
+    FlowClass flow = path.flow();
+    KeyFilter toSource = KeyFilter.ALL.overlaps("dst", flow.headers().src());
+    Probe routes = new Probe(device, Relations.ROUTE, toSource);
+    Optional<Tuple> subnet =
+        path.tablesAt(time).read(List.of(routes)).getFirst().stream()
+            .map(Entry::tuple)
+            .filter(route -> Relations.isMatchEntry(route.shape()) && toSource.matches(route))
+            .filter(route -> List.of("local", "flows").contains(route.text("action")))
+            .max(Comparator.comparingInt(route -> route.prefix("dst").length()));
+    if (subnet.isEmpty()) {
+      return Optional.of("it has no subnet in " + flow.src().prefix());
+    }
+    return subnet
+        .filter(route -> route.text("action").equals("local"))
+        .map(route -> route.prefix("dst"))
+        .filter(prefix -> prefix.contains(flow.headers().dst()))
+        .map(prefix -> "both ends are in its subnet " + prefix);
+  }
+}

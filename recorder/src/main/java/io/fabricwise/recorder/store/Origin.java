@@ -6,11 +6,13 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.Reason;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +67,20 @@ public record Origin(
   /** -1 if the backup lacks the stream. */
   public long lengthOf(StreamId stream) {
     return lengths.getOrDefault(stream.device(), Map.of()).getOrDefault(stream.incarnation(), -1L);
+  }
+
+  /**
+   * The time in which a device that the backup lacks may have had incarnations that are lost. For
+   * any other device, the space between two incarnations shows that.
+   */
+  Optional<Coverage.Hole> unknownBefore(String device, Coverage.Life first) {
+    // An agent records only the present, and a writer that numbers its own may have loaded any
+    // past.
+    long from = first.incarnation() >= leastIncarnation ? takenAt : 0;
+    long to = Math.min(first.began(), restoredAt);
+    return lengths.containsKey(device) || first.incarnation() == 1 || from >= to
+        ? Optional.empty()
+        : Optional.of(new Coverage.Hole(from, to, Reason.GAP));
   }
 
   /**

@@ -40,9 +40,11 @@ import java.time.Instant;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -328,6 +330,45 @@ class BackupTest {
       byte[] notSentAgain = line.formatted("app-3", Instant.now(), progress).getBytes(UTF_8);
       assertThat(cluster.ask(A).record(notSentAgain).join().refusal().reason())
           .contains("restored");
+    }
+  }
+
+  @Test
+  void nothingVouchesForHistoryThatWasLoadedAfterTheBackup() throws Exception {
+    ClusterFolder target = LocalCluster.create(directory, 1);
+    restore(shared.resolve("all"), target);
+    Instant takenAt = new Restore(shared.resolve("all"), (_, _) -> {}).summary().takenAt();
+    Instant old = takenAt.minusSeconds(3_600);
+    String line = "{\"device\":\"%s\",\"incarnation\":%d,\"time\":\"%s\",\"op\":%s}\n";
+    String progress = "\"progress\"";
+    String restated = "\"restated\",\"seq\":1";
+    try (SupervisedCluster cluster = new SupervisedCluster(target)) {
+      byte[] alone = line.formatted("loaded", 1, old, progress).getBytes(UTF_8);
+      assertThat(cluster.ask(A).record(alone).join().refusal())
+          .isNotNull()
+          .matches(refusal -> refusal.reason().contains("restored"));
+
+      long claimed = cluster.status(A).leastIncarnation();
+      Instant now = Times.instant(cluster.streams(A).now());
+      Map.of("loaded", 2L, "agent", claimed, "new", 1L)
+          .forEach(
+              (device, number) ->
+                  cluster.record(
+                      A,
+                      line.formatted(device, number, now, restated)
+                          + line.formatted(device, number, now, progress)));
+      LocalHistory history = cluster.store(A).history(() -> 0);
+      BiFunction<String, Instant, Optional<Reason>> unknown =
+          (device, time) ->
+              history
+                  .coverage(device, StreamKind.STATE)
+                  .unknownDuring(Times.of(time), Times.of(time));
+
+      assertThat(unknown.apply("loaded", old)).contains(Reason.GAP);
+      assertThat(unknown.apply("loaded", now)).isEmpty();
+      assertThat(unknown.apply("agent", takenAt)).contains(Reason.GAP);
+      assertThat(unknown.apply("agent", old)).isEmpty();
+      assertThat(unknown.apply("new", takenAt)).isEmpty();
     }
   }
 

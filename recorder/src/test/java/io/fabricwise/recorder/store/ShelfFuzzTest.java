@@ -31,6 +31,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -115,7 +116,7 @@ class ShelfFuzzTest extends FuzzSuite {
 
   /** Damage shows as an unreachable result, or as an unreadable value. */
   static void readEverything(Registry registry) {
-    LocalHistory history = new LocalHistory(registry, () -> END);
+    LocalHistory history = new LocalHistory(registry, () -> END, Optional::empty);
     KeyFilter near = KeyFilter.ALL.overlaps("dst", Prefix.parse("10.0.3.0/25"));
     history.read(
         List.of(

@@ -56,7 +56,7 @@ final class RestoreGuard {
       resentAt.putIfAbsent(stream, line);
     }
     return origin.mayReuse(record) && !resentAt.containsKey(stream)
-        ? unlessResumed(origin, stream, life -> origin.hasResumed(stream, life), false)
+        ? unlessResumed(origin, stream, life -> origin.hasResumed(stream, life))
         : Verdict.PASSES;
   }
 
@@ -78,10 +78,7 @@ final class RestoreGuard {
       return Verdict.PASSES;
     }
     return unlessResumed(
-        origin,
-        stream,
-        life -> time <= life.completeThrough() || origin.hasResumed(stream, life),
-        time < origin.takenAt());
+        origin, stream, life -> time <= life.completeThrough() || origin.hasResumed(stream, life));
   }
 
   /** A stream that began after the backup has no end to go back to, so its feed speaks for it. */
@@ -93,14 +90,14 @@ final class RestoreGuard {
             .isPresent();
   }
 
-  private Verdict unlessResumed(
-      Origin origin, StreamId stream, Predicate<Coverage.Life> isSafe, boolean isSafeIfNew) {
-    if (lifeOf(stream, atHand(stream)).map(isSafe::test).orElse(isSafeIfNew)
+  /** A line's date shows nothing: history from before the backup may have been loaded after it. */
+  private Verdict unlessResumed(Origin origin, StreamId stream, Predicate<Coverage.Life> isSafe) {
+    if (lifeOf(stream, atHand(stream)).filter(isSafe).isPresent()
         || (origin.lengthOf(stream) >= 0 && resent.contains(stream))) {
       return Verdict.PASSES;
     }
     ClusterHistory.Extent extent = history.extent(stream.device());
-    if (lifeOf(stream, extent.coverage()).map(isSafe::test).orElse(isSafeIfNew)) {
+    if (lifeOf(stream, extent.coverage()).filter(isSafe).isPresent()) {
       return Verdict.PASSES;
     }
     return extent.certain() ? Verdict.REFUSED : Verdict.PUT_OFF;

@@ -18,8 +18,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one input in many requests. A cluster that may have lost records refuses a progress line
- * that follows no record of its request, so that line is sent again behind the input's last record.
+ * Sends one input in many requests. A cluster that may have lost records refuses or puts off a
+ * progress line that follows no record of its request, so that line is sent again behind the
+ * input's last record.
  */
 final class Feed {
   /** Beyond this, the quietest devices are forgotten, and their refusals stand. */
@@ -69,10 +70,7 @@ final class Feed {
       Recorded.Refusal refusal = outcome.refusal();
       int saved = refusal == null ? lines.size() : (int) refusal.line() - 1;
       lines.subList(Math.clamp(tried, 0, saved), saved).forEach(this::remember);
-      if (refusal == null
-          || !refusal.bad()
-          || saved <= tried
-          || follows(lines.get(saved)) == null) {
+      if (refusal == null || saved <= tried || follows(lines.get(saved)) == null) {
         return outcome;
       }
       tried = saved;

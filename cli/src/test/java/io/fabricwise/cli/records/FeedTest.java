@@ -19,6 +19,7 @@ class FeedTest {
   private final Map<String, Long> lengths = new HashMap<>();
   private final Feed feed = new Feed(body -> completedFuture(load(body)));
   private int requests;
+  private boolean refusesForGood = true;
 
   private Recorded load(byte[] body) {
     requests++;
@@ -33,7 +34,7 @@ class FeedTest {
       String device = line.get("device").asText();
       long seq = line.path("seq").asLong();
       if (seq == 0 && !numbered.contains(device)) {
-        return new Recorded(saved, new Recorded.Refusal(i + 1, "two disks", true));
+        return new Recorded(saved, new Recorded.Refusal(i + 1, "two disks", refusesForGood));
       } else if (seq > lengths.getOrDefault(device, 0L) + 1) {
         return new Recorded(saved, new Recorded.Refusal(i + 1, "a hole", true));
       }
@@ -64,6 +65,14 @@ class FeedTest {
     assertThat(send(record("c", 1), "", progress("a"), progress("b"), progress("a")))
         .isEqualTo(new Recorded(4, null));
     assertThat(requests).isEqualTo(3);
+  }
+
+  @Test
+  void soDoThoseThatAreOnlyPutOff() throws Exception {
+    refusesForGood = false;
+    send(record("a", 1));
+
+    assertThat(send(progress("a"))).isEqualTo(new Recorded(1, null));
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.fabricwise.recorder.streams.catchup;
 import static io.fabricwise.model.Times.SECOND;
 
 import io.fabricwise.recorder.store.StreamLog;
+import io.fabricwise.recorder.store.StreamStore.Lane;
 import io.fabricwise.recorder.streams.peers.DiskWitness;
 import io.fabricwise.wire.peer.Heads;
 import java.util.HashMap;
@@ -14,8 +15,8 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The shards of which two holders have been without their disks at once. Any of their streams may
- * lack its last acknowledged records, and only its writer can tell.
+ * The shards of which two holders have been without their disks at once, or on copies. Any of their
+ * streams may lack its last acknowledged records, and only its writer can tell.
  *
  * <p>A node finds that out as it catches up, before it votes, and every survey of the shard passes
  * it on. So one of any two voters knows.
@@ -62,6 +63,14 @@ public final class Losses {
     return markTime > whole && whole < lost;
   }
 
+  /**
+   * Whether this node votes although it may lack records that it shared with a peer which is away.
+   * A new mark at its end would deny them, which it does not do in a read either.
+   */
+  public boolean mayPassAbsentRecords(String device, @Nullable StreamLog log, long markTime) {
+    return !standing.isWitness(device, Lane.STATE) && (log == null || markTime > log.mark().time());
+  }
+
   /** Adds to the answer to a survey of shards. */
   void describe(List<Integer> shards, boolean askerIsCatchingUp, Heads.Builder heads) {
     shards.stream()
@@ -90,11 +99,11 @@ public final class Losses {
     Map<Integer, Long> before = Map.copyOf(lostBefore);
     heads.getLostBeforeMap().forEach((shard, time) -> lostBefore.merge(shard, time, Math::max));
     if (heads.hasUnvouchedGeneration() && heads.getUnvouchedGeneration() < least) {
-      noteDisk(from, DiskDoubt.LOST, counted);
+      noteLostDisk(from, counted);
     } else if (heads.hasUnvouchedGeneration() && !counted.isEmpty()) {
       unvouched.merge(from, heads.getUnvouchedGeneration(), Math::min);
       if (heads.getCopiedFiles()) {
-        noteDisk(from, DiskDoubt.COPIED, counted);
+        noteLostDisk(from, counted);
       }
     }
     heads.getRememberedMap().forEach((node, last) -> remembered.merge(node, last, Math::max));
@@ -112,9 +121,9 @@ public final class Losses {
     }
   }
 
-  private void noteDisk(String peer, DiskDoubt doubt, Set<Integer> shards) {
+  private void noteLostDisk(String peer, Set<Integer> shards) {
     for (int shard : shards) {
-      if (standing.isSecondLostDisk(peer, doubt, shard)) {
+      if (standing.isSecondLostDisk(peer, shard)) {
         lostBefore.put(shard, UNDATED);
       }
     }

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A writer's progress line names no seq, so a node guesses where the stream ends and tries that.
@@ -86,22 +85,39 @@ class GuessedEndTest extends Story {
     assertRefusedByAnyTwo();
   }
 
-  @Test
-  @ExpectedToFail(value = "L65", withExceptions = AssertionError.class)
-  void orIfBothAreSuchCopies() {
+  @ParameterizedTest
+  @ValueSource(strings = {"abc", "cab", "acb", "cba", "bac", "bca"})
+  void orIfBothAreSuchCopies(String order) {
     loseTheSecondRecordToCopiesOf(a, b);
-    List.of(a, b, c).forEach(Machine::start);
+    startInTurn(order, 5 * SECOND);
     settle();
 
-    assertThat(insist(a, trialAfter(1))).isPresent();
+    assertRefusedByAnyTwo();
   }
 
+  /** It has lost nothing, but has the very files of a cluster that was put back to old copies. */
   @Test
-  void aClusterThatIsMovedByCopyingHasLostNothing() {
+  void aClusterThatIsCopiedAllAtOnceGoesOnOnceAWriterHasShownItsEnd() {
     List.of(a, b, c).forEach(Machine::cutPower);
     List.of(a, b, c).forEach(each -> each.diskStamp++);
     List.of(a, b, c).forEach(Machine::start);
     settle();
+    assertRefusedByAnyTwo();
+
+    save(a, entries(1, 1).setCompleteThrough(a.node().now()));
+    time.runFor(SECOND);
+
+    save(a, trialAfter(1));
+  }
+
+  @Test
+  void oneThatIsMovedANodeAtATimeRefusesNothing() {
+    for (Machine machine : List.of(a, b, c)) {
+      machine.cutPower();
+      machine.diskStamp++;
+      machine.start();
+      settle();
+    }
 
     save(a, trialAfter(1));
   }

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node a is put back to an earlier disk while b is down, and c has heard nothing since then. */
 class OldDiskTest extends Story {
@@ -57,20 +56,38 @@ class OldDiskTest extends Story {
     assertNoRivalIsTakenAt(2);
   }
 
-  /** To a and c, this is {@link #twoNodesThatWentDownTogetherVouchForEachOther}. */
+  /** To a and c, this is a power cut that b did not survive. So they vote, but deny nothing. */
   @Test
-  @ExpectedToFail(value = "L30", withExceptions = AssertionError.class)
-  void aSnapshotFromTheMomentWhenThePeerLeftIsNotVouchedFor() {
+  void aSnapshotFromTheMomentWhenThePeerLeftVouchesForNoEnd() {
     save(a, entries(1, 1));
     time.runFor(SECOND);
     c.cutPower();
     DiskImage snapshot = a.disk.copy();
     save(a, entries(2, 2));
-
     b.kill();
     a.restore(snapshot);
+    List.of(a, c).forEach(Machine::start);
+    time.runFor(5 * SECOND);
 
-    assertNoRivalIsTakenAt(2);
+    assertThat(List.of(a, c)).noneMatch(this::isCertain);
+    assertThat(isBusy(insist(c, batch(DEVICE, 2).setTrialMark(T + 9 * SECOND)))).isTrue();
+    assertThat(insist(c, entries(3, 3))).as("it would follow the record that b has").isPresent();
+
+    b.start();
+    settle();
+    assertThat(shown(a)).endsWith(entry(2));
+    save(c, batch(DEVICE, 3).setTrialMark(T + 9 * SECOND));
+  }
+
+  @Test
+  void afterThatPowerCutAWriterThatNamesItsEndGoesOn() {
+    save(a, entries(1, 1));
+    time.runFor(SECOND);
+    List.of(a, b, c).forEach(Machine::cutPower);
+    List.of(a, c).forEach(Machine::start);
+
+    save(c, entries(1, 1).setCompleteThrough(T + SECOND));
+    save(c, entries(2, 2));
   }
 
   @Test

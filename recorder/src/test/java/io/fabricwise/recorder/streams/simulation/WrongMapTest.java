@@ -10,15 +10,19 @@ import io.fabricwise.model.ClusterMap.Shard;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.recorder.cluster.Membership;
+import io.fabricwise.wire.Frame;
+import io.fabricwise.wire.FrameReply;
+import io.fabricwise.wire.Refusal;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Maps that the keepers never agreed on, and nodes that have lost theirs. */
 class WrongMapTest extends Story {
@@ -131,16 +135,33 @@ class WrongMapTest extends Story {
     settle();
   }
 
-  /** Their files and all that they hear are those of a new cluster. */
+  /** Their files and all that other nodes tell them are those of a new cluster. */
   @Test
-  @ExpectedToFail(value = "L23", withExceptions = AssertionError.class)
-  void norWhileNoneCan() {
-    drainTheFounders().forEach(Machine::pause);
-
+  void whileNoneCanTheyTakeNothingFromAnAgentThatKnowsOfTheGrowth() {
+    List<Machine> added = drainTheFounders();
+    added.forEach(Machine::pause);
     setUpTheFoundersAgain();
     time.runFor(10 * SECOND);
+    Frame frame =
+        Batches.frame(List.of(Batches.batch("tor-2", 1, entry(1)).build())).toBuilder()
+            .setMapVersion(cluster.map.version())
+            .build();
+    Function<Machine, List<Refusal>> refusalsOf =
+        machine -> {
+          CompletableFuture<FrameReply> reply = new CompletableFuture<>();
+          cluster.send(machine.name, this, frame, reply::complete);
+          return outcome(reply).getRefusalsList();
+        };
 
-    assertThat(founders).noneMatch(founder -> founder.node().isReady());
+    for (Machine founder : founders) {
+      assertThat(refusalsOf.apply(founder))
+          .singleElement()
+          .matches(refusal -> refusal.getWhy() == Refusal.Why.WHY_BUSY);
+    }
+
+    added.forEach(Machine::resume);
+    settle();
+    assertThat(refusalsOf.apply(a)).isEmpty();
   }
 
   @Test

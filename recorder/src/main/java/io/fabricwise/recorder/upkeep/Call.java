@@ -3,6 +3,7 @@ package io.fabricwise.recorder.upkeep;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.fabricwise.model.StreamId;
+import io.fabricwise.recorder.query.Withheld;
 import io.fabricwise.recorder.store.Origin;
 import io.fabricwise.recorder.store.SweptCopies.Taken;
 import java.util.List;
@@ -19,6 +20,10 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Call.Cutoffs.class),
   @JsonSubTypes.Type(Call.Roots.class),
   @JsonSubTypes.Type(Call.Causes.class),
+  @JsonSubTypes.Type(Call.Newer.class),
+  @JsonSubTypes.Type(Call.Propose.class),
+  @JsonSubTypes.Type(Call.Decide.class),
+  @JsonSubTypes.Type(Call.Release.class),
   @JsonSubTypes.Type(Call.Sweep.class),
   @JsonSubTypes.Type(Call.Stubs.class),
   @JsonSubTypes.Type(Call.Restored.class),
@@ -68,13 +73,15 @@ sealed interface Call<T> {
      * @param stayed the records that it has held for long enough
      * @param spent a hash of the streams that it could free if nothing cites their gaps
      * @param incarnations how many it holds, of each device that has enough for one to be freed
+     * @param freeable the records of the {@code spent} streams
      */
     record Reply(
         long latest,
         Map<String, Long> byDevice,
         RecordSet stayed,
         int spent,
-        @Nullable Map<String, Integer> incarnations) {}
+        @Nullable Map<String, Integer> incarnations,
+        @Nullable RecordSet freeable) {}
 
     @Override
     public Class<Cutoffs.Reply> replyType() {
@@ -107,22 +114,39 @@ sealed interface Call<T> {
   }
 
   /**
-   * What is left of ended incarnations from which, by this round's mark, nothing that stays cites.
+   * All that was acknowledged of these devices, after the last that was {@code read} of each
+   * stream.
    */
-  record Uncited(RecordSet records) implements Call<Boolean> {
+  record Newer(List<String> devices, RecordSet read) implements Call<RecordSet> {
     @Override
-    public Class<Boolean> replyType() {
+    public Class<RecordSet> replyType() {
+      return RecordSet.class;
+    }
+  }
+
+  /** A call with nothing to reply. */
+  sealed interface Order extends Call<Boolean> {
+    @Override
+    default Class<Boolean> replyType() {
       return Boolean.class;
     }
   }
 
+  /** Has a node {@linkplain Withheld withhold} some of the records that a sweep would remove. */
+  record Propose(long sweep, RecordSet records, Map<String, Taken> taken) implements Order {}
+
+  /** What a sweep has proposed has expired, but for these. */
+  record Decide(long sweep, RecordSet spared) implements Order {}
+
+  record Release(long sweep) implements Order {}
+
+  /**
+   * What is left of ended incarnations from which, by this round's mark, nothing that stays cites.
+   */
+  record Uncited(RecordSet records) implements Order {}
+
   /** A sweep is over, so what it removed is to be forgotten and its space given back. */
-  record Swept() implements Call<Boolean> {
-    @Override
-    public Class<Boolean> replyType() {
-      return Boolean.class;
-    }
-  }
+  record Swept() implements Order {}
 
   /** Replies with the number of records that went. */
   record Sweep(RecordSet records, Map<String, Taken> taken) implements Call<Long> {

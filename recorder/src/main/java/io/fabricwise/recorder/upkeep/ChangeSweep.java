@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.upkeep;
 
-import static io.fabricwise.model.Checks.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -17,10 +16,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
@@ -29,6 +26,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BinaryOperator;
@@ -41,9 +39,9 @@ import org.slf4j.LoggerFactory;
  * One cluster-wide mark and sweep of old changes, led by one node.
  *
  * <p>Every old record that is not a {@linkplain Roots root} is doomed at first. Whatever a root
- * cites is spared, then whatever those cite, until nothing more is. Only then is anything removed,
- * so any failure on the way merely postpones the sweep. Two that run at once only repeat each
- * other.
+ * cites is spared, then whatever those cite, until nothing more is. The same is done for the
+ * records that have arrived meanwhile. Only then is anything removed, so any failure on the way
+ * merely postpones the sweep. Two that run at once only repeat or postpone each other.
  */
 final class ChangeSweep {
   private static final Logger LOG = LoggerFactory.getLogger(ChangeSweep.class);
@@ -61,6 +59,15 @@ final class ChangeSweep {
   private final Map<String, Taken> taken = new TreeMap<>();
   private final RecordSet stayed = new RecordSet();
   private final RecordSet doomed = new RecordSet();
+  private final RecordSet freeable = new RecordSet();
+
+  /** Gaps are roots, but these go with their incarnations unless one is cited. */
+  private final RecordSet ended = new RecordSet();
+
+  /** The last record of each stream that the mark has seen. */
+  private final RecordSet read = new RecordSet();
+
+  private final long id = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
   private final List<Integer> spent = new ArrayList<>();
   private final Map<String, Map<String, Integer>> incarnationsByNode = new HashMap<>();
   private Destinations destinations = Destinations.ANY;
@@ -103,43 +110,109 @@ final class ChangeSweep {
         });
     long old = doomed.size() + stubs.size();
     long thisTime = 31 * old + List.of(sound, behind, spent).hashCode();
-    boolean isNew = old > 0 && thisTime != lastTime;
-    RecordSet ended = ofEndedIncarnations(roots);
-    Set<StreamId> stillCited = new HashSet<>();
-    for (RecordSet spared = roots; isNew && spared.size() > 0; ) {
-      RecordSet cited = causesOf(spared, ended);
-      stillCited.addAll(ended.take(cited).streams().keySet());
-      spared = doomed.take(cited);
+    if (old == 0 || thisTime == lastTime) {
+      markNanos = System.nanoTime() - began;
+      return thisTime;
     }
-    stillCited.forEach(stream -> ended.seqs(stream).clear());
+    List.of(roots, doomed, stubs).forEach(read::addLastOf);
+    ended.addAll(freeable.take(roots));
+    var _ = spareCausesOf(roots);
+    List<String> answering = nodes.up();
+    if (doomed.size() + ended.size() > 0) {
+      agreeOnWhatExpires(answering);
+    }
     // Nothing spares these on a replica that still has them: the mark has not seen what they say.
     doomed.addAll(stubs);
     markNanos = System.nanoTime() - began;
-    if (isNew) {
-      finishEarlierSweeps(stubs);
-      sweep(doomed, sound);
-      // One that has run out of room can catch up only once it has been swept.
-      sweep(doomed, behind);
-      for (String node : Iterables.concat(sound, behind)) {
-        var _ = nodes.ask(node, new Call.Uncited(ended));
-      }
-    }
+    finishEarlierSweeps(stubs);
+    sweep(doomed, sound);
+    // One that has run out of room can catch up only once it has been swept.
+    sweep(doomed, behind);
+    tell(Iterables.concat(sound, behind), new Call.Uncited(ended));
+    // After a failure they stay withheld, since some replicas may have lost them.
+    release(answering);
     return thisTime;
   }
 
-  /** Gaps are roots, but go with their incarnation once that is freed, unless one is cited. */
-  private RecordSet ofEndedIncarnations(RecordSet roots) {
-    RecordSet ended = new RecordSet();
-    roots
-        .streams()
-        .forEach(
-            (stream, seqs) -> {
-              Taken sofar = taken.getOrDefault(stream.device(), Taken.NOTHING);
-              if (sofar.forgotten().spent().mayInclude(stream.incarnation())) {
-                ended.seqs(stream).or(seqs);
-              }
-            });
-    return ended;
+  /**
+   * Records have gone on arriving, and may cite anything. So every node withholds what would go,
+   * and only then are the last ones read: a citation that comes later still never finds its cause.
+   */
+  private void agreeOnWhatExpires(List<String> answering) throws IOException, InterruptedException {
+    // Reads of what is withheld wait for the last pass, which these make short.
+    for (long before = Long.MAX_VALUE; ; ) {
+      RecordSet newer = newerRecords();
+      var _ = spareCausesOf(newer);
+      if (newer.size() == 0 || newer.size() > before / 2) {
+        break;
+      }
+      before = newer.size();
+    }
+    RecordSet going = new RecordSet();
+    List.of(doomed, ended).forEach(going::addAll);
+    if (going.size() == 0) {
+      return;
+    }
+    try {
+      askAll(
+          shares(going.devices(), _ -> answering),
+          share -> new Call.Propose(id, going.of(share.devices()), partOf(taken, share)),
+          _ -> {});
+      tell(answering, new Call.Decide(id, spareCausesOf(newerRecords())));
+    } catch (IOException | RuntimeException failure) {
+      release(answering);
+      throw failure;
+    }
+  }
+
+  /** Those that have been acknowledged since they were last asked for, on any device. */
+  private RecordSet newerRecords() throws IOException, InterruptedException {
+    ClusterHistory.Devices devices = cluster.devices();
+    if (!devices.complete()) {
+      throw new IOException("too few nodes answer to list every device");
+    }
+    RecordSet newer = new RecordSet();
+    askAll(
+        shares(devices.names(), this::oneReplica),
+        share -> new Call.Newer(share.devices(), read.of(share.devices())),
+        newer::addAll);
+    read.addLastOf(newer);
+    return newer;
+  }
+
+  /** Spares every ancestor of these records, and returns those that would have gone. */
+  private RecordSet spareCausesOf(RecordSet records) throws IOException, InterruptedException {
+    RecordSet spared = new RecordSet();
+    for (RecordSet citing = records; citing.size() > 0; ) {
+      RecordSet cited = causesOf(citing);
+      citing = doomed.take(cited);
+      spared.addAll(citing);
+      // One cited gap keeps its whole incarnation.
+      RecordSet gaps = ended.take(cited);
+      for (StreamId stream : gaps.streams().keySet()) {
+        gaps.seqs(stream).or(ended.seqs(stream));
+        ended.seqs(stream).clear();
+      }
+      spared.addAll(gaps);
+    }
+    return spared;
+  }
+
+  private void tell(Iterable<String> those, Call.Order order)
+      throws IOException, InterruptedException {
+    for (String node : those) {
+      var _ = nodes.ask(node, order);
+    }
+  }
+
+  private void release(List<String> those) throws InterruptedException {
+    for (String node : Iterables.filter(those, nodes::isUp)) {
+      try {
+        var _ = nodes.ask(node, new Call.Release(id));
+      } catch (IOException failure) {
+        LOG.debug("{} will end this sweep by itself, or at the next", node, failure);
+      }
+    }
   }
 
   /** How long the mark took. */
@@ -188,7 +261,10 @@ final class ChangeSweep {
     long latest = Long.MAX_VALUE;
     for (String node : sound) {
       Call.Cutoffs.Reply reply = nodes.ask(node, new Call.Cutoffs());
-      require(reply.stayed() != null, "%s runs an older release", node);
+      if (reply.freeable() == null) {
+        throw new IOException(node + " runs an older release");
+      }
+      freeable.addAll(reply.freeable());
       stayed.addAll(reply.stayed());
       spent.add(reply.spent());
       incarnationsByNode.put(node, requireNonNullElse(reply.incarnations(), Map.of()));
@@ -202,11 +278,10 @@ final class ChangeSweep {
     }
   }
 
-  /** Their causes, as far as those may be doomed or among the {@code watched}. */
-  private RecordSet causesOf(RecordSet records, RecordSet watched)
-      throws IOException, InterruptedException {
+  /** Their causes, as far as those would go. */
+  private RecordSet causesOf(RecordSet records) throws IOException, InterruptedException {
     Map<String, Risk> atRisk = new HashMap<>();
-    for (RecordSet each : List.of(doomed, watched)) {
+    for (RecordSet each : List.of(doomed, ended)) {
       each.streams()
           .forEach(
               (stream, seqs) ->
@@ -247,9 +322,7 @@ final class ChangeSweep {
         share -> new Call.Sweep(records.of(share.devices()), partOf(taken, share)),
         removed::add);
     if (removed.sum() > 0) {
-      for (String node : those) {
-        var _ = nodes.ask(node, new Call.Swept());
-      }
+      tell(those, new Call.Swept());
       LOG.info(
           "Swept {} copies of old changes in {} s, after a mark of {} s",
           removed,

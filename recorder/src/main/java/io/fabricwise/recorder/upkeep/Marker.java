@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
@@ -62,17 +63,36 @@ final class Marker {
   }
 
   void catchUpOn(Collection<String> devices) throws IOException {
-    Set<String> unsure;
+    Set<String> unsure = await(streams.refresh(devices, Set.of(StreamKind.STATE), REFRESH_MICROS));
+    if (!unsure.isEmpty()) {
+      throw new IOException("too few replicas of " + unsure.iterator().next() + " answer");
+    }
+  }
+
+  /** Not with {@code join}: a node that is stopping never replies, and interrupts instead. */
+  static <T> T await(CompletableFuture<T> reply) throws IOException {
     try {
-      // Not with join: a node that is stopping never replies, and interrupts instead.
-      unsure = ClusterApi.await(streams.refresh(devices, Set.of(StreamKind.STATE), REFRESH_MICROS));
+      return ClusterApi.await(reply);
     } catch (InterruptedException stopping) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("the node is stopping");
     }
-    if (!unsure.isEmpty()) {
-      throw new IOException("too few replicas of " + unsure.iterator().next() + " answer");
+  }
+
+  RecordSet newer(Call.Newer call) throws IOException {
+    catchUpOn(call.devices());
+    RecordSet newer = new RecordSet();
+    for (String device : call.devices()) {
+      for (StreamLog log : store.streamsOf(device)) {
+        if (log.id().kind() == StreamKind.STATE) {
+          newer.addRange(log.id(), call.read().last(log.id()) + 1, log.confirmed().length() + 1);
+        }
+      }
+      if (!streams.holds(device)) {
+        throw new IOException(device + " has moved to another node");
+      }
     }
+    return newer;
   }
 
   private void part(String device, Call.Roots call, Call.Roots.Reply reply) throws IOException {

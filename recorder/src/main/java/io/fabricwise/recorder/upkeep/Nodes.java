@@ -89,8 +89,13 @@ final class Nodes implements AutoCloseable {
         .toList();
   }
 
+  /** Also this node, and those without shards. */
+  List<String> up() {
+    return streams.nodes().stream().filter(NodeStatus::up).map(NodeStatus::name).toList();
+  }
+
   boolean isUp(String name) {
-    return streams.nodes().stream().anyMatch(node -> node.up() && node.name().equals(name));
+    return up().contains(name);
   }
 
   <T> T ask(String node, Call<T> call) throws IOException, InterruptedException {

@@ -38,6 +38,17 @@ final class RecordSet {
     }
   }
 
+  /** The highest seq of a stream, or 0. */
+  long last(StreamId stream) {
+    Roaring64NavigableMap seqs = seqs(stream);
+    return seqs.isEmpty() ? 0 : seqs.last();
+  }
+
+  /** Adds the last record of each of the other's streams. */
+  void addLastOf(RecordSet other) {
+    other.streams().forEach((stream, more) -> seqs(stream).addLong(more.last()));
+  }
+
   boolean containsAll(RecordSet other) {
     return other.of(other.devices()).take(this).size() == other.size();
   }

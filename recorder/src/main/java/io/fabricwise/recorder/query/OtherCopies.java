@@ -1,0 +1,179 @@
+package io.fabricwise.recorder.query;
+
+import com.google.common.collect.Streams;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.Lookup;
+import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.history.Result;
+import io.fabricwise.model.packet.Packet;
+import io.fabricwise.model.packet.PacketId;
+import io.fabricwise.recorder.query.Replica.Refresh;
+import io.fabricwise.recorder.query.Replica.Reply;
+import io.fabricwise.recorder.query.Replica.Request;
+import io.fabricwise.recorder.store.Allowance;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+
+/**
+ * Each node lets counts and packets go by its own budget, so one replica's {@code expired} speaks
+ * for that replica alone. This asks all that are up before a question is told so.
+ */
+final class OtherCopies {
+  private static final Duration CHECK_IF_UP_EVERY = Duration.ofMillis(50);
+
+  private final Replicas replicas;
+
+  /** One read of a batch, and a node that holds its device. */
+  private record Copy(int place, String node) {}
+
+  OtherCopies(Replicas replicas) {
+    this.replicas = replicas;
+  }
+
+  /** Replaces each result that reaches into what has expired by that of the fullest copy. */
+  void improve(List<? extends Read<?>> reads, Result<?>[] results) {
+    List<Copy> copies = new ArrayList<>();
+    for (int i = 0; i < results.length; i++) {
+      Read<?> read = reads.get(i);
+      if (read.stream() != StreamKind.STATE && expiredMicros(read, results[i].coverage()) > 0) {
+        for (String node : holdersUp(read.device())) {
+          copies.add(new Copy(i, node));
+        }
+      }
+    }
+    if (copies.isEmpty()) {
+      return;
+    }
+    Map<Integer, Copy> fullest = new TreeMap<>();
+    Map<Integer, Long> least = new HashMap<>();
+    ask(
+        copies,
+        place -> ClusterHistory.coverageOf(reads.get(place).device(), reads.get(place).stream()),
+        Refresh.NONE,
+        (copy, probe) -> {
+          Read<?> read = reads.get(copy.place());
+          long lacks = expiredMicros(read, probe.coverage());
+          long best =
+              least.getOrDefault(
+                  copy.place(), expiredMicros(read, results[copy.place()].coverage()));
+          if (!probe.coverage().lives().isEmpty() && lacks < best) {
+            least.put(copy.place(), lacks);
+            fullest.put(copy.place(), copy);
+          }
+        });
+    ask(
+        List.copyOf(fullest.values()),
+        reads::get,
+        Refresh.PATIENT,
+        (copy, other) -> {
+          if (isBetter(reads.get(copy.place()), other, results[copy.place()].coverage())) {
+            results[copy.place()] = other;
+          }
+        });
+  }
+
+  /** For a packet that one replica has called expired. */
+  Lookup<Packet> find(PacketId id) {
+    Request request = new Request(List.of(), List.of(), List.of(id), Refresh.NONE);
+    for (String node : holdersUp(id.device())) {
+      Optional<Lookup<Packet>> found =
+          await(node, replicas.get(node).fetch(request))
+              .map(reply -> reply.packets().getFirst())
+              .filter(Lookup.Found.class::isInstance);
+      if (found.isPresent()) {
+        return found.get();
+      }
+    }
+    return new Lookup.Missing<>(Reason.EXPIRED);
+  }
+
+  private List<String> holdersUp(String device) {
+    return replicas.ranking().apply(device).stream().filter(replicas.up()::contains).toList();
+  }
+
+  private static boolean isBetter(Read<?> read, Result<?> other, Coverage atHand) {
+    Coverage coverage = other.coverage();
+    return other.hasOverflowed()
+        || (coverage.began() <= atHand.began()
+            && coverage.completeThrough() >= Math.min(read.until(), atHand.completeThrough())
+            && expiredMicros(read, coverage) < expiredMicros(read, atHand));
+  }
+
+  private static long expiredMicros(Read<?> read, Coverage coverage) {
+    long since = Math.max(read.since(), coverage.began());
+    long total = 0;
+    for (Coverage.Hole hole : coverage.holes()) {
+      if (hole.reason() == Reason.EXPIRED && hole.from() <= read.until() && since < hole.to()) {
+        total +=
+            Math.max(0, Math.min(hole.to() - 1, read.until()) + 1 - Math.max(hole.from(), since));
+      }
+    }
+    return total;
+  }
+
+  /** Makes one request of each node, all at once, and passes on the results that come. */
+  private void ask(
+      List<Copy> copies,
+      IntFunction<Read<?>> readAt,
+      Refresh refresh,
+      BiConsumer<Copy, Result<?>> take) {
+    Map<String, List<Copy>> byNode = new TreeMap<>();
+    copies.forEach(copy -> byNode.computeIfAbsent(copy.node(), _ -> new ArrayList<>()).add(copy));
+    Function<List<Copy>, Request> request =
+        some ->
+            new Request(
+                some.stream().<Read<?>>map(copy -> readAt.apply(copy.place())).toList(),
+                List.of(),
+                List.of(),
+                refresh);
+    try (Allowance part = Allowance.current().part()) {
+      Map<String, Future<Reply>> replies = new TreeMap<>();
+      byNode.forEach(
+          (node, some) ->
+              replies.put(
+                  node, part.whileCurrent(() -> replicas.get(node).fetch(request.apply(some)))));
+      replies.forEach(
+          (node, reply) ->
+              await(node, reply)
+                  .ifPresent(
+                      results ->
+                          Streams.forEachPair(
+                              byNode.getOrDefault(node, List.of()).stream(),
+                              results.results().stream(),
+                              take)));
+    }
+  }
+
+  /** Waits only while the node is up, since there is a result already. */
+  private Optional<Reply> await(String node, Future<Reply> reply) {
+    long deadline = System.nanoTime() + Gather.LIMIT.toNanos();
+    do {
+      try {
+        return Optional.of(reply.get(CHECK_IF_UP_EVERY.toNanos(), TimeUnit.NANOSECONDS));
+      } catch (TimeoutException _) {
+        // It may be slow, or paused.
+      } catch (ExecutionException _) {
+        break;
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw new CancellationException("the node is stopping");
+      }
+    } while (replicas.up().contains(node) && System.nanoTime() - deadline < 0);
+    return Optional.empty();
+  }
+}

@@ -30,3 +30,5 @@ A model fixing the rest found that this needed no fault at all. The members offe
 | Hand the acknowledged records to the real holders afterwards | The same ids may have other contents there, and the founders have meanwhile denied the old records |
 
 A second model went through this again, and found nothing left to try. A mark that a founder leaves in its folder is gone with the folder, and a nonce that tells the two foundings apart helps only once a member is heard.
+
+**Since then:** [agents that know a later map are now put off, and the rest is shown to be impossible](../decisions/disks-that-go-back.md).

@@ -35,3 +35,5 @@ The same holds for a keeper that dies within 0.2 s of a vote and is put back to 
 The machine's boot id or a mount id could prove that no snapshot was put back. Neither survives a power cut or a container's restart, so they could not decide this case.
 
 A second model went through this again, and found nothing left to try. Letting c speak only if it has run without a break does not help: cut it off instead of cutting its power, and the two histories are alike again. Stalling in both would not even end with a replacement, which needs disks that are vouched for.
+
+**Since then:** [a bare progress line is now put off, and the rest is shown to be impossible](../decisions/disks-that-go-back.md).

@@ -1,6 +1,6 @@
 # L65: after one emptied and one copied disk, a progress line vouched for lost records
 
-**Found by** a model testing the operator's tools. **Still open in part.**
+**Found by** a model testing the operator's tools.
 
 **How it showed.** c was down, and b's data folder was copied. a and b acknowledged a record. Then a started empty, and b from its copy. The writer's next progress line was acknowledged, and the device read as complete without the record.
 
@@ -16,3 +16,5 @@
 
 Two or three old copies, of which no running node remembers a later state, have the same files and messages as nodes that were stopped and moved by copying. `GuessedEndTest.orIfBothAreSuchCopies` is expected to fail.
 Counting them would be a change of one line. But every cluster that is moved by copying would then refuse its writers' progress lines, and for good any incarnation that begins with one, and programs that follow the docs would stop. `aClusterThatIsMovedByCopyingHasLostNothing` holds that side.
+
+**Since then:** [copies alone now count too](../decisions/disks-that-go-back.md).

@@ -9,3 +9,5 @@
 **Not fixed.** Every restart of an agent records a gap. Keeping them where they are keeps every stream, and then a cluster stops recording after some dozens of restarts, which is the worse bug. Keeping both needs records to move out of their streams, as the rest of C05 does. That was not built.
 
 **Test.** `LoneNodeTest.anOldGapThatNothingCitesStays`, expected to fail.
+
+**Since then:** [gaps now stay while there is room](records-unseen.md).

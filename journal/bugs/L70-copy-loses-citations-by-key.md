@@ -1,4 +1,4 @@
-# L70: an exported copy cannot resolve old citations by key (open)
+# L70: an exported copy cannot resolve old citations by key
 
 **Found by** a model testing exports and retention.
 
@@ -14,3 +14,5 @@
 | Trust the version, since a sweep keeps what a kept record cites | The citing record may come from an export of before its own sweep |
 
 **Test.** `LaterExportsTest.aKeptCitationByKeyResolvesInTheCopyAsInItsSource`, expected to fail.
+
+**Since then:** [shown to be beyond what an export says](records-unseen.md).

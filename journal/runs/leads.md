@@ -26,6 +26,8 @@ Suspected faults that had not been shown. One that proved real has an id and a f
 
 **Real, and fixed:** an export during a sweep (L52, and L61 for what it and L54 had left), a backup from a swept and an unswept replica (L60), counts that 0.1.0 had let go (L62), and a stale list of uncited gaps (L63).
 
+**Real, and [fixed](../bugs/records-unseen.md):** an old progress line after a restore (L71), a gap that is cited as it is freed (with L72), and `tuples` during a silent restart (L73).
+
 ## Losses and lists
 
 **`impact` omits a change that another fault hid for its whole life.** Left as it is. Such a change lost no packet by itself, and `why` about the same window does not name it either, so the list agrees with `why` as promised. Only a shorter window that ends during the change's life names it, as one of two causes that are each enough. Judged from the code; not reproduced.
@@ -67,8 +69,7 @@ allow-lists, restarts, secrets and the kernel's listing. That gave L64, L66, W13
 
 | Area | Lead |
 |---|---|
-| Restore | `RestoreGuard` lets a progress line from before the backup pass for a stream that the backup lacks. It may vouch for a lost load of history |
-| Reads | `tuples` is complete during a restart that was not announced. `-0.0` is exported as `0.0` |
+| Reads | `-0.0` is exported as `0.0` |
 | Export | Recording large later exports again took 1.5 to 3 times as long as at eccbd63, on a busy machine |
 | Cluster | A client asks only the nodes that are catching up again, even if another returns. `evidence` builds its JSON with no check of memory |
 | Shares | With `--port`, other ports' drops count as `observed`. A busy host's quarantine read 0.4% while 58% was dropped. A deny reads as `no_fault` if its clients gave up before the window |
@@ -79,5 +80,5 @@ allow-lists, restarts, secrets and the kernel's listing. That gave L64, L66, W13
 | Probes | One answer said that 1,481 of 1,480 probes arrived. One with "Also lost" exited 0 with no "Not seen" |
 | Kernel | A rule behind the main table is passed over even when that has no route. A bridge with one port and `flood off` is a complete `no_fault`. A default route by source for IPv6 makes a healthy IPv4 pair incomplete |
 | Secrets | `--no-secrets-in` keeps `API_KEY_PROD=` and pairs of `name` and `value`. The default keeps a top-level `DEV=secret` and `enable: 20270104` |
-| Retention | A gap that is cited just as its incarnation is freed is lost, and reads as `expired`: 29 of 453 such citations in one run. C63 was not tried on a node that is over its budget |
+| Retention | C63 was not tried on a node that is over its budget |
 | Clocks | With a switch 1.5 s slow, a deny that was added again was blamed on its first version |

@@ -1,0 +1,71 @@
+# Records: vouching for, or deleting, what was not seen
+
+L71, L72, L73, L74, L67 and L70. L23, L30 and L65 are in [disks that go back](../decisions/disks-that-go-back.md). Models found and fixed all of them.
+
+**The rule.** Nothing vouches for, or deletes, what it has not seen. In each bug, one party's partial view was taken for the whole.
+
+| Id | Who had not seen what | Fix | Test, which failed before |
+|---|---|---|---|
+| L71 | A restored cluster took a progress line for a stream that the backup lacks, because the line was older than the backup. But history can be loaded later than it is dated | A line's date excuses nothing. The exception is deleted | `BackupTest.nothingVouchesFor*` |
+| L72 | The mark had not read the records that arrived while it ran | [Withhold, then read the rest](../decisions/citations-during-a-sweep.md). This also covers citations by key, and the lead that a gap was lost if it was cited as it was freed | `CitationsDuringSweepsTest` |
+| L73 | `tuples` reads with a limit, and only reads without one allowed for a silent restart. `lines` looked at one incarnation | Both kinds of read go through `Restarts`. `lines` goes on into the incarnations before a silent restart, and a line that is owed there is a gap | `ListsDuringRestartsTest` |
+| L74 | One replica's floor was taken for the cluster's | Before counts or packets are called expired, every replica that is up is asked for its floor, and the fullest is read (`OtherCopies`) | `OtherCopiesTest` |
+| L67 | A freed incarnation took its gaps along although there was room for them | They stay while there is | `LoneNodeTest.anOldGap*`, `RecoveryTest.gapsGo*` (new with the fix) |
+
+## L71, a second way
+
+With the line refused, the writer does as it is told and begins incarnation 2. "Before its first incarnation a device held nothing" would then vouch for the same lost history.
+So a device that the backup lacks has a gap before its first incarnation, up to the restore, unless that is number 1.
+
+| Where the gap begins | Cost |
+|---|---|
+| At 0, for every such device | Each switch that is added later would spoil lists about the time before the backup, which are promised to repeat |
+| At the backup, for every such device | Misses history that was loaded late, which is L71 itself |
+| Chosen: at the backup for an agent's number, since agents record only the present, and at 0 for a writer's own | A JSON writer that numbers its incarnations by the clock counts as an agent. The gap is not stored, so an export or a backup of the restored cluster lacks it |
+
+## L73, beside it
+
+`Restarts` read what a device had held, and took a failed or oversized read for "nothing". That read's reason now goes into the answer. This was found by reading.
+
+## L74
+
+The race was the hedge. Packets always take a check with the peers, the node's own took over 15 ms, and the replica that had dropped them answered first, with certainty.
+
+| Way | Verdict |
+|---|---|
+| Do not hedge such reads | The first choice may itself be the replica that dropped them, on any node that does not hold the device |
+| Read all three copies | Triples every read of old counts |
+| Chosen: ask for the floors, and read again only from a fuller copy | One small round, only for a read that reaches into expired time. Up to 0.5 s once, if a holder has just been paused |
+
+A second cause showed only in the test: a question keeps the highest floor that it has met, so a recent read from that replica made a later, whole read `expired`.
+For counts and packets only a read that reaches below its floor now raises it. Copies are not merged: if each lacks a different stretch, the answer has the one that lacks less.
+
+## L67
+
+Every restart records a gap, and a gap keeps its stream, so keeping all of them brings back [C05](C05-streams-are-never-freed.md). The earlier verdict, that both cannot be had, overlooked that streams are seldom short.
+Gaps now go only from incarnations that 64 others follow, since each lengthens the device's reads, or on a node that holds a quarter of its limit of streams. Beyond that, their time reads as `expired`, as before.
+
+Not built: carrying the gaps in the stubs, which every stub repeats and which needs the same bound; and moving kept records out of their streams, which ends C05 too and needs a new stored format.
+The cost is up to 64 streams for each device. It was not measured.
+
+## L70: an export cannot decide it
+
+A copy that was made from exports says `expired` of an old citation by key. With today's lines that is the true answer. Take two devices:
+
+| Seq, time | One | The other |
+|---|---|---|
+| 1 at 10 s and 2 at 11 s, kept | a, b | a, b |
+| 3 at 12 s and 4 at 20 s, swept | b, a | a, b |
+
+Their exports are the same, byte for byte. A citation of `a` at 15 s means record 1 in the first, and record 3 in the second. A sweep keeps what a kept record cites, but the copy's citing record may come
+from an earlier export, or from its writer. `LaterExportsTest.aCitationByKeyThatAnExportCannotSettle*` builds both on a real node. It replaces the test that expected the copy to resolve it.
+
+So only a richer export can mend it, and release 8018822 refuses a line with a further field. These were worked through:
+
+| A new field that says | Trouble |
+|---|---|
+| Which kept version a run replaced | Sound, but it covers only a key whose *next* version was swept. A key that was recorded twice keeps both, and needs the statement that nothing lay between them |
+| That every such replacement is named | False once the copy holds a version that this export lacks: from an earlier export, or from a page that an unswept replica gave |
+| When each kept version ended | Sound and complete, but unbounded, and the copy can store it only in the stand-ins for a run |
+
+The last belongs with a stored format in which kept records live outside their streams. Until then a backup is the way to study such a history.

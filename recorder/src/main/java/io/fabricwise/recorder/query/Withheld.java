@@ -85,8 +85,9 @@ public final class Withheld {
     notifyAll();
   }
 
+  /** Also ends an earlier sweep that failed after its decision. */
   public synchronized void release(long id) {
-    if (id == sweep && id != NONE) {
+    if (sweep != NONE && (id == sweep || decided)) {
       forgetCaches.run();
       seqs.clear();
       taken.clear();

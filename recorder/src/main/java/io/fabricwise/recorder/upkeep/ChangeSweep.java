@@ -117,9 +117,8 @@ final class ChangeSweep {
     List.of(roots, doomed, stubs).forEach(read::addLastOf);
     ended.addAll(freeable.take(roots));
     var _ = spareCausesOf(roots);
-    List<String> answering = nodes.up();
     if (doomed.size() + ended.size() > 0) {
-      agreeOnWhatExpires(answering);
+      agreeOnWhatExpires();
     }
     // Nothing spares these on a replica that still has them: the mark has not seen what they say.
     doomed.addAll(stubs);
@@ -130,7 +129,7 @@ final class ChangeSweep {
     sweep(doomed, behind);
     tell(Iterables.concat(sound, behind), new Call.Uncited(ended));
     // After a failure they stay withheld, since some replicas may have lost them.
-    release(answering);
+    release();
     return thisTime;
   }
 
@@ -138,7 +137,7 @@ final class ChangeSweep {
    * Records have gone on arriving, and may cite anything. So every node withholds what would go,
    * and only then are the last ones read: a citation that comes later still never finds its cause.
    */
-  private void agreeOnWhatExpires(List<String> answering) throws IOException, InterruptedException {
+  private void agreeOnWhatExpires() throws IOException, InterruptedException {
     // Reads of what is withheld wait for the last pass, which these make short.
     for (long before = Long.MAX_VALUE; ; ) {
       RecordSet newer = newerRecords();
@@ -153,6 +152,7 @@ final class ChangeSweep {
     if (going.size() == 0) {
       return;
     }
+    List<String> answering = nodes.up();
     try {
       askAll(
           shares(going.devices(), _ -> answering),
@@ -160,7 +160,7 @@ final class ChangeSweep {
           _ -> {});
       tell(answering, new Call.Decide(id, spareCausesOf(newerRecords())));
     } catch (IOException | RuntimeException failure) {
-      release(answering);
+      release();
       throw failure;
     }
   }
@@ -205,8 +205,8 @@ final class ChangeSweep {
     }
   }
 
-  private void release(List<String> those) throws InterruptedException {
-    for (String node : Iterables.filter(those, nodes::isUp)) {
+  private void release() throws InterruptedException {
+    for (String node : nodes.up()) {
       try {
         var _ = nodes.ask(node, new Call.Release(id));
       } catch (IOException failure) {

@@ -16,12 +16,23 @@ import org.jspecify.annotations.Nullable;
  * Finds the streams of ended incarnations of which nothing is left. A device's first and last
  * stream of each kind stay, so whatever goes leaves a hole between two others, on this replica and
  * on any that is filled from it.
+ *
+ * <p>Gaps say what was never recorded, and why, so a stream that holds one stays while there is
+ * room. Every restart records one, and each stream takes heap and lengthens its device's reads.
  */
 public final class SpentStreams {
+  /** Those of a device that keep their gaps, counted from its last. */
+  static final int INCARNATIONS_WITH_GAPS = 64;
+
+  /** A node with more streams than this keeps none for its gaps. */
+  static final long STREAMS_WITH_ROOM = StoreOptions.MAX_STREAMS / 4;
+
   private final Registry registry;
   private final Housekeeper housekeeper;
+  private final long streamsWithRoom;
 
-  SpentStreams(Registry registry, Housekeeper housekeeper) {
+  SpentStreams(Registry registry, Housekeeper housekeeper, long streamsWithRoom) {
+    this.streamsWithRoom = streamsWithRoom;
     this.registry = registry;
     this.housekeeper = housekeeper;
   }
@@ -54,6 +65,7 @@ public final class SpentStreams {
       StreamKind kind, long endedBefore, long stayMicros, Predicate<StreamId> uncited)
       throws IOException {
     long sealedBy = registry.runningTime.heldFor(stayMicros);
+    boolean crowded = registry.all().size() > streamsWithRoom;
     Map<StreamId, Long> spent = new TreeMap<>();
     for (String device : registry.devices()) {
       List<StoredStream> streams =
@@ -73,10 +85,13 @@ public final class SpentStreams {
                 || (!view.stream().id().equals(witness.id())
                     && (kind != StreamKind.STATE
                         || (ended <= floorOf(witness) && leavesATrace(view, witness))));
+        boolean losesGaps = crowded || streams.size() - i > INCARNATIONS_WITH_GAPS;
+        Predicate<Op> mayGo =
+            op -> (op == Op.RESTATED || (op == Op.GAP && losesGaps)) && uncited.test(view.stream().id());
         if (ended < endedBefore
             && isCovered
             && hasStayed(view.stream(), sealedBy)
-            && holdsNothing(view, uncited.test(view.stream().id()))) {
+            && holdsNothing(view, mayGo)) {
           spent.put(view.stream().id(), view.catalog().length());
         }
       }
@@ -110,7 +125,7 @@ public final class SpentStreams {
     return registry.find(new StreamId(stream.id().device(), stream.id().incarnation(), kind));
   }
 
-  private boolean holdsNothing(StreamView view, boolean uncited) throws IOException {
+  private boolean holdsNothing(StreamView view, Predicate<Op> mayGo) throws IOException {
     StoredStream stream = view.stream();
     if (!view.tail().isEmpty()) {
       return false;
@@ -122,7 +137,7 @@ public final class SpentStreams {
     return !hasGapsOfTraffic(stream)
         && !stream.swept().isMixed()
         && stream.gaps().leftOut().isEmpty()
-        && StateScan.allRows(view, op -> uncited && (op == Op.GAP || op == Op.RESTATED));
+        && StateScan.allRows(view, mayGo);
   }
 
   private boolean hasGapsOfTraffic(StoredStream state) {

@@ -33,6 +33,9 @@ public record StoreOptions(
   private static final long MIB = 1 << 20;
   private static final long HEAP = Runtime.getRuntime().maxMemory();
 
+  /** Each stream takes heap for as long as it is kept, however little it holds. */
+  public static final long MAX_STREAMS = HEAP / (8 << 10);
+
   public static final StoreOptions DEFAULTS =
       new StoreOptions(
           Disk.LOCAL,

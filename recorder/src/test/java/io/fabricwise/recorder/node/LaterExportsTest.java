@@ -28,13 +28,14 @@ import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy takes one export after another, and its source has swept records in between. */
 class LaterExportsTest {
@@ -101,17 +102,25 @@ class LaterExportsTest {
     }
   }
 
-  /** The source knows that no swept record had replaced the first version by then. */
+  /**
+   * Each device keeps the first versions of two keys, which swept records replaced at 12 and 20 s,
+   * but in the other order. So one export fits a history in which the first version of "a" was
+   * current at 15 s, and one in which it was not.
+   */
   @Test
-  @ExpectedToFail(value = "L70", withExceptions = AssertionError.class)
-  void aKeptCitationByKeyResolvesInTheCopyAsInItsSource() throws Exception {
-    RecordId citing = new RecordId("tor", 1, 1);
-    Cause cause = new Cause.ByKey("app", Tuple.of("policy", Map.of(), Map.of()).key());
-    Tuple entry = Tuple.of("entry", Map.of(), Map.of());
+  void aCitationByKeyThatAnExportCannotSettleHasExpiredInTheCopy() throws Exception {
+    String history = versionsOf("app", "a", "b", "b", "a") + versionsOf("twin", "a", "b", "a", "b");
+    List<Cause> kept = new ArrayList<>();
+    for (String device : List.of("app", "twin")) {
+      kept.addAll(List.of(new RecordId(device, 1, 1), new RecordId(device, 1, 2)));
+    }
+    RecordId ofApp = new RecordId("tor", 1, 2);
+    RecordId ofTwin = new RecordId("tor", 1, 3);
+    Tuple.Key key = Tuple.of("policy", Map.of("name", "a"), Map.of()).key();
     String cites =
-        line(
-            RecordJson.toJson(
-                new StateRecord(citing, at(15), Op.DERIVE, entry, "r", List.of(cause), null)));
+        citing(new RecordId("tor", 1, 1), kept)
+            + citing(ofApp, List.of(new Cause.ByKey("app", key)));
+    String citesLate = citing(ofTwin, List.of(new Cause.ByKey("twin", key)));
     ClusterFolder folder = LocalCluster.create(directory.resolve("source"), 1);
     Config.DEFAULTS
         .overlaid("min_stay = 1s\npackets.age = 1h\ncounts.age = 1h\nchanges.age = 1h")
@@ -119,28 +128,52 @@ class LaterExportsTest {
     try (SupervisedCluster source = new SupervisedCluster(folder);
         SupervisedCluster copy =
             new SupervisedCluster(LocalCluster.create(directory.resolve("copy"), 1))) {
-      source.record(
-          A,
-          cites
-              + version(1, 1, 10)
-              + version(1, 2, 20)
-              + version(1, 3, 30)
-              + version(1, 4, 40)
-              + progress(1, 100));
-      eventually().until(() -> !source.explain(A, new RecordId("app", 1, 2)).complete());
-      byte[] page = source.ask(A).get("export", Map.of("device", "app", "expired", "name")).join();
-      copy.record(
-          A,
-          cites
-              + Json.tree(page)
-                  .get("lines")
-                  .valueStream()
-                  .map(LaterExportsTest::line)
-                  .collect(Collectors.joining()));
+      source.record(A, cites + history);
+      eventually()
+          .until(
+              () ->
+                  Stream.of("app", "twin")
+                      .allMatch(device -> exportOf(source, device).contains("\"last_seq\":4")));
+      assertThat(exportOf(source, "twin").replace("twin", "app"))
+          .isEqualTo(exportOf(source, "app"));
+      copy.record(A, cites + citesLate + exportOf(source, "app") + exportOf(source, "twin"));
 
-      check(source.explain(A, citing).complete(), "the source resolves it");
-      assertThat(copy.explain(A, citing).missing()).isEmpty();
+      assertThat(source.explain(A, ofApp).missing()).isEmpty();
+      assertThat(copy.explain(A, ofApp).missing())
+          .containsExactly(new Missing("app", Reason.EXPIRED));
+      assertThat(copy.explain(A, ofTwin).missing())
+          .containsExactly(new Missing("twin", Reason.EXPIRED));
     }
+  }
+
+  /** Four versions of these keys, at 10, 11, 12 and 20 s, and then two more of each. */
+  private String versionsOf(String device, String... firstKeys) {
+    List<String> keys = Stream.concat(Stream.of(firstKeys), Stream.of("a", "b", "a", "b")).toList();
+    int[] seconds = {10, 11, 12, 20, 30, 31, 40, 41};
+    StringBuilder lines = new StringBuilder();
+    for (int i = 0; i < seconds.length; i++) {
+      Tuple tuple = Tuple.of("policy", Map.of("name", keys.get(i)), Map.of("version", i));
+      RecordId id = new RecordId(device, 1, i + 1);
+      lines.append(
+          line(
+              RecordJson.toJson(
+                  new StateRecord(id, at(seconds[i]), Op.INSERT, tuple, "", List.of(), null))));
+    }
+    return lines + line(RecordJson.toJson(new RecordJson.Progress(device, 1, at(100))));
+  }
+
+  private String citing(RecordId id, List<Cause> causes) {
+    Tuple entry = Tuple.of("entry", Map.of("n", id.seq()), Map.of());
+    return line(RecordJson.toJson(new StateRecord(id, at(15), Op.DERIVE, entry, "r", causes, null)));
+  }
+
+  private static String exportOf(SupervisedCluster cluster, String device) {
+    byte[] page = cluster.ask(A).get("export", Map.of("device", device, "expired", "name")).join();
+    return Json.tree(page)
+        .get("lines")
+        .valueStream()
+        .map(LaterExportsTest::line)
+        .collect(Collectors.joining());
   }
 
   @Test

@@ -87,7 +87,9 @@ public final class SpentStreams {
                         || (ended <= floorOf(witness) && leavesATrace(view, witness))));
         boolean losesGaps = crowded || streams.size() - i > INCARNATIONS_WITH_GAPS;
         Predicate<Op> mayGo =
-            op -> (op == Op.RESTATED || (op == Op.GAP && losesGaps)) && uncited.test(view.stream().id());
+            op ->
+                (op == Op.RESTATED || (op == Op.GAP && losesGaps))
+                    && uncited.test(view.stream().id());
         if (ended < endedBefore
             && isCovered
             && hasStayed(view.stream(), sealedBy)

@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.node;
 
-import static io.fabricwise.model.Checks.check;
 import static io.fabricwise.model.Times.SECOND;
 import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -30,10 +29,10 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -164,7 +163,8 @@ class LaterExportsTest {
 
   private String citing(RecordId id, List<Cause> causes) {
     Tuple entry = Tuple.of("entry", Map.of("n", id.seq()), Map.of());
-    return line(RecordJson.toJson(new StateRecord(id, at(15), Op.DERIVE, entry, "r", causes, null)));
+    return line(
+        RecordJson.toJson(new StateRecord(id, at(15), Op.DERIVE, entry, "r", causes, null)));
   }
 
   private static String exportOf(SupervisedCluster cluster, String device) {

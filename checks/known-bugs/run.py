@@ -30,7 +30,9 @@ def scripts() -> list[Path]:
 
 def mismatches() -> set[str]:
     """The bugs that are a known issue or have a test that is expected to fail, but not both."""
-    listed = re.findall(rf"^- \*\*({ID})\*\*", (CHECKOUT / "README.md").read_text(), re.MULTILINE)
+    listed = re.findall(
+        rf"^- \*\*({ID})\*\*", (CHECKOUT / "docs/known-issues.md").read_text(), re.MULTILINE
+    )
     tested = {script.name[:3] for script in scripts()}
     for source in CHECKOUT.glob("*/src/test/**/*.java"):
         tested.update(re.findall(rf'@ExpectedToFail\(\s*value = "({ID})', source.read_text()))

@@ -15,6 +15,12 @@ final class KernelTables {
   /** One comes every second. After a longer pause, a change could not be dated. */
   static final long LONGEST_PAUSE_MICROS = 3 * Times.SECOND;
 
+  /**
+   * A listing is older than its arrival, and one that a change set off may show only a part of that
+   * change. So it speaks for the time until this long before.
+   */
+  static final long UNDER_WAY_MICROS = 500 * Times.MILLISECOND;
+
   record Listed(KernelTable table, long time) {}
 
   private final Map<String, Listed> latest = new ConcurrentHashMap<>();

@@ -87,6 +87,20 @@ class FrrAdapterTest {
         "inventory", "rack 1 10.0.1.0/24 leaf\nswitch leaf address=127.0.0.1".getBytes(UTF_8));
   }
 
+  private String adapterInANamespace(Bench bench, Agent agent, List<String> log)
+      throws IOException, InterruptedException {
+    String network = bench.namespace("net");
+    bench.keep(
+        FrrAdapter.start(
+            agent,
+            inventory(),
+            () -> ConfigSource.open(files),
+            Namespaces.listen(network, FrrAdapter.FPM_PORT),
+            Namespaces.listen(network, FrrAdapter.BMP_PORT),
+            log::add));
+    return network;
+  }
+
   @Test
   void aRouterThatIsCutOffIsNotVouchedForUntilTcpNotices() throws Exception {
     Bench.obstacle(List.of()).ifPresent(why -> abort(why));
@@ -94,15 +108,7 @@ class FrrAdapterTest {
     List<String> log = new CopyOnWriteArrayList<>();
     try (Bench bench = new Bench();
         Agent agent = cluster.newAgent()) {
-      String network = bench.namespace("net");
-      bench.keep(
-          FrrAdapter.start(
-              agent,
-              inventory(),
-              () -> ConfigSource.open(files),
-              Namespaces.listen(network, FrrAdapter.FPM_PORT),
-              Namespaces.listen(network, FrrAdapter.BMP_PORT),
-              log::add));
+      String network = adapterInANamespace(bench, agent, log);
       Path table = Files.write(bench.folder().resolve("table"), table());
       String router =
           "exec 3<>/dev/tcp/127.0.0.1/%d; cat %s >&3; exec cat <&3"
@@ -130,15 +136,7 @@ class FrrAdapterTest {
     List<String> log = new CopyOnWriteArrayList<>();
     try (Bench bench = new Bench();
         Agent agent = cluster.newAgent()) {
-      String network = bench.namespace("net");
-      bench.keep(
-          FrrAdapter.start(
-              agent,
-              inventory(),
-              () -> ConfigSource.open(files),
-              Namespaces.listen(network, FrrAdapter.FPM_PORT),
-              Namespaces.listen(network, FrrAdapter.BMP_PORT),
-              log::add));
+      String network = adapterInANamespace(bench, agent, log);
       bench.runIn(network, "ip", "route", "add", "blackhole", "10.0.4.0/24");
       Process script = FrrDaemons.sendRoutes(bench, network, "127.0.0.1");
       Path table = Files.write(bench.folder().resolve("table"), table(Frames.KERNEL));

@@ -71,19 +71,7 @@ final class RecordedFabric {
     fabric = new Fabric(agent, INVENTORY, () -> now * 1000);
     List<Sent> first = steps.next().getValue();
     first.stream().filter(sent -> sent.feed().equals("conf")).forEach(this::save);
-    ConfigSource source =
-        () -> {
-          List<ConfigSource.Edit> news = List.copyOf(edits);
-          edits.clear();
-          return news;
-        };
-    watcher =
-        ConfigWatcher.begin(
-            () -> agent.device(BgpModel.CONFIG_DEVICE),
-            source,
-            new FrrDialect(INVENTORY.switches().keySet()),
-            agent::now);
-    fabric.restateConfig(agent.device(BgpModel.CONFIG_DEVICE), watcher);
+    watcher = PaperFabric.watch(agent, fabric, INVENTORY.switches().keySet(), edits);
     connect(first);
   }
 

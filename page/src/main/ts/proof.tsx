@@ -26,6 +26,7 @@ export function Proof({ answer }: { answer: Answer }) {
   const trees = (ids: string[], others: string[], open?: Set<string>) => {
     const tag: Graph["tag"] = (id, isRoot) => {
       if (causes.includes(id)) return "cause";
+      if (id === answer.trigger?.vertex) return "trigger";
       if (id === answer.differential?.failing || id === answer.differential?.working)
         return "first difference";
       return isRoot && others.length > 0 && !others.includes(id) ? "differs" : undefined;

@@ -1,0 +1,117 @@
+package io.fabricwise.cli.text;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.CauseRelation;
+import io.fabricwise.model.answer.RootCause;
+import io.fabricwise.model.answer.Vertex;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The changes that an answer names: its causes, its trigger and its guesses. */
+final class CausesText {
+  private final Answer answer;
+  private final List<String> lines = new ArrayList<>();
+
+  CausesText(Answer answer) {
+    this.answer = answer;
+  }
+
+  String heading() {
+    String noun = answer.confirmed() && answer.complete() ? "Cause" : "Likely cause";
+    return switch (requireNonNull(answer.relation())) {
+      case SINGLE -> noun + ": " + headline(answer.causes().getFirst());
+      case JOINT -> noun + "s, acting together (undo any one):";
+      case EACH_SUFFICIENT -> noun + "s, each enough alone (undo them all):";
+    };
+  }
+
+  private String headline(RootCause cause) {
+    return switch (cause) {
+      case RootCause.Config line ->
+          line.file() + ":" + line.line() + " was " + line.change().word();
+      case RootCause.Controller app ->
+          "version "
+              + app.version()
+              + " of "
+              + app.app()
+              + (app.rule().isEmpty() ? "" : ", in its rule " + app.rule());
+      case RootCause.Event event ->
+          event.event()
+              + " of "
+              + (event.app() != null ? event.app() : String.join(" and ", event.devices()));
+      case RootCause.Entry entry ->
+          "the entry "
+              + Tuple.Key.of(entry.relation(), entry.key())
+              + " on "
+              + entry.device()
+              + origin(entry);
+    };
+  }
+
+  /** The inventory and the clock are never causes, but a change of either may be the trigger. */
+  private String origin(RootCause.Entry entry) {
+    Vertex vertex =
+        answer.vertices().stream()
+            .filter(each -> each.id().equals(entry.vertex()))
+            .findFirst()
+            .orElse(null);
+    return vertex == null || vertex.source() == null
+        ? ", whose origin was not recorded"
+        : vertex.op().adds() ? " was added" : " was removed";
+  }
+
+  /** What follows the heading. */
+  List<String> details() {
+    for (RootCause cause : answer.causes()) {
+      if (answer.relation() != CauseRelation.SINGLE) {
+        lines.add("  " + headline(cause));
+      }
+      detail(cause);
+    }
+    RootCause trigger = answer.trigger();
+    if (trigger != null && !answer.causes().equals(List.of(trigger))) {
+      lines.add((answer.complete() ? "Trigger: " : "Likely trigger: ") + headline(trigger));
+      if (!answer.causes().contains(trigger)) {
+        detail(trigger);
+      }
+    }
+    for (RootCause guess : answer.possible()) {
+      lines.add("Possibly: " + headline(guess));
+      detail(guess);
+    }
+    return lines;
+  }
+
+  private void detail(RootCause cause) {
+    String when = Words.time(cause.time());
+    switch (cause) {
+      case RootCause.Config line -> {
+        quote("| ", line.text());
+        lines.add(
+            "    "
+                + when
+                + (line.author().isEmpty() ? "" : " by " + line.author())
+                + (line.revision().isEmpty() ? "" : ", revision " + line.revision()));
+      }
+      case RootCause.Controller app -> {
+        if (!app.textBefore().equals(app.textAfter())) {
+          quote("- ", app.textBefore());
+          quote("+ ", app.textAfter());
+        } else if (!app.textAfter().isEmpty()) {
+          lines.add("    The app no longer does what it declares:");
+          quote("| ", app.textAfter());
+        }
+        lines.add("    deployed " + when);
+      }
+      case RootCause.Event _ -> lines.add("    " + when);
+      case RootCause.Entry _ -> lines.add("    first seen " + when);
+    }
+  }
+
+  private void quote(String margin, String text) {
+    text.lines().forEach(line -> lines.add("    " + margin + line.replace('\t', ' ')));
+  }
+}

@@ -1,0 +1,124 @@
+package io.fabricwise.diagnosis.trigger;
+
+import com.google.common.collect.Sets;
+import io.fabricwise.diagnosis.control.DeviceKey;
+import io.fabricwise.diagnosis.trace.Branch;
+import io.fabricwise.diagnosis.trace.Incident;
+import io.fabricwise.diagnosis.trace.Probe;
+import io.fabricwise.diagnosis.trace.TableSource;
+import io.fabricwise.diagnosis.trace.Trace;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.history.History;
+import io.fabricwise.model.history.Read;
+import io.fabricwise.rules.forwarding.Entry;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The tables that some packets meet, just before a moment and at it. */
+final class TableStep {
+  /** Less than this is a rounding error in a sum of shares. */
+  private static final double NO_SHARE = 1e-9;
+
+  private final Incident.Retracer retracer;
+  private final long time;
+  private final TableSource old;
+  private final TableSource fresh;
+  private final Set<DeviceKey> changed = new TreeSet<>();
+  private final Trace before;
+  private final Trace after;
+
+  TableStep(Incident.Retracer retracer, long time) {
+    this.retracer = retracer;
+    this.time = time;
+    old = retracer.recordedAt(time - 1);
+    fresh = retracer.recordedAt(time);
+    before = with(_ -> false);
+    after = with(_ -> true);
+  }
+
+  long time() {
+    return time;
+  }
+
+  boolean addsLoss() {
+    return losesMore(after);
+  }
+
+  /** Whether more would have been lost, had only these keys changed. */
+  boolean addsLossBy(Set<DeviceKey> keys) {
+    return losesMore(with(keys::contains));
+  }
+
+  private boolean losesMore(Trace trace) {
+    return trace.lostShare() > before.lostShare() + NO_SHARE
+        || !Branch.sent(before.failing()).contains(Branch.sent(trace.failing()));
+  }
+
+  /** The switches that the packets reach on either side of the step. */
+  Set<String> switches() {
+    return Sets.union(before.switches(), after.switches());
+  }
+
+  /** The switches that they reach on one side only. */
+  Set<String> switchesGainedOrLeft() {
+    return Sets.symmetricDifference(before.switches(), after.switches());
+  }
+
+  /** The records that make the step. A key that went with its incarnation has none. */
+  List<StateRecord> records(History history) {
+    return history
+        .<StateRecord>read(
+            changed.stream()
+                .map(each -> Read.Select.versions(each.device(), each.key(), time).during(time - 1, time))
+                .toList())
+        .stream()
+        .flatMap(result -> result.items().stream())
+        .filter(record -> record.time() == time && changed.contains(DeviceKey.of(record)))
+        .distinct()
+        .sorted(StateRecord.ORDER)
+        .toList();
+  }
+
+  private static DeviceKey keyOf(Probe probe, Entry entry) {
+    return new DeviceKey(probe.device(), entry.tuple().key());
+  }
+
+  /** Traces over the old tables, with the new versions of some keys. */
+  private Trace with(Predicate<DeviceKey> isNew) {
+    Map<Probe, List<Entry>> mixed = new HashMap<>();
+    return retracer.over(
+        new TableSource() {
+          @Override
+          public void load(List<Probe> probes) {
+            old.load(probes);
+            fresh.load(probes);
+          }
+
+          @Override
+          public @Nullable List<Entry> atHand(Probe probe) {
+            List<Entry> was = old.atHand(probe);
+            List<Entry> is = fresh.atHand(probe);
+            if (was == null || is == null) {
+              return null;
+            } else if (was.equals(is)) {
+              return is;
+            }
+            Sets.symmetricDifference(Set.copyOf(was), Set.copyOf(is))
+                .forEach(entry -> changed.add(keyOf(probe, entry)));
+            return mixed.computeIfAbsent(
+                probe,
+                _ ->
+                    Stream.concat(
+                            was.stream().filter(entry -> !isNew.test(keyOf(probe, entry))),
+                            is.stream().filter(entry -> isNew.test(keyOf(probe, entry))))
+                        .toList());
+          }
+        });
+  }
+}

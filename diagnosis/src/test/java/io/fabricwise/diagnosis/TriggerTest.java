@@ -6,7 +6,10 @@ import static io.fabricwise.diagnosis.TinyFabric.rack;
 import static io.fabricwise.diagnosis.TinyFabric.route;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fabricwise.model.Gaps;
 import io.fabricwise.model.Op;
+import io.fabricwise.model.StreamKind;
+import static io.fabricwise.diagnosis.TinyFabric.micros;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
@@ -216,6 +219,19 @@ class TriggerTest extends FilterCase {
     assertThat(answer.trigger().vertex()).isEqualTo(cost);
     assertThat(answer.possible()).extracting(RootCause::vertex).containsExactly(rival);
     assertThat(answer.complete()).isFalse();
+  }
+
+  @Test
+  void soDoesAChangeThatReachedTheWayInAGap() {
+    hideADiscard();
+    RecordId lifted = fabric.at(50).removeLine(10);
+    fabric.at(52).add("tor-0", Op.GAP, Gaps.gap(StreamKind.STATE, micros(49), micros(52), "x"), null);
+    fabric.derive("tor-0", PLANE_1, lifted);
+    fabric.at(53).add("tor-0", Op.RESTATED, Gaps.RESTATED, null);
+
+    Answer answer = whySince(70);
+    assertThat(answer.trigger()).isNull();
+    assertThat(answer.missing()).containsExactly(new Missing("tor-0", Reason.GAP));
   }
 
   @Test

@@ -45,7 +45,7 @@ public final class Triggers {
   }
 
   /**
-   * Empty if the packets never arrived, or if the loss's beginning is not known.
+   * For a loss of packets that may have arrived before. Empty if the records do not hold it.
    *
    * @param grew when the loss last grew. That counts if what began earlier is another loss
    */
@@ -63,7 +63,7 @@ public final class Triggers {
             .flatMap(Optional::stream)
             .findFirst();
     if (found.isEmpty()) {
-      return Known.fully(Optional.empty());
+      return undated(incident, causes);
     }
     Turn turn = found.get();
     return switch (turn.origin()) {
@@ -74,6 +74,43 @@ public final class Triggers {
               ? unrecorded(turn, origin, causes, incident.moment())
               : recorded(turn, origin, causes);
     };
+  }
+
+  /**
+   * The tables do not show the turn. If nothing on the packets' way goes back to a newer change
+   * than the causes, those began the loss. Any newer one may have begun it unseen.
+   */
+  private Known<Optional<Trigger>> undated(Incident incident, List<RootCause> causes) {
+    RootCause newest = causes.stream().max(RootCause.ORDER).orElse(null);
+    if (newest == null) {
+      return Known.fully(Optional.empty());
+    }
+    List<StateRecord> entries =
+        Ancestry.found(
+            ancestry.records(
+                incident.trace().failing().stream()
+                    .flatMap(branch -> branch.records().stream())
+                    .toList()));
+    Map<RecordId, Link> origins = Origins.byRecord(ancestry, entries);
+    long made = Times.of(newest.time());
+    List<Lack> lacks = new ArrayList<>();
+    boolean overtaken = false;
+    for (StateRecord entry : entries) {
+      if (origins.get(entry.id()) instanceof Link.To(StateRecord origin)
+          && origin.time() > made
+          && firstStated(origin).time() > made) {
+        overtaken = true;
+        requireNonNull(history.including(List.of(entry.device()), made).get(entry.device()))
+            .unknownDuring(Math.min(origin.time(), entry.time()), entry.time())
+            .ifPresent(reason -> lacks.add(Lack.of(entry.device(), reason)));
+      }
+    }
+    return new Known<>(
+        overtaken || causes.size() > 1 ? Optional.empty() : Optional.of(Trigger.of(newest)), lacks);
+  }
+
+  private StateRecord firstStated(StateRecord origin) {
+    return origin.op().adds() ? ancestry.firstStated(origin) : origin;
   }
 
   /** Of several changes that arrive in one instant, the oldest go first, until packets are lost. */
@@ -104,8 +141,15 @@ public final class Triggers {
   }
 
   private Known<Optional<Trigger>> recorded(Turn turn, StateRecord origin, List<RootCause> causes) {
-    StateRecord first = origin.op().adds() ? ancestry.firstStated(origin) : origin;
-    return Known.fully(Optional.of(trigger(turn, asCause(first, turn.record()), causes)));
+    Trigger trigger = trigger(turn, asCause(firstStated(origin), turn.record()), causes);
+    // A line that was never applied, and the same change by hand, leave these very records.
+    boolean presumed =
+        origin.source() instanceof Source.Line
+            && turn.record().op().removes()
+            && turn.record().tuple().find(Relations.INFERRED) != null;
+    return new Known<>(
+        Optional.of(trigger),
+        presumed ? List.of(Lack.of(turn.record().device(), Reason.UNRECORDED)) : List.of());
   }
 
   /**

@@ -35,7 +35,6 @@ class UnsureTimesTest extends FilterCase {
   }
 
   @Test
-  @ExpectedToFail(value = "W186", withExceptions = AssertionError.class)
   void aDenyThatIsEditedWithinASlowClocksLagOfItsRemovalHasACause() {
     RuleApp app = new RuleApp(fabric, FILTERS);
     fabric.slowClock("tor-2", 0.5);

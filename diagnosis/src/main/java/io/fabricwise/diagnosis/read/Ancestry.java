@@ -3,7 +3,9 @@ package io.fabricwise.diagnosis.read;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
 import io.fabricwise.diagnosis.memory.WorkingMemory;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Op;
@@ -57,7 +59,12 @@ public final class Ancestry {
   private final History history;
   private final Map<RecordId, Link> byId = new HashMap<>();
   private final Map<Citation, Link> byKey = new HashMap<>();
-  private final Map<Cited, Link> earlier = new HashMap<>();
+  private final Map<Citation, NearbyEdits> nearEdits = new HashMap<>();
+
+  /** The citations that mean another version than the one that was current by the clocks. */
+  private final Map<Cited, Link> settled = new HashMap<>();
+
+  private final Map<Cited, List<StateRecord>> rivals = new HashMap<>();
 
   private record Cited(Cause.ByKey cause, RecordId by) {}
 
@@ -66,7 +73,7 @@ public final class Ancestry {
   }
 
   /** Saves reading a record that is at hand. */
-  private void remember(StateRecord record) {
+  void remember(StateRecord record) {
     byId.put(record.id(), new Link.To(record));
   }
 
@@ -112,6 +119,7 @@ public final class Ancestry {
     records(ids);
     resolve(citations);
     resolveWithinTheInstant(level);
+    resolveNearEdits(level);
     return level.stream()
         .map(record -> record.causes().stream().map(cause -> known(cause, record)).toList())
         .toList();
@@ -137,9 +145,40 @@ public final class Ancestry {
               .iterator();
       for (var each : batch) {
         Cause.ByKey key = each.getKey().cause();
-        earlier.put(
+        settled.put(
             new Cited(key, each.getValue().id()),
             link(key.device(), each.getKey().among(results.next(), each.getValue())));
+      }
+    }
+  }
+
+  private void resolveNearEdits(List<StateRecord> level) {
+    List<Map.Entry<Citation, StateRecord>> open = new ArrayList<>();
+    for (StateRecord record : nearEdits.isEmpty() ? List.<StateRecord>of() : level) {
+      for (Cause cause : record.causes()) {
+        if (cause instanceof Cause.ByKey key
+            && nearEdits.containsKey(new Citation(key, record))
+            && rivals.putIfAbsent(new Cited(key, record.id()), List.of()) == null) {
+          open.add(Map.entry(new Citation(key, record), record));
+        }
+      }
+    }
+    for (var batch : Iterables.partition(open, CITATIONS_AT_ONCE)) {
+      Iterator<Result<StateRecord>> results =
+          history
+              .<StateRecord>read(
+                  batch.stream().map(each -> NearbyEdits.effects(each.getValue())).toList())
+              .iterator();
+      for (var each : batch) {
+        Cited cited = new Cited(each.getKey().cause(), each.getValue().id());
+        requireNonNull(nearEdits.get(each.getKey()))
+            .choose(each.getValue(), results.next())
+            .ifPresent(
+                choice -> {
+                  remember(choice.version());
+                  settled.put(cited, new Link.To(choice.version()));
+                  rivals.put(cited, choice.rivals());
+                });
       }
     }
   }
@@ -150,7 +189,7 @@ public final class Ancestry {
             switch (cause) {
               case RecordId id -> byId.get(id);
               case Cause.ByKey key ->
-                  earlier.getOrDefault(new Cited(key, by.id()), byKey.get(new Citation(key, by)));
+                  settled.getOrDefault(new Cited(key, by.id()), byKey.get(new Citation(key, by)));
             });
     // A change that was dropped under overload is cited by the id of its gap.
     return link instanceof Link.To(StateRecord record) && record.op() == Op.GAP
@@ -166,8 +205,18 @@ public final class Ancestry {
 
   private void read(List<Citation> unread) {
     WorkingMemory.check();
+    List<Citation> foreign = unread.stream().filter(each -> !each.own()).toList();
     List<Result<StateRecord>> results =
-        history.read(unread.stream().map(each -> select(each.cause(), each.time())).toList());
+        history.read(
+            Stream.concat(
+                    unread.stream().map(each -> select(each.cause(), each.time())),
+                    foreign.stream().map(NearbyEdits::around))
+                .toList());
+    for (int i = 0; i < foreign.size(); i++) {
+      Citation citation = foreign.get(i);
+      NearbyEdits.of(citation, results.get(unread.size() + i))
+          .ifPresent(edits -> nearEdits.put(citation, edits));
+    }
     List<Doubtful> doubtful = new ArrayList<>();
     for (int i = 0; i < unread.size(); i++) {
       Citation citation = unread.get(i);
@@ -247,6 +296,7 @@ public final class Ancestry {
     Set<Missing> missing = new TreeSet<>();
     Set<RecordId> seen = new HashSet<>();
     SortedMap<StateRecord, Vertex> vertices = new TreeMap<>(StateRecord.ORDER);
+    SetMultimap<RecordId, StateRecord> ambiguous = LinkedHashMultimap.create();
     List<Link> links = records(roots);
     while (!links.isEmpty()) {
       List<StateRecord> level = new ArrayList<>();
@@ -266,10 +316,19 @@ public final class Ancestry {
       for (int i = 0; i < level.size(); i++) {
         WorkingMemory.check();
         vertices.put(level.get(i), vertex(level.get(i), causes.get(i)));
+        noteRivals(level.get(i), ambiguous);
       }
       links = causes.stream().flatMap(List::stream).toList();
     }
-    return new Proof(List.copyOf(vertices.values()), List.copyOf(missing));
+    return new Proof(List.copyOf(vertices.values()), List.copyOf(missing), ambiguous);
+  }
+
+  private void noteRivals(StateRecord record, SetMultimap<RecordId, StateRecord> ambiguous) {
+    for (Cause cause : record.causes()) {
+      if (cause instanceof Cause.ByKey key && known(key, record) instanceof Link.To(StateRecord to)) {
+        ambiguous.putAll(to.id(), rivals.getOrDefault(new Cited(key, record.id()), List.of()));
+      }
+    }
   }
 
   /** A missing cause that was cited by id stays listed; one cited by key has no id to list. */

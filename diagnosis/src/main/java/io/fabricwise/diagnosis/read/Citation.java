@@ -30,8 +30,11 @@ public record Citation(Cause.ByKey cause, long time, boolean own) {
    * that record, follows it in its stream, or was caused by one that does.
    */
   public static boolean comesAfter(StateRecord version, StateRecord citing) {
-    return version.time() == citing.time()
-        && Stream.concat(Stream.of(version.id()), version.causes().stream())
+    return version.time() == citing.time() && follows(version, citing);
+  }
+
+  static boolean follows(StateRecord version, StateRecord citing) {
+    return Stream.concat(Stream.of(version.id()), version.causes().stream())
             .anyMatch(
                 each ->
                     each instanceof RecordId id

@@ -17,6 +17,9 @@ public final class Durations {
    */
   public static final long PULL_BACK = Lagging.AFTER_MICROS;
 
+  /** The most that two devices' clocks are taken to differ by, where no record shows more. */
+  public static final long CLOCK_SKEW = PULL_BACK;
+
   /**
    * A line that is saved later than this after a loss began may have been written because of it.
    */

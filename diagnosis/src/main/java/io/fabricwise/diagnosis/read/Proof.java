@@ -2,7 +2,9 @@ package io.fabricwise.diagnosis.read;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.SetMultimap;
 import io.fabricwise.model.RecordId;
+import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Vertex;
 import java.util.ArrayDeque;
@@ -17,10 +19,10 @@ import java.util.stream.Collectors;
  * Some records with all their ancestors, unless something is {@code missing}.
  *
  * @param vertices by time, device and sequence
+ * @param ambiguous for a vertex that was cited by key, the later versions that may have been meant
  */
-public record Proof(List<Vertex> vertices, List<Missing> missing) {
-  public static final Proof EMPTY = new Proof(List.of(), List.of());
-
+public record Proof(
+    List<Vertex> vertices, List<Missing> missing, SetMultimap<RecordId, StateRecord> ambiguous) {
   /**
    * The shortest way from an ancestor down to one of the records, the earlier of them preferred.
    * Empty if it is an ancestor of none.

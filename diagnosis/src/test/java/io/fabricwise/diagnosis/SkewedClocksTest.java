@@ -1,0 +1,171 @@
+package io.fabricwise.diagnosis;
+
+import static io.fabricwise.diagnosis.TinyFabric.deny;
+import static io.fabricwise.diagnosis.TinyFabric.instant;
+import static io.fabricwise.diagnosis.TinyFabric.rack;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.model.Cause;
+import io.fabricwise.model.Op;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Source;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.CauseRelation;
+import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.answer.RootCause;
+import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.history.Reason;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** W186 to W188: citations order the records, where the clocks would order them wrongly. */
+class SkewedClocksTest extends FilterCase {
+  private static final Tuple DENY = filter("x", 300, 0, "deny");
+  private static final Cause BY_KEY = new Cause.ByKey("config", DENY.key());
+
+  private Answer whyUntil(double until) {
+    return new Diagnoser()
+        .why(fabric.through(110), Question.of("0", "2").during(instant(5), instant(until)));
+  }
+
+  private RecordId write(double seconds, Op op, Tuple line) {
+    return fabric
+        .at(seconds)
+        .add("config", op, line, new Source.Line("net.conf", 9, "r" + seconds, "ops", ""));
+  }
+
+  private RecordId write(double seconds, String note) {
+    return write(seconds, Op.INSERT, Tuple.of("filter", Map.of("name", "x"), Map.of("note", note)));
+  }
+
+  private static Tuple entry(String action) {
+    return Tuple.of("acl", deny(rack(2), 0).keyFields(), Map.of("action", action));
+  }
+
+  private static void assertSole(Answer answer, RecordId line) {
+    assertComplete(answer, CauseRelation.SINGLE, line);
+    assertThat(answer.trigger().vertex()).isEqualTo(line);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "tor-2, 1.5, 29.8", "tor-2, 1.5, 30.5", "tor-2, 0.05, 30.97", "tor-2, 10, 26",
+    "tor-2, -1.5, 33", "config, -1.5, 33", "config, -0.1, 31.05", "config, 1.5, 31.2"
+  })
+  void aLineThatWasWrittenAgainIsNamedAndNotTheOneThatWent(String device, double lag, double until) {
+    RuleApp app = new RuleApp(fabric, FILTERS);
+    fabric.slowClock(device, lag);
+    app.put(20, DENY);
+    app.remove(30, DENY);
+    RecordId again = app.put(31, DENY);
+
+    Answer answer = whyUntil(until);
+    assertSole(answer, again);
+    assertThat(answer.confirmed()).isTrue();
+    assertThat(answer.paths().failing().at()).isBeforeOrEqualTo(instant(until));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"tor-2, 0.5", "tor-2, 2", "config, -0.5", "app, 0.5"})
+  void aDenyThatIsEditedJustBeforeItsRemovalHasTheCausesThatItHasWithoutSkew(
+      String device, double lag) {
+    assertThat(editedAndRemoved(device, lag).causes())
+        .extracting(RootCause::vertex)
+        .isNotEmpty()
+        .isEqualTo(editedAndRemoved(device, 0).causes().stream().map(RootCause::vertex).toList());
+    assertThat(editedAndRemoved(device, lag).missing()).isEmpty();
+  }
+
+  /** Both edits then seem to be on their way at once, as on a slow network. */
+  @ParameterizedTest
+  @CsvSource({"tor-2, -0.5", "config, 0.5"})
+  void anAppIsNotBlamedBecauseItsEffectsSeemLate(String device, double lag) {
+    Answer answer = editedAndRemoved(device, lag);
+
+    assertThat(answer.causes()).singleElement().isInstanceOf(RootCause.Config.class);
+    assertThat(answer.missing()).containsExactly(new Missing("tor-2", Reason.IN_FLIGHT));
+  }
+
+  private static Answer editedAndRemoved(String device, double lag) {
+    CauseCase fresh = new CauseCase() {};
+    RuleApp app = new RuleApp(fresh.fabric, FILTERS);
+    fresh.fabric.slowClock(device, lag);
+    app.put(50, filter("x", 300, 443, "deny"));
+    app.put(89.6, filter("x", 310, 443, "deny"));
+    app.remove(90, filter("x", 310, 443, "deny"));
+    return fresh.whySince(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.05, 2.5, -0.05, -2.5})
+  void aCitationByKeyMeansTheEditIfTheOlderLineHasHadItsEffect(double lag) {
+    fabric.slowClock("tor-2", lag);
+    write(10, "open");
+    fabric.at(10.01).derive("tor-2", entry("permit"), BY_KEY);
+    RecordId edit = write(50, "shut");
+    fabric.at(50.01).derive("tor-2", entry("deny"), BY_KEY);
+
+    assertSole(whySince(5), edit);
+  }
+
+  @Test
+  void orIfThereWasNoLineBefore() {
+    fabric.slowClock("tor-2", 0.05);
+    RecordId line = write(50, "shut");
+    fabric.derive("tor-2", entry("deny"), BY_KEY);
+
+    assertSole(whySince(5), line);
+  }
+
+  @Test
+  void orIfOnlyTheEditSaysWhatTheEntrySays() {
+    fabric.slowClock("tor-2", 0.05);
+    write(10, "log");
+    RecordId edit = write(50, "deny");
+    fabric.derive("tor-2", entry("deny"), BY_KEY);
+
+    assertSole(whySince(5), edit);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.5, -0.5})
+  void ofTwoEditsWithinTheSkewEachHasItsOwnEffect(double lag) {
+    fabric.slowClock("tor-2", lag);
+    write(10, "open");
+    fabric.derive("tor-2", entry("permit"), BY_KEY);
+    RecordId shut = write(50, "shut");
+    fabric.derive("tor-2", entry("deny"), BY_KEY);
+    write(50.3, "open");
+    fabric.derive("tor-2", entry("permit"), BY_KEY);
+
+    assertSole(whySince(5), shut);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.05, 1.5, -1.5})
+  void aDeclaredAppMayCiteByKeyToo(double lag) {
+    RuleApp app = new RuleApp(fabric, FILTERS, true, true);
+    fabric.slowClock("tor-2", lag);
+    app.put(20, filter("x", 300, 0, "permit"));
+    RecordId edit = app.put(50, DENY);
+
+    assertSole(whySince(5), edit);
+  }
+
+  @Test
+  void whereNothingSettlesItTheEditIsPossibleAndTheAnswerIncomplete() {
+    RecordId old = write(10, "one");
+    RecordId entry = fabric.at(49.95).derive("tor-2", entry("deny"), BY_KEY);
+    RecordId edit = write(50, "other");
+
+    Answer answer = whySince(5);
+    assertThat(answer.causes()).extracting(RootCause::vertex).containsExactly(old);
+    assertThat(answer.possible()).extracting(RootCause::vertex).containsExactly(edit);
+    assertThat(answer.complete()).isFalse();
+    assertThat(new Diagnoser().explain(fabric.history, entry.toString()).complete()).isFalse();
+  }
+}

@@ -7,11 +7,15 @@
   <parent>
     <groupId>io.fabricwise</groupId>
     <artifactId>fabricwise-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0-dev</version>
   </parent>
 
   <artifactId>fabricwise-adapters</artifactId>
   <description>Records real switches, routers and their configuration.</description>
+
+  <properties>
+    <forkCount>0.25C</forkCount>
+  </properties>
 
   <dependencies>
     <dependency>

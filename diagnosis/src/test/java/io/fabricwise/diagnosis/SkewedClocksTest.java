@@ -12,9 +12,9 @@ import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.CauseRelation;
+import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.RootCause;
-import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.history.Reason;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -56,7 +56,8 @@ class SkewedClocksTest extends FilterCase {
     "tor-2, 1.5, 29.8", "tor-2, 1.5, 30.5", "tor-2, 0.05, 30.97", "tor-2, 10, 26",
     "tor-2, -1.5, 33", "config, -1.5, 33", "config, -0.1, 31.05", "config, 1.5, 31.2"
   })
-  void aLineThatWasWrittenAgainIsNamedAndNotTheOneThatWent(String device, double lag, double until) {
+  void aLineThatWasWrittenAgainIsNamedAndNotTheOneThatWent(
+      String device, double lag, double until) {
     RuleApp app = new RuleApp(fabric, FILTERS);
     fabric.slowClock(device, lag);
     app.put(20, DENY);

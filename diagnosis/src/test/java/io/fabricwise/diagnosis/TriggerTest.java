@@ -2,18 +2,18 @@ package io.fabricwise.diagnosis;
 
 import static io.fabricwise.diagnosis.TinyFabric.deny;
 import static io.fabricwise.diagnosis.TinyFabric.member;
+import static io.fabricwise.diagnosis.TinyFabric.micros;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
 import static io.fabricwise.diagnosis.TinyFabric.route;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.model.Gaps;
 import io.fabricwise.model.Op;
-import io.fabricwise.model.StreamKind;
-import static io.fabricwise.diagnosis.TinyFabric.micros;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Source;
+import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.CauseRelation;
@@ -27,7 +27,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** N93: the change at which a loss began is named, whatever its kind, or the answer says why not. */
+/**
+ * N93: the change at which a loss began is named, whatever its kind, or the answer says why not.
+ */
 class TriggerTest extends FilterCase {
   private static final Tuple PLANE_1 = member(2, "agg-0-1");
   private static final Tuple DISCARD = route("pinned", rack(2), "discard", "");
@@ -225,7 +227,9 @@ class TriggerTest extends FilterCase {
   void soDoesAChangeThatReachedTheWayInAGap() {
     hideADiscard();
     RecordId lifted = fabric.at(50).removeLine(10);
-    fabric.at(52).add("tor-0", Op.GAP, Gaps.gap(StreamKind.STATE, micros(49), micros(52), "x"), null);
+    fabric
+        .at(52)
+        .add("tor-0", Op.GAP, Gaps.gap(StreamKind.STATE, micros(49), micros(52), "x"), null);
     fabric.derive("tor-0", PLANE_1, lifted);
     fabric.at(53).add("tor-0", Op.RESTATED, Gaps.RESTATED, null);
 

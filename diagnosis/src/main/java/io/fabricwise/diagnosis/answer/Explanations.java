@@ -132,7 +132,10 @@ public final class Explanations {
     Proof proof = ancestry.close(roots);
     List<Missing> missing = new ArrayList<>(lacking);
     missing.addAll(proof.missing());
-    proof.ambiguous().keySet().forEach(id -> missing.add(new Missing(id.device(), Reason.UNRECORDED)));
+    proof
+        .ambiguous()
+        .keySet()
+        .forEach(id -> missing.add(new Missing(id.device(), Reason.UNRECORDED)));
     if (packet != null) {
       // A template that was dropped under overload is named by the id of its gap.
       proof.vertices().stream()

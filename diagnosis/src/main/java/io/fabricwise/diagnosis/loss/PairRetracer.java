@@ -46,7 +46,8 @@ record PairRetracer(List<ClassRetracer> failing, List<ClassRetracer> sound)
   @Override
   public TableSource recordedAt(long time) {
     List<PathHistory> paths = all().map(ClassRetracer::path).toList();
-    List<TableSource> tables = paths.stream().map(path -> path.belowFloors().tablesAt(time)).toList();
+    List<TableSource> tables =
+        paths.stream().map(path -> path.belowFloors().tablesAt(time)).toList();
     return paths.size() == 1
         ? tables.getFirst()
         : new TableSource() {

@@ -325,7 +325,8 @@ public final class Ancestry {
 
   private void noteRivals(StateRecord record, SetMultimap<RecordId, StateRecord> ambiguous) {
     for (Cause cause : record.causes()) {
-      if (cause instanceof Cause.ByKey key && known(key, record) instanceof Link.To(StateRecord to)) {
+      if (cause instanceof Cause.ByKey key
+          && known(key, record) instanceof Link.To(StateRecord to)) {
         ambiguous.putAll(to.id(), rivals.getOrDefault(new Cited(key, record.id()), List.of()));
       }
     }

@@ -35,11 +35,11 @@ public record Citation(Cause.ByKey cause, long time, boolean own) {
 
   static boolean follows(StateRecord version, StateRecord citing) {
     return Stream.concat(Stream.of(version.id()), version.causes().stream())
-            .anyMatch(
-                each ->
-                    each instanceof RecordId id
-                        && id.stream().equals(citing.id().stream())
-                        && id.seq() >= citing.id().seq());
+        .anyMatch(
+            each ->
+                each instanceof RecordId id
+                    && id.stream().equals(citing.id().stream())
+                    && id.seq() >= citing.id().seq());
   }
 
   /** Reads the versions of this very instant, and the one before them. */

@@ -147,7 +147,9 @@ public final class NearbyEdits {
   /** Whether the entry has a value that this version has, and none of the others. */
   private static boolean fits(StateRecord citing, StateRecord version, List<StateRecord> all) {
     Set<String> shared = values(version);
-    all.stream().filter(other -> !other.equals(version)).forEach(other -> shared.removeAll(values(other)));
+    all.stream()
+        .filter(other -> !other.equals(version))
+        .forEach(other -> shared.removeAll(values(other)));
     Set<String> own = values(citing);
     citing.tuple().keyFields().values().forEach(value -> own.add(value.toString()));
     shared.retainAll(own);

@@ -75,7 +75,10 @@ final class TableStep {
     return history
         .<StateRecord>read(
             changed.stream()
-                .map(each -> Read.Select.versions(each.device(), each.key(), time).during(time - 1, time))
+                .map(
+                    each ->
+                        Read.Select.versions(each.device(), each.key(), time)
+                            .during(time - 1, time))
                 .toList())
         .stream()
         .flatMap(result -> result.items().stream())

@@ -16,8 +16,8 @@ import io.fabricwise.model.Relations;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Times;
-import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.history.Reason;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -178,7 +178,8 @@ public final class Triggers {
       return new Known<>(Optional.of(trigger(turn, RootCause.Entry.of(origin), causes)), lacks);
     }
     List<RecordId> proof =
-        Stream.concat(Stream.of(turn.record().id()), lines.stream().map(RootCause::vertex)).toList();
+        Stream.concat(Stream.of(turn.record().id()), lines.stream().map(RootCause::vertex))
+            .toList();
     return new Known<>(
         Optional.of(new Trigger(lines.getFirst(), proof, lines.subList(1, lines.size()))), lacks);
   }

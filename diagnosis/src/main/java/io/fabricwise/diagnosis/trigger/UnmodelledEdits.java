@@ -29,7 +29,9 @@ final class UnmodelledEdits {
         history
             .<StateRecord>read(
                 switches.stream()
-                    .map(name -> new Read.Select(name, Relations.UNMODELLED, KeyFilter.ALL, from, to))
+                    .map(
+                        name ->
+                            new Read.Select(name, Relations.UNMODELLED, KeyFilter.ALL, from, to))
                     .toList())
             .stream()
             .flatMap(result -> result.items().stream())

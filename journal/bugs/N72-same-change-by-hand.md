@@ -1,4 +1,6 @@
-# N72: a saved line is named for the same change made by hand (open)
+# N72: a saved line is named for the same change made by hand
+
+Ended since by [the rule for triggers](the-change-that-began-the-loss.md). This is the account from before.
 
 **Found by** a model reading the manual for wrong answers that it excuses. It is what [N06](N06-line-without-effect-blamed.md) left.
 

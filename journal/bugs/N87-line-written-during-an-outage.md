@@ -1,4 +1,6 @@
-# N87: a line written during an outage became its only cause (narrowed, and open)
+# N87: a line written during an outage became its only cause
+
+Ended since by [the rule for triggers](the-change-that-began-the-loss.md). This is the account from before.
 
 **Found by** a model testing real FRR routers.
 

@@ -1,5 +1,7 @@
 # W186: a line that is edited within a clock's lag of its removal is not named
 
+Ended since by [a consistent cut](clocks-order-what-citations-should.md). This is the account from before.
+
 **Found by** a model testing the fixes to causes.
 
 **How it shows.** A switch's clock is 0.5 s slow. A deny gets a new priority, and goes 0.4 s later. The answer about its 50 s of loss is complete and `unexplained`. With no lag it is right.

@@ -54,7 +54,7 @@ class SkewedClocksTest extends FilterCase {
   @ParameterizedTest
   @CsvSource({
     "tor-2, 1.5, 29.8", "tor-2, 1.5, 30.5", "tor-2, 0.05, 30.97", "tor-2, 10, 26",
-    "tor-2, -1.5, 33", "config, -1.5, 33", "config, -0.1, 31.05", "config, 1.5, 31.2"
+    "tor-2, -1.5, 33", "config, -1.5, 45", "config, -0.1, 31.05", "config, 1.5, 31.2"
   })
   void aLineThatWasWrittenAgainIsNamedAndNotTheOneThatWent(
       String device, double lag, double until) {
@@ -63,6 +63,7 @@ class SkewedClocksTest extends FilterCase {
     app.put(20, DENY);
     app.remove(30, DENY);
     RecordId again = app.put(31, DENY);
+    fabric.at(44).settle("tor-2");
 
     Answer answer = whyUntil(until);
     assertSole(answer, again);

@@ -1,0 +1,41 @@
+# Clocks order what citations should (W186, W187, W188)
+
+With a slow switch clock, the tables at a moment held an entry whose line was still to be written. The search then blamed an older line (W188), or found nothing (W186). A citation by key
+meant the version before an edit that was 40 ms ahead of it (W187).
+
+**The rule: a moment is a consistent cut, and a citation by key near an edit is ambiguous unless something else settles it.**
+
+## The cut
+
+| Option | Outcome |
+|---|---|
+| Step the moment back until the phase's records follow their causes | The prototype. It mends W186. In W188 the whole loss in the window precedes its line, so there is no moment to step back to |
+| Estimate each clock's offset, and shift its records | Every time in the findings would have to be shifted back, and the times inside statements would not move with them |
+| Take every device to the later time | The repair that ends the loss comes along |
+| **Take only the cited devices forward, and hold the rest** | Chosen (`Cut`). It is a view of history, so the search is unchanged. It notes what the search read, and the search runs again only if some of that cites a record beyond the cut |
+
+With right clocks nothing is searched twice. The cost is reading the causes of what the search read from the last 3 s.
+
+Holding the apps too gave the right line but `in_flight` in 3 of 8 cases: an app's statement is not cited by the entry, and was left behind. The apps now go with the cut.
+
+Trying the other direction found a wrong answer that no repro had. With the repository's clock slow, an app's statement covers an edit that it has not seen, and the app's first version was named for a bug. An entry's next
+version already excused an app without versions. It now excuses any app if it cites an input that a statement covered, within the skew.
+
+## Citations by key
+
+Doubting every citation near an edit would doubt nearly all, since an effect follows its edit within milliseconds. So the version that is current by the clocks stands unless an edit follows within 3 s, or two precede.
+
+Then order decides (`NearbyEdits`): each change that the key set off in the citing entry needs an edit of its own, which bounds the version from both sides. Counting too few is safe, since it only leaves more
+candidates, so a removal and the next addition count as one. Pairing edits with effects one to one was rejected on paper: on a slow rollout it gives an effect to the edit that follows it.
+
+An edit that changes the entry's key leaves no earlier effect to count. There a value that the entry shares with one version alone decides. That is evidence and not proof: a rule could copy a value
+from the version that it replaces. It is used only for edits after the citation, so it cannot overturn an ordinary one.
+
+What is left makes `explain` incomplete, and `why` if it could change what is named.
+
+## Limits
+
+- By key, a skew over 3 s is not noticed. By id, any is, if the search follows the citation.
+- An effect that a fast clock dates late looks like a slow network. Two edits within that lag are `in_flight`.
+
+Tests: `SkewedClocksTest`, `UnsureTimesTest`.

@@ -1,0 +1,43 @@
+# The change that began the loss is left out (N93, N72, N87)
+
+A drain was lifted, a cost changed or an address was flushed, and traffic met an old discard route. The answer named the old line alone, complete and confirmed. All of it was
+true, and it sent the operator to the wrong change. The search asks what would end the loss, and can only undo what rules read. Nothing asked what had begun it.
+
+**The rule: the record at which the packets turn from delivered to lost has an origin. The answer gives it as `trigger`, or is incomplete.**
+
+## Finding the record
+
+| Option | Outcome |
+|---|---|
+| The newest cause | That is the bug: in N93 it is the old discard route |
+| The newest origin among the entries on the failing path | Misses removals, and takes any later harmless change. Kept only for a loss whose beginning is not known |
+| The records that began the path's phase | Ties the trigger to the carving of spells, which was being replaced |
+| **Trace over the tables just before `began` and at it, and take the keys that differ** | Chosen (`TableStep`). Inside the window the tables are at hand, so it costs two traces and a read for each changed key |
+
+Several changes can arrive in one instant, as in loaded history. They are applied oldest first, until more is lost.
+
+The first version read the tables of the window's stretch. Below a sweep's floor those put every change off until the floor, so an old line had no trigger once its switch had been swept.
+`SweepEdgeTest` compares swept with unswept answers, and found that.
+
+## A record with no origin
+
+On FRR, an OSPF cost or `bgp graceful-shutdown` is a line that no rule reads, so nothing cites it. Only its place and time point to it.
+
+| Option | Outcome |
+|---|---|
+| Any unmodelled line within 10 s | The repros save a harmless line on another spine 3 s before the fault. It would be the trigger of the flushed address |
+| One on the switch whose entry changed, or that the packets newly reach or leave | Chosen. The nearest in time is named, and others are `possible` |
+| Call it complete if there is just one | Rejected. The real change may be in no file, as the flush is, and then a bystander is named in a complete answer |
+
+A cause that was saved within 10 s of such a record is taken for the line that was typed first, as before.
+
+## N72 and N87 cannot be decided
+
+Each has the very records of an innocent history: N72 those of a removal that is deployed a minute after it was saved, and N87 those of a line that is saved a minute after it was typed. The
+earlier choice was to call all four complete and "likely", which is wrong in two. By the rule they are incomplete: in N87 the record has no origin, and in N72 the adapter only presumes one. The line is still
+named. No adapter changed.
+
+**Cost.** On FRR and Open vSwitch, a removal that takes effect over 10 s after its save, or a line that is saved over 10 s after its effect, now exits 3. Three tests in `FabricTest` pinned
+those as complete, and now pin the cause, the trigger and the exact `missing`. Reading the routers' running configuration would decide both.
+
+Tests: `TriggerTest`, and `FabricTest` for N72 and N87.

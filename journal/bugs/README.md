@@ -1,0 +1,453 @@
+# Bugs
+
+`checks/journal_index.py` writes this list.
+
+## Kinds of bug, each ended by one rule
+
+- [Clocks order what citations should (W186, W187, W188)](clocks-order-what-citations-should.md)
+- [The model is narrower than the network](model-narrower-than-the-network.md)
+- [The build's version, and hardened hosts (C68, C69)](packaging.md)
+- [Records: vouching for, or deleting, what was not seen](records-unseen.md)
+- [Secrets stored in the clear (N96)](secrets-by-their-place.md)
+- [The change that began the loss is left out (N93, N72, N87)](the-change-that-began-the-loss.md)
+- [Times read otherwise than they were meant (W199)](typed-times.md)
+- [Authors and dates that the repository did not give (N97, N101)](what-a-repository-cannot-say.md)
+- [What adapters cannot see (N69, N70, N71, N73, N85, N99, N100)](what-adapters-cannot-see.md)
+
+## Lost records and wrong reads
+
+- [L01: `flush` was true after records were dropped](L01-flush-true-after-loss.md)
+- [L02: one recorder's frozen or stepped clock stopped devices](L02-one-clock-stops-devices.md)
+- [L03: one passing error stopped every device](L03-one-error-stops-the-agent.md)
+- [L04: one flipped bit lost a whole spool, and a second opener ended its lock](L04-spool-damage-and-lock.md)
+- [L05: a superseded writer took its name back](L05-superseded-writer-returns.md)
+- [L06: the agent accepted what the recorders refuse, or what spoils reads](L06-agent-accepts-too-much.md)
+- [L07: the agent vouched for time that nobody watched](L07-vouching-for-unwatched-time.md)
+- [L08: two processes with one `startAt` shared an incarnation](L08-shared-incarnation.md)
+- [L09: a restated change cited a later version of a key](L09-restated-drop-cites-later-version.md)
+- [L10: loading history under `BLOCK` dropped counts](L10-history-counts-dropped.md)
+- [L11: nodes on each other's data folders deleted everything](L11-wrong-disk-is-wiped.md)
+- [A store without CURRENT, or with a short MANIFEST, lost its tables](L12-short-manifest.md)
+- [L13: records under swept ids were acknowledged, and stored nowhere](L13-swept-ids-take-anything.md)
+- [L14: a record dated after the next incarnation began was acknowledged, and ignored](L14-record-after-successor.md)
+- [One count dated far ahead made the budget delete nearly all counts](L15-future-count-drops-all.md)
+- [L16: a listing during a sweep was stale, and complete](L16-listing-during-a-sweep.md)
+- [A replica that missed a sweep answered wrongly for good](L17-replica-that-missed-a-sweep.md)
+- [Two emptied nodes vouched for an empty list of devices](L18-empty-nodes-list-nothing.md)
+- [What a sweep forgot was taken for something that never existed](L19-forgotten-taken-for-absent.md)
+- [A refilled node called recent counts expired](L20-refill-calls-new-counts-expired.md)
+- [L21: one flipped bit in a saved map was believed](L21-flipped-bit-in-a-map.md)
+- [L22: a map from elsewhere was adopted](L22-map-from-elsewhere.md)
+- [L23: emptied founders acted as a new cluster](L23-emptied-founders.md)
+- [L24: one node short of disk made the others delete their packets](L24-low-disk-spreads-packet-loss.md)
+- [Some of the devices passed for all](L25-some-devices-pass-for-all.md)
+- [After a restore, ids were used again and marks covered lost records](L26-restore-reuses-ids.md)
+- [A citation by key was resolved wrongly, or not at all, after a sweep](L27-cause-by-key-after-a-sweep.md)
+- [A node that was behind denied acknowledged records](L28-cut-off-node-denies.md)
+- [L29: a suspended node answered from the past, and two nodes followed the slower clock](L29-slow-clock.md)
+- [L30: an old disk voted without having caught up](L30-old-disk-votes.md)
+- [L31: sound records were refused for something else's fault](L31-refused-for-anothers-fault.md)
+- [A swept export could not be recorded, and a restore dropped packets by device](L32-export-and-restore-by-age.md)
+- [Damage went unseen](L33-damage-goes-unseen.md)
+- [A sweep removed records that had to stay](L34-sweep-takes-what-must-stay.md)
+- [A cluster started on half a restore, or on two backups](L35-half-a-restore.md)
+- [A sweep turned a lasting outage into a complete `unexplained`](L36-sweep-makes-cause-unexplained.md)
+- [After a second sweep, a citation by key got an older version](L37-second-sweep-gives-an-older-cause.md)
+- [L38: an old copy that was put back in place still voted](L38-copy-put-back-in-place.md)
+- [L39: after a restore, a feed that was sent again was refused](L39-feed-sent-again-after-a-restore.md)
+- [L40: a backup mixed swept and unswept pages](L40-backup-during-a-sweep.md)
+- [L41: keys of over 64 fields, which 0.1.0 took, were refused](L41-wide-keys-of-0.1.0.md)
+- [L42: with too few hosts restored, the others served half the backup as whole](L42-too-few-hosts-restored.md)
+- [L43: the ids of a freed incarnation took other content](L43-freed-ids-take-other-content.md)
+- [L44: a resent feed was refused at an incarnation that is newer than the backup](L44-newer-incarnation-in-a-resent-feed.md)
+- [L45: a freed incarnation's gap records vanished in silence](L45-freed-gaps-vanish.md)
+- [L46: a host that was left out of a restore vouched for what the backup lacks](L46-left-out-host-vouches.md)
+- [L47: after two lost disks, a progress line vouched for the lost records](L47-progress-after-two-lost-disks.md)
+- [L48: a handover gave up its old node while only one other had a record](L48-heir-of-two-lost-nodes.md)
+- [L49: a new line of a freed incarnation was acknowledged and thrown away](L49-new-line-of-a-freed-incarnation.md)
+- [L50: an export of swept devices, once recorded, answered wrongly](L50-recorded-export-forgets-the-floor.md)
+- [L51: an export left out freed incarnations](L51-export-omits-freed-incarnations.md)
+- [L52: an export could hold an entry without its removal](L52-export-during-a-sweep.md)
+- [L53: incarnations that 0.1.0 had swept were freed without a trace](L53-incarnations-swept-by-0.1.0.md)
+- [L54: after a sweep, a later export could not be recorded where an earlier one was](L54-later-export-is-refused.md)
+- [L55: after a power cut, a sole copy's damaged last write passed for a torn one](L55-damage-and-a-power-cut.md)
+- [L56: a gap that a kept record cites was freed](L56-cited-gap-is-freed.md)
+- [L57: an `expired` line could reach into the future](L57-expired-through-the-future.md)
+- [L58: `device retire` after a restore could use an id twice](L58-retire-after-a-restore.md)
+- [L59: a later export made a copy's earlier time `expired`](L59-later-export-expires-the-copy.md)
+- [L60: a backup could omit an incarnation, and not say that it had expired](L60-backup-omits-a-freed-incarnation.md)
+- [L61: an export trusted one replica's extent for another's records](L61-export-from-unlike-replicas.md)
+- [L62: beside nodes of 0.1.0, the newest counts read as expired](L62-undated-expiry-of-counts.md)
+- [L63: a gap that was cited after the last mark was freed](L63-gap-cited-after-the-mark.md)
+- [L64: a later export hid a copy's unannounced restarts](L64-restart-below-an-exports-floor.md)
+- [L65: after one emptied and one copied disk, a progress line vouched for lost records](L65-empty-disk-and-old-copy.md)
+- [L66: an incarnation was freed before its sweep was on disk](L66-freed-before-its-sweep-is-saved.md)
+- [L67: old gap records no longer stay for ever](L67-old-gaps-are-freed.md)
+- [L68: a later export made the time after a skipped incarnation number `expired`](L68-skipped-number-ends-the-whole-past.md)
+- [L69: a node that missed a sweep kept a freed incarnation for good](L69-away-replica-keeps-a-freed-incarnation.md)
+- [L70: an exported copy cannot resolve old citations by key](L70-copy-loses-citations-by-key.md)
+
+## Wrong answers
+
+- [Blame depended on how long a change took to reach the switches](W01-blame-depended-on-delay.md)
+- [W02: a clock 10 ms ahead made answers fail, or invented a fault](W02-clock-ahead.md)
+- [W03: only a rack's least prefix was traced](W03-second-prefix.md)
+- [W04: a standing partial deny swallowed later outages](W04-standing-deny.md)
+- [W05: a restart invented an outage, or blamed a harmless change](W05-restarts.md)
+- [W06: a monitor or inventory that lagged was not reported](W06-lagging-monitor-or-inventory.md)
+- [W07: the inventory at the window's end was applied to all of it](W07-inventory-in-the-window.md)
+- [W08: the 3 s around a switch's death counted as known](W08-margins-of-a-dead-switch.md)
+- [W09: an entry in another spelling was ignored](W09-prefix-spelling.md)
+- [W10: a healthy port or host of a partly denied pair was `unexplained`](W10-healthy-port-of-a-denied-pair.md)
+- [Caps that said nothing](W11-silent-caps.md)
+- [Apps that declare no rules got wrong answers](W12-apps-without-rules.md)
+- [Generated incidents that were still wrong](W13-generated-incidents-still-wrong.md)
+- [A deploy that kept its version string was invisible](W14-deploy-with-the-same-version.md)
+- [The working flow was only displayed](W15-working-flow-only-shown.md)
+- [W16: real outages passed as transients](W16-outages-as-transients.md)
+- [W17: a rewrite to another rack was not mentioned](W17-rewrite-to-another-rack.md)
+- [W18: wrong shares](W18-wrong-shares.md)
+- [W19: silent loss was missed, or called over](W19-silent-loss-missed.md)
+- [Needlessly incomplete answers](W20-needlessly-incomplete.md)
+- [A cause by key was the citing record itself, or a later one](W21-cause-by-key.md)
+- [`explain` answered another question than was asked](W22-explain-and-evidence.md)
+- [`packets` left packets out](W23-packets-left-out.md)
+- [A controller that may write only to itself changed an answer about a switch](W24-scoped-controller-changes-answer.md)
+- [Lists gave 0, or a part, as the whole](W25-parts-as-wholes.md)
+- [`changes` listed restatements, and their impact was empty](W26-restatements-as-changes.md)
+- [The page asked about another time than was typed](W27-page-asks-about-another-time.md)
+- [The page stated false figures](W28-false-figures.md)
+- [W29: a deny on an unused port was blamed for an outage](W29-unused-port-blamed.md)
+- [W30: a switch that began to record late had an outage](W30-switch-that-records-late.md)
+- [A second fault turned an outage into `never_worked`](W31-second-fault-never-worked.md)
+- [Rules were replayed wrongly across a deploy](W32-rules-across-a-deploy.md)
+- [W33: silent loss was misreported](W33-silent-loss-misreported.md)
+- [Blame followed another record](W34-blame-follows-another-record.md)
+- [A cause was confirmed whose undoing ends nothing](W35-confirmed-undo-ends-nothing.md)
+- [W36: false beginnings and ranges](W36-false-beginnings.md)
+- [`impact` of half an edit was empty](W37-half-of-an-edit.md)
+- [W38: `device retire` made complete answers incomplete](W38-retire-spoils-answers.md)
+- [Behind a `keep` rule, a second line was missed](W39-keep-rule-hides-a-line.md)
+- [After a sweep, `changes` was complete and lacked kept lines](W40-changes-omits-kept-lines.md)
+- [During a sweep, `changes` was complete and lacked its older lines](W41-changes-during-a-sweep.md)
+- [W42: a late controller hid the start of an outage](W42-late-controller-hides-an-outage.md)
+- [A list that a node of 0.1.0 had cut passed for whole](W43-truncation-during-an-upgrade.md)
+- [W44: after a slow repair on FRR, the guilty line was no longer named](W44-slow-repair-on-frr.md)
+- [W45: answers that stayed `in_flight` with nothing on its way](W45-needless-in-flight.md)
+- [`yesterday 10:15-10:24` was read as a time with a zone](W46-hyphen-read-as-a-zone.md)
+- [`changes` was complete while a busy device that records lines was silent](W47-silent-busy-device.md)
+- [W48: a young window about an old line was `expired`](W48-young-window-about-an-old-line.md)
+- [A hijack that was withdrawn slowly became `too_large`](W49-slow-withdrawal-too-large.md)
+- [W50: an outage vanished if one recovery both began and ended it](W50-slow-port-outage-vanished.md)
+- [A second deploy of one version string stayed `in_flight`](W51-same-version-twice-in-flight.md)
+- [A line that was edited and then removed stayed `in_flight`](W52-edited-then-removed-in-flight.md)
+- [W53: two restarts in a row hid a deny](W53-two-restarts-in-a-row.md)
+- [W54: an outage that a small loss overlapped was nowhere in the answer](W54-outage-overlapped-by-a-small-loss.md)
+- [W55: an outage that outlasted its controller's listing was unexplained](W55-outage-that-outlasts-its-controller.md)
+- [An edited deny stayed `in_flight` if the app cites by key](W56-edited-deny-by-key-in-flight.md)
+- [W57: a sweep changed the causes of a lasting loss](W57-sweep-changes-the-causes.md)
+- [A removal behind a later line with its key was `unexplained`](W58-removal-behind-a-later-line.md)
+- [W59: after a sweep, a line that came again passed for a restatement](W59-line-added-again-after-a-sweep.md)
+- [W60: saved evidence could not be read if a device had restarted](W60-evidence-with-a-gap.md)
+- [W61: a complete answer turned `lagging` once its devices were quiet](W61-lagging-beyond-the-window.md)
+- [W62: respelling a route invented a loss](W62-respelled-route-invents-a-loss.md)
+- [W63: IPv6 prefixes that were listed and never routed gave `unexplained`](W63-unrouted-ipv6-is-unexplained.md)
+- [W64: a spell's place and symptom depended on `--since`](W64-place-depends-on-since.md)
+- [Without rules, the text that an edit spoiled was blamed beside the edit](W65-sound-text-blamed.md)
+- [Without statements, a change that the fault hides stays `in_flight`](W66-hidden-change-without-statements.md)
+- [Edits that led back to a faulty text were blamed](W67-reverted-edits-blamed.md)
+- [W68: once repaired, a total outage on two spines was reported as half](W68-total-outage-shrinks-to-half.md)
+- [W69: `explain --at` denied a key for a time before the device was recorded](W69-explain-before-recording.md)
+- [A silent switch's old tables made a healthy pair blame a drain](W70-old-tables-blamed-a-drain.md)
+- [W71: `impact` of a repository's first line began at its removal](W71-impact-of-a-first-line.md)
+- [W72: `changes --device 'tor-*'` read no switch in a large history](W72-changes-by-a-pattern-of-devices.md)
+- [W73: a link whose ends came back in turn was misjudged](W73-link-ends-come-back-in-turn.md)
+- [Once a line was removed, its first faulty text was left out](W74-first-faulty-text-left-out.md)
+- [Just after a failure, the bug that kept its member was left out](W75-kept-member-just-after-a-failure.md)
+- [An undeclared bug under a later deploy's tuple was left out](W76-bug-under-a-later-deploy.md)
+- [W77: an outage vanished if its entry still dropped other packets](W77-outage-at-the-same-deny.md)
+- [W78: an outage that was rolled out was dated from an earlier small loss](W78-outage-dated-from-a-small-loss.md)
+- [W79: denying IPv6 that was never routed gave `unexplained`](W79-blocked-unrouted-family.md)
+- [W80: a total IPv4 outage became half once IPv6 was routed](W80-outage-halves-once-ipv6-is-routed.md)
+- [An edit that was taken back was a repair on its way, for good](W81-reverted-edit-as-a-repair.md)
+- [Without rules, a line that was edited and reverted was no cause](W82-reverted-edit-without-rules.md)
+- [A faulty deploy during another outage stays `in_flight`](W83-deploy-during-an-outage.md)
+- [A monitor that had left was named as lagging](W84-retired-monitor-named.md)
+- [W85: `why` took a later incarnation for a switch's first](W85-later-incarnation-taken-for-the-first.md)
+- [A change that the fault hid counted as arrived once one app had stated it](W86-hidden-change-counts-as-arrived.md)
+- [A change that was taken back on its way was never tried in force](W87-change-taken-back-on-its-way.md)
+- [While two repairs were on their way, the mended cause was named](W88-two-repairs-on-their-way.md)
+- [The oracle found a second cause of slow rerouting](W89-second-cause-of-slow-rerouting.md)
+- [W90: after a sweep, a pair that had worked was `never_worked`](W90-never-worked-after-a-sweep.md)
+- [W91: of two links that were repaired together, one was named](W91-joint-repairs-name-one-cause.md)
+- [W92: an edit that left a line faulty was a repair on its way, for good](W92-edited-note-is-a-repair.md)
+- [W93: an outage beside a small loss vanished if a failure ended it](W93-outage-ended-by-a-failure.md)
+- [W94: once repaired, a total outage of a rack with two prefixes was half](W94-dual-stack-outage-halves-once-repaired.md)
+- [An undo was confirmed although it lost the packets of the rack's other prefix](W95-undo-breaks-the-other-prefix.md)
+- [W96: `impact` of a removed line stopped 15 minutes after the removal](W96-impact-of-a-removed-line.md)
+- [W97: `Way back` looked at one pair of prefixes](W97-way-back-of-one-prefix.md)
+- [W98: a dead member's loss passed for a transient while the controller's records were missing](W98-transient-on-trust.md)
+- [W99: a total outage vanished if no line or deploy had lessened it](W99-outage-lessened-by-no-line.md)
+- [W100: another pair's silent loss could add a switch to a complete answer](W100-another-pairs-silent-loss.md)
+- [W101: a deny of an unused port took the blame for an older deny's drops](W101-harmless-port-deny-takes-the-blame.md)
+- [W102: with an unused port shut, every open outage was listed twice](W102-unused-port-doubles-an-outage.md)
+- [W103: a mistyped permit above a default deny was `never_worked`](W103-mistyped-permit-is-never-worked.md)
+- [W104: of two removed permits above a default deny, neither was named](W104-two-removed-permits-are-not-named.md)
+- [The replay of a full table matched the record only at its end](W105-full-table-matches-by-luck.md)
+- [W106: the page rounded numbers above 2^53](W106-page-rounds-large-numbers.md)
+- [W107: after a sweep, a complete `why` dated a loss too late](W107-swept-prefix-dates-a-loss-late.md)
+- [W108: after a sweep the same question was still complete, and had lost a cause](W108-sweep-drops-a-cause.md)
+- [Without rules, a repaired line that had been widened was blamed on the edit alone](W109-widened-line-without-rules.md)
+- [W110: an agent that is suspended with its recorder shows a misdated change before its gap (open)](W110-agent-suspended-with-its-recorder.md)
+- [W111: a cluster that had recorded a swept export called a total outage half](W111-exported-copy-halves-an-outage.md)
+- [W112: the page's link to the way back dropped the hosts](W112-way-back-link-drops-the-hosts.md)
+- [W113: a redundant deny took the blame for a removed permit](W113-redundant-deny-takes-a-permits-blame.md)
+- [W114: a new deny was dated from the default deny](W114-new-deny-dated-from-the-default-deny.md)
+- [W115: moving an unused permit was blamed for drops that were always there](W115-moved-unused-permit-is-blamed.md)
+- [W116: a redundant deny was named as a second cause of a blackhole](W116-redundant-deny-joins-a-blackhole.md)
+- [W117: an outage next to a transient was misdated, or missing](W117-outage-beside-a-transient.md)
+- [W118: a failure was named as its own repair](W118-failure-as-its-own-repair.md)
+- [W119: `impact` of a deploy that `why` takes on trust was complete and empty](W119-impact-of-a-trusted-deploy.md)
+- [W120: a removed permit was `never_worked` if its switch had dropped more before](W120-earlier-drops-hide-a-removed-permit.md)
+- [W121: a harmless deny took an older one's blame as the load fell](W121-falling-load-blames-a-harmless-deny.md)
+- [W122: a failure that made a partial loss total was dated from the partial loss](W122-failure-backdated-an-outage.md)
+- [W123: a removed permit was `never_worked` if its clients backed off](W123-clients-give-up-and-the-permit-is-missed.md)
+- [W124: a later harmless edit hid a removed permit](W124-harmless-edit-hides-a-removed-permit.md)
+- [W125: after the missing permit was added, the loss seemed to go on](W125-added-permit-leaves-never-worked.md)
+- [When the lines of one repair reach a switch together, one fault is left out](W126-repair-lines-arrive-together.md)
+- [W127: a withdrawal that was taken back was blamed beside a full table](W127-withdrawal-beside-a-full-table.md)
+- [W128: one cause was named where three must be undone](W128-one-of-three-causes.md)
+- [W129: a removed permit's outage was `never_worked` once the default deny was lifted](W129-lifted-default-deny.md)
+- [W130: half a repair looked whole](W130-half-a-repair.md)
+- [W131: `impact` was complete where `why` was in doubt](W131-impact-ignored-a-doubt.md)
+- [W132: `impact` of a quarantine claimed an outage's packets](W132-quarantine-got-an-outages-packets.md)
+- [W133: an observed share was a mean over different losses](W133-share-was-a-mean.md)
+- [W134: an unused permit that went earlier was a cause, and dated the outage](W134-unused-permit-dated-an-outage.md)
+- [W135: a new permit hid a removed one](W135-new-permit-hid-a-removed-one.md)
+- [W136: a new allow-list's loss went on after its forgotten permit came](W136-new-list-never-mended.md)
+- [W137: a new service's drops were put down to an older, harmless edit](W137-new-service-blamed-an-older-edit.md)
+- [W138: a harmless default deny that came in the window hid a removed permit](W138-new-list-hid-a-removal.md)
+- [W139: a new permit and a blackhole hid a removed permit](W139-new-permit-and-blackhole-hid-a-removal.md)
+- [W140: a deny for an idle pair was dated from the default deny](W140-idle-pairs-deny-dated-from-the-default.md)
+- [W141: standing loss was listed with an invented share](W141-standing-loss-had-an-invented-share.md)
+- [W142: a few stray packets confirmed the removal of an unused permit](W142-strays-confirmed-a-removal.md)
+- [W143: a long allow-list made a healthy pair `never_worked`](W143-long-allow-list-never-unused.md)
+- [W144: a filter for another port invented an outage](W144-another-ports-filter-invented-an-outage.md)
+- [W145: a deny was confirmed alone, though the default deny shut its port too](W145-redundant-deny-confirmed-alone.md)
+- [W146: `impact` of a corrected line missed its outage](W146-impact-of-a-corrected-line.md)
+- [W147: any other drop turned an observed share into the nominal one](W147-other-drops-spoiled-a-share.md)
+- [W148: a silent loss that an outage interrupted had a share of 0](W148-interrupted-silent-loss-had-no-share.md)
+- [W149: a second deny of a shut port was an outage](W149-second-deny-was-an-outage.md)
+- [W150: an older loss was listed as predicted beside an idle quarantine](W150-older-loss-lost-its-share.md)
+- [W151: `impact` gave a filter the drops of other faults](W151-filter-got-other-faults-drops.md)
+- [W152: a question about a copy's earlier time denied what came later](W152-earlier-time-denies-what-came-later.md)
+- [W153: two losses were joined across a switch's gap](W153-losses-joined-across-a-gap.md)
+- [W154: a loss was dated from the inventory's restart](W154-loss-dated-from-the-inventorys-restart.md)
+- [W155: a mended outage went on, by a permit that nobody used](W155-unused-permit-kept-a-loss-open.md)
+- [W156: a removed permit was `never_worked` once a wider one had mended it](W156-wider-permit-hid-a-removal.md)
+- [W157: a default deny's strays hid a silent outage](W157-strays-hid-a-silent-outage.md)
+- [W158: a new priority of a default deny was a second outage](W158-renumbered-deny-was-an-outage.md)
+- [W159: permits that were removed on two switches were not named](W159-permits-removed-on-two-switches.md)
+- [W160: an outage vanished if its port had been swapped for another](W160-swapped-port-outage-vanished.md)
+- [W161: a line that was replaced in a switch's gap was still blamed](W161-replaced-line-blamed-after-a-restart.md)
+- [W162: a harmless deploy was blamed for an entry that was not restated](W162-deploy-blamed-for-an-unrestated-entry.md)
+- [W163: a fault that was repeated in a switch's gap was blamed on its first making](W163-fault-repeated-in-a-gap.md)
+- [W164: with two allow-lists, the far one was taken to be harmless to every port](W164-two-allow-lists.md)
+- [W165: a removed permit was lost in the default deny's spell](W165-removal-lost-in-the-default-deny.md)
+- [W166: an older deny's `impact` was complete with none of its packets](W166-older-denys-impact-was-empty.md)
+- [W167: a deny that joined an older fault was `unrecorded`](W167-deny-beside-an-older-fault-in-doubt.md)
+- [W168: standing loss was listed with an open port, or another fault's symptom](W168-standing-loss-misdescribed.md)
+- [W169: the drops of ports that were open again still counted](W169-opened-ports-drops-still-counted.md)
+- [W170: a host's permit on one of two allow-lists made a healthy pair broken](W170-hosts-permit-blamed.md)
+- [W171: overlapping edits of an allow-list still hide a removal](W171-overlapping-edits.md)
+- [W172: a new priority of a faulty line was named as a cause](W172-idle-edit-blamed.md)
+- [W173: an outage that came and went behind a deny of one protocol was denied](W173-outage-behind-one-protocol.md)
+- [W174: an unused permit that went during a blackhole was confirmed](W174-permit-behind-a-blackhole.md)
+- [W175: the repair of a line that was wrong from the start was not named](W175-new-text-not-named-as-the-repair.md)
+- [W176: a version that declares no rules was trusted without a word](W176-ruleless-version-not-listed.md)
+- [W177: with clocks that differ, a repaired loss was described by its remnant](W177-repair-dated-early.md)
+- [W178: an unused deny was a cause behind an older quarantine](W178-unused-deny-behind-a-quarantine.md)
+- [W179: full table beside failures](W179-full-table-beside-failures.md)
+- [W180: drain beside a dead switch](W180-drain-beside-a-dead-switch.md)
+- [W181: slow shutdown beside a drain](W181-slow-shutdown-beside-a-drain.md)
+- [W182: late beginning of overlapping faults](W182-late-beginning-of-overlapping-faults.md)
+- [W183: a deny that was lifted behind a blackhole is listed as going on](W183-lifted-deny-goes-on.md)
+- [W184: a harmless default deny claims a quarantine's drops](W184-harmless-default-deny.md)
+- [W185: `began` is 5 s before the window](W185-began-follows-the-window.md)
+- [W186: a line that is edited within a clock's lag of its removal is not named](W186-edit-within-a-clocks-lag.md)
+
+## Real networks
+
+- [A stuck FRR adapter froze its router](N01-stuck-adapter-freezes-router.md)
+- [Secrets were stored in the clear](N02-secrets-in-the-clear.md)
+- ["No fault" while every ping died](N03-no-fault-while-pings-die.md)
+- [After a restart, a removed line was forgotten](N04-removal-forgotten-after-restart.md)
+- [The guilty prefix-list entry was left out](N05-outranking-deny-not-named.md)
+- [A line was blamed that had no effect](N06-line-without-effect-blamed.md)
+- [Config changes were never recorded](N07-config-changes-never-recorded.md)
+- [An adapter that could not read its files restarted without end](N08-endless-incarnations.md)
+- [An inferred event was confirmed](N09-inferred-event-confirmed.md)
+- [N10: the receiving end of a link was never looked at](N10-receiving-end.md)
+- [Parts of a route were dropped unread](N11-parts-of-a-route-dropped.md)
+- [A port's state was misread](N12-port-state-misread.md)
+- [A removed line was put down to the wrong author](N13-removal-by-wrong-author.md)
+- [The code disagreed with FRR and sFlow](N14-disagrees-with-frr-and-sflow.md)
+- [Smaller faults of the adapters](N15-smaller-faults-of-adapters.md)
+- [Adapters vouched for time in which they did not look](N16-vouching-without-looking.md)
+- [Replay believed a model of BGP that the router did not follow](N17-bgp-model-not-followed.md)
+- [Untouched lines of a prefix-list without `seq` were blamed](N18-list-without-numbers.md)
+- [An entry was applied to the wrong packets](N19-entry-for-the-wrong-packets.md)
+- [An edit of the inventory was ignored](N20-inventory-edit-ignored.md)
+- [Adapters stopped recording after records were lost](N21-adapters-stop-after-lost-records.md)
+- [An outage that spared the probes became `no_fault` once repaired](N22-unprobed-outage-forgotten.md)
+- [A new rack's probes were all called lost](N23-new-racks-probes-discarded.md)
+- [A stalled probe vouched for time in which it sent nothing](N24-stalled-probe-vouches.md)
+- [An Ethernet address set with `load:` was ignored](N25-load-hides-ethernet-address.md)
+- [`adapter kernel` dated a rule late](N26-kernel-rule-dated-late.md)
+- [A paused probe invented a loss](N27-paused-probe-invents-loss.md)
+- [A small deny hid a total outage](N28-small-deny-hides-outage.md)
+- [A probe's last address counted as a source](N29-receiving-address-counts-as-source.md)
+- [A prefix without a probe was taken as probed](N30-prefix-without-a-probe.md)
+- [`adapter config` recorded files that it had read before it waited](N31-old-files-restated.md)
+- [N32: the FRR adapter vouched for a table while it held a change back](N32-held-change-was-vouched-for.md)
+- [N33: the time before the first probe counted as probed](N33-time-before-the-first-probe.md)
+- [N34: a line under a new heading kept its old author](N34-new-heading-old-author.md)
+- [N35: a probe kept the MTU that its host had at its start](N35-probe-kept-its-first-mtu.md)
+- [N36: an MTU fault was reported long after its repair](N36-mtu-fault-outlasted-its-repair.md)
+- [N37: a second mask on a gateway cut off a server unseen](N37-broadcast-address-inside-a-rack.md)
+- [N38: a server's port on the rack's bridge was shut unseen](N38-servers-port-on-a-bridge.md)
+- [N39: the time before `adapter kernel` first ran counted as listed](N39-time-before-the-kernel-was-listed.md)
+- [N40: a rule that stopped IPv6 neighbour discovery was left out](N40-input-chain-stops-neighbour-discovery.md)
+- [N41: a flow for some hosts' ARP was ignored on a switch that only ARP crossed](N41-arp-on-another-switch.md)
+- [N42: a replaced adapter took its switches back](N42-replaced-adapter-came-back.md)
+- [N43: a secret below its keyword was stored unless it was indented](N43-secret-below-its-keyword.md)
+- [N44: a translation to a dead address in the same rack was `no_fault`](N44-translation-within-a-rack.md)
+- [N45: an ARP fault was `no_fault` while the probes' hosts still knew their neighbours](N45-probes-with-warm-caches.md)
+- [N46: only TCP was said to be lost, while a second flow dropped the rest](N46-only-tcp-said-to-be-lost.md)
+- [N47: ARP that broke by a link, by a group or during an outage was still `no_fault`](N47-arp-broken-by-other-means.md)
+- [N48: a server's port was taken off the rack's bridge unseen](N48-port-taken-off-the-bridge.md)
+- [N49: more forms of a long secret were stored](N49-more-secrets-below-their-keyword.md)
+- [N50: an input rule for all but TCP was taken for a rule for TCP](N50-input-rule-that-spares-tcp.md)
+- [N51: a probe that found its send buffer full was counted as lost](N51-full-send-buffer-invents-loss.md)
+- [N52: a kernel's route was excused by its prefix alone](N52-kernel-route-excused-by-its-prefix.md)
+- [N53: a file that never rested kept restarting the config watcher](N53-restless-file-restarts-the-watcher.md)
+- [N54: a flow for a gateway's ARP was missed in a question about one host](N54-gateways-arp-missed-for-one-host.md)
+- [N55: a kernel's copy of a route passed for a stray one](N55-kernel-route-heard-before-its-table.md)
+- [N56: a slow listing of the kernel was repeated for each bridge, and left gaps](N56-slow-listing-repeated-for-each-bridge.md)
+- [N57: a port that left its bridge and was shut went unseen](N57-port-shut-off-the-bridge.md)
+- [N58: a permanent bridge entry went unseen](N58-address-pinned-to-the-wrong-port.md)
+- [N59: a mistyped gateway was `no_fault` while the probe's host knew the old one](N59-mistyped-gateway.md)
+- [N60: an edit to the ports that ARP is flooded to went unseen](N60-flooded-arp-loses-a-port.md)
+- [N61: a change that had broken ARP counted as tried when it was made again](N61-broken-arp-counted-as-tried.md)
+- [N62: a drained spine that still carried ARP was removed unseen](N62-arps-only-switch-is-removed.md)
+- [N63: a partial loss behind a drop of TCP read as a loss of all packets](N63-partial-loss-behind-a-drop-of-tcp.md)
+- [N64: a `throw` or on-link route passed for the copy of a recorded one](N64-throw-route-passes-for-a-copy.md)
+- [N65: a long secret was stored if its file was read before the value closed](N65-secret-stored-before-its-value-closes.md)
+- [N66: a complete `unexplained` did not say what the adapters could not see](N66-unexplained-beside-unseen-parts.md)
+- [N67: an edit inside a group that ARP goes by went unseen](N67-edit-inside-arps-group.md)
+- [N68: an edit of the inventory made the kernel's adapter forget what had gone](N68-inventory-edit-forgets-ports.md)
+- [N69: a port or gateway that went before the kernel was listed](N69-gone-before-the-kernel-was-listed.md)
+- [N70: a fault on a path that no probe is hashed to](N70-path-that-no-probe-takes.md)
+- [N71: a fault that spares the probes and is in no listing](N71-in-no-listing-of-the-kernel.md)
+- [N72: a saved line is named for the same change made by hand](N72-same-change-by-hand.md)
+- [N73: a table miss that an old controller forwards is called a loss](N73-old-controller-takes-the-misses.md)
+- [N74: free text at the end of an FRR line was stored](N74-free-text-of-an-understood-line.md)
+- [N75: a secret was taken for the name of a switch or a device](N75-secret-taken-for-a-name.md)
+- [N76: more forms of a long secret were stored](N76-more-values-below-their-keyword.md)
+- [N77: a route that a policy rule bypasses was a confirmed cause](N77-route-that-a-policy-rule-bypasses.md)
+- [N78: a gateway that answered no ARP was a complete `no_fault`](N78-gateway-that-answers-no-arp.md)
+- [N79: four kinds of kernel entry were listed and passed over](N79-listed-and-passed-over.md)
+- [N80: a kernel's route was recorded as gone while it stayed](N80-new-value-recorded-as-gone.md)
+- [N81: a second fault hid in the allowance for a fault on one path](N81-second-fault-beside-one-path.md)
+- [N82: a flow for a TCP port spoke for the same UDP port](N82-tcp-permit-spoke-for-udp.md)
+- [N83: a fault behind a drop of one protocol was dated from that drop](N83-fault-behind-one-protocol-misdated.md)
+- [N84: a gateway that ignored ARP was a complete `no_fault`](N84-gateway-ignores-arp.md)
+- [N85: a shut port was said to have carrier](N85-shut-port-said-to-have-carrier.md)
+- [N86: a blackhole of the source's hosts was a complete `no_fault`](N86-blackhole-of-the-source.md)
+- [N87: a line written during an outage became its only cause](N87-line-written-during-an-outage.md)
+- [N88: a permit that never carried a route was a confirmed joint cause](N88-permit-that-never-carried-the-route.md)
+- [N89: a bridge on which no port floods was a complete `no_fault`](N89-no-port-floods.md)
+- [N90: a banner comment was taken for the start of a key](N90-banner-taken-for-a-key.md)
+- [N91: a bounced port with BFD on one end stayed down for certain](N91-bounced-port-stayed-down.md)
+- [N92: a policy rule behind the main table made a blackhole incomplete](N92-rule-behind-the-main-table.md)
+
+## Crashes, hangs and holes
+
+- [A caller with no credential ended a node, or locked everyone out](C01-strangers.md)
+- [One question ended every node](C02-one-question-ends-every-node.md)
+- [Declared rules escaped the limit on steps](C03-costly-rules.md)
+- [C04: a cluster at its budget never recorded again](C04-budget-never-frees.md)
+- [Streams were never freed](C05-streams-are-never-freed.md)
+- [Replay, and the sweep's leader, ran out of heap](C06-replay-and-sweep-out-of-heap.md)
+- [Gap records stayed on the heap, and cost quadratic time](C07-gap-records.md)
+- [C08: input past a limit was parsed before it was refused](C08-parsed-before-refused.md)
+- [Rotation took the cluster down, or could not be done](C09-rotation.md)
+- [A revoked credential went on working](C10-revoked-goes-on-working.md)
+- [C11: with one node down and another restarted, a progress line was refused](C11-progress-refused-after-restart.md)
+- [C12: runbooks and alerts were not safe as written](C12-runbooks-not-safe.md)
+- [C13: rival writers stalled](C13-rival-writers-stall.md)
+- [C14: one device with over 1,024 relations hung all devices of its process](C14-relation-limit-hangs-process.md)
+- [C15: one `status` over 60,000 lagging devices held all writes](C15-status-stalls-writes.md)
+- [C16: a mistyped address ended every node](C16-node-add-typo.md)
+- [C17: the map froze, or an agent never found it](C17-map-freezes.md)
+- [Sweeps stopped in silence](C18-sweeps-stop-in-silence.md)
+- [C19: slow or broken links](C19-slow-or-broken-links.md)
+- [C20: stalls under load](C20-stalls-under-load.md)
+- [A node with a full disk served revoked credentials](C21-full-disk-ignores-revocations.md)
+- [C22: one cut-off node's word was final](C22-cut-off-node-is-final.md)
+- [C23: a disk that was full did lasting harm](C23-full-disk-lasting-harm.md)
+- [C24: healthy nodes that were some way apart never agreed](C24-distant-nodes-never-agree.md)
+- [C25: needless waits of seconds](C25-needless-waits.md)
+- [C26: a small accident left the cluster down](C26-small-accidents.md)
+- [C27: a node never caught up](C27-never-catches-up.md)
+- [One error of the machine ended a node, or the map](C28-one-error-of-the-machine.md)
+- [C29: a replaced node still counted towards the majority](C29-replaced-node-counts.md)
+- [C30: a node was stopped beside one that had just been cut off](C30-restart-beside-a-cut-off-node.md)
+- [A second `credential rotate` sent a key to a revoked node](C31-second-rotate-sends-a-key.md)
+- [One device named `..` stopped every backup](C32-dots-stop-backups.md)
+- [C33: `cluster down` said "Stopped", and stopped nothing](C33-cluster-down-stops-nothing.md)
+- [C34: `cluster up` hung beside a node of 0.1.0](C34-cluster-up-beside-0.1.0.md)
+- [C35: after a shutdown, a node that stayed dead was never replaced](C35-dead-node-never-replaced.md)
+- [With one node dead, a restart of another ended the lists](C36-restart-beside-a-dead-node.md)
+- [C37: a sound progress line was called bad](C37-sound-progress-line-called-bad.md)
+- [C38: a node that reopened its store could refuse every load](C38-dropped-loads-kept-their-charge.md)
+- [C39: a backup failed if an old incarnation was freed while it ran](C39-backup-of-a-freed-incarnation.md)
+- [C40: a node that was removed and added again listened at its old port](C40-added-again-at-a-new-port.md)
+- [C41: a damaged `OWNER` file stopped the node](C41-damaged-owner-file.md)
+- [C42: `node restart` took a silent node for stopped](C42-silent-node-taken-for-stopped.md)
+- [C43: `device retire` took the number of the device's next start, and did not say so](C43-retirement-takes-an-incarnation.md)
+- [C44: `node list` gave IPv6 addresses without brackets](C44-ipv6-address-without-brackets.md)
+- [C45: a node that was far over its budget never got room](C45-node-far-over-its-budget.md)
+- [C46: a node stopped for a restart beside one that had been paused](C46-restart-beside-a-paused-node.md)
+- [C47: records that no mark followed never expired](C47-records-without-marks-never-expire.md)
+- [C48: large records that were cited by key stopped sweeps for good](C48-large-causes-stall-sweeps.md)
+- [C49: a node that could not save the map said that it was ready](C49-ready-without-the-map.md)
+- [C50: a refill copied a stub for every record that was ever swept](C50-refill-copies-every-swept-record.md)
+- [C51: a node kept moved shards for good](C51-moved-shard-is-kept-for-good.md)
+- [C52: `impact` gave no list in a small fabric that denies by default](C52-impact-times-out-beside-default-denies.md)
+- [C53: a rule with long literals escaped the limit on steps](C53-long-literals-escape-the-limit.md)
+- [C54: clients took the word of a node that was stuck on an old map](C54-node-on-an-old-map-answers.md)
+- [C55: a well-filled node with the serial collector answered `too_large` to a simple question](C55-serial-collector-answers-nothing.md)
+- [C56: questions wait over a second in a cluster's first minute](C56-cold-cluster-answers-slowly.md)
+- [C57: a later export of a switch timed out where an earlier one was recorded](C57-later-export-times-out.md)
+- [C58: a request for thousands of devices was one round](C58-one-round-for-thousands-of-devices.md)
+- [C59: a client gave up at once on a node that was catching up](C59-client-gave-up-on-a-node-catching-up.md)
+- [C60: many long proofs at once ended a node](C60-long-proofs-end-a-node.md)
+- [C61: an export of thousands of incarnations was slow to record and to read](C61-export-of-many-incarnations.md)
+- [C62: after two lost disks, an older feed took a round for each quiet device](C62-a-round-for-each-refused-progress-line.md)
+- [C63: retention stayed stopped on a quiet node after its disk was full](C63-retention-stops-after-a-full-disk.md)
+
+## The tests
+
+- [A question at a switch's first contact started a hopeless search](T01-hopeless-search-at-first-contact.md)
+- [T02: the FRR lab started its adapter before BGP was up](T02-frr-lab-start.md)
+- [T03: a planted bug was caught by luck](T03-planted-bug-by-luck.md)
+- [T04: a stopped node's port looked free](T04-taken-ports.md)
+- [T05: `impact` was incomplete for good just after a failure](T05-impact-incomplete-after-a-failure.md)
+- [T06: tests fail on starved cores](T06-starved-cores.md)
+- [Scorers passed wrong answers](T07-lenient-scorers.md)
+- [T08: a clean stop was reported as a crash](T08-stop-order.md)
+- [T09: a lab waited for an early gap of a kernel to close](T09-lab-waited-for-a-gap-to-close.md)
+- [T10: a test bed took a slow node for a killed one](T10-slow-node-taken-for-killed.md)
+- [T11: tests on real routers depended on a hash, and on no device lagging](T11-real-tests-by-chance.md)
+- [T12: the judge of accuracy called right answers wrong](T12-judge-of-accuracy.md)

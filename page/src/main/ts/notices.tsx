@@ -25,7 +25,9 @@ export function Shown<T>(props: { loaded: Loaded<T>; children: (reply: T) => Com
   );
 }
 
-export function Limits({ of: { missing, lagging = [] }, what }: { of: Limited; what: string }) {
+export function Limits({ of, what }: { of: Limited; what: string }) {
+  const { missing, lagging = [] } = of;
+  const began = of.window?.recording_began;
   const behind = lagging.map((each) => each.device);
   const [through] = lagging.map((each) => each.complete_through ?? "").sort();
   return (
@@ -33,6 +35,7 @@ export function Limits({ of: { missing, lagging = [] }, what }: { of: Limited; w
       {missing.length > 0 && (
         <div class="notice incomplete" role="alert">
           <strong>▲ INCOMPLETE: missing data could change {what}.</strong>
+          {began && ` The window lies before recording began, at ${time(began)}.`}
           <ul>
             {[...new Set(missing.map((each) => each.reason))].map((reason) => (
               <li key={reason}>

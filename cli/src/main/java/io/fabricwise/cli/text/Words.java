@@ -34,7 +34,12 @@ final class Words {
   }
 
   static String window(Window window) {
-    return time(window.since()) + " to " + time(window.until());
+    return time(window.since())
+        + " to "
+        + time(window.until())
+        + (window.recordingBegan() == null
+            ? ""
+            : ", which is before recording began at " + time(window.recordingBegan()));
   }
 
   static String span(Instant from, Instant to) {

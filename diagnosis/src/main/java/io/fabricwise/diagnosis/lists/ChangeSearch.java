@@ -258,7 +258,8 @@ public final class ChangeSearch {
     if (began > end || !(writers.readsAll() || writers.hasRepository())) {
       missing.add(new Missing(Relations.INVENTORY_DEVICE, Reason.UNRECORDED));
     }
-    return Window.of(Math.min(end, began > end ? from : Math.max(from, began)), end);
+    return Window.of(Math.min(end, began > end ? from : Math.max(from, began)), end)
+        .recordedFrom(began);
   }
 
   private void noteUnknown(Writers writers, long from, long to) {

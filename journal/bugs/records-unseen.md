@@ -14,7 +14,7 @@ L71, L72, L73, L74, L67 and L70. L23, L30 and L65 are in [disks that go back](..
 
 ## L71, a second way
 
-With the line refused, the writer does as it is told and begins incarnation 2. "Before its first incarnation a device held nothing" would then vouch for the same lost history.
+With the line refused, the writer does as it is told and begins incarnation 2. "Before its first incarnation a device held nothing" then vouched for the same lost history: on 8018822 that gave the same complete `no_fault`.
 So a device that the backup lacks has a gap before its first incarnation, up to the restore, unless that is number 1.
 
 | Where the gap begins | Cost |
@@ -39,6 +39,9 @@ The race was the hedge. Packets always take a check with the peers, the node's o
 
 A second cause showed only in the test: a question keeps the highest floor that it has met, so a recent read from that replica made a later, whole read `expired`.
 For counts and packets only a read that reaches below its floor now raises it. Copies are not merged: if each lacks a different stretch, the answer has the one that lacks less.
+
+The finder's script cannot set up on this fix. It waits until the node that dropped its packets *answers* `expired`, and that node now reads them from its peers. With that one wait changed to the floor
+in the node's `status`, 8018822 gave 1 `expired` in 59 replies, and the fix none in 216.
 
 ## L67
 

@@ -29,5 +29,8 @@ Gaps take the same path. Only those of streams that some node is ready to free a
 **Cost.** Two or more passes over the list of devices in each sweep that removes something, and the doomed set on every node while it lasts. An incarnation of gaps is freed one sweep later.
 A read of a withheld record waits for step 3, at most 5 s and then `unreachable`, and up to 0.5 s for the removal. Sweeps wait while the nodes are being upgraded. Not measured at full load.
 
+**Checked.** The finder's script lost 0 of 447 causes that were cited near the limit. The quick `retention` trial held, and so did eight power cuts during sweeps.
+In a rolling upgrade from 8018822 under an age of 4 s, recording went on, and sweeps paused from the first upgraded node until the last.
+
 **What is left.** A node that is away during step 2, or restarts after step 4, can show an expired record until its copy is swept. The citation came after the expiry, so nothing is removed that had to stay.
 Exports and lists of changes read the store as it is.

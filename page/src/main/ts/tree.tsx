@@ -15,7 +15,10 @@ export interface Graph {
   /** Starts open. */
   open?: Set<string>;
   /** A word that sets a vertex apart. */
-  tag?: (id: string, isRoot: boolean) => "cause" | "trigger" | "first difference" | "differs" | undefined;
+  tag?: (
+    id: string,
+    isRoot: boolean,
+  ) => "cause" | "trigger" | "first difference" | "differs" | undefined;
 }
 
 export const byId = (vertices: Vertex[]) => new Map(vertices.map((each) => [each.id, each]));

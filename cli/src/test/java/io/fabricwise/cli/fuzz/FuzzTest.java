@@ -209,8 +209,8 @@ class FuzzTest extends FuzzSuite {
   private static List<byte[]> questionSeeds() {
     return Stream.of(
             bytes(
-                "rack-2\n10.0.2.7\n443\n1h30m\n10.0.0.1\n10.0.0.0/25\n2999-01-01T00:00:00+05:30\n2.5s\n3\n1"),
-            bytes("3\n\n\n\n1"))
+                "rack-2\n10.0.2.7\n443\ntcp\n1h30m\n10.0.0.1\n10.0.0.0/25\n2999-01-01T00:00:00+05:30\n2.5s\n3\n1"),
+            bytes("3\n\n\n\n\n1"))
         .toList();
   }
 

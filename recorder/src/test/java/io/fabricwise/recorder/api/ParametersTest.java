@@ -13,7 +13,10 @@ import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.api.QuestionParameters;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ParametersTest {
   private static final Instant ARRIVED = Instant.parse("2026-03-01T10:00:00Z");
@@ -28,6 +31,23 @@ class ParametersTest {
     return new Parameters(
             AggregatedHttpRequest.of(headers), QuestionParameters.NAMES, Times.of(ARRIVED))
         .question();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"udp, 17", "TCP, 6", "89, 89"})
+  void aProtocolIsANameOrANumber(String typed, int number) {
+    Question read = QuestionParameters.read(Map.of("src", "1", "dst", "2", "protocol", typed), 0);
+
+    assertThat(read).isEqualTo(Question.of("1", "2").forProtocol(number));
+    assertThat(QuestionParameters.read(QuestionParameters.of(read), 0)).isEqualTo(read);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"http, not 'http'", "256, not '256'", "0, 1 to 255", "icmp, ICMP has no ports"})
+  void oneThatCannotGoToThePortIsRefused(String typed, String reason) {
+    Map<String, String> texts = Map.of("src", "1", "dst", "2", "port", "80", "protocol", typed);
+
+    assertThatThrownBy(() -> QuestionParameters.read(texts, 0)).hasMessageContaining(reason);
   }
 
   @Test

@@ -25,14 +25,15 @@ public final class EntryFields {
           "ticket",
           "version",
           Relations.INFERRED,
-          Relations.PLUMBING);
+          Relations.PLUMBING,
+          Relations.UNMODELLED);
 
   /** A route's protocol is the one that taught it. Diagnosis reads the adapters' fields itself. */
   private static final Map<String, Set<String>> REMARKS_OF =
       Map.of(
           Relations.ROUTE, Set.of(Relations.PROTOCOL),
           Relations.REJECTED, Set.of(Relations.PROTOCOL),
-          Relations.FLOW, Set.of(Relations.ETHERNET_TO, Relations.UNMODELLED),
+          Relations.FLOW, Set.of(Relations.ETHERNET_TO),
           Relations.LINK, Set.of(Relations.UNSEEN, "interface", "port", "speed"),
           Relations.PORT_DOWN, Set.of("interface", "port"),
           Relations.ATTACHED, Set.of("interface", "port", Relations.RACK),

@@ -80,16 +80,17 @@ public final class EntryFields {
         : OptionalInt.empty();
   }
 
-  /** A field as the rules read it; null if it is missing or names no protocol. */
-  static @Nullable Value read(Tuple entry, String field) {
-    if (!field.equals(Relations.PROTOCOL)) {
-      return entry.find(field);
+  /** An entry as the rules read it; null if it does not fit its table. */
+  static Value @Nullable [] row(Declaration table, String device, Tuple entry) {
+    int column = table.columnOf(Relations.PROTOCOL);
+    if (column < 0) {
+      return table.row(device, entry);
     }
     OptionalInt number = protocol(entry);
-    return number.isPresent() ? Value.of(number.getAsInt()) : null;
+    return number.isEmpty() ? null : table.row(device, entry, column, Value.of(number.getAsInt()));
   }
 
   static boolean matchesProtocols(Declaration table) {
-    return table.shape().keyNames().contains(Relations.PROTOCOL);
+    return table.columnOf(Relations.PROTOCOL) >= 0;
   }
 }

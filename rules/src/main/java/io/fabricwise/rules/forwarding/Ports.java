@@ -1,5 +1,6 @@
 package io.fabricwise.rules.forwarding;
 
+import com.google.common.collect.ImmutableSortedSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -57,7 +58,7 @@ public sealed interface Ports {
     private static final AllBut NONE = new AllBut(List.of());
 
     public AllBut {
-      ports = ports.stream().distinct().sorted().toList();
+      ports = ImmutableSortedSet.copyOf(ports).asList();
     }
 
     @Override

@@ -32,6 +32,17 @@ public final class Declaration {
 
   public record Field(String name, Type type) {}
 
+  /** Where a shape has each column's field, or -1. */
+  private static final class Layout {
+    final Shape shape;
+    final int[] indexes;
+
+    Layout(Shape shape, List<Field> columns) {
+      this.shape = shape;
+      indexes = columns.stream().mapToInt(field -> shape.indexOf(field.name())).toArray();
+    }
+  }
+
   private final Kind kind;
   private final List<Field> key;
   private final List<Field> value;
@@ -40,6 +51,9 @@ public final class Declaration {
   private final int[] tupleIndexes;
   private final Type[] types;
 
+  /** A relation's tuples nearly always share a shape. Threads may race to set it, harmlessly. */
+  private @Nullable Layout lastOther;
+
   public Declaration(Kind kind, String name, List<Field> key, List<Field> value) {
     this.kind = kind;
     this.key = List.copyOf(key);
@@ -47,7 +61,7 @@ public final class Declaration {
     columns = Stream.of(List.of(LOCATION), key, value).flatMap(List::stream).toList();
     shape = Shape.of(name, names(key), names(value));
     types = columns.stream().map(Field::type).toArray(Type[]::new);
-    tupleIndexes = columns.stream().mapToInt(field -> shape.indexOf(field.name())).toArray();
+    tupleIndexes = new Layout(shape, columns).indexes;
   }
 
   /** The declaration of an atom's relation. Refuses an unknown one, and a wrong arity. */
@@ -100,7 +114,12 @@ public final class Declaration {
 
   /** The column of a field, or -1. */
   public int columnOf(String field) {
-    return names(columns).indexOf(field);
+    for (int column = 0; column < columns.size(); column++) {
+      if (columns.get(column).name().equals(field)) {
+        return column;
+      }
+    }
+    return -1;
   }
 
   /**
@@ -108,18 +127,17 @@ public final class Declaration {
    * another type. Fields that are not declared are ignored.
    */
   public Value @Nullable [] row(String device, Tuple tuple) {
-    boolean declaredShape = shape.equals(tuple.shape());
-    return rowOf(
-        device,
-        column ->
-            declaredShape ? tuple.get(tupleIndexes[column]) : tuple.find(column(column).name()));
+    return row(device, tuple, -1, null);
   }
 
-  private Value @Nullable [] rowOf(String device, IntFunction<@Nullable Value> cells) {
-    Value[] row = new Value[tupleIndexes.length];
+  /** The same, with a value for one column in place of the tuple's. */
+  public Value @Nullable [] row(String device, Tuple tuple, int given, @Nullable Value value) {
+    int[] indexes = indexesIn(tuple.shape());
+    Value[] row = new Value[indexes.length];
     row[0] = new Value.Text(device);
     for (int column = 1; column < row.length; column++) {
-      Value found = cells.apply(column);
+      Value found =
+          column == given ? value : indexes[column] < 0 ? null : tuple.get(indexes[column]);
       Value typed = found == null ? null : typed(found, types[column]);
       if (typed == null) {
         return null;
@@ -129,9 +147,16 @@ public final class Declaration {
     return row;
   }
 
-  /** The same, from fields that are found by their names. */
-  public Value @Nullable [] row(String device, Function<String, @Nullable Value> fields) {
-    return rowOf(device, column -> fields.apply(column(column).name()));
+  private int[] indexesIn(Shape other) {
+    if (shape.equals(other)) {
+      return tupleIndexes;
+    }
+    Layout known = lastOther;
+    if (known == null || !known.shape.equals(other)) {
+      known = new Layout(other, columns);
+      lastOther = known;
+    }
+    return known.indexes;
   }
 
   /** The tuple of a row. Its device is {@code row[0].toString()}. */

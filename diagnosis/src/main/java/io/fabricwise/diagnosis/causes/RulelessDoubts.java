@@ -224,11 +224,11 @@ final class RulelessDoubts {
   }
 
   /**
-   * Whether something that a tuple was made of has taken another value while the tuple was away.
+   * Whether something that a tuple was made of has since taken another value, which the replay
+   * leaves in place. That value may keep the tuple away, or make it again.
    */
   private boolean hasChangedInput(Moved moved, Trial proof) {
-    return moved.putBack()
-        && !reads
+    return !reads
             .filter(
                 moved.inputs(),
                 input -> {

@@ -12,7 +12,8 @@ import java.util.stream.Collectors;
  * @param causes none if nothing was found to end or lessen the loss
  * @param proofs the trials that end the loss; none if the causes only lessen it
  * @param steps the trials whose candidates led there
- * @param unsettled switches at which a change that may still have been on its way would alter it
+ * @param unsettled switches at which another guess would alter it
+ * @param possible what is a cause only by a guess there, whether or not the likeliest names it
  * @param tooLarge whether the search stopped at a limit, with sets still untried
  */
 record Solution(
@@ -21,17 +22,18 @@ record Solution(
     List<Trial> proofs,
     List<Trial> steps,
     Set<String> unsettled,
+    List<Trial.Undo> possible,
     boolean tooLarge) {
   Solution(List<Trial.Undo> causes, CauseRelation relation, List<Trial> proofs, List<Trial> steps) {
-    this(causes, relation, proofs, steps, Set.of(), false);
+    this(causes, relation, proofs, steps, Set.of(), List.of(), false);
   }
 
-  Solution unsettledAt(Set<String> switches) {
-    return new Solution(causes, relation, proofs, steps, switches, tooLarge);
+  Solution dependingOn(Set<String> switches, List<Trial.Undo> guessed) {
+    return new Solution(causes, relation, proofs, steps, switches, guessed, tooLarge);
   }
 
   Solution stoppedAtALimit() {
-    return new Solution(causes, relation, proofs, steps, unsettled, true);
+    return new Solution(causes, relation, proofs, steps, unsettled, possible, true);
   }
 
   Set<Change> changes() {

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /**
  * Old lines may end a loss by themselves, as default denies do, while each change that began the
- * loss ends only its own part of it. Each of those is a fault, with an old line as its joint cause.
+ * loss ends only its own part of it. Those changes are then the causes.
  */
 final class WhatBeganIt {
   private WhatBeganIt() {}
@@ -43,13 +43,17 @@ final class WhatBeganIt {
     }
     List<Trial.Undo> more =
         latest.undone().stream().filter(undo -> !found.changes().contains(undo.change())).toList();
-    return latest.undone().size() < 2 || more.isEmpty() || !latest.delivered()
-        ? found
-        : new Solution(
-            Stream.concat(found.causes().stream(), more.stream()).toList(),
-            CauseRelation.EACH_SUFFICIENT,
-            Stream.concat(found.proofs().stream(), Stream.of(latest)).toList(),
-            steps);
+    if (latest.undone().size() < 2 || more.isEmpty() || !latest.delivered()) {
+      return found;
+    } else if (found.size() == 1) {
+      // No relation says "this line, or else all of those".
+      return new Solution(latest.undone(), CauseRelation.EACH_SUFFICIENT, List.of(latest), steps);
+    }
+    return new Solution(
+        Stream.concat(found.causes().stream(), more.stream()).toList(),
+        CauseRelation.EACH_SUFFICIENT,
+        Stream.concat(found.proofs().stream(), Stream.of(latest)).toList(),
+        steps);
   }
 
   private static boolean savesSomeHeaders(Trial parent, Trial child) {

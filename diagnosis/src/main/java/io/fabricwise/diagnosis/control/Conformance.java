@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.control;
 
+import io.fabricwise.model.StateRecord;
 import java.util.Optional;
 
 /** How a key's record stands to the declared rules. */
@@ -24,6 +25,9 @@ public sealed interface Conformance {
           Fact.tupleOf(held.orElse(null)), Fact.tupleOf(due.orElse(null)));
     }
   }
+
+  /** The rules still give what it last held, but its device restarted and did not restate that. */
+  record NotRestated(StateRecord last) implements Conformance {}
 
   record Broken(Deviations.Bug bug) implements Conformance {}
 }

@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis.replay;
 
+import io.fabricwise.diagnosis.control.SwitchRelations;
+import io.fabricwise.model.Source;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.control.BatchedReads;
@@ -59,7 +61,7 @@ public final class UnheardChange implements TableSource {
     List<Entry> without = unheard.atHand(probe);
     if (with == null || without == null) {
       return null;
-    } else if (with.equals(without)) {
+    } else if (with.equals(without) || feelsItAtOnce(probe)) {
       return with;
     }
     try {
@@ -71,6 +73,12 @@ public final class UnheardChange implements TableSource {
     } catch (BatchedReads.Deferred _) {
       return null;
     }
+  }
+
+  /** A port follows its link, and a switch dies, without waiting for any app. */
+  private boolean feelsItAtOnce(Probe probe) {
+    return change.record().source() instanceof Source.Event
+        && !SwitchRelations.isWritten(probe.relation());
   }
 
   private Set<Tuple.Key> reached(Probe probe) {

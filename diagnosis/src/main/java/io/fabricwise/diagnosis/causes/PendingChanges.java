@@ -1,0 +1,233 @@
+package io.fabricwise.diagnosis.causes;
+
+import java.util.function.Predicate;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
+import io.fabricwise.diagnosis.control.App;
+import io.fabricwise.diagnosis.control.BaseChanges;
+import io.fabricwise.diagnosis.control.BatchedReads;
+import io.fabricwise.diagnosis.control.Change;
+import io.fabricwise.diagnosis.control.Conformance;
+import io.fabricwise.diagnosis.control.ControlHistory;
+import io.fabricwise.diagnosis.control.Derivation;
+import io.fabricwise.diagnosis.control.Query;
+import io.fabricwise.diagnosis.control.Rulebook;
+import io.fabricwise.diagnosis.control.State;
+import io.fabricwise.diagnosis.control.Statements;
+import io.fabricwise.diagnosis.loss.tables.Origins;
+import io.fabricwise.model.Source;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.rules.forwarding.Decision;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Finds the changes to a replay's inputs that may not have had their whole effect yet. */
+final class PendingChanges {
+  private final ControlHistory past;
+  private final BatchedReads reads;
+  private final Trials trials;
+  private final Map<Conformance.Late, Set<Change>> awaited = new HashMap<>();
+
+  /**
+   * @param turns when it added or removed one of the replay's inputs
+   */
+  record Pending(Change change, SortedSet<Long> turns) {}
+
+  PendingChanges(ControlHistory past, Trials trials) {
+    this.past = past;
+    this.reads = past.reads();
+    this.trials = trials;
+  }
+
+  /** Those that an app has yet to state, or that a late entry has yet to see, oldest first. */
+  List<Pending> of(Trial trial) {
+    SortedMap<StateRecord, SortedSet<Long>> origins = reads.complete(() -> unstated(trial, past));
+    reads.<Conformance.Late>completeEach(
+        trials.candidates(trials.root()).late(),
+        late -> {
+          StateRecord unseen = late.seen().unseen();
+          if (unseen != null && late.matters()) {
+            origins.putIfAbsent(past.triggers(unseen).getLast(), new TreeSet<>());
+          }
+        });
+    return changes(origins);
+  }
+
+  /**
+   * A statement covers only the writes that were made. One that an undone change spared its app may
+   * take as long again, so these are the changes that were unstated half way to the moment.
+   *
+   * @param since when the loss began
+   */
+  List<Pending> hiddenBy(Trial trial, long since) {
+    SortedMap<StateRecord, SortedSet<Long>> origins =
+        reads.complete(() -> unstated(trial, halfWayFrom(since)));
+    origins
+        .keySet()
+        .removeIf(
+            origin ->
+                origin.time() > since
+                    && !reads
+                        .complete(() -> unstated(trial, halfWayFrom(origin.time())))
+                        .containsKey(origin));
+    return changes(origins);
+  }
+
+  private ControlHistory halfWayFrom(long time) {
+    return past.at(time + (past.time() - time) / 2);
+  }
+
+  /** Whether every app that a replay runs makes statements, where it matters. */
+  boolean areStated(Trial trial) {
+    return statedThrough(trial) > 0;
+  }
+
+  long statedThrough(Trial trial) {
+    return reads.complete(() -> statedBy(trial.world().reliance().apps(), trial, past)).values().stream()
+        .reduce(past.time(), Math::min);
+  }
+
+  /** Any change to a late key's inputs that its app has yet to state may be what holds it up. */
+  Set<Change> awaitedBy(Conformance.Late key) {
+    Set<Change> known = awaited.get(key);
+    if (known != null) {
+      return known;
+    }
+    List<StateRecord> unseen = new ArrayList<>(List.of(requireNonNull(key.seen().unseen())));
+    long stated = Statements.on(past, key.rule().app().device(), key.place()).through();
+    if (stated > 0) {
+      Set<Query> inputs = new LinkedHashSet<>();
+      State seen = key.seen().over(time -> past.at(time).state());
+      Derivation.at(
+          reads,
+          Rulebook.inForce(List.of(key.rule())),
+          key.place(),
+          State.perApp(app -> seen.readBy(app).noting(inputs::add)));
+      reads.<Query>each(inputs, input -> unseen.addAll(past.turns(input, stated)));
+    }
+    Set<Change> changes = new TreeSet<>(Change.ORDER);
+    reads.<StateRecord>each(
+        unseen,
+        input ->
+            Optional.ofNullable(new BaseChanges(past).of(past.triggers(input).getLast()))
+                .ifPresent(changes::add));
+    awaited.put(key, changes);
+    return changes;
+  }
+
+  /** The origins of a replay's inputs that some app which they reach had yet to state then. */
+  private SortedMap<StateRecord, SortedSet<Long>> unstated(Trial trial, ControlHistory then) {
+    Rulebook rulebook = past.rulebook();
+    if (statedBy(trial.world().reliance().apps(), trial, then).values().stream()
+        .allMatch(through -> through == 0)) {
+      // Without statements, a dead switch may have been spared anything since it died.
+      long since =
+          trial.revives()
+              ? trial.world().undone().stream().mapToLong(Change::time).min().orElseThrow()
+              : past.time();
+      return inputsAfter(since, trial, then, _ -> true);
+    }
+    Map<String, Long> stated =
+        statedBy(rulebook.apps().stream().map(App::device).toList(), trial, then);
+    stated.values().removeIf(through -> through == 0);
+    return inputsAfter(
+        Collections.min(stated.values()),
+        trial,
+        then,
+        input -> {
+          String relation = past.triggers(input).getLast().tuple().relation();
+          return rulebook
+              .appsReading(Sets.union(Set.of(relation), rulebook.downstream(relation)))
+              .stream()
+              .anyMatch(app -> stated.getOrDefault(app, past.time()) < heardBy(app, input));
+        });
+  }
+
+  /** An app states its own inputs, which may be another app's late reaction to a change. */
+  private long heardBy(String app, StateRecord input) {
+    List<StateRecord> chain = past.triggers(input);
+    return chain.stream()
+        .filter(link -> !past.rulebook().isSameApp(app, link.device()))
+        .findFirst()
+        .orElse(chain.getLast())
+        .time();
+  }
+
+  /** Any field of an input may matter to the rules, so every new version counts. */
+  SortedMap<StateRecord, SortedSet<Long>> inputsAfter(
+      long since, Trial trial, ControlHistory then, Predicate<StateRecord> unstated) {
+    SortedMap<StateRecord, SortedSet<Long>> origins = new TreeMap<>(StateRecord.ORDER);
+    reads.<Query>each(
+        since < then.time() ? trial.world().reliance().queries() : List.of(),
+        input -> {
+          List<StateRecord> turns = then.turns(input, since);
+          reads.<StateRecord>each(
+              then.state().versions(input, since, false).stream()
+                  .filter(version -> version.time() > since)
+                  .toList(),
+              version -> {
+                StateRecord origin = past.triggers(version).getLast();
+                if (Origins.isChange(origin) && unstated.test(version)) {
+                  SortedSet<Long> times = origins.computeIfAbsent(origin, _ -> new TreeSet<>());
+                  if (turns.contains(version)) {
+                    times.add(version.time());
+                  }
+                }
+              });
+        });
+    return origins;
+  }
+
+  /** Through when each app had had its effect where it matters; 0 if it had stated nothing. */
+  private Map<String, Long> statedBy(Collection<String> apps, Trial trial, ControlHistory then) {
+    Set<String> switches = new TreeSet<>();
+    trials.root().trace().failing().forEach(branch -> switches.add(branch.last().device()));
+    switches.addAll(trial.lastSwitch());
+    trial.hops().stream()
+        .filter(hop -> hop.entries().stream().anyMatch(entry -> entry.id() == null))
+        .forEach(hop -> switches.add(hop.device()));
+    // A dead switch states nothing, so the next one on the way speaks for it.
+    if (switches.removeIf(trial.world()::revives)) {
+      trial.hops().stream()
+          .map(Decision::device)
+          .filter(device -> !trial.world().revives(device))
+          .findFirst()
+          .ifPresent(switches::add);
+    }
+    Map<String, Long> times = new HashMap<>();
+    reads.<String>each(
+        apps,
+        app ->
+            reads.<String>each(
+                switches,
+                device ->
+                    times.merge(app, Statements.onSwitch(then, app, device).through(), Math::min)));
+    return times;
+  }
+
+  private List<Pending> changes(SortedMap<StateRecord, SortedSet<Long>> origins) {
+    SortedMap<StateRecord, Pending> pending = new TreeMap<>(StateRecord.ORDER);
+    reads.<StateRecord>completeEach(
+        origins.keySet(),
+        origin -> pending.put(origin, new Pending(change(origin), requireNonNull(origins.get(origin)))));
+    return List.copyOf(pending.values());
+  }
+
+  /** The end of a failure is no cause, but takes time to arrive like any other change. */
+  private Change change(StateRecord origin) {
+    Change line = origin.source() instanceof Source.Line ? new BaseChanges(past).of(origin) : null;
+    return line != null ? line : new Change.Edit(past.restatements(origin));
+  }
+}

@@ -1,0 +1,345 @@
+package io.fabricwise.diagnosis.causes;
+
+import java.util.TreeMap;
+import io.fabricwise.model.packet.Outcome;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.diagnosis.trace.Branch;
+import io.fabricwise.diagnosis.trace.Site;
+import io.fabricwise.diagnosis.read.Durations;
+import io.fabricwise.diagnosis.control.Fact;
+import java.util.stream.Collectors;
+import java.util.function.Predicate;
+import java.util.HashSet;
+import static java.util.Objects.requireNonNull;
+
+import io.fabricwise.diagnosis.causes.PendingChanges.Pending;
+import io.fabricwise.diagnosis.compare.Candidates;
+import io.fabricwise.diagnosis.control.BatchedReads;
+import io.fabricwise.diagnosis.control.Change;
+import io.fabricwise.diagnosis.control.Conformance;
+import io.fabricwise.diagnosis.control.ControlHistory;
+import io.fabricwise.diagnosis.control.DeclaredRule;
+import io.fabricwise.diagnosis.control.Derivation;
+import io.fabricwise.diagnosis.control.DeviceKey;
+import io.fabricwise.diagnosis.control.SwitchRelations;
+import io.fabricwise.diagnosis.replay.Counterfactual;
+import io.fabricwise.diagnosis.replay.Counterfactual.Slots;
+import io.fabricwise.diagnosis.replay.Timing;
+import io.fabricwise.diagnosis.replay.UnheardChange;
+import io.fabricwise.diagnosis.trace.TableSource;
+import io.fabricwise.diagnosis.trace.Trace;
+import io.fabricwise.model.Relations;
+import io.fabricwise.model.Source;
+import io.fabricwise.rules.forwarding.Decision;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Holds the replays behind one solution to the other guesses that the records allow. A replay takes
+ * the likeliest, but no record says when a write that was never made would have come, nor whether a
+ * full table would have taken it.
+ */
+final class UndoResults {
+  /** So many changes on their way are too many to rule out. */
+  private static final int MAX_REPLAYS = 200;
+
+  private final ControlHistory past;
+  private final BatchedReads reads;
+  private final Trials trials;
+  private final Solution solution;
+  private final LossOnset onset;
+  private final PendingChanges pending;
+  private final ReplayBasis basis;
+  private final HeldBack heldBack;
+  private int replays;
+
+  UndoResults(ControlHistory past, Trials trials, Solution solution, LossOnset onset) {
+    this.onset = onset;
+    this.past = past;
+    this.reads = past.reads();
+    this.trials = trials;
+    this.solution = solution;
+    pending = new PendingChanges(past, trials);
+    basis = new ReplayBasis(past, trials);
+    heldBack = new HeldBack(past, trials, basis, pending);
+  }
+
+  /** The solution, with what is left of it once nothing rests on a guess. */
+  Solution judged() {
+    Set<String> switches = new TreeSet<>(past.deviations().unordered());
+    switches.addAll(heldBack.beside(solution));
+    Set<Change> sure = new LinkedHashSet<>();
+    Map<Change, Trial.Undo> open = new LinkedHashMap<>();
+    List<Trial> smaller = new ArrayList<>();
+    for (Trial trial : deciding()) {
+      switch (of(trial)) {
+        case UndoResult.Ends _ -> sure.addAll(trial.world().undone());
+        case UndoResult.Continues _ -> {}
+        case UndoResult.Depends(List<String> at) -> {
+          switches.addAll(at);
+          trial.undone().forEach(undo -> open.putIfAbsent(undo.change(), undo));
+          if (trial.undone().size() < solution.size()) {
+            smaller.add(trial);
+          }
+        }
+      }
+    }
+    // If fewer undos may be enough, the others may not be needed.
+    for (Trial.Undo cause : solution.causes()) {
+      if (smaller.stream().anyMatch(trial -> !trial.world().undone().contains(cause.change()))) {
+        sure.remove(cause.change());
+        open.putIfAbsent(cause.change(), cause);
+      }
+    }
+    open.keySet().removeAll(sure);
+    return solution.dependingOn(switches, List.copyOf(open.values()));
+  }
+
+  /** The replays that would give other causes, if they went the other way. */
+  private List<Trial> deciding() {
+    Map<Set<Change>, Trial> all = new LinkedHashMap<>();
+    Stream.concat(solution.proofs().stream(), trials.failed(solution.size()).stream())
+        .forEach(trial -> all.putIfAbsent(trial.world().undone(), trial));
+    // A change that has done nothing yet but hold an entry up is no candidate.
+    Trial root = trials.root();
+    for (Conformance.Late key : lateEntries(root)) {
+      for (Change change : reads.complete(() -> pending.awaitedBy(key))) {
+        if (!solution.changes().contains(change)) {
+          var candidate = new Candidates.Candidate(change, List.of(""), List.of(), false);
+          var undo = new Trial.Undo(candidate, root.trace().failing().getFirst(), List.of());
+          var world = new Counterfactual(past, List.of(change));
+          all.putIfAbsent(world.undone(), new Trial(List.of(undo), world, root.trace()));
+        }
+      }
+    }
+    return List.copyOf(all.values());
+  }
+
+  UndoResult of(Trial trial) {
+    return Stream.<Supplier<List<String>>>of(
+            () -> byOtherSlots(trial),
+            () -> byRerouting(trial, trial.trace()),
+            () -> byCatchingUp(trial),
+            () -> heldBack.in(trial),
+            () -> byAnotherCut(trial),
+            () -> byAnUnheardChange(trial),
+            () -> byAHiddenChange(trial))
+        .map(Supplier::get)
+        .filter(switches -> !switches.isEmpty())
+        .<UndoResult>map(UndoResult.Depends::new)
+        .findFirst()
+        .orElse(trial.delivered() ? new UndoResult.Ends() : new UndoResult.Continues());
+  }
+
+  /** Full tables take every route whose fate is not known, or refuse them all. */
+  private List<String> byOtherSlots(Trial trial) {
+    Counterfactual world = trial.world();
+    if (trial.delivered()) {
+      Set<DeviceKey> given = new LinkedHashSet<>();
+      for (Decision hop : trial.hops()) {
+        hop.matched().stream()
+            .filter(entry -> entry.id() == null || world.revives(hop.device()))
+            .filter(entry -> entry.tuple().relation().equals(Relations.ROUTE))
+            .forEach(entry -> given.add(new DeviceKey(hop.device(), entry.tuple().key())));
+      }
+      List<DeviceKey> unjudged = reads.complete(() -> reads.filter(given, world::mightRefuse));
+      if (!unjudged.isEmpty()) {
+        return unjudged.stream().map(DeviceKey::device).toList();
+      }
+    }
+    return world.reliance().guessedSlots().isEmpty()
+            || parting(trial, world.with(trial.delivered() ? Slots.NONE : Slots.FREE)).isEmpty()
+        ? List.of()
+        : List.copyOf(world.reliance().guessedSlots());
+  }
+
+  /** An entry that waits for an undone change shows nothing of when the others would have come. */
+  private List<String> byCatchingUp(Trial trial) {
+    if (!past.deviations().isSlow()) {
+      return List.of();
+    }
+    var world = new Counterfactual(past, trial.world().undone());
+    Predicate<Conformance.Late> isFreed =
+        key ->
+            world.cites(requireNonNull(key.seen().unseen()))
+                || !Collections.disjoint(pending.awaitedBy(key), world.undone());
+    List<Conformance.Late> late =
+        lateEntries(trials.wasTraced(trial) && !trial.delivered() ? trial : trials.root());
+    List<Conformance.Late> freed = reads.complete(() -> reads.filter(late, isFreed));
+    if (freed.isEmpty()) {
+      return List.of();
+    }
+    SortedSet<Long> times = new TreeSet<>(List.of(past.time()));
+    pending.of(trial).stream()
+        .filter(each -> !each.turns().isEmpty())
+        .forEach(each -> times.add(each.turns().last()));
+    Set<Map<DeviceKey, Optional<Fact>>> tried = new HashSet<>();
+    for (long time : times.reversed()) {
+      Map<DeviceKey, Optional<Fact>> due = reads.complete(() -> due(freed, world, time));
+      if (!due.isEmpty() && tried.add(due)) {
+        List<String> switches = parting(trial, trials.holding(due, freed.getFirst().rule(), trial));
+        if (!switches.isEmpty()) {
+          return switches;
+        }
+      }
+    }
+    return List.of();
+  }
+
+  /** What the rules gave some keys at a time, if one of them holds something else in the world. */
+  private Map<DeviceKey, Optional<Fact>> due(
+      List<Conformance.Late> keys, Counterfactual world, long time) {
+    Map<DeviceKey, Optional<Fact>> due = new TreeMap<>();
+    Set<DeviceKey> others = new HashSet<>();
+    reads.<DeviceKey>each(
+        keys.stream().map(Conformance.Late::place).toList(),
+        place -> {
+          List<DeclaredRule> rules = world.rules(place.key().relation());
+          Derivation derived = Derivation.at(reads, rules, place, world.at(time));
+          Fact fact = derived == null ? null : derived.fact();
+          due.put(place, Optional.ofNullable(fact));
+          if (!SwitchRelations.alike(Fact.tupleOf(fact), Fact.tupleOf(world.at(place)))) {
+            others.add(place);
+          }
+        });
+    return others.isEmpty() ? Map.of() : due;
+  }
+
+  private List<Conformance.Late> lateEntries(Trial trial) {
+    return trials.candidates(trial).late().stream()
+        .filter(key -> key.seen().unseen() != null && key.matters())
+        .filter(key -> SwitchRelations.isWritten(key.place().key().relation()))
+        .toList();
+  }
+
+  /** The switches have heard of everything up to one pending change, and of nothing after it. */
+  private List<String> byAnotherCut(Trial trial) {
+    SortedSet<Long> cuts = new TreeSet<>();
+    solution.steps().forEach(step -> cuts.addAll(trials.candidates(step).cuts()));
+    if (mayAlterEntries(trial)) {
+      boolean stated = pending.areStated(trial);
+      if (!stated && restoresWhatWasRecorded(trial)) {
+        return List.of();
+      }
+      for (Pending change : pending.of(trial)) {
+        SortedSet<Long> turns = change.turns();
+        if (!turns.isEmpty()) {
+          Collections.addAll(cuts, turns.first() - 1, turns.last());
+          // A dead switch has not recorded its ports going down, ahead of the rerouting.
+          cuts.add(trial.revives() ? turns.first() : turns.last());
+        }
+      }
+      if (!stated || !cuts.isEmpty() || trial.revives()) {
+        cuts.add(0L);
+      }
+    }
+    for (long cut : cuts) {
+      var world = new Counterfactual(past, trial.world().undone(), new Timing.Until(cut));
+      if (trial.delivered()
+          || !reads
+              .complete(() -> world.differences(trial.world(), trial.failingProbes()))
+              .isEmpty()) {
+        List<String> switches = parting(trial, world);
+        if (!switches.isEmpty()) {
+          return switches;
+        }
+      }
+    }
+    return List.of();
+  }
+
+  /** Putting back what a record shows was taken needs no write that was never made. */
+  private boolean restoresWhatWasRecorded(Trial trial) {
+    return trial.delivered()
+        && !trial.revives()
+        && past.deviations().fullTables().isEmpty()
+        && reads.complete(() -> basis.onlyRestores(trial))
+        && !(past.deviations().isSlow() && reads.complete(() -> basis.leavesItsOwnWork(trial)));
+  }
+
+  private List<String> byAnUnheardChange(Trial trial) {
+    return mayAlterEntries(trial) ? unheard(trial, pending.of(trial)) : List.of();
+  }
+
+  private List<String> byAHiddenChange(Trial trial) {
+    long made = trial.world().undone().stream().mapToLong(Change::time).min().orElseThrow();
+    long since = Math.max(made, onset.time());
+    return trial.delivered() && since > past.firstState()
+        ? unheard(trial, pending.hiddenBy(trial, since))
+        : List.of();
+  }
+
+  /** One pending change has reached only the entries whose records show it. */
+  private List<String> unheard(Trial trial, List<Pending> changes) {
+    for (Pending each : changes) {
+      Source source = each.change().record().source();
+      if (trial.world().undone().contains(each.change())
+          || !(source instanceof Source.Line || source instanceof Source.Event)) {
+        continue;
+      }
+      var tables = new UnheardChange(trial.world(), each.change());
+      if (tables.mayAlter(trial.delivered() ? Trial.probes(trial.hops()) : trial.failingProbes())) {
+        List<String> switches = parting(trial, tables);
+        if (!switches.isEmpty()) {
+          return switches;
+        }
+      }
+    }
+    return List.of();
+  }
+
+  /**
+   * The recorded loss hid a failure that is still being routed around, and would have changed what
+   * that rerouting had to write. So no record shows whether it would have come in time.
+   */
+  private List<String> byRerouting(Trial trial, Trace trace) {
+    Set<Site> recorded =
+        trials.root().trace().failing().stream().map(Branch::site).collect(Collectors.toSet());
+    Predicate<Branch> isHidden =
+        branch -> branch.outcome() == Outcome.DEAD_NEXT_HOP && !recorded.contains(branch.site());
+    if (trace.failing().isEmpty() || !trace.failing().stream().allMatch(isHidden)) {
+      return List.of();
+    }
+    Set<String> failed = new HashSet<>();
+    for (Pending each : pending.of(trial)) {
+      StateRecord change = each.change().record();
+      if (change.source() instanceof Source.Event event
+          && change.op().adds()
+          && change.time() > past.time() - Durations.TRANSIENT
+          && !trial.world().undone().contains(each.change())) {
+        failed.addAll(event.devices());
+      }
+    }
+    return trace.failing().stream().allMatch(branch -> failed.contains(branch.last().next()))
+        ? List.of(trace.failing().getFirst().last().device())
+        : List.of();
+  }
+
+  private boolean mayAlterEntries(Trial trial) {
+    return trials.wasTraced(trial) || reads.complete(() -> basis.leavesItsOwnWork(trial));
+  }
+
+  /** Where the packets die by one guess, if they arrive by the other. */
+  private List<String> parting(Trial trial, TableSource guess) {
+    if (++replays > MAX_REPLAYS) {
+      return trials.root().lastSwitch();
+    }
+    Trace other = trials.trace(guess);
+    if (other.delivered() == trial.delivered()) {
+      return byRerouting(trial, other);
+    }
+    List<String> losing =
+        (other.delivered() ? trial : new Trial(trial.undone(), trial.world(), other)).lastSwitch();
+    return losing.isEmpty() ? trials.root().lastSwitch() : losing;
+  }
+}

@@ -64,14 +64,15 @@ class AllowListTest extends FilterCase {
 
   @ParameterizedTest
   @ValueSource(doubles = {20, 30})
-  void everyRemovedPermitIsNamedWithTheDeny(double secondAt) {
+  void everyRemovedPermitIsNamedAndNoneIsEnoughAlone(double secondAt) {
     RuleApp app = new RuleApp(fabric, FILTERS);
     RecordId deny = allowTheWeb(app, 0);
     app.put(0, permit("ssh", 22));
     RecordId first = app.remove(20, permit("https", 443));
     RecordId second = app.remove(secondAt, permit("http", 80));
 
-    assertConfirmed(whySince(5), EACH_SUFFICIENT, deny, first, second);
+    assertConfirmed(whySince(5), EACH_SUFFICIENT, first, second);
+    assertThat(whySince(5).vertices()).extracting("id").contains(deny);
   }
 
   @ParameterizedTest

@@ -130,6 +130,29 @@ class CausesAcrossRestartsTest extends CauseCase {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsOneThatADeclaredRuleStillGives(boolean statements) {
+    RuleApp app = new RuleApp(fabric, PERMITS, statements, false);
+    app.put(1, line("allow", "a"));
+    app.put(2, line("block", "b"));
+    Tuple permit =
+        fabric.history.export("tor-2").stream()
+            .filter(record -> record.rule().equals("permit"))
+            .findFirst()
+            .orElseThrow()
+            .tuple();
+    restartWithout(30, "tor-2", permit);
+
+    Answer answer = whySince(60);
+    assertThat(answer.causes())
+        .filteredOn(cause -> !(cause instanceof RootCause.Config))
+        .singleElement()
+        .isInstanceOfSatisfying(
+            RootCause.Entry.class, entry -> assertThat(entry.key()).isEqualTo(permit.keyFields()));
+    assertThat(answer.missing()).contains(new Missing("tor-2", Reason.GAP));
+  }
+
+  @ParameterizedTest
   @ValueSource(doubles = {12, 25})
   void aRemovalThatWasStillOnItsWayAtARestartIsNotBlamedOnADeploy(double deployed) {
     Tuple plan = line("plan", "p");

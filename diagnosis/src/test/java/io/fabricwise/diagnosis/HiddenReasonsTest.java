@@ -85,6 +85,16 @@ class HiddenReasonsTest extends CauseCase {
   }
 
   @Test
+  void aLaterTextOfAFaultyLineMayMakeTheSameEntry() {
+    Function<Integer, Tuple> text =
+        pref -> Tuple.of("block", Map.of("name", "b"), Map.of("dst", rack(2), "pref", pref));
+    fabric.derive("tor-2", deny(rack(2), 0), write(10, Op.INSERT, text.apply(50)));
+    write(20, Op.INSERT, text.apply(100));
+
+    assertThat(why().missing()).containsExactly(APP);
+  }
+
+  @Test
   void aListDoesNotGoWithAnOlderMember() {
     RecordId old = write(1, Op.INSERT, line("member", "harmless"));
     RecordId guilty = write(10, Op.INSERT, line("member", "guilty"));

@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.causes;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -32,6 +31,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /** Finds the changes to a replay's inputs that may not have had their whole effect yet. */
 final class PendingChanges {
@@ -95,7 +95,10 @@ final class PendingChanges {
   }
 
   long statedThrough(Trial trial) {
-    return reads.complete(() -> statedBy(trial.world().reliance().apps(), trial, past)).values().stream()
+    return reads
+        .complete(() -> statedBy(trial.world().reliance().apps(), trial, past))
+        .values()
+        .stream()
         .reduce(past.time(), Math::min);
   }
 
@@ -221,7 +224,8 @@ final class PendingChanges {
     SortedMap<StateRecord, Pending> pending = new TreeMap<>(StateRecord.ORDER);
     reads.<StateRecord>completeEach(
         origins.keySet(),
-        origin -> pending.put(origin, new Pending(change(origin), requireNonNull(origins.get(origin)))));
+        origin ->
+            pending.put(origin, new Pending(change(origin), requireNonNull(origins.get(origin)))));
     return List.copyOf(pending.values());
   }
 

@@ -229,17 +229,17 @@ final class RulelessDoubts {
    */
   private boolean hasChangedInput(Moved moved, Trial proof) {
     return !reads
-            .filter(
-                moved.inputs(),
-                input -> {
-                  StateRecord last = past.lastVersion(DeviceKey.of(input));
-                  return last != null
-                      && last.op().adds()
-                      && last.time() > moved.since()
-                      && !last.tuple().equals(input.tuple())
-                      && !proof.world().descends(last);
-                })
-            .isEmpty();
+        .filter(
+            moved.inputs(),
+            input -> {
+              StateRecord last = past.lastVersion(DeviceKey.of(input));
+              return last != null
+                  && last.op().adds()
+                  && last.time() > moved.since()
+                  && !last.tuple().equals(input.tuple())
+                  && !proof.world().descends(last);
+            })
+        .isEmpty();
   }
 
   /** What the control plane has gained since a time and still holds, if no tuple is made of it. */

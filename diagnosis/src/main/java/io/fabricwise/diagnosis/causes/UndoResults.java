@@ -1,15 +1,5 @@
 package io.fabricwise.diagnosis.causes;
 
-import java.util.TreeMap;
-import io.fabricwise.model.packet.Outcome;
-import io.fabricwise.model.StateRecord;
-import io.fabricwise.diagnosis.trace.Branch;
-import io.fabricwise.diagnosis.trace.Site;
-import io.fabricwise.diagnosis.read.Durations;
-import io.fabricwise.diagnosis.control.Fact;
-import java.util.stream.Collectors;
-import java.util.function.Predicate;
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.causes.PendingChanges.Pending;
@@ -21,18 +11,25 @@ import io.fabricwise.diagnosis.control.ControlHistory;
 import io.fabricwise.diagnosis.control.DeclaredRule;
 import io.fabricwise.diagnosis.control.Derivation;
 import io.fabricwise.diagnosis.control.DeviceKey;
+import io.fabricwise.diagnosis.control.Fact;
 import io.fabricwise.diagnosis.control.SwitchRelations;
+import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.replay.Counterfactual;
 import io.fabricwise.diagnosis.replay.Counterfactual.Slots;
 import io.fabricwise.diagnosis.replay.Timing;
 import io.fabricwise.diagnosis.replay.UnheardChange;
+import io.fabricwise.diagnosis.trace.Branch;
+import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.diagnosis.trace.TableSource;
 import io.fabricwise.diagnosis.trace.Trace;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Source;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.Decision;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -40,8 +37,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**

@@ -1,15 +1,15 @@
 package io.fabricwise.diagnosis.replay;
 
-import io.fabricwise.diagnosis.control.SwitchRelations;
-import io.fabricwise.model.Source;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.control.BatchedReads;
 import io.fabricwise.diagnosis.control.Change;
 import io.fabricwise.diagnosis.control.ControlHistory;
 import io.fabricwise.diagnosis.control.Query;
+import io.fabricwise.diagnosis.control.SwitchRelations;
 import io.fabricwise.diagnosis.trace.Probe;
 import io.fabricwise.diagnosis.trace.TableSource;
+import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.rules.forwarding.Entry;

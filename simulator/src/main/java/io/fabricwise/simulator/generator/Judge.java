@@ -15,6 +15,7 @@ import io.fabricwise.simulator.scenario.Scenario;
 import io.fabricwise.simulator.scenario.Seconds;
 import io.fabricwise.simulator.scenario.Span;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -93,6 +94,9 @@ public final class Judge {
     Optional<String> hole = Proofs.hole(json);
     if (hole.isPresent()) {
       return new Ruling(Grade.WRONG, "proof: " + hole.get());
+    } else if (!Collections.disjoint(answer.causes(), answer.possible())
+        || (answer.complete() && !answer.possible().isEmpty())) {
+      return new Ruling(Grade.WRONG, "possible: a guess is given as sure");
     } else if (!answer.complete()) {
       return new Ruling(Grade.INCOMPLETE, "missing " + json.path("missing"));
     }

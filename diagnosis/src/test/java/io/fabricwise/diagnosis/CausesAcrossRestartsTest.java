@@ -210,7 +210,7 @@ class CausesAcrossRestartsTest extends CauseCase {
             .add("config", Op.DELETE, line("pin", "p"), new Source.Line("a.conf", 1, "r9", "", ""));
 
     Answer answer = whySince(60);
-    assertThat(answer.causes()).extracting(RootCause::vertex).contains(again);
+    assertThat(answer.possible()).extracting(RootCause::vertex).contains(again);
     assertThat(answer.loss().began()).isNull();
   }
 

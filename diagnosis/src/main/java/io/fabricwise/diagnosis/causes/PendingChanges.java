@@ -38,6 +38,7 @@ final class PendingChanges {
   private final ControlHistory past;
   private final BatchedReads reads;
   private final Trials trials;
+  private final Map<Set<Change>, List<Pending>> found = new HashMap<>();
   private final Map<Conformance.Late, Set<Change>> awaited = new HashMap<>();
 
   /**
@@ -53,6 +54,10 @@ final class PendingChanges {
 
   /** Those that an app has yet to state, or that a late entry has yet to see, oldest first. */
   List<Pending> of(Trial trial) {
+    return found.computeIfAbsent(trial.world().undone(), _ -> find(trial));
+  }
+
+  private List<Pending> find(Trial trial) {
     SortedMap<StateRecord, SortedSet<Long>> origins = reads.complete(() -> unstated(trial, past));
     reads.<Conformance.Late>completeEach(
         trials.candidates(trials.root()).late(),

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.replay;
 
+import io.fabricwise.model.Relations;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.control.BatchedReads;
@@ -84,10 +85,18 @@ public final class UnheardChange implements TableSource {
   private Set<Tuple.Key> reached(Probe probe) {
     if (!reached.containsKey(probe)) {
       Set<Tuple.Key> keys = new HashSet<>();
-      List<StateRecord> since = past.state().versions(Query.of(probe), change.time() - 1, false);
-      past.reads().filter(since, alone::cites).forEach(each -> keys.add(each.tuple().key()));
+      Query query = Query.of(probe);
+      List<StateRecord> since =
+          new ArrayList<>(past.state().versions(query, change.time() - 1, false));
+      if (probe.relation().equals(Relations.ROUTE)
+          && past.deviations().fullTables().contains(probe.device())) {
+        since.addAll(past.state().versions(query.in(Relations.REJECTED), change.time() - 1, false));
+      }
+      past.reads()
+          .filter(since, alone::cites)
+          .forEach(each -> keys.add(Tuple.Key.of(probe.relation(), each.tuple().keyFields())));
       // The record of such an entry fits only if the change has come, or replaced one on its way.
-      alone.delta(Query.of(probe)).keySet().forEach(place -> keys.add(place.key()));
+      alone.delta(query).keySet().forEach(place -> keys.add(place.key()));
       reached.put(probe, keys);
     }
     return requireNonNull(reached.get(probe));

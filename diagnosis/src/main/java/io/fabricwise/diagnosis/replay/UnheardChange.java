@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.replay;
 
-import io.fabricwise.model.Relations;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.control.BatchedReads;
@@ -10,6 +9,7 @@ import io.fabricwise.diagnosis.control.Query;
 import io.fabricwise.diagnosis.control.SwitchRelations;
 import io.fabricwise.diagnosis.trace.Probe;
 import io.fabricwise.diagnosis.trace.TableSource;
+import io.fabricwise.model.Relations;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;

@@ -41,9 +41,10 @@ const inferred = (vertices: Vertex[]) => [
 ];
 
 /** Replies go to the sender's port, which is not known. */
-const reversed = ({ src, dst, src_host, dst_host }: Parameters) => ({
+const reversed = ({ src, dst, protocol, src_host, dst_host }: Parameters) => ({
   src: dst,
   dst: src,
+  protocol,
   src_host: dst_host,
   dst_host: src_host,
 });
@@ -82,6 +83,9 @@ export function Facts({ answer }: { answer: Answer }) {
       {context.unseen.map((each) => fact("Not seen", `on ${list(each.devices)}: ${each.part}`))}
       {[...new Set(context.unseen.map((each) => each.advice))].map((each) =>
         fact("To check", each),
+      )}
+      {context.assumed.map((each) =>
+        fact("Assumed", `on ${list(each.devices)}: that ${each.that}`),
       )}
       {context.unmodelled.map((each) =>
         fact(

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
  * Reads the settings that later versions of OpenFlow dropped. A switch that also speaks an old
@@ -72,6 +73,11 @@ final class OldSettings implements Closeable {
     return new Values(
         speaks(OPENFLOW_1_2) ? continuing() : Set.of(),
         speaks(OPENFLOW_1_0) ? unflooded() : Set.of());
+  }
+
+  /** Whether a controller of 1.2 or older could connect. */
+  boolean areOffered() {
+    return IntStream.rangeClosed(OPENFLOW_1_0, OPENFLOW_1_2).anyMatch(this::speaks);
   }
 
   /** Without a list of versions, it offers all up to its own. */

@@ -39,7 +39,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Who is blamed for an entry, on two real bridges: rack 1, a, b, rack 2. */
 class OriginsTest {
@@ -316,7 +315,6 @@ class OriginsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "N85", withExceptions = AssertionError.class)
   void thatIsNoLongerAGuessOnceThePortIsShut() throws Exception {
     startHealthy();
     rig.ovs.vsctl("set interface b-p1 bfd:enable=true");
@@ -325,6 +323,18 @@ class OriginsTest {
     rig.ovs.ofctl("mod-port", "b", "1", "down");
 
     assertThat(why().missing()).isEmpty();
+  }
+
+  @Test
+  void aPortThatWasShutFirstBecomesAGuessOnceItIsUp() throws Exception {
+    startHealthy();
+    rig.ovs.ofctl("mod-port", "b", "1", "down");
+    rig.ovs.vsctl("set interface b-p1 bfd:enable=true");
+    assertThat(why().complete()).isTrue();
+
+    rig.ovs.ofctl("mod-port", "b", "1", "up");
+
+    assertThat(why().complete()).isFalse();
   }
 
   @Test
@@ -520,10 +530,10 @@ class OriginsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "N73", withExceptions = AssertionError.class)
   void norWhereAControllerOfAnOldVersionGetsIt() throws Exception {
     startHealthy();
-    rig.bench.start("controller.log", "ovs-ofctl", "-O", "OpenFlow10", "monitor", "a", "65534");
+    Process controller =
+        rig.bench.start("controller.log", "ovs-ofctl", "-O", "OpenFlow10", "monitor", "a", "65534");
     rig.program("a", List.of());
     Bench.await(
         "misses to go to the controller",
@@ -533,6 +543,11 @@ class OriginsTest {
                 .contains("controller("));
 
     assertThat(why().complete()).isFalse();
+    assertThat(why().context().unseen()).anyMatch(it -> it.part().startsWith("what a controller"));
+
+    controller.destroy();
+    controller.waitFor();
+    assertThat(why().complete()).isTrue();
   }
 
   @Test
@@ -546,7 +561,12 @@ class OriginsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"tcp, ', TCP'", "'udp,tp_dst=53', ', port 53, UDP'"})
+  @CsvSource({
+    "tcp, ', TCP'",
+    "udp, ', UDP'",
+    "icmp, ', ICMP'",
+    "'udp,tp_dst=53', ', port 53, UDP'"
+  })
   void aDropOfOneProtocolIsSaidToLoseOnlyThat(String match, String only) throws Exception {
     startHealthy();
 
@@ -679,11 +699,9 @@ class OriginsTest {
     String tcp = "priority=30,tcp,tp_dst=53,actions=output:a-b";
 
     rig.program("a", List.of(TO_B, tcp, "priority=20,udp,tp_dst=53,actions=drop"));
-    rig.awaitRecorded();
 
-    assertThat(rig.live.history.export("a"))
-        .map(StateRecord::tuple)
-        .anyMatch(entry -> entry.find("selective") != null && entry.text("text").contains("udp"))
-        .anyMatch(entry -> entry.toString().contains("only_protocol=TCP"));
+    Answer answer = why();
+    assertThat(culprits(answer)).containsExactly("a.flows:3");
+    assertThat(answer.loss().headers()).containsExactly("10.0.1.0/24 to 10.0.2.0/24, port 53, UDP");
   }
 }

@@ -57,6 +57,12 @@ final class UnprovenLoss {
     if (!beforeUnseenLoss.isEmpty()) {
       doubts.addAll(new CaveatRecords(scope, ancestry, moment).diverting(beforeUnseenLoss, moment));
     }
+    spell.at(moment).stream()
+        .filter(leak -> scope.counts().lostTo(List.of(leak), losses.countedUntil()) == 0)
+        .forEach(
+            leak ->
+                doubts.addAll(
+                    RackWiring.doubts(scope.history(), leak.path(), leak.branch(), moment)));
     boolean observed = scope.counts().lostTo(spell.at(moment), losses.countedUntil()) > 0;
     doubts.addAll(unevenShares(scope, spell.at(moment), moment, observed));
     return doubts.stream().distinct().toList();
@@ -109,19 +115,19 @@ final class UnprovenLoss {
   /** A monitor such as BFD also finds a sound link dead, if the far end does not run it. */
   private static boolean isOneEndsGuess(Scope scope, Leak leak, long moment) {
     Entry death = Leak.death(leak.branch());
-    if (death == null || death.tuple().find(Relations.INFERRED) == null) {
+    if (death == null) {
       return false;
     }
     Tuple.Key back = Tuple.Key.of(Relations.PORT_DOWN, Map.of("peer", leak.site().device()));
     Read.Select farEnd =
         Read.Select.at(leak.site().detail(), back.relation(), KeyFilter.exactly(back), moment);
-    // The port may have been shut since the leak began.
+    // The port may have been shut or brought up since the leak began.
     Read.Select nearEnd =
         Read.Select.at(
             leak.site().device(), back.relation(), KeyFilter.exactly(death.tuple().key()), moment);
     List<Result<StateRecord>> ends = scope.history().read(List.of(farEnd, nearEnd));
     return ends.getFirst().items().isEmpty()
         && ends.getLast().items().stream()
-            .allMatch(port -> port.tuple().find(Relations.INFERRED) != null);
+            .anyMatch(port -> port.tuple().find(Relations.INFERRED) != null);
   }
 }

@@ -88,7 +88,8 @@ class SkewedClocksTest extends FilterCase {
   void anAppIsNotBlamedBecauseItsEffectsSeemLate(String device, double lag) {
     Answer answer = editedAndRemoved(device, lag);
 
-    assertThat(answer.causes()).singleElement().isInstanceOf(RootCause.Config.class);
+    assertThat(answer.causes()).isEmpty();
+    assertThat(answer.possible()).isNotEmpty().hasOnlyElementsOfType(RootCause.Config.class);
     assertThat(answer.missing()).containsExactly(new Missing("tor-2", Reason.IN_FLIGHT));
   }
 

@@ -179,10 +179,14 @@ final class UndoResults {
     if (freed.isEmpty()) {
       return List.of();
     }
-    SortedSet<Long> times = new TreeSet<>(List.of(past.time()));
-    pending.of(trial).stream()
-        .filter(each -> !each.turns().isEmpty())
-        .forEach(each -> times.add(each.turns().last()));
+    // The likeliest guess has put back what only the undone changes took.
+    SortedSet<Long> times = new TreeSet<>(trial.delivered() ? List.of() : List.of(past.time()));
+    for (Pending each : pending.of(trial)) {
+      if (!world.undone().contains(each.change())) {
+        Collections.addAll(
+            times, past.time(), each.turns().isEmpty() ? past.time() : each.turns().last());
+      }
+    }
     Set<Map<DeviceKey, Optional<Fact>>> tried = new HashSet<>();
     for (long time : times.reversed()) {
       Map<DeviceKey, Optional<Fact>> due = reads.complete(() -> due(freed, world, time));

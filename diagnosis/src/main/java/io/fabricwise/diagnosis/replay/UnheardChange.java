@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.replay;
 
+import io.fabricwise.diagnosis.read.Durations;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.control.BatchedReads;
@@ -86,11 +87,13 @@ public final class UnheardChange implements TableSource {
     if (!reached.containsKey(probe)) {
       Set<Tuple.Key> keys = new HashSet<>();
       Query query = Query.of(probe);
+      // A switch whose clock is slow dates an effect before its change.
+      long made = change.time() - Durations.CLOCK_SKEW;
       List<StateRecord> since =
-          new ArrayList<>(past.state().versions(query, change.time() - 1, false));
+          new ArrayList<>(past.state().versions(query, made, false));
       if (probe.relation().equals(Relations.ROUTE)
           && past.deviations().fullTables().contains(probe.device())) {
-        since.addAll(past.state().versions(query.in(Relations.REJECTED), change.time() - 1, false));
+        since.addAll(past.state().versions(query.in(Relations.REJECTED), made, false));
       }
       past.reads()
           .filter(since, alone::cites)

@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.replay;
 
-import io.fabricwise.diagnosis.read.Durations;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.control.BatchedReads;
@@ -8,6 +7,7 @@ import io.fabricwise.diagnosis.control.Change;
 import io.fabricwise.diagnosis.control.ControlHistory;
 import io.fabricwise.diagnosis.control.Query;
 import io.fabricwise.diagnosis.control.SwitchRelations;
+import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.trace.Probe;
 import io.fabricwise.diagnosis.trace.TableSource;
 import io.fabricwise.model.Relations;
@@ -89,8 +89,7 @@ public final class UnheardChange implements TableSource {
       Query query = Query.of(probe);
       // A switch whose clock is slow dates an effect before its change.
       long made = change.time() - Durations.CLOCK_SKEW;
-      List<StateRecord> since =
-          new ArrayList<>(past.state().versions(query, made, false));
+      List<StateRecord> since = new ArrayList<>(past.state().versions(query, made, false));
       if (probe.relation().equals(Relations.ROUTE)
           && past.deviations().fullTables().contains(probe.device())) {
         since.addAll(past.state().versions(query.in(Relations.REJECTED), made, false));

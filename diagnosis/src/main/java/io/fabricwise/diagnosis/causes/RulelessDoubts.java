@@ -224,22 +224,22 @@ final class RulelessDoubts {
   }
 
   /**
-   * Whether something that a tuple was made of has taken another value while the tuple was away.
+   * Whether something that a tuple was made of has since taken another value, which the replay
+   * leaves in place. That value may keep the tuple away, or make it again.
    */
   private boolean hasChangedInput(Moved moved, Trial proof) {
-    return moved.putBack()
-        && !reads
-            .filter(
-                moved.inputs(),
-                input -> {
-                  StateRecord last = past.lastVersion(DeviceKey.of(input));
-                  return last != null
-                      && last.op().adds()
-                      && last.time() > moved.since()
-                      && !last.tuple().equals(input.tuple())
-                      && !proof.world().descends(last);
-                })
-            .isEmpty();
+    return !reads
+        .filter(
+            moved.inputs(),
+            input -> {
+              StateRecord last = past.lastVersion(DeviceKey.of(input));
+              return last != null
+                  && last.op().adds()
+                  && last.time() > moved.since()
+                  && !last.tuple().equals(input.tuple())
+                  && !proof.world().descends(last);
+            })
+        .isEmpty();
   }
 
   /** What the control plane has gained since a time and still holds, if no tuple is made of it. */

@@ -23,6 +23,9 @@ trace read the fields that it knew and passed over the rest.
 - Leaving out other VRFs alone would have broken a fabric that keeps *all* its racks in one named VRF, which was answered
   rightly by luck: it would have had no route anywhere. So a switch whose routes to the source are all in another VRF is doubted.
 - With both of a rack's switches dead, only the first death was named. Each failing branch now cites all of them.
+- On real FRR, a blackhole on one of a rack's two leaves also blamed that leaf's old `network` line, since undoing it sends
+  everything to the other leaf. Such a line is now a cause only if the loss came with it. For a fault further upstream, on a
+  switch that leads only to one leaf, it is still named.
 - `forwardsAlike` compared declared fields only, so an entry that changed only its `only_protocol` began no new phase.
 
 ## Left

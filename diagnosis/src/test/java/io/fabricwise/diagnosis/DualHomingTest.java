@@ -48,7 +48,7 @@ class DualHomingTest {
   private void attachBothEnds() {
     attach(0, "tor-1");
     attach(2, "tor-3");
-    RecordId line = new RecordId("config", 1, 3); // It announces rack 2.
+    RecordId line = fabric.addLine(60);
     fabric.derive("agg-1-0", member(2, "tor-3"), line);
     fabric.derive("agg-1-1", member(2, "tor-3"), line);
   }
@@ -98,6 +98,17 @@ class DualHomingTest {
     assertBlames(answer, 0.5, line);
     assertThat(answer.loss().at()).containsExactly(device);
     assertThat(answer.loss().began()).isEqualTo(instant(10));
+  }
+
+  @Test
+  void theLineThatAnnouncesARackFromASwitchIsACauseOnlyIfTheLossCameWithIt() {
+    attach(2, "tor-3");
+    RecordId deny = denyAt(5, "tor-3", 12);
+    RecordId announcement = fabric.at(20).addLine(60);
+    fabric.derive("agg-1-0", member(2, "tor-3"), announcement);
+    fabric.derive("agg-1-1", member(2, "tor-3"), announcement);
+
+    assertBlames(ask(0, 40), 0.5, deny, announcement);
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.fabricwise.diagnosis.causes;
 
 import io.fabricwise.diagnosis.control.BaseChanges;
 import io.fabricwise.diagnosis.control.Change;
+import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Value;
@@ -31,10 +32,15 @@ final class Plumbing {
     return change.time() > recordingBegan;
   }
 
-  /** Whether the trial's last undo only closes the way to where the packets were lost. */
+  /**
+   * Whether the trial's last undo only closes the way to where the packets were lost. A line that
+   * draws a rack's packets to one of its several switches is plumbing too.
+   */
   static boolean closesTheWay(Trial trial) {
-    return isPlumbing(trial.last().change())
-        && !Steering.reaches(trial.trace(), trial.last().branch());
+    Branch lost = trial.last().branch();
+    return (isPlumbing(trial.last().change())
+            || trial.trace().reached().takesAnotherExitThan(lost.last().device()))
+        && !Steering.reaches(trial.trace(), lost);
   }
 
   /** Notes the lines that end the loss alone and were not named, so that no set brings them in. */

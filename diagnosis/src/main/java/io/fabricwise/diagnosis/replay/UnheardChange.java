@@ -6,8 +6,12 @@ import io.fabricwise.diagnosis.control.BatchedReads;
 import io.fabricwise.diagnosis.control.Change;
 import io.fabricwise.diagnosis.control.ControlHistory;
 import io.fabricwise.diagnosis.control.Query;
+import io.fabricwise.diagnosis.control.SwitchRelations;
+import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.trace.Probe;
 import io.fabricwise.diagnosis.trace.TableSource;
+import io.fabricwise.model.Relations;
+import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.rules.forwarding.Entry;
@@ -59,7 +63,7 @@ public final class UnheardChange implements TableSource {
     List<Entry> without = unheard.atHand(probe);
     if (with == null || without == null) {
       return null;
-    } else if (with.equals(without)) {
+    } else if (with.equals(without) || feelsItAtOnce(probe)) {
       return with;
     }
     try {
@@ -73,13 +77,28 @@ public final class UnheardChange implements TableSource {
     }
   }
 
+  /** A port follows its link, and a switch dies, without waiting for any app. */
+  private boolean feelsItAtOnce(Probe probe) {
+    return change.record().source() instanceof Source.Event
+        && !SwitchRelations.isWritten(probe.relation());
+  }
+
   private Set<Tuple.Key> reached(Probe probe) {
     if (!reached.containsKey(probe)) {
       Set<Tuple.Key> keys = new HashSet<>();
-      List<StateRecord> since = past.state().versions(Query.of(probe), change.time() - 1, false);
-      past.reads().filter(since, alone::cites).forEach(each -> keys.add(each.tuple().key()));
+      Query query = Query.of(probe);
+      // A switch whose clock is slow dates an effect before its change.
+      long made = change.time() - Durations.CLOCK_SKEW;
+      List<StateRecord> since = new ArrayList<>(past.state().versions(query, made, false));
+      if (probe.relation().equals(Relations.ROUTE)
+          && past.deviations().fullTables().contains(probe.device())) {
+        since.addAll(past.state().versions(query.in(Relations.REJECTED), made, false));
+      }
+      past.reads()
+          .filter(since, alone::cites)
+          .forEach(each -> keys.add(Tuple.Key.of(probe.relation(), each.tuple().keyFields())));
       // The record of such an entry fits only if the change has come, or replaced one on its way.
-      alone.delta(Query.of(probe)).keySet().forEach(place -> keys.add(place.key()));
+      alone.delta(query).keySet().forEach(place -> keys.add(place.key()));
       reached.put(probe, keys);
     }
     return requireNonNull(reached.get(probe));

@@ -1,10 +1,10 @@
 package io.fabricwise.adapters.fpm;
 
-import io.fabricwise.adapters.fpm.NextHops.Ids;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.adapters.fpm.NextHops.Direct;
 import io.fabricwise.adapters.fpm.NextHops.Hop;
+import io.fabricwise.adapters.fpm.NextHops.Ids;
 import io.fabricwise.adapters.fpm.NextHops.Port;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Prefix;

@@ -1,6 +1,5 @@
 package io.fabricwise.adapters.frr;
 
-import io.fabricwise.adapters.fpm.KernelTable;
 import static io.fabricwise.adapters.frr.FeedsTest.capture;
 import static io.fabricwise.adapters.frr.FeedsTest.stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -10,6 +9,7 @@ import io.fabricwise.adapters.bmp.BmpMessage;
 import io.fabricwise.adapters.config.ConfigSource;
 import io.fabricwise.adapters.config.ConfigWatcher;
 import io.fabricwise.adapters.fpm.Fib;
+import io.fabricwise.adapters.fpm.KernelTable;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.fuzz.FuzzSuite;
 import io.fabricwise.fuzz.Target;

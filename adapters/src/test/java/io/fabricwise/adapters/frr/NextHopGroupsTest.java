@@ -1,12 +1,12 @@
 package io.fabricwise.adapters.frr;
 
-import io.fabricwise.adapters.fpm.KernelTable;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.adapters.fpm.Fib;
 import io.fabricwise.adapters.fpm.FibRoute;
+import io.fabricwise.adapters.fpm.KernelTable;
 import io.fabricwise.model.Prefix;
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -69,7 +69,8 @@ class NextHopGroupsTest {
     Fib fib = firstTable(new Fib(), Frames.nextHop(39, 2, null));
     byte[] listed = Frames.citing(17, Frames.route(RACK, Frames.BGP, List.of(FIRST)));
 
-    assertThat(fib.apply(KernelTable.read(FeedsTest.stream(Frames.listing(listed))))).contains(RACK);
+    assertThat(fib.apply(KernelTable.read(FeedsTest.stream(Frames.listing(listed)))))
+        .contains(RACK);
     assertThat(fib.route(RACK)).isEqualTo(forward(FIRST));
   }
 

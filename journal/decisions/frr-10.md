@@ -37,7 +37,13 @@ Whole listings were chosen over `ip monitor`'s events, since the kernel announce
 | Starting mgmtd, and private folders in place of `-f` | The lab starts |
 | The listing | Of the five real cases, none failed |
 | Leaving out host routes for own addresses | Three of 22 replayed checks had failed: a wrong address was blamed with two entries of unknown origin beside its line, and such a route outlived its subnet |
-| Vouching for half a second less than the last listing | Case 26, two links failing together, had given one complete answer that named only the first. They were recorded 55 ms apart, and the default window ended between them, most likely because a listing that a change sets off put the marks there |
+| Vouching for half a second less than the last listing | Nothing measurable: see below. It stays because a listing is older than its arrival |
 
 **Cost.** One more service on a router with 10.2 or later, and its table on the wire once a second. The real cases and the lab start it there, so they do not show FRR 10 without it. `Frr10Test` does, from a recording.
-A failed link is dated about 0.1 s late on two busy cores, and a window that is asked to end between two such records still sees only the first.
+
+## Two links that fail together (N110, open)
+
+Of 62 real cases on 10.3 with probes, 61 passed. In case 26 one complete answer named only the first of two links. I blamed the marks, which fell on the listing that a failure sets off, and moved them back.
+That guess was wrong: one run in six still failed. Both times the window ended just before the second link's `port_down`, since diagnosis could not yet tell whether that was a transient, and did not
+go on back before the first. The answer was true to the records, but those are dated when the listing comes, 70 to 130 ms after the sessions ended. Either the failure should be dated by its session's end, or
+the window should end before both.

@@ -1,5 +1,6 @@
 package io.fabricwise.adapters.frr;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.model.answer.Answer;
@@ -98,6 +99,15 @@ class Frr10Test {
 
     assertThat(causes(answer)).containsExactlyInAnyOrder("link_down [a, x]", "link_down [a, y]");
     assertThat(answer.complete()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "N110", withExceptions = AssertionError.class)
+  void aFailedLinkIsDatedWhenItsSessionEndedAndNotWhenTheListingCame() throws IOException {
+    Answer answer = after("numbered-link-fails", true);
+
+    assertThat(answer.causes())
+        .allMatch(cause -> cause.time().isBefore(answer.window().since().plusMillis(50)));
   }
 
   @Test

@@ -143,7 +143,17 @@ final class RecordedFabric {
       lastStep = Times.instant(now);
       agent.advanceTo(now += Times.MILLISECOND);
       for (Sent sent : step.getValue()) {
-        play(sent);
+        if (!sent.feed().equals("routes")) {
+          play(sent);
+        }
+      }
+      fabric.tick();
+      // As on real routers, the listings come last.
+      agent.advanceTo(now += 100 * Times.MILLISECOND);
+      for (Sent sent : step.getValue()) {
+        if (sent.feed().equals("routes")) {
+          play(sent);
+        }
       }
       settle();
       played = step.getKey();

@@ -29,6 +29,10 @@ On FRR, an OSPF cost or `bgp graceful-shutdown` is a line that no rule reads, so
 | One on the switch whose entry changed, or that the packets newly reach or leave | Chosen. The nearest in time is named, and others are `possible` |
 | Call it complete if there is just one | Rejected. The real change may be in no file, as the flush is, and then a bystander is named in a complete answer |
 
+I had assumed that such a record would cite nothing. On real FRR the lifted drain gave a complete answer whose trigger was an `ip address` line of the first state. The rules had wanted that next hop from
+the start, and when it came at last, the adapter cited what it had been waiting for. That is right for a slow deploy. So on a switch that is watched from outside, a line that is over 10 s older than its effect is the trigger only
+if it is a cause and no unmodelled line is near. Changing the adapter's citation instead would have left stored history as it was, and made its bookkeeping a candidate cause.
+
 A cause that was saved within 10 s of such a record is taken for the line that was typed first, as before.
 
 ## N72 and N87 cannot be decided

@@ -223,6 +223,25 @@ class TriggerTest extends FilterCase {
     assertThat(answer.complete()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itAlsoStandsForAnOldLineThatAnAdapterHadBeenWaitingFor(boolean ofTheFirstState) {
+    fabric.insert(
+        "tor-0", Tuple.of(Relations.UNSEEN, Map.of("part", "kernel"), Map.of()), Source.INVENTORY);
+    hideADiscard();
+    RecordId awaited = ofTheFirstState ? new RecordId("config", 1, 1) : fabric.at(12).addLine(13);
+    RecordId lifted = unmodelledLine(49, "agg-0-1", 42);
+    fabric.at(50).derive("tor-0", PLANE_1, awaited);
+
+    Answer answer = whySince(20);
+    // A later line may have been deployed late, so both are named.
+    assertThat(answer.trigger().vertex()).isEqualTo(ofTheFirstState ? lifted : awaited);
+    assertThat(answer.possible())
+        .extracting(RootCause::vertex)
+        .isEqualTo(ofTheFirstState ? List.of() : List.of(lifted));
+    assertThat(answer.missing()).contains(new Missing("tor-0", Reason.UNRECORDED));
+  }
+
   @Test
   void soDoesAChangeThatReachedTheWayInAGap() {
     hideADiscard();

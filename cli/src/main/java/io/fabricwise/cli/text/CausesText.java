@@ -9,6 +9,7 @@ import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.answer.Vertex;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** The changes that an answer names: its causes, its trigger and its guesses. */
 final class CausesText {
@@ -42,25 +43,20 @@ final class CausesText {
           event.event()
               + " of "
               + (event.app() != null ? event.app() : String.join(" and ", event.devices()));
-      case RootCause.Entry entry ->
-          "the entry "
-              + Tuple.Key.of(entry.relation(), entry.key())
-              + " on "
-              + entry.device()
-              + origin(entry);
+      case RootCause.Entry entry -> entry(entry);
     };
   }
 
   /** The inventory and the clock are never causes, but a change of either may be the trigger. */
-  private String origin(RootCause.Entry entry) {
-    Vertex vertex =
-        answer.vertices().stream()
-            .filter(each -> each.id().equals(entry.vertex()))
-            .findFirst()
-            .orElse(null);
-    return vertex == null || vertex.source() == null
-        ? ", whose origin was not recorded"
-        : vertex.op().adds() ? " was added" : " was removed";
+  private String entry(RootCause.Entry entry) {
+    Optional<Vertex> vertex =
+        answer.vertices().stream().filter(each -> each.id().equals(entry.vertex())).findFirst();
+    return (vertex.filter(each -> each.op().removes()).isPresent() ? "the removal of " : "")
+        + "the entry "
+        + Tuple.Key.of(entry.relation(), entry.key())
+        + " on "
+        + entry.device()
+        + (vertex.map(Vertex::source).isPresent() ? "" : ", whose origin was not recorded");
   }
 
   /** What follows the heading. */

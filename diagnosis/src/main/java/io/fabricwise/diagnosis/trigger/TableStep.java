@@ -60,12 +60,7 @@ final class TableStep {
         || !Branch.sent(before.failing()).contains(Branch.sent(trace.failing()));
   }
 
-  /** The switches that the packets reach on either side of the step. */
-  Set<String> switches() {
-    return Sets.union(before.switches(), after.switches());
-  }
-
-  /** The switches that they reach on one side only. */
+  /** The switches that the packets reach on one side of the step only. */
   Set<String> switchesGainedOrLeft() {
     return Sets.symmetricDifference(before.switches(), after.switches());
   }

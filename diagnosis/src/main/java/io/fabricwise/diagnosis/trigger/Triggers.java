@@ -3,6 +3,7 @@ package io.fabricwise.diagnosis.trigger;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.control.DeviceKey;
+import io.fabricwise.diagnosis.loss.tables.HeardOrder;
 import io.fabricwise.diagnosis.loss.tables.Origins;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Ancestry.Link;
@@ -69,10 +70,7 @@ public final class Triggers {
     return switch (turn.origin()) {
       case Link.Broken(Missing missing) ->
           new Known<>(Optional.empty(), history.lacks(List.of(missing)));
-      case Link.To(StateRecord origin) ->
-          origin.source() == null
-              ? unrecorded(turn, origin, causes, incident.moment())
-              : recorded(turn, origin, causes);
+      case Link.To(StateRecord origin) -> behind(turn, firstStated(origin), causes, incident);
     };
   }
 
@@ -140,16 +138,36 @@ public final class Triggers {
     return Optional.empty();
   }
 
-  private Known<Optional<Trigger>> recorded(Turn turn, StateRecord origin, List<RootCause> causes) {
-    Trigger trigger = trigger(turn, asCause(firstStated(origin), turn.record()), causes);
-    // A line that was never applied, and the same change by hand, leave these very records.
-    boolean presumed =
-        origin.source() instanceof Source.Line
-            && turn.record().op().removes()
-            && turn.record().tuple().find(Relations.INFERRED) != null;
+  private Known<Optional<Trigger>> behind(
+      Turn turn, StateRecord origin, List<RootCause> causes, Incident incident) {
+    StateRecord record = turn.record();
+    if (origin.source() == null) {
+      return unrecorded(turn, origin, causes, incident);
+    }
+    Trigger cited = trigger(turn, asCause(origin, record), causes);
+    if (!(origin.source() instanceof Source.Line)
+        || (record.time() - origin.time() <= Durations.PROMPT_SAVE && !isPresumed(record))
+        || !HeardOrder.isWatchedFromOutside(history, record.device(), record.time())) {
+      return Known.fully(Optional.of(cited));
+    }
+    // An adapter cites the line that its rules would explain a change by, however long ago that
+    // was saved. Something else may have held the change up, or have made it.
+    if (origin.time() <= incident.recordingBegan() + Durations.TRANSIENT) {
+      return unrecorded(turn, record, causes, incident);
+    }
+    List<RootCause> lines = linesNear(turn, incident);
+    List<Lack> doubt = List.of(Lack.of(record.device(), Reason.UNRECORDED));
+    if (!causes.contains(cited.change())) {
+      return new Known<>(Optional.of(lines.isEmpty() ? cited : nearest(turn, lines)), doubt);
+    }
     return new Known<>(
-        Optional.of(trigger),
-        presumed ? List.of(Lack.of(turn.record().device(), Reason.UNRECORDED)) : List.of());
+        Optional.of(new Trigger(cited.change(), cited.proof(), lines)),
+        lines.isEmpty() && !isPresumed(record) ? List.of() : doubt);
+  }
+
+  /** An entry shows that its line was applied. Its going does not: a hand may have removed it. */
+  private static boolean isPresumed(StateRecord record) {
+    return record.op().removes() && record.tuple().find(Relations.INFERRED) != null;
   }
 
   /**
@@ -157,7 +175,7 @@ public final class Triggers {
    * first. Otherwise a line that no rule reads is the best guess, and a guess is never complete.
    */
   private Known<Optional<Trigger>> unrecorded(
-      Turn turn, StateRecord origin, List<RootCause> causes, long until) {
+      Turn turn, StateRecord origin, List<RootCause> causes, Incident incident) {
     long time = turn.step().time();
     Optional<RootCause> savedLate =
         causes.stream()
@@ -167,21 +185,26 @@ public final class Triggers {
     if (savedLate.isPresent()) {
       return Known.fully(savedLate.map(Trigger::of));
     }
-    List<Lack> lacks = List.of(Lack.of(origin.device(), Reason.UNRECORDED));
+    List<RootCause> lines = linesNear(turn, incident);
+    return new Known<>(
+        Optional.of(
+            lines.isEmpty()
+                ? trigger(turn, RootCause.Entry.of(origin), causes)
+                : nearest(turn, lines)),
+        List.of(Lack.of(origin.device(), Reason.UNRECORDED)));
+  }
+
+  private List<RootCause> linesNear(Turn turn, Incident incident) {
     Set<String> concerned = new TreeSet<>(turn.step().switchesGainedOrLeft());
     concerned.add(turn.record().device());
-    List<RootCause> lines =
-        UnmodelledEdits.near(history, ancestry, concerned, time, until).stream()
-            .map(line -> asCause(line, line))
-            .toList();
-    if (lines.isEmpty()) {
-      return new Known<>(Optional.of(trigger(turn, RootCause.Entry.of(origin), causes)), lacks);
-    }
-    List<RecordId> proof =
-        Stream.concat(Stream.of(turn.record().id()), lines.stream().map(RootCause::vertex))
-            .toList();
-    return new Known<>(
-        Optional.of(new Trigger(lines.getFirst(), proof, lines.subList(1, lines.size()))), lacks);
+    return UnmodelledEdits.near(history, ancestry, concerned, turn.step().time(), incident.moment());
+  }
+
+  private static Trigger nearest(Turn turn, List<RootCause> lines) {
+    return new Trigger(
+        lines.getFirst(),
+        List.of(turn.record().id(), lines.getFirst().vertex()),
+        lines.subList(1, lines.size()));
   }
 
   private static Trigger trigger(Turn turn, RootCause change, List<RootCause> causes) {

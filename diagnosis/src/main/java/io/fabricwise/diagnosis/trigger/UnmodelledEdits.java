@@ -6,6 +6,7 @@ import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
@@ -21,7 +22,7 @@ final class UnmodelledEdits {
    * Those that changed on some switches at about a time, the nearest first. A line may be saved
    * before it is typed, or after. Of an edited line, only the new text is given.
    */
-  static List<StateRecord> near(
+  static List<RootCause> near(
       History history, Ancestry ancestry, Collection<String> switches, long time, long until) {
     long from = time - Durations.PROMPT_SAVE;
     long to = Math.clamp(until, time, time + Durations.PROMPT_SAVE);
@@ -45,6 +46,7 @@ final class UnmodelledEdits {
     return lines.stream()
         .filter(line -> lines.stream().noneMatch(other -> replaces(other, line)))
         .sorted(Comparator.comparingLong(line -> Math.abs(line.time() - time)))
+        .map(line -> Triggers.asCause(line, line))
         .toList();
   }
 

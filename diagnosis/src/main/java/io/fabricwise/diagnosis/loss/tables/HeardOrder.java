@@ -35,7 +35,7 @@ public final class HeardOrder {
         && Origins.of(ancestry, first).value().containsAll(ending);
   }
 
-  private static boolean isWatchedFromOutside(Marks history, String device, long time) {
+  public static boolean isWatchedFromOutside(Marks history, String device, long time) {
     return !history
         .read(new Read.Select(device, Relations.UNSEEN, KeyFilter.ALL, time, time))
         .items()

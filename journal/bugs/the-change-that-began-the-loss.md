@@ -16,6 +16,8 @@ true, and it sent the operator to the wrong change. The search asks what would e
 
 Several changes can arrive in one instant, as in loaded history. They are applied oldest first, until more is lost.
 
+Counting the kinds of trigger in `sim generate` showed a clock record in 22 of the first 357 answers with a cause. Routing waits before it believes a failure, so the chain ends at that timer. A timer now stands for the newest line or event that the waiting rule read.
+
 The first version read the tables of the window's stretch. Below a sweep's floor those put every change off until the floor, so an old line had no trigger once its switch had been swept.
 `SweepEdgeTest` compares swept with unswept answers, and found that.
 

@@ -147,6 +147,16 @@ class TriggerTest extends FilterCase {
   }
 
   @Test
+  void aTimerStandsForTheChangeThatWaitedForIt() {
+    RecordId discard = hideADiscard();
+    RecordId lifted = fabric.at(40).removeLine(10);
+    RecordId timer = fabric.at(50).insert("app", line("waited", "agg-0-1"), Source.CLOCK);
+    fabric.derive("tor-0", PLANE_1, fabric.derive("app", line("usable", "agg-0-1"), timer, lifted));
+
+    assertTrigger(whySince(20), lifted, discard);
+  }
+
+  @Test
   void soIsTheRemovalOfAMoreSpecificRoute() {
     RecordId summary = fabric.at(10).addLine(20);
     fabric.derive("agg-1-0", route("main", Prefix.parse("10.0.0.0/16"), "discard", ""), summary);

@@ -70,7 +70,7 @@ public final class Triggers {
     return switch (turn.origin()) {
       case Link.Broken(Missing missing) ->
           new Known<>(Optional.empty(), history.lacks(List.of(missing)));
-      case Link.To(StateRecord origin) -> behind(turn, firstStated(origin), causes, incident);
+      case Link.To(StateRecord origin) -> behind(turn, firstStated(beforeItsTimer(turn, origin)), causes, incident);
     };
   }
 
@@ -136,6 +136,24 @@ public final class Triggers {
       }
     }
     return Optional.empty();
+  }
+
+  /** A timer only lets a change take effect: the newest that the rule which waited has read. */
+  private StateRecord beforeItsTimer(Turn turn, StateRecord origin) {
+    if (!(origin.source() instanceof Source.Clock)) {
+      return origin;
+    }
+    List<RecordId> effect = List.of(turn.record().id());
+    List<RecordId> waited =
+        ancestry.close(effect).chain(origin.id(), effect).stream().skip(1).limit(1).toList();
+    List<StateRecord> inputs =
+        ancestry.causes(Ancestry.found(ancestry.records(waited))).stream()
+            .flatMap(links -> Ancestry.found(links).stream())
+            .toList();
+    return Origins.of(ancestry, inputs).value().reversed().stream()
+        .filter(each -> each.source() instanceof Source.Line || each.source() instanceof Source.Event)
+        .findFirst()
+        .orElse(origin);
   }
 
   private Known<Optional<Trigger>> behind(

@@ -70,7 +70,8 @@ public final class Triggers {
     return switch (turn.origin()) {
       case Link.Broken(Missing missing) ->
           new Known<>(Optional.empty(), history.lacks(List.of(missing)));
-      case Link.To(StateRecord origin) -> behind(turn, firstStated(beforeItsTimer(turn, origin)), causes, incident);
+      case Link.To(StateRecord origin) ->
+          behind(turn, firstStated(beforeItsTimer(turn, origin)), causes, incident);
     };
   }
 
@@ -151,7 +152,8 @@ public final class Triggers {
             .flatMap(links -> Ancestry.found(links).stream())
             .toList();
     return Origins.of(ancestry, inputs).value().reversed().stream()
-        .filter(each -> each.source() instanceof Source.Line || each.source() instanceof Source.Event)
+        .filter(
+            each -> each.source() instanceof Source.Line || each.source() instanceof Source.Event)
         .findFirst()
         .orElse(origin);
   }
@@ -215,7 +217,8 @@ public final class Triggers {
   private List<RootCause> linesNear(Turn turn, Incident incident) {
     Set<String> concerned = new TreeSet<>(turn.step().switchesGainedOrLeft());
     concerned.add(turn.record().device());
-    return UnmodelledEdits.near(history, ancestry, concerned, turn.step().time(), incident.moment());
+    return UnmodelledEdits.near(
+        history, ancestry, concerned, turn.step().time(), incident.moment());
   }
 
   private static Trigger nearest(Turn turn, List<RootCause> lines) {

@@ -170,11 +170,16 @@ final class Heartbeat {
                     .send(peer, Link.STATE, PeerMessage.newBuilder().setPing(ping).build()));
   }
 
+  ClockCheck clockCheck() {
+    return clockCheck;
+  }
+
   /** Safe on any thread. */
   CompletableFuture<Boolean> wasThePresent(long time) {
     CompletableFuture<Boolean> was = new CompletableFuture<>();
     long takenAt = host.now();
-    host.loop().execute(() -> clockCheck.start(time, takenAt, was::complete));
+    host.loop()
+        .execute(() -> clockCheck.start(time + ClockCheck.MOST_BEHIND, takenAt, was::complete));
     return was;
   }
 

@@ -31,6 +31,7 @@ public final class NearbyEdits {
 
   private final Citation citation;
   private final Coverage coverage;
+  private final List<StateRecord> versions;
   private final List<StateRecord> edits;
 
   /**
@@ -39,6 +40,10 @@ public final class NearbyEdits {
   private NearbyEdits(Citation citation, Result<StateRecord> found) {
     this.citation = citation;
     coverage = found.coverage();
+    versions =
+        found.items().stream()
+            .filter(each -> each.tuple().key().equals(citation.cause().key()))
+            .toList();
     edits = changes(found, citation.cause().key());
   }
 
@@ -90,13 +95,17 @@ public final class NearbyEdits {
         fitting.size() == 1
             ? new Choice(fitting.getFirst(), List.of())
             : new Choice(nearest, open.subList(1, open.size()));
-    return choice.rivals().isEmpty() && current(edits).equals(Optional.of(choice.version()))
-        ? Optional.empty()
-        : Optional.of(choice);
+    if (!current(edits).equals(Optional.of(choice.version()))) {
+      return Optional.of(choice);
+    }
+    // The edit may have been recorded again since, and a sweep keeps only that latest record.
+    return current(versions.stream().filter(each -> !Citation.comesAfter(each, citing)).toList())
+        .filter(_ -> !choice.rivals().isEmpty())
+        .map(latest -> new Choice(latest, choice.rivals()));
   }
 
-  private Optional<StateRecord> current(List<StateRecord> versions) {
-    return versions.stream()
+  private Optional<StateRecord> current(List<StateRecord> among) {
+    return among.stream()
         .filter(each -> each.time() <= citation.time())
         .reduce((_, later) -> later);
   }

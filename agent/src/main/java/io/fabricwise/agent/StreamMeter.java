@@ -2,6 +2,7 @@ package io.fabricwise.agent;
 
 /** How long one stream's entries wait, and what becomes of them. Guarded by its outbox. */
 final class StreamMeter {
+  private final String device;
   private final Tally tally;
   private boolean countsRecords;
 
@@ -12,7 +13,8 @@ final class StreamMeter {
   private long takenSince;
   private long untakenSince;
 
-  StreamMeter(Tally tally) {
+  StreamMeter(String device, Tally tally) {
+    this.device = device;
     this.tally = tally;
   }
 
@@ -52,7 +54,6 @@ final class StreamMeter {
   }
 
   void onDropped(long entries, long packets) {
-    tally.droppedRecords.add(countsRecords ? entries : 0);
-    tally.droppedPackets.add(packets);
+    tally.onDropped(device, countsRecords ? entries : 0, packets);
   }
 }

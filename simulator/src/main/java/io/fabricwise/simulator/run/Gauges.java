@@ -1,5 +1,7 @@
 package io.fabricwise.simulator.run;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.AgentStats;
 import io.fabricwise.model.codec.Wire;
@@ -7,6 +9,7 @@ import io.fabricwise.simulator.hosts.Call;
 import io.fabricwise.simulator.hosts.Call.Nothing;
 import io.fabricwise.simulator.hosts.Codec;
 import io.fabricwise.simulator.hosts.Hosts;
+import io.fabricwise.simulator.scenario.Span;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
@@ -25,6 +28,7 @@ final class Gauges {
   /** One share's totals since its agents started. */
   record Totals(
       List<AgentStats> agents,
+      long droppedByFaults,
       long changes,
       long sentPackets,
       long cpuNanos,
@@ -64,6 +68,10 @@ final class Gauges {
   /** CPU time by thread id, so that a thread that ends keeps its part. */
   private final Map<Long, Long> networkThreads = new HashMap<>();
 
+  private final Map<String, Long> droppedByDevice = new HashMap<>();
+  private long droppedByFaults;
+  private double readAt;
+
   Gauges(Playback playback) {
     Simulation simulation = playback.simulation;
     hosts = simulation.hosts;
@@ -72,6 +80,7 @@ final class Gauges {
         _ ->
             new Totals(
                 simulation.agents.all().stream().map(Agent::stats).toList(),
+                droppedByFaults(playback),
                 simulation.network.changes(),
                 simulation.traffic.offered(),
                 ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos(),
@@ -82,6 +91,24 @@ final class Gauges {
     hosts.serve(
         ACKS, _ -> sum(simulation.agents.all().stream().map(Agent::takeAckMicros).toList()));
     hosts.serve(NOT_MADE, _ -> simulation.agentFaults.notMade());
+  }
+
+  /** The records and packets that devices have dropped while they were crashed or cut off. */
+  private synchronized long droppedByFaults(Playback playback) {
+    var span = new Span(readAt, Math.max(readAt, playback.seconds()));
+    readAt = span.to();
+    for (Agent agent : playback.simulation.agents.all()) {
+      agent
+          .droppedByDevice()
+          .forEach(
+              (device, dropped) -> {
+                long before = requireNonNullElse(droppedByDevice.put(device, dropped), 0L);
+                if (playback.simulation.agentFaults.hasHit(device, span)) {
+                  droppedByFaults += dropped - before;
+                }
+              });
+    }
+    return droppedByFaults;
   }
 
   /** Of gRPC's threads, which carry the agents' frames, and what shares send each other too. */

@@ -12,6 +12,23 @@ import org.junit.jupiter.api.io.TempDir;
 /** A run in real time, on recorder processes. */
 class SimulatorTest {
   @Test
+  void whatACrashedAgentDropsDoesNotCountAgainstTheRecordedShare() throws Exception {
+    String yaml =
+        """
+        duration_s: 4
+        recorders: {count: 1, cores_each: 1, one_machine: true}
+        fabric: {pod_groups: [{pods: 2, tors_per_pod: 2, planes: [0]}], spines_per_plane: 1}
+        traffic: {packets_per_s: 5000, active_pairs: 12}
+        recorder_faults: [{kind: agent_crash, target: tor-3, at: 0.5, until: 3}]
+        """;
+
+    Report report = Simulator.run(ScenarioReader.parse("test", yaml), _ -> {});
+
+    assertThat(report.json().at("/gap_seconds").asDouble()).isPositive();
+    assertThat(report.json().at("/recorded_share").asDouble()).isEqualTo(1);
+  }
+
+  @Test
   void reportsAWrongAnswerAndAFaultThatItCannotMakeAndNothingElse(@TempDir Path folder)
       throws Exception {
     String yaml =

@@ -8,6 +8,7 @@ tests:
     input_series:
       - {series: 'fabricwise_shards_missing_copies{cluster="c", node="a"}', values: 0 256 0x20}
       - {series: 'fabricwise_shards_unavailable{cluster="c", node="a"}', values: 0x22}
+      - {series: 'fabricwise_overloads_total{cluster="c", node="a", what="skipped_replicas"}', values: 0 1 1x20}
       - {series: 'fabricwise_shards_unavailable{cluster="c", node="b"}', values: 0 256 0x20}
       - {series: 'fabricwise_answers_total{cluster="c", node="a", complete="true"}', values: 0+100x22}
       - {series: 'fabricwise_answers_total{cluster="c", node="a", complete="false"}', values: 0+1x22}
@@ -30,6 +31,7 @@ tests:
       - {series: 'fabricwise_store_refusing{cluster="c", node="a", tier="changes"}', values: 1x22}
       - {series: 'fabricwise_store_bytes{cluster="c", node="a", tier="changes"}', values: 95x22}
       - {series: 'fabricwise_store_budget_bytes{cluster="c", node="a", tier="changes"}', values: 100x22}
+      - {series: 'fabricwise_overloads_total{cluster="c", node="a", what="shed_packets"}', values: 0+10x22}
       - {series: 'fabricwise_streams_disputed{cluster="c", node="a"}', values: 1x22}
       - {series: 'fabricwise_request_wait_seconds_bucket{cluster="c", route="/v1/why", le="1.0"}', values: 0+9x22}
       - {series: 'fabricwise_request_wait_seconds_bucket{cluster="c", route="/v1/why", le="2.5"}', values: 0+10x22}
@@ -51,4 +53,5 @@ tests:
           - {labels: '{alertname="FabricwiseReplicasDisagree"}', value: 1}
           - {labels: '{alertname="FabricwiseSlowQuestions"}', value: 1}
           - {labels: '{alertname="FabricwiseSlowAcknowledgements"}', value: 1}
+          - {labels: '{alertname="FabricwiseOverloaded"}', value: 1}
           - {labels: '{alertname="FabricwiseCredentialExpiring"}', value: 1}

@@ -7,14 +7,13 @@ import io.fabricwise.model.Times;
  * every time limit, and be sent again for ever. Confined to its lane.
  */
 final class Window {
-  static final int MOST_BYTES = 4 << 20;
-  private static final int LEAST_BYTES = 16 << 10;
+
   private static final long PROMPT = 500 * Times.MILLISECOND;
 
   /** How long a whole window may take to cross. */
   static final long CROSSING = 2 * Times.SECOND;
 
-  private long bytes = MOST_BYTES;
+  private long bytes = SendLimits.MOST_WINDOW_BYTES;
   private long answeredBytes;
   private long shrunkAt = Long.MIN_VALUE;
 
@@ -36,7 +35,8 @@ final class Window {
     answeredBytes += flight.bytes;
     long took = ticks - flight.sentAt;
     if (took < CROSSING) {
-      bytes = Math.min(MOST_BYTES, bytes + flight.bytes / (took < PROMPT ? 1 : 8));
+      bytes =
+          Math.min(SendLimits.MOST_WINDOW_BYTES, bytes + flight.bytes / (took < PROMPT ? 1 : 8));
     }
   }
 
@@ -44,7 +44,7 @@ final class Window {
   void onLost(Link.Flight flight, long ticks) {
     if (flight.sentAt >= shrunkAt && answeredBytes - flight.answeredBefore < flight.bytes) {
       shrunkAt = ticks;
-      bytes = Math.max(LEAST_BYTES, Math.min(bytes, flight.bytes) / 4);
+      bytes = Math.max(SendLimits.LEAST_WINDOW_BYTES, Math.min(bytes, flight.bytes) / 4);
     }
   }
 }

@@ -26,17 +26,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** One request, tried on each node in turn until one answers. */
+/**
+ * One request, tried on each node in turn until one answers, or two have said that they are
+ * overloaded.
+ */
 final class Attempt {
-  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
   private static final Duration FREE_HEDGE_AFTER = Duration.ofSeconds(2);
 
   /**
@@ -50,6 +56,14 @@ final class Attempt {
 
   /** How long the answer of a node that is cut off waits for a better one. */
   private static final Duration SECOND_OPINION = Duration.ofSeconds(1);
+
+  /** A node that has replied to anything this lately is only slow, and will answer in the end. */
+  private static final Duration ALIVE_FOR = Duration.ofSeconds(1);
+
+  /**
+   * One node may be overloaded alone. If a second is too, asking the rest only adds to the load.
+   */
+  private static final int MOST_REFUSALS = 2;
 
   private final HttpClient http;
   private final Servers servers;
@@ -65,7 +79,12 @@ final class Attempt {
   private final Deque<Server> untried = new ArrayDeque<>();
   private final Map<Server, String> failures = new LinkedHashMap<>();
   private final List<Server> catchingUp = new ArrayList<>();
+  private final Set<Server> working = ConcurrentHashMap.newKeySet();
   private final boolean posts;
+
+  // Guarded by this.
+  private int refusals;
+  private @Nullable BusyException busy;
 
   /** Gives the reply that stands if no node has a better one. Guarded by this. */
   private @Nullable Runnable secondBest;
@@ -99,7 +118,7 @@ final class Attempt {
   private void tryNext() {
     Server server;
     synchronized (this) {
-      server = result.isDone() ? null : untried.poll();
+      server = result.isDone() || refusals >= MOST_REFUSALS ? null : untried.poll();
     }
     if (server == null) {
       return;
@@ -160,10 +179,23 @@ final class Attempt {
     }
     server.underWay.incrementAndGet();
     long held = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - askedAtNanos);
-    return http.sendAsync(
-            request.apply(server.url).header(ClusterApi.HELD_HEADER, Long.toString(held)).build(),
-            headers -> new WatchedBody(ClusterApi.MOST_SILENCE))
-        .whenComplete((reply, error) -> server.underWay.decrementAndGet())
+    HttpRequest.Builder asking =
+        request.apply(server.url).header(ClusterApi.HELD_HEADER, Long.toString(held));
+    if (!posts && working.stream().anyMatch(other -> !other.seemsFrozen(ALIVE_FOR))) {
+      asking.header(ClusterApi.SPARE_HEADER, "true");
+    }
+    working.add(server);
+    CompletableFuture<HttpResponse<byte[]>> call =
+        http.sendAsync(asking.build(), headers -> new WatchedBody(ClusterApi.MOST_SILENCE));
+    if (!posts) {
+      // That closes the connection, and the node stops at its next read.
+      CompletableFuture<?> unused = result.whenComplete((answer, error) -> call.cancel(true));
+    }
+    return call.whenComplete(
+            (reply, error) -> {
+              working.remove(server);
+              server.underWay.decrementAndGet();
+            })
         .thenCompose(
             reply -> {
               server.repliedAtNanos = System.nanoTime();
@@ -225,6 +257,10 @@ final class Attempt {
   }
 
   private void onReply(Server server, HttpResponse<byte[]> reply) {
+    if (reply.headers().firstValue(ClusterApi.BUSY_HEADER).isPresent()) {
+      onBusy(server, reply);
+      return;
+    }
     int status = reply.statusCode();
     String type = reply.headers().firstValue("content-type").orElse("");
     boolean json = type.startsWith("application/json");
@@ -267,6 +303,25 @@ final class Attempt {
     give.run();
   }
 
+  private void onBusy(Server server, HttpResponse<?> reply) {
+    if (reply.request().headers().firstValue(ClusterApi.SPARE_HEADER).isPresent()) {
+      // The node that is working on it may yet freeze or die, so this one stays a candidate.
+      synchronized (this) {
+        untried.add(server);
+      }
+      unlessDoneIn(working.isEmpty() ? Duration.ZERO : ALIVE_FOR, result, this::tryNext);
+      return;
+    }
+    var refusal =
+        new BusyException(
+            Duration.ofSeconds(reply.headers().firstValueAsLong("retry-after").orElse(1)));
+    synchronized (this) {
+      refusals++;
+      busy = refusal;
+    }
+    throw new CompletionException(refusal);
+  }
+
   private synchronized void keepAsSecondBest(Runnable give, long acknowledged) {
     if (acknowledged >= mostAcknowledged) {
       mostAcknowledged = acknowledged;
@@ -275,7 +330,11 @@ final class Attempt {
   }
 
   private void onFailure(Server server, Throwable error) {
-    server.failedAtNanos = System.nanoTime();
+    if (error instanceof CancellationException) {
+      return;
+    } else if (!(error instanceof BusyException)) {
+      server.failedAtNanos = System.nanoTime();
+    }
     synchronized (this) {
       boolean mayGoOn = System.nanoTime() - askedAtNanos < KEEP_CONNECTING.toNanos();
       if (error instanceof HttpConnectTimeoutException && mayGoOn) {
@@ -286,7 +345,14 @@ final class Attempt {
             server.url + ": " + Objects.requireNonNullElse(error.getMessage(), "cannot connect"));
       }
       boolean allFailed = failures.size() == candidates.size();
-      if (allFailed && mayGoOn && secondBest == null && !catchingUp.isEmpty()) {
+      // A node that is still working on it may answer, unless it is frozen.
+      boolean noHope =
+          refusals >= MOST_REFUSALS
+              && working.stream().allMatch(other -> other.seemsFrozen(ALIVE_FOR));
+      if (busy != null && (allFailed || noHope)) {
+        Optional.ofNullable(secondBest).ifPresent(Runnable::run);
+        result.completeExceptionally(busy);
+      } else if (allFailed && mayGoOn && secondBest == null && !catchingUp.isEmpty()) {
         unlessDoneIn(RETRY_AFTER, result, this::retryThoseCatchingUp);
       } else if (allFailed) {
         Optional.ofNullable(secondBest).ifPresent(Runnable::run);
@@ -312,7 +378,7 @@ final class Attempt {
             .map(each -> each.getKey() + "=" + URLEncoder.encode(each.getValue(), UTF_8))
             .collect(Collectors.joining("&"));
     return HttpRequest.newBuilder(url.resolve("/v1/" + path + (query.isEmpty() ? "" : "?" + query)))
-        .timeout(TIMEOUT);
+        .timeout(ClusterApi.TIMEOUT);
   }
 
   private static boolean isCutOff(HttpResponse<?> reply) {

@@ -8,11 +8,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class Server {
   static final Duration AVOID_FOR = Duration.ofSeconds(1);
 
-  /**
-   * Twice what a node works on. Each request takes a connection, so without a bound a slow node
-   * would be made slower by a handshake for every request that waits.
-   */
-  final Turnstile connections = new Turnstile(32);
+  final Turnstile connections = new Turnstile(ClusterApi.CONNECTIONS_TO_A_NODE);
 
   final URI url;
   final AtomicInteger underWay = new AtomicInteger();

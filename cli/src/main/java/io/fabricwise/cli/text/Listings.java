@@ -1,5 +1,8 @@
 package io.fabricwise.cli.text;
 
+import java.util.stream.Stream;
+import java.util.Optional;
+import io.fabricwise.model.Overload;
 import com.google.common.net.HostAndPort;
 import io.fabricwise.model.Placement;
 import io.fabricwise.model.Times;
@@ -126,7 +129,8 @@ public final class Listings {
                         + (node.damagedBlocks() > 0
                             ? ", with " + node.damagedBlocks() + " damaged blocks: see its log"
                             : "")));
-    if (status.copies() < Placement.COPIES) {
+    status.nodes().forEach(node -> overload(node).ifPresent(lines::add));
+if (status.copies() < Placement.COPIES) {
       lines.add(
           "This cluster keeps only "
               + (status.copies() == 1 ? "one copy" : "two copies")
@@ -161,7 +165,21 @@ public final class Listings {
     return lines;
   }
 
-  private static String trouble(Status.Device device, Instant now) {
+  private static Optional<String> overload(Status.Node node) {
+    Status.Load load = node.load();
+    if (load == null) {
+      return Optional.empty();
+    }
+    String gaveWay =
+        Stream.of(Overload.values())
+            .filter(what -> load.overloads().containsKey(what.word()))
+            .map(what -> String.format(Locale.ROOT, "%,d %s", load.overloads().get(what.word()), what.description()))
+            .collect(Collectors.joining(", "));
+    return Optional.of("Overload at %s in the last 5 minutes: %s. Changes there are now delayed by %s ms.".formatted(node.name(), gaveWay, load.delayMs()))
+        .filter(_ -> !gaveWay.isEmpty());
+  }
+
+private static String trouble(Status.Device device, Instant now) {
     String text = "";
     if (device.lagging()) {
       text +=

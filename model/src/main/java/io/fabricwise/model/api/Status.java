@@ -3,6 +3,7 @@ package io.fabricwise.model.api;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +24,20 @@ public record Status(
   /**
    * @param state {@code up}, {@code catching_up} or {@code down}
    * @param damagedBlocks those that it has found, and has not been able to mend yet
+   * @param load null for a node that is down
    */
-  public record Node(String name, String state, int damagedBlocks) {}
+  public record Node(
+      String name,
+      String state,
+      int damagedBlocks,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Load load) {}
+
+  /**
+   * @param delayMs how much longer than at their quickest the rounds of state changes take there
+   * @param overloads what has given way in the last five minutes, by the words of {@link
+   *     io.fabricwise.model.Overload}
+   */
+  public record Load(long delayMs, Map<String, Long> overloads) {}
 
   public record Device(
       String device,

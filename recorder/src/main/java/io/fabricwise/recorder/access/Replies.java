@@ -6,6 +6,7 @@ import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.model.api.Problem;
 import io.fabricwise.model.codec.Json;
 
@@ -29,6 +30,18 @@ public final class Replies {
   public static HttpResponse catchingUp() {
     return problem(HttpStatus.SERVICE_UNAVAILABLE, "this node is catching up: ask another")
         .mapHeaders(headers -> headers.toBuilder().addInt(HttpHeaderNames.RETRY_AFTER, 1).build());
+  }
+
+  public static HttpResponse busy(long retryAfterSeconds) {
+    return problem(
+            HttpStatus.SERVICE_UNAVAILABLE,
+            "too many requests are waiting: try again in " + retryAfterSeconds + " s")
+        .mapHeaders(
+            headers ->
+                headers.toBuilder()
+                    .addLong(HttpHeaderNames.RETRY_AFTER, retryAfterSeconds)
+                    .add(ClusterApi.BUSY_HEADER, "true")
+                    .build());
   }
 
   public static HttpResponse starting() {

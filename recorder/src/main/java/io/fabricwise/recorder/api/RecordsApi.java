@@ -34,9 +34,10 @@ final class RecordsApi {
     this.store = store;
   }
 
-  void addTo(Routes routes) {
+  /** Apart, so that readers cannot keep records out. */
+  void addTo(Routes routes, Routes exports) {
     routes.heavy().post("records", this::record);
-    routes.heavy().get("export", Set.of("device", "from", "expired", "began"), this::export);
+    exports.heavy().get("export", Set.of("device", "from", "expired", "began"), this::export);
     routes.post("seal", (_, _) -> seal());
   }
 

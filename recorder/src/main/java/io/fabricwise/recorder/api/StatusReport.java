@@ -48,7 +48,11 @@ final class StatusReport {
         streams.nodes().stream()
             .map(
                 node ->
-                    new Status.Node(node.name(), state(node), damage.getOrDefault(node.name(), 0)))
+                    new Status.Node(
+                        node.name(),
+                        state(node),
+                        damage.getOrDefault(node.name(), 0),
+                        streams.loads().get(node.name())))
             .toList(),
         IntStream.range(0, names.size())
             .mapToObj(i -> device(names.get(i), state.get(i), now))

@@ -13,7 +13,8 @@ import io.fabricwise.model.Times;
 import io.fabricwise.recorder.api.Parameters;
 import io.fabricwise.recorder.api.Routes;
 import io.fabricwise.recorder.api.Routes.NotNowException;
-import io.fabricwise.recorder.query.Workers;
+import io.fabricwise.recorder.api.admission.Admissions;
+import io.fabricwise.recorder.api.admission.Work;
 import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.store.StreamLog;
 import io.fabricwise.recorder.store.SweptCopies;
@@ -24,23 +25,21 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
 
 /** Serves this node's copies to a {@link Backup}, on threads that nothing else waits for. */
-public final class BackupApi implements AutoCloseable {
+public final class BackupApi {
   private static final int PAGE_BYTES = 1 << 20;
   private static final long REFRESH_LIMIT_MICROS = 2 * Times.SECOND;
 
-  private final ExecutorService workers = Workers.pool("backup", 2, 32);
   private final Streams streams;
   private final Store store;
 
   record Heads(List<Head> streams) {}
 
-  public BackupApi(ServerBuilder server, Streams streams, Store store) {
+  public BackupApi(ServerBuilder server, Streams streams, Admissions admissions, Store store) {
     this.streams = streams;
     this.store = store;
-    Routes routes = new Routes(server, streams, workers).heavy();
+    Routes routes = new Routes(server, streams, admissions, Work.BACKUPS).heavy();
     routes.get("backup/streams", Set.of("device"), given -> heads(given.device()));
     routes.serve("backup/page", Set.of("device", "incarnation", "kind", "from", "to"), this::page);
   }
@@ -133,12 +132,5 @@ public final class BackupApi implements AutoCloseable {
     } catch (ExecutionException e) {
       throw new IllegalStateException(e);
     }
-  }
-
-  /** Returns when no request is using the store any more. */
-  @Override
-  public void close() {
-    workers.shutdownNow();
-    workers.close();
   }
 }

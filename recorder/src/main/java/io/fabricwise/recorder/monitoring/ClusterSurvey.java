@@ -6,8 +6,11 @@ import static java.util.stream.Collectors.toSet;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.access.Credential;
 import io.fabricwise.model.ClusterMap;
+import io.fabricwise.model.Overload;
+import io.fabricwise.model.Times;
 import io.fabricwise.recorder.streams.Streams.NodeStatus;
 import io.fabricwise.recorder.streams.member.StreamNode;
+import io.micrometer.core.instrument.FunctionCounter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -24,6 +27,12 @@ public final class ClusterSurvey implements Runnable {
     this.gauges = new Gauges(metrics);
     this.node = node;
     this.folder = folder;
+    for (Overload what : Overload.values()) {
+      FunctionCounter.builder("fabricwise.overloads", node.overloads(), all -> all.total(what))
+          .description("What has given way to state changes, or to other requests")
+          .tag("what", what.word())
+          .register(metrics.registry());
+    }
   }
 
   @Override
@@ -43,6 +52,10 @@ public final class ClusterSurvey implements Runnable {
     StreamNode.Gauges own = node.gauges();
     gauges.set("streams.behind", "Streams that this node has yet to copy", own.streamsBehind());
     gauges.set("streams.disputed", "Devices whose replicas disagree", own.disputed().size());
+    gauges.set(
+        "delay.seconds",
+        "How much longer than at their quickest changes take here",
+        (double) node.delayMicros() / Times.SECOND);
     gauges.set("in.flight.bytes", "Frames that wait for their replicas", own.inFlightBytes());
     try {
       gauges.set(

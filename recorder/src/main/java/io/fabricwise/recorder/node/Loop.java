@@ -15,9 +15,11 @@ import java.util.function.LongSupplier;
  */
 final class Loop implements Executor, AutoCloseable {
   private static final int TASKS_PER_FLUSH = 32;
+  private static final Duration MOST_TICK_DELAY = Duration.ofMillis(20);
   private static final Duration STUCK_AFTER = Duration.ofSeconds(30);
 
   private final ConcurrentLinkedQueue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final ConcurrentLinkedQueue<Runnable> urgent = new ConcurrentLinkedQueue<>();
   private final Thread thread = new Thread(this::run, "streams");
   private Runnable tick = () -> {};
   private LongSupplier flush = () -> Long.MAX_VALUE;
@@ -36,6 +38,16 @@ final class Loop implements Executor, AutoCloseable {
   @Override
   public void execute(Runnable task) {
     tasks.add(task);
+    wake();
+  }
+
+  /** Ahead of the queue, for pings: behind it, a node that is only slow would be taken for dead. */
+  void executeFirst(Runnable task) {
+    urgent.add(task);
+    wake();
+  }
+
+  private void wake() {
     if (parked) {
       LockSupport.unpark(thread);
     }
@@ -53,19 +65,30 @@ final class Loop implements Executor, AutoCloseable {
     return System.nanoTime() - nextTick < STUCK_AFTER.toNanos();
   }
 
+  /** Stops for a tick that is due, so that pings go out and credit is reviewed on time. */
+  private void runSome() {
+    for (int i = 0; i < TASKS_PER_FLUSH; i++) {
+      Runnable task = urgent.isEmpty() ? tasks.poll() : urgent.poll();
+      if (task == null) {
+        return;
+      }
+      task.run();
+      if (System.nanoTime() - nextTick >= MOST_TICK_DELAY.toNanos()) {
+        return;
+      }
+    }
+  }
+
   private void run() {
     while (!closed) {
       if (System.nanoTime() - nextTick >= 0) {
         nextTick = System.nanoTime() + StreamNode.TICK * 1_000;
         tick.run();
       }
-      Runnable task;
-      for (int i = 0; i < TASKS_PER_FLUSH && (task = tasks.poll()) != null; i++) {
-        task.run();
-      }
+      runSome();
       long untilFlush = flush.getAsLong();
       parked = true;
-      if (tasks.isEmpty()) {
+      if (tasks.isEmpty() && urgent.isEmpty()) {
         LockSupport.parkNanos(Math.min(untilFlush, nextTick - System.nanoTime()));
       }
       parked = false;

@@ -75,12 +75,12 @@ final class PeerLinks implements Network, AutoCloseable {
 
   @Override
   public boolean send(String peer, Link link, PeerMessage message) {
-    List<PeerLink> three = links.get(peer);
-    if (three == null) {
+    List<PeerLink> toPeer = links.get(peer);
+    if (toPeer == null) {
       return false;
     }
-    waiting.add(three.get(link.ordinal()));
-    return three.get(link.ordinal()).send(message);
+    waiting.add(toPeer.get(link.ordinal()));
+    return toPeer.get(link.ordinal()).send(message);
   }
 
   void tick(List<Streams.NodeStatus> nodes) {
@@ -113,6 +113,6 @@ final class PeerLinks implements Network, AutoCloseable {
 
   @Override
   public void close() {
-    links.values().forEach(three -> three.forEach(PeerLink::close));
+    links.values().forEach(toPeer -> toPeer.forEach(PeerLink::close));
   }
 }

@@ -16,9 +16,9 @@ final class PeerService extends PeerGrpc.PeerImplBase {
   private static final int WINDOW = 8;
 
   private final StreamNode node;
-  private final Executor loop;
+  private final Loop loop;
 
-  PeerService(StreamNode node, Executor loop) {
+  PeerService(StreamNode node, Loop loop) {
     this.node = node;
     this.loop = loop;
   }
@@ -45,7 +45,11 @@ final class PeerService extends PeerGrpc.PeerImplBase {
             envelope.getMessagesList().stream()
                 .filter(each -> node.isWellFormed(from, each))
                 .toList();
-        loop.execute(
+        boolean pings =
+            !messages.isEmpty()
+                && messages.stream().allMatch(each -> each.hasPing() || each.hasPong());
+        Executor queue = pings ? loop::executeFirst : loop;
+        queue.execute(
             () -> {
               messages.forEach(each -> node.receiveWellFormed(from, each));
               if (++handled == WINDOW / 2) {

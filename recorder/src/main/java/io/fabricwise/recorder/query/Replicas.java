@@ -2,6 +2,7 @@ package io.fabricwise.recorder.query;
 
 import io.fabricwise.model.Placement;
 import io.fabricwise.recorder.streams.Streams;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,13 +12,19 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /** The nodes that can be read from, and the order in which to try them. */
 final class Replicas {
+  private static final Duration LEAST_HEDGE_AFTER = Duration.ofMillis(15);
+  private static final Duration MOST_HEDGE_AFTER = Duration.ofMillis(500);
+
   private final Streams streams;
   private final Function<String, Replica> byName;
   private final Set<String> stalled = ConcurrentHashMap.newKeySet();
+
+  private final AtomicLong usualNanos = new AtomicLong();
 
   Replicas(Streams streams, Function<String, Replica> byName) {
     this.streams = streams;
@@ -26,6 +33,24 @@ final class Replicas {
 
   String self() {
     return streams.self();
+  }
+
+  /** When all nodes are slow, a second read only slows them further. */
+  Duration hedgeAfter() {
+    long usual = Math.max(3 * usualNanos.get(), 1_000 * streams.delayMicros());
+    return Duration.ofNanos(
+        Math.clamp(usual, LEAST_HEDGE_AFTER.toNanos(), MOST_HEDGE_AFTER.toNanos()));
+  }
+
+  /** Learns from a peer's reply how long they take. One slow peer moves that only a little. */
+  void time(CompletableFuture<?> reply) {
+    long sentAt = System.nanoTime();
+    var _ =
+        reply.thenRun(
+            () -> {
+              long took = Math.min(System.nanoTime() - sentAt, hedgeAfter().toNanos());
+              usualNanos.updateAndGet(usual -> usual + (took - usual) / 16);
+            });
   }
 
   Replica get(String node) {

@@ -4,11 +4,12 @@ import io.fabricwise.wire.peer.PeerMessage;
 
 /** One-way links to the other nodes. A link keeps its order, and may lose messages. */
 public interface Network {
-  /** Each peer has three links, so that bulk never queues in front of an acknowledgement. */
+  /** Bulk never queues in front of an acknowledgement, and nothing in front of a ping. */
   enum Link {
     STATE,
     PACKETS,
-    REPAIR
+    REPAIR,
+    PINGS
   }
 
   /** Never blocks. Returns false, and drops the message, if the link's queue is full. */

@@ -2,14 +2,17 @@ package io.fabricwise.recorder.query;
 
 import io.fabricwise.model.Placement;
 import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.api.Status;
 import io.fabricwise.recorder.store.Origin;
 import io.fabricwise.recorder.store.Store;
+import io.fabricwise.recorder.streams.Overloads;
 import io.fabricwise.recorder.streams.Streams;
 import io.fabricwise.wire.DeviceNames;
 import io.fabricwise.wire.Frame;
 import io.fabricwise.wire.FrameReply;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -71,6 +74,21 @@ public record FakeStreams(
   @Override
   public CompletableFuture<Void> originSettled() {
     return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public long delayMicros() {
+    return 0;
+  }
+
+  @Override
+  public Overloads overloads() {
+    return new Overloads();
+  }
+
+  @Override
+  public Map<String, Status.Load> loads() {
+    return Map.of();
   }
 
   @Override

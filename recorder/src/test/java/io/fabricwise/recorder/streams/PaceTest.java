@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.streams;
 
+import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,28 +9,31 @@ import io.fabricwise.recorder.store.StreamStore.Lane;
 import io.fabricwise.recorder.streams.catchup.Pace;
 import io.fabricwise.wire.Batch;
 import java.util.Collections;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PaceTest {
   private static final Batch MEGABYTE =
       Batch.newBuilder().addEntries(ByteString.copyFrom(new byte[1_000_000])).build();
 
-  private final Pace pace = new Pace(Lane.STATE, 0);
-  private long now;
-
   @Test
-  void aBusyNodeCopiesJustFasterThanDevicesWriteAndAQuietOneAtFullSpeed() {
-    assertThat(megabytesCopiedFromFourPeersWhileWriting(40)).isBetween(41L, 50L);
-    assertThat(megabytesCopiedFromFourPeersWhileWriting(5)).isBetween(25L, 30L);
-    assertThat(megabytesCopiedFromFourPeersWhileWriting(0)).isGreaterThan(100);
+  void aNodeCopiesAtFullSpeedWhileChangesAreNotDelayedHoweverBusyItIs() {
+    for (Lane lane : Lane.values()) {
+      assertThat(megabytesFromFourPeers(lane, 0, 0)).isGreaterThan(100);
+      assertThat(megabytesFromFourPeers(lane, 40, 20 * MILLISECOND)).isGreaterThan(100);
+    }
   }
 
-  private long megabytesCopiedFromFourPeersWhileWriting(int megabytes) {
-    List<Batch> batches = Collections.nCopies(megabytes, MEGABYTE);
-    pace.onProposed(batches);
-    now += SECOND;
-    pace.tick(now, false);
-    return 4L * pace.bytes * SECOND / pace.interval() / 1_000_000;
+  @Test
+  void withNothingToSpareItCopiesStateJustFasterThanDevicesWriteAndPacketsTrickle() {
+    assertThat(megabytesFromFourPeers(Lane.STATE, 40, SECOND / 4)).isBetween(41L, 50L);
+    assertThat(megabytesFromFourPeers(Lane.STATE, 5, SECOND / 4)).isBetween(6L, 7L);
+    assertThat(megabytesFromFourPeers(Lane.PACKETS, 40, SECOND / 4)).isBetween(1L, 3L);
+  }
+
+  private static long megabytesFromFourPeers(Lane lane, int megabytesWritten, long delay) {
+    Pace pace = new Pace(lane, 0);
+    pace.onProposed(Collections.nCopies(megabytesWritten, MEGABYTE));
+    pace.tick(SECOND, false, delay);
+    return 4 * pace.bytesASecond() / 1_000_000;
   }
 }

@@ -34,6 +34,7 @@ final class Gauges {
       long cpuNanos,
       long networkCpuNanos,
       List<Boolean> backedUp,
+      List<Boolean> givingWay,
       double trafficLagSeconds,
       double changeLagSeconds) {}
 
@@ -86,6 +87,7 @@ final class Gauges {
                 ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos(),
                 networkCpuNanos(),
                 playback.backedUp(),
+                simulation.agents.all().stream().map(Agent::isGivingWay).toList(),
                 playback.trafficLagSeconds(),
                 playback.changeLagSeconds()));
     hosts.serve(

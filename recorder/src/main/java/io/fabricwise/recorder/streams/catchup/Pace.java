@@ -3,33 +3,43 @@ package io.fabricwise.recorder.streams.catchup;
 import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 
+import io.fabricwise.model.Priority;
 import io.fabricwise.recorder.store.StreamStore.Lane;
 import io.fabricwise.wire.Batch;
 import java.util.List;
 
 /**
- * How fast one lane is copied from each peer. A quiet node copies at full speed. On a busy one that
- * would take the cores that questions and acknowledgements need, so it copies only as much faster
- * than the devices write as it must to catch up.
+ * How fast one lane is copied from each peer: with the capacity that is spare. One fetch is out at
+ * a time, so it is sized for the time that the last one took.
+ *
+ * <p>As changes are delayed, copying gives way like other bulk work. Packets then only trickle.
+ * State goes on somewhat faster than devices write it, since it must catch up before a second node
+ * fails.
  */
 public final class Pace {
   private static final long QUICKEST = 10 * MILLISECOND;
-  private static final long SLOWEST = 35 * MILLISECOND;
-  private static final long BUSY_BYTES_A_SECOND = 2 << 20;
+  private static final int LEAST_BYTES_A_SECOND = 512 << 10;
 
   /** With the usual four peers, copies then outrun writes by a fifth. */
   private static final double SHARE_OF_WRITES = 0.3;
 
-  /** The size of a full fetch. */
-  public final int bytes;
+  private static final int LEAST_FETCH_BYTES = 256 << 10;
 
+  /** Taking in more at once would hold up the votes for too long. */
+  private static final int MOST_FETCH_BYTES = 1 << 20;
+
+  /** Unless they wait for the copy anyway. */
+  private static final int AWAITED_FETCH_BYTES = 4 << 20;
+
+  private final Lane lane;
   private long countedSince;
   private long counted;
+  private long writtenASecond;
+  private long delay;
   private boolean needed;
-  private long bytesASecond;
 
   public Pace(Lane lane, long now) {
-    bytes = lane == Lane.PACKETS ? 1 << 20 : 256 << 10;
+    this.lane = lane;
     countedSince = now;
   }
 
@@ -43,19 +53,41 @@ public final class Pace {
   }
 
   /** While a neighbour is down, the node is {@code needed}: writes wait for what it lacks. */
-  public void tick(long now, boolean needed) {
+  public void tick(long now, boolean needed, long delayMicros) {
     this.needed = needed;
+    delay = delayMicros;
     if (now - countedSince >= SECOND / 4) {
-      bytesASecond = counted * SECOND / (now - countedSince);
+      writtenASecond = counted * SECOND / (now - countedSince);
       counted = 0;
       countedSince = now;
     }
   }
 
-  /** The least time from one fetch to the next. */
-  public long interval() {
-    return needed || bytesASecond < BUSY_BYTES_A_SECOND
-        ? QUICKEST
-        : Math.clamp((long) (bytes / SHARE_OF_WRITES * SECOND / bytesASecond), QUICKEST, SLOWEST);
+  public long bytesASecond() {
+    int most = (int) (MOST_FETCH_BYTES * SECOND / QUICKEST);
+    if (lane == Lane.PACKETS) {
+      return (needed ? Priority.PACKETS : Priority.BULK)
+          .allowance(LEAST_BYTES_A_SECOND, most, delay);
+    }
+    int least = Math.clamp((long) (SHARE_OF_WRITES * writtenASecond), LEAST_BYTES_A_SECOND, most);
+    return (needed ? Priority.COUNTS : Priority.BULK).allowance(least, most, delay);
+  }
+
+  /**
+   * The size of a fetch, after one that brought so much in so long. It doubles at most, and only
+   * while replies are prompt, so a slow link is not clogged.
+   */
+  int fetchBytes(boolean urgent, int lastBytes, long lastMicros) {
+    long wanted =
+        urgent && needed
+            ? AWAITED_FETCH_BYTES
+            : Math.min(MOST_FETCH_BYTES, bytesASecond() * Math.max(QUICKEST, lastMicros) / SECOND);
+    long carried = lastMicros < SECOND ? 2L * lastBytes : lastBytes / 2;
+    return (int) Math.max(LEAST_FETCH_BYTES, Math.min(wanted, carried));
+  }
+
+  /** The least time from the start of a fetch that brought this much to the next. */
+  long interval(int bytes) {
+    return Math.max(QUICKEST, bytes * SECOND / bytesASecond());
   }
 }

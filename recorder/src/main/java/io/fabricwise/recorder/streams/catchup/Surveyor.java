@@ -11,6 +11,7 @@ import io.fabricwise.recorder.store.StreamStore.Lane;
 import io.fabricwise.recorder.store.StreamStore.Room;
 import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.Network.Link;
+import io.fabricwise.recorder.streams.Timeouts;
 import io.fabricwise.recorder.streams.peers.Peers;
 import io.fabricwise.recorder.streams.peers.Term;
 import io.fabricwise.recorder.streams.replica.Replica;
@@ -53,9 +54,6 @@ public final class Surveyor {
   /** A new map reaches every node within about this time. */
   private static final long MAP_PATIENCE = 20 * MILLISECOND;
 
-  /** Most of what a peer is ahead by is already on its way here. */
-  private static final long GRACE = 100 * MILLISECOND;
-
   private static final class Pass {
     final Patience patience = new Patience(TIMEOUT);
     int nextShard;
@@ -75,7 +73,7 @@ public final class Surveyor {
     List<Integer> shards = List.of();
   }
 
-  private record Lag(String peer, StreamId id, Goal goal, long dueAt) {}
+  private record Lag(String peer, StreamId id, Goal goal, long foundAt) {}
 
   private final Host host;
   private final Replica replica;
@@ -125,13 +123,23 @@ public final class Surveyor {
 
   public void tick() {
     passes.forEach(this::ask);
-    while (!lags.isEmpty() && lags.getFirst().dueAt() <= host.now()) {
+    while (!lags.isEmpty() && host.now() - lags.getFirst().foundAt() >= grace()) {
       Lag lag = lags.removeFirst();
       if (!lag.goal().isMetBy(replica.find(lag.id()))) {
         fetcher.want(lag.peer(), lag.id(), lag.goal());
       }
     }
     watchForMissedWrites();
+  }
+
+  /** Most of what a peer is ahead by is already on its way here. */
+  private long grace() {
+    return peers.rounds().patience(Timeouts.LEAST_IN_FLIGHT);
+  }
+
+  private boolean isInGrace() {
+    return host.now() - uncheckedAt <= Timeouts.LEAST_IN_FLIGHT
+        || (!lags.isEmpty() && lags.getFirst().foundAt() <= uncheckedAt + Timeouts.LEAST_IN_FLIGHT);
   }
 
   private void watchForMissedWrites() {
@@ -144,7 +152,7 @@ public final class Surveyor {
       uncheckedAt = pass.away || pass.unchecked.isEmpty() ? uncheckedAt : host.now();
     }
     // What the last page found joins the backlog only after its grace.
-    boolean open = host.now() - uncheckedAt <= GRACE || (checking && fetcher.backlog() > 0);
+    boolean open = isInGrace() || (checking && fetcher.backlog() > 0);
     checking = anyAway || open;
     cutOff = allAway || (cutOff && open);
   }
@@ -162,7 +170,7 @@ public final class Surveyor {
 
   /** With a neighbour that is back, or that is away and not yet lost. */
   public boolean hasYetToCompare() {
-    return host.now() - uncheckedAt <= GRACE
+    return isInGrace()
         || (anyAway
             && neighbours.stream()
                 .anyMatch(
@@ -170,8 +178,8 @@ public final class Surveyor {
                         requireNonNull(passes.get(peer)).away && !Ledger.isLost(peer, host.map())));
   }
 
-  public boolean isANeighbourAway() {
-    return anyAway;
+  public boolean isANeighbourDown() {
+    return anyAway && !peers.upNow().containsAll(neighbours);
   }
 
   /** Whether a neighbour is out of reach, or was, and what it holds has yet to be made up for. */
@@ -225,7 +233,7 @@ public final class Surveyor {
         standing.owe(from, head);
         fetcher.wantOwed(from, id, goal);
       } else {
-        lags.add(new Lag(from, id, goal, host.now() + GRACE));
+        lags.add(new Lag(from, id, goal, host.now()));
       }
     }
     losses.onHeads(from, heads, pass.leastGeneration, counted);

@@ -1,7 +1,5 @@
 package io.fabricwise.recorder.streams.member;
 
-import static io.fabricwise.model.Times.MILLISECOND;
-
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
@@ -15,8 +13,6 @@ import io.fabricwise.wire.peer.Propose;
  * by the time that it arrives. Without those that came meanwhile, the next would meet a hole again.
  */
 final class EarlyBatches {
-  /** A few fetches. Each batch is kept for one to two such spells. */
-  private static final long SPELL = 150 * MILLISECOND;
 
   /** For one spell, of whole proposals, since a batch holds on to all that came with it. */
   private static final long MOST_BYTES = 16 << 20;
@@ -46,9 +42,10 @@ final class EarlyBatches {
     return Iterables.concat(older.get(id), newer.get(id));
   }
 
-  void tick(long now) {
+  /** A batch is kept for one to two spells, each somewhat longer than a {@code fetch} takes. */
+  void tick(long now, long fetch) {
     if (now >= spellEndsAt) {
-      spellEndsAt = now + SPELL;
+      spellEndsAt = now + fetch * 3 / 2;
       older = newer;
       newer = ArrayListMultimap.create();
       bytes = 0;

@@ -6,6 +6,8 @@ import com.google.common.collect.Sets;
 import io.fabricwise.recorder.cluster.Report;
 import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.Network.Link;
+import io.fabricwise.recorder.streams.Overloads;
+import io.fabricwise.recorder.streams.Timeouts;
 import io.fabricwise.recorder.streams.catchup.Standing;
 import io.fabricwise.recorder.streams.peers.ClockCheck;
 import io.fabricwise.recorder.streams.peers.ClusterClock;
@@ -29,7 +31,6 @@ import java.util.function.Consumer;
  * Pings the peers, and passes what comes back to the liveness, the clock and the disk's witness.
  */
 final class Heartbeat {
-  private static final long INTERVAL = 100 * MILLISECOND;
 
   private record Arrivals(long epoch, List<Integer> shards) {}
 
@@ -41,6 +42,7 @@ final class Heartbeat {
   private final Readiness readiness;
   private final ShardLoads loads;
   private final Term term;
+  private final Overloads overloads;
   private final Rota rota;
   private final ClockCheck clockCheck;
   private final StopClaim stopClaim;
@@ -62,7 +64,9 @@ final class Heartbeat {
       Standing standing,
       Readiness readiness,
       ShardLoads loads,
-      Term term) {
+      Term term,
+      Overloads overloads) {
+    this.overloads = overloads;
     this.term = term;
     this.loads = loads;
     this.host = host;
@@ -104,7 +108,7 @@ final class Heartbeat {
     if (host.now() < nextAt) {
       return;
     }
-    nextAt = host.now() + INTERVAL;
+    nextAt = host.now() + Timeouts.PING_EVERY;
     witness.watch(peers::isUp, rota::isClosest, clock.now());
     witness.save(standing.isWhole());
     term.tick();
@@ -130,44 +134,41 @@ final class Heartbeat {
             .build();
     List<String> due = rota.beat(witness.takeNews() || !report.equals(told));
     told = report;
-    Ping ping =
-        report.toBuilder()
-            .setSentAt(host.now())
-            .setTerm(term.current())
-            .setGeneration(witness.generation())
-            .putAllLoads(loads.takeReport())
-            .putAllLate(rota.late())
-            .addAllDown(down())
-            .build();
+    Ping ping = asOfNow(report).putAllLoads(loads.takeReport()).putAllLate(rota.late()).build();
     peers.pinged(host.name(), ping);
     PeerMessage usual = PeerMessage.newBuilder().setPing(ping).build();
     // A stranger gets few pings, so each of them has the loads.
     PeerMessage rare =
         PeerMessage.newBuilder().setPing(ping.toBuilder().putAllLoads(loads.latest())).build();
-    due.forEach(peer -> host.network().send(peer, Link.STATE, rota.isClosest(peer) ? usual : rare));
+    due.forEach(peer -> host.network().send(peer, Link.PINGS, rota.isClosest(peer) ? usual : rare));
+  }
+
+  private Ping.Builder asOfNow(Ping report) {
+    return report.toBuilder()
+        .setSentAt(host.now())
+        .setTerm(term.current())
+        .setGeneration(witness.generation())
+        .setDelayMs((int) (peers.rounds().delayMicros() / MILLISECOND))
+        .putAllOverloads(overloads.lately(host.now()))
+        .addAllDown(down());
   }
 
   private List<String> down() {
-    return host.peers().stream().filter(peer -> !peers.isUp(peer)).toList();
+    return host.peers().stream()
+        .filter(peer -> !peers.isUp(peer) || peers.credit().hasMissedState(peer))
+        .toList();
   }
 
   /** Pings two peers out of turn, so that one answers though the other has just failed. */
   private void pingNow() {
-    Ping ping =
-        told.toBuilder()
-            .setRun(run)
-            .setSentAt(host.now())
-            .setTerm(term.current())
-            .setGeneration(witness.generation())
-            .addAllDown(down())
-            .build();
+    Ping ping = asOfNow(told).setRun(run).build();
     host.peers().stream()
         .filter(peer -> peers.isUp(peer) && rota.isClosest(peer))
         .limit(2)
         .forEach(
             peer ->
                 host.network()
-                    .send(peer, Link.STATE, PeerMessage.newBuilder().setPing(ping).build()));
+                    .send(peer, Link.PINGS, PeerMessage.newBuilder().setPing(ping).build()));
   }
 
   /** Safe on any thread. */
@@ -212,7 +213,7 @@ final class Heartbeat {
             .setRestored(host.store().origin().isPresent())
             .setObjectsToStop(stopClaim.isStopping() || (needsNeighbours && !waitsForRoom))
             .setMapVersion(host.map().version());
-    host.network().send(from, Link.STATE, PeerMessage.newBuilder().setPong(pong).build());
+    host.network().send(from, Link.PINGS, PeerMessage.newBuilder().setPong(pong).build());
   }
 
   void onPong(String from, Pong pong) {
@@ -227,7 +228,7 @@ final class Heartbeat {
         readiness.onServingPeer();
       }
       clock.onPong(from, pong);
-      peers.answered(from);
+      peers.answered(from, host.now() - pong.getPing().getSentAt());
       stopClaim.onPong(from, pong);
       clockCheck.onPong(pong.getPing().getSentAt(), pong.getClusterTime());
       rota.answered(from, pong.getPing().getSentAt());

@@ -46,6 +46,7 @@ public final class Tally {
   private final Histogram proofVertices = new Histogram(4);
   private final Histogram proofDevices = new Histogram(4);
   private final Histogram latestWaitMicros = new Histogram(3);
+  private final Histogram latestFailureMicros = new Histogram(3);
   private final Map<RecorderFault, Double> servingAt = new ConcurrentHashMap<>();
   private final Map<RecorderFault, Span> observed = new ConcurrentHashMap<>();
   private final Map<String, Integer> keptMisses = new HashMap<>();
@@ -107,6 +108,7 @@ public final class Tally {
   }
 
   public synchronized void failed(Asking asking, double waitMillis, String error) {
+    latestFailureMicros.recordValue(Math.max(0, Math.round(waitMillis * 1000)));
     Score score = Scorer.ofError(asking.question().leeway(), error);
     boolean excused = !score.right() && beyondPromise(waited(asking, waitMillis));
     asked.add(new Asked(asking, waitMillis, excused ? Score.EXCUSED : score, null, error, ""));
@@ -247,6 +249,13 @@ public final class Tally {
   public synchronized Histogram takeWaitMicros() {
     Histogram waits = latestWaitMicros.copy();
     latestWaitMicros.reset();
+    return waits;
+  }
+
+  /** The same, of the questions that got no answer. */
+  public synchronized Histogram takeFailureMicros() {
+    Histogram waits = latestFailureMicros.copy();
+    latestFailureMicros.reset();
     return waits;
   }
 

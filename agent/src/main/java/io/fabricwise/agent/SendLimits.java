@@ -1,0 +1,41 @@
+package io.fabricwise.agent;
+
+import static io.fabricwise.model.Checks.check;
+import static io.fabricwise.model.Times.SECOND;
+
+/** The times and sizes by which lanes send. Times are in microseconds. */
+final class SendLimits {
+  static final int FRAME_BYTES = 512 << 10;
+
+  // What a lane may have unanswered on one link.
+  static final int LEAST_WINDOW_BYTES = 16 << 10;
+  static final int MOST_WINDOW_BYTES = 4 << 20;
+
+  /** A stream that keeps being refused sends only this much, until some of it is taken. */
+  static final int PROBE_BYTES = 1 << 10;
+
+  /** Larger batches than this are rationed when they are sent again. */
+  static final int LARGE_BATCH_BYTES = 4 << 10;
+
+  /** The longest that a frame waits before another node is tried. */
+  static final long MOST_PATIENCE = 2 * SECOND;
+
+  static final long GIVE_UP_AFTER = 10 * SECOND;
+
+  /** A link that has not answered for this long says nothing of the delay: it is an outage. */
+  static final long DELAY_STALE_AFTER = 2 * SECOND;
+
+  /** Counts and packets wait in memory for this long, so a cold start or a burst costs none. */
+  static final long SHED_AFTER = 10 * SECOND;
+
+  static {
+    check(PROBE_BYTES < LARGE_BATCH_BYTES, "a probe must not wait for a ration");
+    check(
+        LEAST_WINDOW_BYTES <= FRAME_BYTES && FRAME_BYTES <= MOST_WINDOW_BYTES,
+        "a frame fits a window");
+    check(MOST_PATIENCE < GIVE_UP_AFTER, "another node is tried before a frame is given up");
+    check(DELAY_STALE_AFTER < SHED_AFTER, "an outage must not pass for overload");
+  }
+
+  private SendLimits() {}
+}

@@ -1,0 +1,27 @@
+package io.fabricwise.model;
+
+import java.util.Locale;
+
+/** What a node counts when work gives way, for {@code status} and the metrics. */
+public enum Overload {
+  REFUSED_QUESTIONS("questions refused"),
+  REFUSED_BULK_READS("bulk reads refused"),
+  SHED_COUNTS("blocks of counts shed by agents"),
+  SHED_PACKETS("blocks of packets shed by agents"),
+  SKIPPED_REPLICAS("times a slow replica was left to catch up");
+
+  private final String description;
+
+  Overload(String description) {
+    this.description = description;
+  }
+
+  public String word() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Follows a number. */
+  public String description() {
+    return description;
+  }
+}

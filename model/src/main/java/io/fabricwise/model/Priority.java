@@ -1,0 +1,36 @@
+package io.fabricwise.model;
+
+import static io.fabricwise.model.Times.MILLISECOND;
+
+/**
+ * What gives way to state changes when the recorders cannot do everything, first to last. Agents
+ * and nodes follow the same order, from the same measure: the <em>delay</em>, which is how much
+ * longer than at their quickest the rounds of state changes take. See
+ * journal/decisions/overload.md.
+ */
+public enum Priority {
+  /** Exports, backups, listings, and the copying of packets to a node that missed them. */
+  BULK(60 * MILLISECOND),
+  PACKETS(120 * MILLISECOND),
+  COUNTS(250 * MILLISECOND),
+  QUESTIONS(400 * MILLISECOND);
+
+  /** Steep, so that each has given up nearly all before the next gives up anything. */
+  private static final long HALVED_EVERY = 20 * MILLISECOND;
+
+  private final long givesWayFrom;
+
+  Priority(long givesWayFrom) {
+    this.givesWayFrom = givesWayFrom;
+  }
+
+  public boolean givesWayAt(long delayMicros) {
+    return delayMicros > givesWayFrom;
+  }
+
+  /** What is left at this delay of an allowance, such as bytes in flight or questions at once. */
+  public int allowance(int least, int most, long delayMicros) {
+    double halvings = (double) Math.max(0, delayMicros - givesWayFrom) / HALVED_EVERY;
+    return (int) Math.max(least, most * Math.pow(0.5, halvings));
+  }
+}

@@ -1,0 +1,196 @@
+package io.fabricwise.recorder.api.admission;
+
+import io.fabricwise.model.Times;
+import io.fabricwise.recorder.streams.Overloads;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
+
+/**
+ * The queues for one kind of work: one for each credential, served in turn. Safe for many threads.
+ *
+ * <p>A credential is <em>ordinary</em> until the node is crowded and one of its several requests
+ * would wait over {@link Work#BEGIN_WITHIN}. It is then a <em>flood</em>, until none has been
+ * refused for a while. An ordinary request is patient. A flood's is refused unless it begins within
+ * that time, and at once if it is not expected to.
+ */
+final class Admission {
+  private record Waiting(Request request, long askedAt, CompletableFuture<Turn> turn) {}
+
+  private record Running(Caller caller, long beganAt) {}
+
+  private static final class Caller {
+    final ArrayDeque<Waiting> queue = new ArrayDeque<>();
+    int running;
+    long floodsUntil = Long.MIN_VALUE;
+  }
+
+  private final Work work;
+  private final IntSupplier atOnce;
+  private final LongSupplier ticker;
+  private final Overloads overloads;
+
+  /** The one that was served longest ago is first. */
+  private final LinkedHashMap<String, Caller> callers = new LinkedHashMap<>();
+
+  private final List<Running> running = new ArrayList<>();
+  private int waiting;
+  private long usualMicros;
+
+  /** Turns are given with no lock held, since they start work and send replies. */
+  private final Queue<Runnable> decided = new ConcurrentLinkedQueue<>();
+
+  Admission(Work work, IntSupplier atOnce, LongSupplier ticker, Overloads overloads) {
+    this.work = work;
+    this.atOnce = atOnce;
+    this.ticker = ticker;
+    this.overloads = overloads;
+  }
+
+  CompletableFuture<Turn> enter(Request request) {
+    var one =
+        new Waiting(request, ticker.getAsLong() - request.heldMicros(), new CompletableFuture<>());
+    decide(() -> admit(one));
+    return one.turn();
+  }
+
+  /** Refuses what has waited too long, and begins what now has room. */
+  void tick() {
+    decide(
+        () -> {
+          callers.values().forEach(this::expire);
+          callers
+              .values()
+              .removeIf(caller -> caller.running == 0 && caller.queue.isEmpty() && !floods(caller));
+        });
+  }
+
+  synchronized int running() {
+    return running.size();
+  }
+
+  private void decide(Runnable change) {
+    synchronized (this) {
+      change.run();
+      while (beginNext()) {
+        // Several may have room.
+      }
+    }
+    for (Runnable tell = decided.poll(); tell != null; tell = decided.poll()) {
+      tell.run();
+    }
+  }
+
+  private void admit(Waiting one) {
+    Caller caller = callers.computeIfAbsent(one.request().credential(), _ -> new Caller());
+    if (waiting == 0 && hasRoom(0)) {
+      begin(caller, one);
+      return;
+    } else if (one.request().spare()) {
+      // That loses nothing, so it is not counted.
+      tell(one, new Turn.Busy(1));
+      return;
+    }
+    long wait = expectedWait(caller);
+    boolean late = one.request().heldMicros() + wait > Work.BEGIN_WITHIN;
+    boolean many = caller.running + caller.queue.size() >= Work.FEW;
+    boolean crowded = running.size() + waiting >= work.crowd || wait > work.patience;
+    if (late && (floods(caller) || (many && crowded))) {
+      caller.floodsUntil = ticker.getAsLong() + Work.FLOOD_LASTS;
+      refuse(caller, one);
+    } else if (waiting >= Work.MOST_WAITING && !caller.queue.isEmpty()) {
+      refuse(caller, one);
+    } else {
+      caller.queue.add(one);
+      waiting++;
+    }
+  }
+
+  /** Before each of its own, every other credential begins one. */
+  private long expectedWait(Caller caller) {
+    long ahead = 1;
+    for (Caller each : callers.values()) {
+      ahead += Math.min(each.queue.size(), caller.queue.size() + 1);
+    }
+    return ahead * usualMicros / atOnce.getAsInt();
+  }
+
+  private boolean floods(Caller caller) {
+    return ticker.getAsLong() < caller.floodsUntil;
+  }
+
+  private void expire(Caller caller) {
+    long now = ticker.getAsLong();
+    for (Iterator<Waiting> all = caller.queue.iterator(); all.hasNext(); ) {
+      Waiting one = all.next();
+      // A client may have spent long on connecting, or on a dead node.
+      long limit = floods(caller) ? Work.BEGIN_WITHIN : work.patience + one.request().heldMicros();
+      boolean abandoned = one.request().abandoned().getAsBoolean();
+      if (abandoned || now - one.askedAt() > limit) {
+        all.remove();
+        waiting--;
+        if (abandoned) {
+          tell(one, new Turn.Busy(1));
+        } else {
+          refuse(caller, one);
+        }
+      }
+    }
+  }
+
+  private boolean beginNext() {
+    if (waiting == 0) {
+      return false;
+    }
+    for (Map.Entry<String, Caller> entry : callers.entrySet()) {
+      Caller caller = entry.getValue();
+      // One place is kept for whoever has none, so a person does not wait for a script's slow work.
+      if (!caller.queue.isEmpty() && hasRoom(caller.running == 0 && !floods(caller) ? 1 : 0)) {
+        waiting--;
+        begin(caller, caller.queue.remove());
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean hasRoom(int extra) {
+    int limit = atOnce.getAsInt();
+    long longAgo = ticker.getAsLong() - Work.LONG_RUNNING;
+    long old = running.stream().filter(each -> each.beganAt() <= longAgo).count();
+    return running.size() < Math.min(work.threads, limit + Math.min(old, limit) + extra);
+  }
+
+  private void begin(Caller caller, Waiting one) {
+    var begun = new Running(caller, ticker.getAsLong());
+    running.add(begun);
+    caller.running++;
+    callers.putLast(one.request().credential(), caller);
+    tell(one, new Turn.Begin(() -> decide(() -> end(begun))));
+  }
+
+  private void end(Running over) {
+    running.remove(over);
+    over.caller().running--;
+    // One request of a minute must not have the next hundred refused.
+    long took = Math.min(ticker.getAsLong() - over.beganAt(), Work.LONG_RUNNING);
+    usualMicros += (took - usualMicros) / 8;
+  }
+
+  private void refuse(Caller caller, Waiting one) {
+    overloads.add(work.refusal(), 1);
+    tell(one, new Turn.Busy(1 + expectedWait(caller) / Times.SECOND));
+  }
+
+  private void tell(Waiting one, Turn turn) {
+    decided.add(() -> one.turn().complete(turn));
+  }
+}

@@ -1,0 +1,82 @@
+package io.fabricwise.recorder.api.admission;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.fabricwise.recorder.query.Workers;
+import io.fabricwise.recorder.streams.Clocks;
+import io.fabricwise.recorder.streams.Streams;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/** A node's queues and threads for each kind of {@link Work}. */
+public final class Admissions implements AutoCloseable {
+  /**
+   * Questions come before counts and packets for this part of the cores, and beyond it take only
+   * idle ones.
+   */
+  private static final int OWN_CORES = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
+
+  private static final int WAKES_IN_A_TICK = 4;
+
+  private final Streams streams;
+  private final SpareCores spare = new SpareCores(Work.QUESTIONS.threads);
+  private final Map<Work, Admission> queues = new EnumMap<>(Work.class);
+  private final Map<Work, ExecutorService> pools = new EnumMap<>(Work.class);
+  private final Thread watch =
+      Thread.ofPlatform().name("admission").daemon().unstarted(this::watch);
+
+  public Admissions(Streams streams) {
+    this.streams = streams;
+    for (Work work : Work.values()) {
+      queues.put(
+          work,
+          new Admission(work, () -> atOnce(work), Clocks.SYSTEM::monotonic, streams.overloads()));
+      // A turn ends a moment before its thread is free.
+      pools.put(
+          work, Workers.pool(work.name().toLowerCase(Locale.ROOT), work.threads, work.threads));
+    }
+    watch.start();
+  }
+
+  private int atOnce(Work work) {
+    int most = Math.min(work.threads, Math.max(OWN_CORES, spare.questions()));
+    return work.priority.allowance(1, most, streams.delayMicros());
+  }
+
+  public CompletableFuture<Turn> enter(Work work, Request request) {
+    return requireNonNull(queues.get(work)).enter(request);
+  }
+
+  /** For the requests that have their turn. */
+  public Executor threads(Work work) {
+    return requireNonNull(pools.get(work));
+  }
+
+  private void watch() {
+    Admission questions = requireNonNull(queues.get(Work.QUESTIONS));
+    for (long wakes = 0; !watch.isInterrupted(); wakes++) {
+      long due = Clocks.SYSTEM.monotonic() + SpareCores.WAKE_EVERY;
+      LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(SpareCores.WAKE_EVERY));
+      spare.onWake(Clocks.SYSTEM.monotonic() - due, questions.running());
+      if (wakes % WAKES_IN_A_TICK == 0) {
+        queues.values().forEach(Admission::tick);
+      }
+    }
+  }
+
+  /** Returns when no request is using the store any more. */
+  @Override
+  public void close() {
+    watch.interrupt();
+    Uninterruptibles.joinUninterruptibly(watch);
+    pools.values().forEach(ExecutorService::shutdownNow);
+    pools.values().forEach(ExecutorService::close);
+  }
+}

@@ -1,0 +1,12 @@
+package io.fabricwise.recorder.api.admission;
+
+import java.util.function.BooleanSupplier;
+
+/**
+ * What admission knows of a request.
+ *
+ * @param heldMicros how long its client had it before sending it here
+ * @param spare another node is working on it
+ */
+public record Request(
+    String credential, long heldMicros, boolean spare, BooleanSupplier abandoned) {}

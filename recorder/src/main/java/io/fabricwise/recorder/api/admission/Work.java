@@ -1,0 +1,66 @@
+package io.fabricwise.recorder.api.admission;
+
+import static io.fabricwise.model.Checks.check;
+import static io.fabricwise.model.Times.MILLISECOND;
+import static io.fabricwise.model.Times.SECOND;
+
+import io.fabricwise.client.ClusterApi;
+import io.fabricwise.model.Overload;
+import io.fabricwise.model.Priority;
+
+/** The kinds of reading that a node admits, each with threads of its own, and their limits. */
+public enum Work {
+  QUESTIONS(Priority.QUESTIONS, 16, 24, 10 * SECOND),
+  LISTINGS(Priority.BULK, 2, 24, 30 * SECOND),
+  /** Those that read every switch. */
+  SURVEYS(Priority.BULK, 1, 5, 50 * SECOND),
+  EXPORTS(Priority.BULK, 4, 12, 30 * SECOND),
+  BACKUPS(Priority.BULK, 2, 24, 30 * SECOND);
+
+  /** In a flood, from when a request was asked. Its refusal is then back within a second. */
+  static final long BEGIN_WITHIN = 600 * MILLISECOND;
+
+  /** After the last refusal. */
+  static final long FLOOD_LASTS = 2 * SECOND;
+
+  /** A credential with fewer requests here is no flood, however many others have. */
+  static final int FEW = 4;
+
+  /** One that has run this long lets another begin beside it, since it may only be waiting. */
+  static final long LONG_RUNNING = 2 * SECOND;
+
+  static final int MOST_WAITING = 1024;
+
+  final Priority priority;
+  final int threads;
+
+  /** So many, running or waiting, are more than a cold start or a moment's burst explains. */
+  final int crowd;
+
+  /** How long a request may wait to begin, unless it is part of a flood. */
+  final long patience;
+
+  Work(Priority priority, int threads, int crowd, long patience) {
+    this.priority = priority;
+    this.threads = threads;
+    this.crowd = crowd;
+    this.patience = patience;
+  }
+
+  static {
+    for (Work work : values()) {
+      check(work.threads < work.crowd && FEW < work.crowd, "%s: some may always wait", work);
+      check(work.crowd < ClusterApi.CONNECTIONS_TO_A_NODE, "%s: a client's queue must show", work);
+      check(
+          BEGIN_WITHIN < work.patience && work.patience < ClusterApi.TIMEOUT.toSeconds() * SECOND,
+          "%s: a refusal comes before the timeout",
+          work);
+    }
+  }
+
+  Overload refusal() {
+    return priority == Priority.QUESTIONS
+        ? Overload.REFUSED_QUESTIONS
+        : Overload.REFUSED_BULK_READS;
+  }
+}

@@ -1,0 +1,113 @@
+package io.fabricwise.recorder.streams.peers;
+
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeBasedTable;
+import io.fabricwise.model.Overload;
+import io.fabricwise.recorder.store.StreamStore.Lane;
+import io.fabricwise.recorder.streams.Host;
+import io.fabricwise.recorder.streams.Overloads;
+import io.fabricwise.recorder.streams.Timeouts;
+import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which replicas may be sent proposals. Two votes decide a round, so the third replica could fall
+ * ever further behind unseen, until a death made every round wait for it.
+ *
+ * <p>One that has owed a vote for too long is <em>out</em> until it has answered. If the other two
+ * can do without it, it copies what it has missed. If not, the batch is refused, which slows its
+ * sender. Packets are withheld first.
+ */
+public final class Credit {
+  /** A replica at the limit goes in and out, and is told so once: each time costs it a survey. */
+  private static final long REPORT_FOR = Timeouts.MOST_LAG;
+
+  private record Proposal(long id, long sentAt) {}
+
+  /** For one replica and lane. Links keep their order, so a vote settles all that came before. */
+  private static final class Account {
+    final ArrayDeque<Proposal> unanswered = new ArrayDeque<>();
+    long sentAt;
+    long outAt = Long.MIN_VALUE;
+  }
+
+  private final Host host;
+  private final Overloads overloads;
+  private final Table<String, Lane, Account> accounts = TreeBasedTable.create();
+  private volatile Map<Lane, Set<String>> out = Map.of();
+
+  Credit(Host host, Overloads overloads) {
+    this.host = host;
+    this.overloads = overloads;
+  }
+
+  public void onProposed(String node, Lane lane, long id) {
+    Account account = accounts.row(node).computeIfAbsent(lane, _ -> new Account());
+    account.sentAt = host.now();
+    account.unanswered.add(new Proposal(id, account.sentAt));
+  }
+
+  public void onVotes(String node, long id) {
+    for (Account account : accounts.row(node).values()) {
+      if (owes(account, id)) {
+        while (account.unanswered.remove().id() != id) {
+          // Its vote was lost.
+        }
+      }
+    }
+  }
+
+  // Ids rise, and the one that is looked for is nearly always the first.
+  private static boolean owes(Account account, long id) {
+    for (Proposal proposal : account.unanswered) {
+      if (proposal.id() >= id) {
+        return proposal.id() == id;
+      }
+    }
+    return false;
+  }
+
+  void tick(Set<String> up) {
+    accounts.rowKeySet().retainAll(up);
+    Map<Lane, Set<String>> withheld = new EnumMap<>(Lane.class);
+    for (Table.Cell<String, Lane, Account> cell : accounts.cellSet()) {
+      String node = cell.getRowKey();
+      Account account = cell.getValue();
+      boolean behind =
+          lag(account) > Timeouts.MOST_LAG
+              || (cell.getColumnKey() == Lane.PACKETS
+                  && lag(accounts.get(node, Lane.STATE)) > Timeouts.MOST_LAG_FOR_PACKETS);
+      if (behind && host.now() - account.sentAt < Timeouts.PROBE_EVERY) {
+        overloads.add(Overload.SKIPPED_REPLICAS, wasLatelyOut(account) ? 0 : 1);
+        account.outAt = host.now();
+        withheld.computeIfAbsent(cell.getColumnKey(), _ -> new HashSet<>()).add(node);
+      }
+    }
+    out = withheld;
+  }
+
+  private long lag(@Nullable Account account) {
+    return account == null || account.unanswered.isEmpty()
+        ? 0
+        : host.now() - account.unanswered.element().sentAt();
+  }
+
+  private boolean wasLatelyOut(Account account) {
+    return account.outAt > host.now() - REPORT_FOR;
+  }
+
+  /** Whether the node may have missed changes just now, and should be told so. */
+  public boolean hasMissedState(String node) {
+    Account account = accounts.get(node, Lane.STATE);
+    return account != null && wasLatelyOut(account);
+  }
+
+  /** Safe on any thread. */
+  public boolean isOut(String node, Lane lane) {
+    return out.getOrDefault(lane, Set.of()).contains(node);
+  }
+}

@@ -18,7 +18,7 @@ clocks: {skew_ms: 100, drift_ppm: 50}
 incidents:
 - id: discard
   changes:
-  - {id: sink, at: 6, kind: config, file: mitigation.conf, line: 2041, stmt: {type: route, devices: agg-0-*, dst: 'pod:4', via: discard}}
+  - {id: sink, at: 6, kind: config, file: mitigation.conf, line: 2041, stmt: {type: route, devices: agg-0-*, dst: 'rack:203/hi', via: discard}}
   questions:
   - {id: discard, at: 19, src: 17, dst: 203, about: [0, 19], truth: {verdict: cause, symptom: discard, causes: [sink]}}
 change_rate:

@@ -102,11 +102,14 @@ def main() -> None:
     parser.add_argument("--simulator", type=cores_of, default=everything, metavar="CORES")
     parser.add_argument("--load", default="1", help="multiplies the changes and packets")
     parser.add_argument("--capacity", type=float, default=100, help="questions a second")
+    parser.add_argument("--nodes", type=int, help="recorders, in place of the scenario's")
     parser.add_argument("--launcher", default="./fabricwise")
     given = parser.parse_args()
 
     own = given.scenario in ("cores", "questions")
     text = (HERE / f"{given.scenario}.yaml" if own else Path(given.scenario)).read_text()
+    if given.nodes:
+        text = re.sub(r"(recorders: \{count: )\d+", rf"\g<1>{given.nodes}", text)
     if given.scenario == "questions":
         scale = given.capacity / 100
         text = re.sub(r"questions: (\d+)", lambda n: f"questions: {int(int(n[1]) * scale)}", text)

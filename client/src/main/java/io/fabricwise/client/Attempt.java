@@ -1,5 +1,6 @@
 package io.fabricwise.client;
 
+import static java.util.Objects.requireNonNull;
 import static io.fabricwise.client.Timers.unlessDoneIn;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -118,7 +119,11 @@ final class Attempt {
   private void tryNext() {
     Server server;
     synchronized (this) {
-      server = result.isDone() || refusals >= MOST_REFUSALS ? null : untried.poll();
+      if (refusals >= MOST_REFUSALS) {
+        passOnRefusal();
+        return;
+      }
+      server = result.isDone() ? null : untried.poll();
     }
     if (server == null) {
       return;
@@ -181,7 +186,7 @@ final class Attempt {
     long held = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - askedAtNanos);
     HttpRequest.Builder asking =
         request.apply(server.url).header(ClusterApi.HELD_HEADER, Long.toString(held));
-    if (!posts && working.stream().anyMatch(other -> !other.seemsFrozen(ALIVE_FOR))) {
+    if (!posts && !working.stream().allMatch(Attempt::isSilent)) {
       asking.header(ClusterApi.SPARE_HEADER, "true");
     }
     working.add(server);
@@ -345,14 +350,9 @@ final class Attempt {
             server.url + ": " + Objects.requireNonNullElse(error.getMessage(), "cannot connect"));
       }
       boolean allFailed = failures.size() == candidates.size();
-      // A node that is still working on it may answer, unless it is frozen.
-      boolean noHope =
-          refusals >= MOST_REFUSALS
-              && working.stream().allMatch(other -> other.seemsFrozen(ALIVE_FOR));
-      if (busy != null && (allFailed || noHope)) {
-        Optional.ofNullable(secondBest).ifPresent(Runnable::run);
-        result.completeExceptionally(busy);
-      } else if (allFailed && mayGoOn && secondBest == null && !catchingUp.isEmpty()) {
+      if (allFailed && busy != null) {
+passOnRefusal();
+} else if (allFailed && mayGoOn && secondBest == null && !catchingUp.isEmpty()) {
         unlessDoneIn(RETRY_AFTER, result, this::retryThoseCatchingUp);
       } else if (allFailed) {
         Optional.ofNullable(secondBest).ifPresent(Runnable::run);
@@ -363,7 +363,21 @@ final class Attempt {
     tryNext();
   }
 
-  private void retryThoseCatchingUp() {
+  /** A node that is still working on the request may answer, unless it is frozen. */
+  private synchronized void passOnRefusal() {
+    if (working.stream().allMatch(Attempt::isSilent)) {
+      Optional.ofNullable(secondBest).ifPresent(Runnable::run);
+      result.completeExceptionally(requireNonNull(busy));
+    } else {
+      unlessDoneIn(ALIVE_FOR, result, this::passOnRefusal);
+    }
+  }
+
+  private static boolean isSilent(Server server) {
+    return server.seemsFrozen(ALIVE_FOR);
+  }
+
+private void retryThoseCatchingUp() {
     synchronized (this) {
       catchingUp.forEach(failures::remove);
       untried.addAll(catchingUp);

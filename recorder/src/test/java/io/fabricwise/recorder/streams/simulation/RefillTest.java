@@ -100,7 +100,7 @@ class RefillTest extends Story {
   }
 
   @Test
-  @ExpectedToFail(value = "C20", withExceptions = AssertionError.class)
+  
   void noDeviceWaitsASecond() {
     time.runFor(3 * SECOND);
     a.pause();

@@ -17,16 +17,18 @@ import java.util.concurrent.locks.LockSupport;
 
 /** A node's queues and threads for each kind of {@link Work}. */
 public final class Admissions implements AutoCloseable {
-  /**
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+/**
    * Questions come before counts and packets for this part of the cores, and beyond it take only
    * idle ones.
    */
-  private static final int OWN_CORES = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
+  private static final int OWN_CORES = Math.max(1, CORES / 4);
 
   private static final int WAKES_IN_A_TICK = 4;
 
   private final Streams streams;
-  private final SpareCores spare = new SpareCores(Work.QUESTIONS.threads);
+  private final SpareCores spare = new SpareCores(CORES);
   private final Map<Work, Admission> queues = new EnumMap<>(Work.class);
   private final Map<Work, ExecutorService> pools = new EnumMap<>(Work.class);
   private final Thread watch =
@@ -62,9 +64,8 @@ public final class Admissions implements AutoCloseable {
   private void watch() {
     Admission questions = requireNonNull(queues.get(Work.QUESTIONS));
     for (long wakes = 0; !watch.isInterrupted(); wakes++) {
-      long due = Clocks.SYSTEM.monotonic() + SpareCores.WAKE_EVERY;
-      LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(SpareCores.WAKE_EVERY));
-      spare.onWake(Clocks.SYSTEM.monotonic() - due, questions.running());
+      boolean allTaken = SpareCores.look();
+spare.onLook(allTaken, questions.running());
       if (wakes % WAKES_IN_A_TICK == 0) {
         queues.values().forEach(Admission::tick);
       }

@@ -1,43 +1,58 @@
 package io.fabricwise.recorder.api.admission;
 
 import static io.fabricwise.model.Times.MILLISECOND;
+import io.fabricwise.recorder.streams.Clocks;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /**
- * How many questions the cores have room for. A thread that wakes finds a core at once while one is
- * idle, and otherwise waits as recording's threads do. That holds under any quota, and whatever
- * else shares the machine. Written by one thread, and read by any.
+ * How many questions the cores have room for. A thread that wakes is put on an idle core if there is
+ * one. If it then offers that core to others and none takes it, there was. That holds whatever else
+ * shares the machine. Written by one thread, and read by any.
  */
 final class SpareCores {
-  static final long WAKE_EVERY = 5 * MILLISECOND;
+  private static final long LOOK_EVERY = 5 * MILLISECOND;
 
-  /** Timers are a tenth of this late on an idle machine. */
-  private static final long LATE = MILLISECOND;
+  /** Several times what a timer is late by on an idle machine. */
+  private static final long PROMPT = 300;
 
-  private static final int WAKES_IN_A_STEP = 20;
-  private static final int MOST_LATE = WAKES_IN_A_STEP / 4;
+  private static final int LOOKS_IN_A_STEP = 20;
+  private static final int MOST_CROWDED = LOOKS_IN_A_STEP / 2;
 
-  private final int most;
-  private int wakes;
-  private int late;
+  private final int cores;
+  private int looks;
+  private int crowded;
   private volatile int questions;
 
-  SpareCores(int most) {
-    this.most = most;
-    questions = most;
+  SpareCores(int cores) {
+    this.cores = cores;
+    questions = cores;
   }
 
-  void onWake(long lateMicros, int running) {
-    late += lateMicros > LATE ? 1 : 0;
-    if (++wakes == WAKES_IN_A_STEP) {
-      int before = questions;
-      if (late <= MOST_LATE) {
-        questions = Math.min(most, before + 1);
-      } else if (running > 0) {
-        questions = Math.max(1, Math.min(before, running) * 3 / 4);
-      }
-      wakes = 0;
-      late = 0;
+  /** Takes {@link #LOOK_EVERY}, and says whether every core was taken. */
+  @SuppressWarnings("ThreadPriorityCheck") // It measures the scheduler, and relies on nothing.
+  static boolean look() {
+    long due = Clocks.SYSTEM.monotonic() + LOOK_EVERY;
+    LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(LOOK_EVERY));
+    // A scheduler lets a thread that has slept go first, so its waking alone shows little.
+    Thread.yield();
+    return Clocks.SYSTEM.monotonic() - due > PROMPT;
+  }
+
+  void onLook(boolean allTaken, int running) {
+    crowded += allTaken ? 1 : 0;
+    if (++looks < LOOKS_IN_A_STEP) {
+      return;
     }
+    int before = questions;
+    if (crowded <= MOST_CROWDED) {
+      // Questions also wait for peers and disks, so more than the cores may fit.
+      questions = Math.min(before + 1, Math.max(cores, running + 1));
+    } else if (running > 0) {
+      questions = Math.max(1, Math.min(before, running) * 3 / 4);
+    }
+    looks = 0;
+    crowded = 0;
   }
 
   int questions() {

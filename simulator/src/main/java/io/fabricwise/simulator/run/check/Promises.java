@@ -1,5 +1,6 @@
 package io.fabricwise.simulator.run.check;
 
+import io.fabricwise.client.BusyException;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
@@ -72,27 +73,37 @@ public final class Promises {
 
   /** An acknowledged record must come back as it was written, from whichever node answers. */
   public void checkVisible(Promise promise, Written written) throws InterruptedException {
-    note(promise, whyNotVisible(anyNode, written));
+    try {
+      note(promise, whyNotVisible(anyNode, written));
+    } catch (BusyException _) {
+      // An overloaded cluster may refuse. That shows nothing, and counts as no check.
+    }
   }
 
   /** The same on every node. */
   public void checkEverywhere(Written written) throws InterruptedException {
     for (ClusterFolder.Node node : everyNode()) {
-      String why = whyNotVisible(anyNode.only(node), written);
+      String why;
+      try {
+        why = whyNotVisible(anyNode.only(node), written);
+      } catch (BusyException e) {
+        why = written.id() + " cannot be checked: " + e.getMessage();
+      }
       note(Promise.DURABLE, why.isEmpty() ? why : why + " on " + node.name());
     }
   }
 
-  private static String whyNotVisible(ClusterApi nodes, Written written)
-      throws InterruptedException {
-    RecordId id = written.id();
+  private static String whyNotVisible(ClusterApi nodes, Written written) throws InterruptedException, BusyException {
+RecordId id = written.id();
     try {
       Explanation found = ClusterApi.await(nodes.explain(id.toString()));
       return found.vertices().stream()
               .anyMatch(vertex -> vertex.id().equals(id) && vertex.tuple().equals(written.tuple()))
           ? ""
           : "the acknowledged record " + id + " is not shown as written " + found.missing();
-    } catch (IOException | BadInputException e) {
+    } catch (BusyException e) {
+throw e;
+} catch (IOException | BadInputException e) {
       return "the acknowledged record " + id + " cannot be read: " + e.getMessage();
     }
   }

@@ -7,11 +7,17 @@
   <parent>
     <groupId>io.fabricwise</groupId>
     <artifactId>fabricwise-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0-dev</version>
   </parent>
 
   <artifactId>fabricwise-cli</artifactId>
   <description>The fabricwise command.</description>
+
+  <properties>
+    <forkCount>0.34C</forkCount>
+    <!-- The longest tests, on real routers, then come first, and none runs alone at the end. -->
+    <surefire.runOrder>reversealphabetical</surefire.runOrder>
+  </properties>
 
   <dependencies>
     <dependency>

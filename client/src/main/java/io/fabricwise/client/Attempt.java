@@ -1,8 +1,8 @@
 package io.fabricwise.client;
 
-import static java.util.Objects.requireNonNull;
 import static io.fabricwise.client.Timers.unlessDoneIn;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.client.access.KnownRevocations;
 import io.fabricwise.model.BadInputException;
@@ -351,8 +351,8 @@ final class Attempt {
       }
       boolean allFailed = failures.size() == candidates.size();
       if (allFailed && busy != null) {
-passOnRefusal();
-} else if (allFailed && mayGoOn && secondBest == null && !catchingUp.isEmpty()) {
+        passOnRefusal();
+      } else if (allFailed && mayGoOn && secondBest == null && !catchingUp.isEmpty()) {
         unlessDoneIn(RETRY_AFTER, result, this::retryThoseCatchingUp);
       } else if (allFailed) {
         Optional.ofNullable(secondBest).ifPresent(Runnable::run);
@@ -377,7 +377,7 @@ passOnRefusal();
     return server.seemsFrozen(ALIVE_FOR);
   }
 
-private void retryThoseCatchingUp() {
+  private void retryThoseCatchingUp() {
     synchronized (this) {
       catchingUp.forEach(failures::remove);
       untried.addAll(catchingUp);

@@ -1,9 +1,7 @@
 package io.fabricwise.cli.text;
 
-import java.util.stream.Stream;
-import java.util.Optional;
-import io.fabricwise.model.Overload;
 import com.google.common.net.HostAndPort;
+import io.fabricwise.model.Overload;
 import io.fabricwise.model.Placement;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Explanation;
@@ -14,7 +12,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The text of {@code explain}, {@code packets} and {@code status}. */
@@ -130,7 +130,7 @@ public final class Listings {
                             ? ", with " + node.damagedBlocks() + " damaged blocks: see its log"
                             : "")));
     status.nodes().forEach(node -> overload(node).ifPresent(lines::add));
-if (status.copies() < Placement.COPIES) {
+    if (status.copies() < Placement.COPIES) {
       lines.add(
           "This cluster keeps only "
               + (status.copies() == 1 ? "one copy" : "two copies")
@@ -173,13 +173,21 @@ if (status.copies() < Placement.COPIES) {
     String gaveWay =
         Stream.of(Overload.values())
             .filter(what -> load.overloads().containsKey(what.word()))
-            .map(what -> String.format(Locale.ROOT, "%,d %s", load.overloads().get(what.word()), what.description()))
+            .map(
+                what ->
+                    String.format(
+                        Locale.ROOT,
+                        "%,d %s",
+                        load.overloads().get(what.word()),
+                        what.description()))
             .collect(Collectors.joining(", "));
-    return Optional.of("Overload at %s in the last 5 minutes: %s. Changes there are now delayed by %s ms.".formatted(node.name(), gaveWay, load.delayMs()))
+    return Optional.of(
+            "Overload at %s in the last 5 minutes: %s. Changes there are now delayed by %s ms."
+                .formatted(node.name(), gaveWay, load.delayMs()))
         .filter(_ -> !gaveWay.isEmpty());
   }
 
-private static String trouble(Status.Device device, Instant now) {
+  private static String trouble(Status.Device device, Instant now) {
     String text = "";
     if (device.lagging()) {
       text +=

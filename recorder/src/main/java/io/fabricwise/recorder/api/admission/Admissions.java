@@ -12,14 +12,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 
 /** A node's queues and threads for each kind of {@link Work}. */
 public final class Admissions implements AutoCloseable {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
-/**
+  /**
    * Questions come before counts and packets for this part of the cores, and beyond it take only
    * idle ones.
    */
@@ -64,8 +62,7 @@ public final class Admissions implements AutoCloseable {
   private void watch() {
     Admission questions = requireNonNull(queues.get(Work.QUESTIONS));
     for (long wakes = 0; !watch.isInterrupted(); wakes++) {
-      boolean allTaken = SpareCores.look();
-spare.onLook(allTaken, questions.running());
+      spare.onLook(SpareCores.look(), questions.running(), streams.delayMicros());
       if (wakes % WAKES_IN_A_TICK == 0) {
         queues.values().forEach(Admission::tick);
       }

@@ -1,20 +1,25 @@
 package io.fabricwise.recorder.api.admission;
 
 import static io.fabricwise.model.Times.MILLISECOND;
+
 import io.fabricwise.recorder.streams.Clocks;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * How many questions the cores have room for. A thread that wakes is put on an idle core if there is
- * one. If it then offers that core to others and none takes it, there was. That holds whatever else
- * shares the machine. Written by one thread, and read by any.
+ * How many questions the cores have room for. A thread that wakes is put on an idle core if there
+ * is one. If it then offers that core to others and none takes it, there was. That holds whatever
+ * else shares the machine. Full cores alone do no harm, so questions are cut back only once changes
+ * feel it. Written by one thread, and read by any.
  */
 final class SpareCores {
   private static final long LOOK_EVERY = 5 * MILLISECOND;
 
   /** Several times what a timer is late by on an idle machine. */
   private static final long PROMPT = 300;
+
+  /** About what an acknowledgement takes on a quiet cluster. */
+  private static final long HARMLESS_DELAY = 20 * MILLISECOND;
 
   private static final int LOOKS_IN_A_STEP = 20;
   private static final int MOST_CROWDED = LOOKS_IN_A_STEP / 2;
@@ -39,13 +44,13 @@ final class SpareCores {
     return Clocks.SYSTEM.monotonic() - due > PROMPT;
   }
 
-  void onLook(boolean allTaken, int running) {
+  void onLook(boolean allTaken, int running, long delayMicros) {
     crowded += allTaken ? 1 : 0;
     if (++looks < LOOKS_IN_A_STEP) {
       return;
     }
     int before = questions;
-    if (crowded <= MOST_CROWDED) {
+    if (crowded <= MOST_CROWDED || delayMicros <= HARMLESS_DELAY) {
       // Questions also wait for peers and disks, so more than the cores may fit.
       questions = Math.min(before + 1, Math.max(cores, running + 1));
     } else if (running > 0) {

@@ -13,7 +13,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node b returns empty to 80 MB of state, while its devices write 3 MB a second. */
 class RefillTest extends Story {
@@ -100,7 +99,6 @@ class RefillTest extends Story {
   }
 
   @Test
-  
   void noDeviceWaitsASecond() {
     time.runFor(3 * SECOND);
     a.pause();

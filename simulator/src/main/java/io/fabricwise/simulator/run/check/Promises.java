@@ -1,7 +1,7 @@
 package io.fabricwise.simulator.run.check;
 
-import io.fabricwise.client.BusyException;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.fabricwise.client.BusyException;
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.model.BadInputException;
@@ -93,8 +93,9 @@ public final class Promises {
     }
   }
 
-  private static String whyNotVisible(ClusterApi nodes, Written written) throws InterruptedException, BusyException {
-RecordId id = written.id();
+  private static String whyNotVisible(ClusterApi nodes, Written written)
+      throws InterruptedException, BusyException {
+    RecordId id = written.id();
     try {
       Explanation found = ClusterApi.await(nodes.explain(id.toString()));
       return found.vertices().stream()
@@ -102,8 +103,8 @@ RecordId id = written.id();
           ? ""
           : "the acknowledged record " + id + " is not shown as written " + found.missing();
     } catch (BusyException e) {
-throw e;
-} catch (IOException | BadInputException e) {
+      throw e;
+    } catch (IOException | BadInputException e) {
       return "the acknowledged record " + id + " cannot be read: " + e.getMessage();
     }
   }

@@ -57,6 +57,35 @@ class SecondOpinionTest {
     assertThat(List.of(record(api), record(api))).containsOnly(PUT_OFF);
   }
 
+  private static HttpHandler busy(AtomicInteger asked) {
+    return exchange -> {
+      asked.incrementAndGet();
+      exchange.getResponseHeaders().add("retry-after", "3");
+      exchange.getResponseHeaders().add(ClusterApi.BUSY_HEADER, "true");
+      answer(503, Map.of("error", "too many requests")).handle(exchange);
+    };
+  }
+
+  @Test
+  void oneOverloadedNodeIsPassedOver() throws Exception {
+    ClusterApi api = serve(busy(new AtomicInteger()), answer(200, 1));
+
+    assertThat(List.of(ask(api), ask(api))).containsOnly("1");
+  }
+
+  @Test
+  void aSecondRefusalIsPassedOnWithWhenToTryAgain() throws Exception {
+    AtomicInteger asked = new AtomicInteger();
+    ClusterApi api =
+        serve(busy(asked), busy(asked), busy(asked), busy(asked)).hedgingAfter(Duration.ofHours(1));
+
+    assertThatThrownBy(() -> ClusterApi.await(api.get("why", Map.of())))
+        .isInstanceOfSatisfying(
+            BusyException.class, busy -> assertThat(busy.retryAfter()).hasSeconds(3))
+        .hasMessageContaining("try again in 3 s");
+    assertThat(asked).hasValue(2);
+  }
+
   @Test
   void aCutOffNodesRefusalIsNotFinal() throws Exception {
     ClusterApi api = serve(cutOff(answer(400, NO_RACK)), answer(200, 1));

@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.streams.peers;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import io.fabricwise.model.Overload;
@@ -76,7 +78,7 @@ public final class Credit {
     Map<Lane, Set<String>> withheld = new EnumMap<>(Lane.class);
     for (Table.Cell<String, Lane, Account> cell : accounts.cellSet()) {
       String node = cell.getRowKey();
-      Account account = cell.getValue();
+      Account account = requireNonNull(cell.getValue());
       boolean behind =
           lag(account) > Timeouts.MOST_LAG
               || (cell.getColumnKey() == Lane.PACKETS

@@ -81,6 +81,17 @@ final class AgentWorkload {
     }
   }
 
+  void burst(int changes) {
+    for (int i = 0; i < changes; i++) {
+      write();
+    }
+  }
+
+  /** The longest that a change which has been acknowledged since the last call had waited. */
+  long takeLongestWait() {
+    return agent.takeAckMicros().getMaxValue();
+  }
+
   void stopWriting() {
     writing = false;
   }

@@ -51,7 +51,7 @@ final class FakeNetwork {
   boolean send(String from, String to, Link link, PeerMessage message) {
     PeerMessage passed = filter.pass(from, to, message);
     if (passed != null) {
-      carry(from, to, link, () -> cluster.machine(to).inProcess(n -> n.receive(from, passed)));
+      carry(from, to, link, () -> cluster.machine(to).receive(from, link, passed));
     }
     return true;
   }

@@ -29,6 +29,7 @@ final class Faults {
 
   private int active;
   private boolean stopped;
+  private boolean overloading;
 
   /**
    * @param overlapping whether a fault may begin before the cluster has recovered from the last
@@ -61,6 +62,48 @@ final class Faults {
           }
         });
     time.every(12 * SECOND, this::destroy);
+  }
+
+  /**
+   * In place of the usual faults: one machine or all run short of time, and others stop meanwhile.
+   */
+  void overload() {
+    overloading = true;
+  }
+
+  private void strikeWithOverload(Machine victim) {
+    switch (time.random.nextInt(6)) {
+      case 0 -> hold("kill", victim, victim::kill, victim::start);
+      case 1 -> hold("pause", victim, victim::pause, victim::resume);
+      case 2 -> slowDown("slowness of " + victim.name, List.of(victim));
+      case 3 -> slowDown("overload", List.copyOf(cluster.machines));
+      default -> {
+        tell("burst");
+        agent.burst((int) time.between(100, 2_000));
+      }
+    }
+  }
+
+  private void slowDown(String name, List<Machine> victims) {
+    long perTask = time.between(200, 5 * MILLISECOND);
+    long perKib = time.between(0, 10 * MILLISECOND);
+    long lasts = time.between(SECOND, 8 * SECOND);
+    tell(
+        String.format(
+            Locale.ROOT,
+            "%s, %d us a task and %d a KiB, for %.3f s",
+            name,
+            perTask,
+            perKib,
+            lasts / 1e6));
+    active++;
+    victims.forEach(machine -> machine.slowBy(perTask, perKib));
+    time.after(
+        lasts,
+        () -> {
+          victims.forEach(machine -> machine.slowBy(-perTask, -perKib));
+          active--;
+        });
   }
 
   /** From now on any number of machines freeze together, or have their wall clocks stepped. */
@@ -126,6 +169,10 @@ final class Faults {
       return;
     }
     Machine victim = time.anyOf(cluster.machines);
+    if (overloading) {
+      strikeWithOverload(victim);
+      return;
+    }
     switch (time.random.nextInt(15)) {
       case 0 -> hold("kill", victim, victim::kill, victim::start);
       case 1 -> hold("power loss", victim, victim::cutPower, victim::start);

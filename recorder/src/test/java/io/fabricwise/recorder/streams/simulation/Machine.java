@@ -12,6 +12,7 @@ import io.fabricwise.recorder.streams.Clocks;
 import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.Network;
 import io.fabricwise.recorder.streams.member.StreamNode;
+import io.fabricwise.wire.peer.PeerMessage;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
@@ -22,6 +23,12 @@ final class Machine {
   final String name;
   DiskImage disk = new DiskImage();
   long syncTime = 2 * MILLISECOND;
+
+  /** The time that its one core takes for each task, and for each KiB of a peer's message. */
+  private long taskTime;
+
+  private long kibTime;
+
   boolean diskFull;
   boolean cannotSaveMaps;
 
@@ -84,6 +91,11 @@ final class Machine {
       run = new Run();
       run.tick();
     }
+  }
+
+  void slowBy(long perTask, long perKib) {
+    taskTime += perTask;
+    kibTime += perKib;
   }
 
   void expireEarly() {
@@ -149,6 +161,24 @@ final class Machine {
     }
   }
 
+  /** Pings go first on a machine that is short of time, as they do on a node's own loop. */
+  void receive(String from, Network.Link link, PeerMessage message) {
+    Run target = run;
+    if (target != null) {
+      target.enqueue(
+          link == Network.Link.PINGS,
+          () -> {
+            target.spent += kibTime * message.getSerializedSize() >> 10;
+            target.node.receive(from, message);
+          });
+    }
+  }
+
+  /** How much work waits for its core. */
+  int queuedTasks() {
+    return run.tasks.size();
+  }
+
   private KnownMap knownMap() {
     KnownMap.Disk files =
         map -> {
@@ -179,7 +209,9 @@ final class Machine {
     long origin = time.now() - time.between(-HOUR, HOUR);
     final FakeStore store = new FakeStore(Machine.this, time, cluster.checkers, disk);
     final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    final ArrayDeque<Runnable> urgent = new ArrayDeque<>();
     final StreamNode node;
+    long spent;
     long frozenAt;
     boolean paused;
     boolean dead;
@@ -206,12 +238,17 @@ final class Machine {
 
     @Override
     public void execute(Runnable task) {
-      tasks.add(task);
+      enqueue(false, task);
+    }
+
+    void enqueue(boolean first, Runnable task) {
+      (first && taskTime > 0 ? urgent : tasks).add(task);
       wake();
     }
 
     void tick() {
-      execute(
+      enqueue(
+          true,
           () -> {
             node.tick();
             time.after(time.between(StreamNode.TICK, 3 * StreamNode.TICK), this::tick);
@@ -221,19 +258,21 @@ final class Machine {
     void wake() {
       if (!woken) {
         woken = true;
-        time.after(time.between(5, 100), this::work);
+        time.after(spent + time.between(5, 100), this::work);
+        spent = 0;
       }
     }
 
     private void work() {
       if (!dead && !paused) {
-        for (int i = tasks.size(); i > 0; i--) {
-          tasks.removeFirst().run();
+        for (int i = urgent.size() + tasks.size(); i > 0 && spent < StreamNode.TICK; i--) {
+          spent += taskTime;
+          (urgent.isEmpty() ? tasks : urgent).removeFirst().run();
         }
         node.flush();
       }
       woken = false;
-      if (!dead && !paused && !tasks.isEmpty()) {
+      if (!dead && !paused && (spent > 0 || !tasks.isEmpty() || !urgent.isEmpty())) {
         wake();
       }
     }

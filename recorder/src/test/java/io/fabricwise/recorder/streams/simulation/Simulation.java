@@ -4,7 +4,10 @@ import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 
 import io.fabricwise.model.ClusterMap;
+import io.fabricwise.model.Priority;
+import io.fabricwise.model.RecordId;
 import io.fabricwise.recorder.streams.simulation.Violation.Promise;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -15,6 +18,7 @@ import java.util.stream.Collectors;
 final class Simulation {
   private static final long STORM = 12 * SECOND;
   private static final long RECOVERY = 30 * SECOND;
+  private static final long BACK_TO_NORMAL = 10 * SECOND;
 
   /** The most by which a sound wall clock is off. */
   private static final long SKEW = 100 * MILLISECOND;
@@ -36,6 +40,7 @@ final class Simulation {
   private boolean clones;
   private boolean lasting;
   private boolean wildClocks;
+  private boolean overloaded;
   private Machine shortOfDisk;
   private boolean anyWasLost;
 
@@ -86,6 +91,11 @@ final class Simulation {
     return this;
   }
 
+  Simulation withOverload() {
+    overloaded = true;
+    return this;
+  }
+
   /** One machine drops its counts and packets as soon as they are confirmed. */
   Simulation withEarlyExpiry() {
     shortOfDisk = time.anyOf(cluster.machines);
@@ -127,6 +137,9 @@ final class Simulation {
     }
     workload = new Workload(cluster, rivalry, clones);
     faults = new Faults(cluster, agent, overlapping, losingDisks);
+    if (overloaded) {
+      faults.overload();
+    }
     if (wildClocks) {
       faults.upsetClocks();
     } else {
@@ -157,12 +170,15 @@ final class Simulation {
     if (changing || isLarge()) {
       cluster.changes.start();
     }
-    if (changing) {
+    if (changing && !overloaded) {
       faults.changeMembers();
     }
     time.runFor(STORM);
 
     faults.stop();
+    if (overloaded) {
+      checkWaitsAreBackToNormal();
+    }
     workload.stopWriting();
     agent.stopWriting();
     cluster.network.loss = 0;
@@ -194,6 +210,26 @@ final class Simulation {
     agent.checkEveryChangeIsRecordedOrInAGap();
     faults.clocks.checkRecovery(RECOVERY);
     return outcome(false);
+  }
+
+  /** With the writers still writing. */
+  private void checkWaitsAreBackToNormal() {
+    cluster.network.loss = 0;
+    cluster.network.stalls = 0;
+    time.runUntil(faults::allMended, RECOVERY, SECOND / 10);
+    time.runFor(BACK_TO_NORMAL);
+    Set<RecordId> waiting = agent.unacknowledged();
+    var _ = agent.takeLongestWait();
+    time.runFor(SECOND);
+    if (agent.takeLongestWait() >= SECOND
+        || !Collections.disjoint(waiting, agent.unacknowledged())) {
+      throw new Violation(Promise.FRESH, "changes still wait a second, long after the overload");
+    }
+    for (Machine machine : cluster.members()) {
+      if (Priority.PACKETS.givesWayAt(machine.node().delayMicros())) {
+        throw new Violation(Promise.FRESH, machine.name + " is still delayed after the overload");
+      }
+    }
   }
 
   /**
@@ -238,6 +274,8 @@ final class Simulation {
       return "aNodeThatExpiresEarlyTakesNothingFromTheOthers";
     } else if (wildClocks) {
       return "anyNumberOfClocksMayFreezeOrStep";
+    } else if (overloaded) {
+      return "theClusterRecoversFromSlowNodesAndOverload";
     } else if (lasting) {
       return "rivalWritersGoOnWithoutOneNode";
     }

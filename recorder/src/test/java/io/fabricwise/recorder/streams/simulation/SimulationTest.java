@@ -46,6 +46,11 @@ class SimulationTest {
   }
 
   @Test
+  void theClusterRecoversFromSlowNodesAndOverload() {
+    run(Long.getLong("simulation.seeds", 25), seed -> new Simulation(seed).withOverload());
+  }
+
+  @Test
   void promisesHoldInLargeClusters() {
     run(Long.getLong("simulation.seeds", 15), Simulation::large);
   }

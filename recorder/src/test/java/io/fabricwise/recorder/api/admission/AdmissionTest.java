@@ -1,0 +1,177 @@
+package io.fabricwise.recorder.api.admission;
+
+import static io.fabricwise.model.Times.MILLISECOND;
+import static io.fabricwise.model.Times.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.client.ClusterApi;
+import io.fabricwise.model.Overload;
+import io.fabricwise.recorder.streams.Overloads;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** In virtual time, two questions at once. */
+class AdmissionTest {
+  private static final long STEP = 10 * MILLISECOND;
+
+  private final Overloads overloads = new Overloads();
+  private final List<Question> asked = new ArrayList<>();
+  private long now;
+  private final Admission admission = new Admission(Work.QUESTIONS, () -> 2, () -> now, overloads);
+
+  private final class Question {
+    final long askedAt = now;
+    final long takes;
+    Turn turn;
+    long toldAt;
+    boolean abandoned;
+    boolean ended;
+
+    Question(String credential, long takes, long held, boolean spare) {
+      this.takes = takes;
+      asked.add(this);
+      var _ =
+          admission
+              .enter(new Request(credential, held, spare, () -> abandoned))
+              .thenAccept(
+                  told -> {
+                    turn = told;
+                    toldAt = now;
+                  });
+    }
+
+    boolean began() {
+      return turn instanceof Turn.Begin;
+    }
+
+    long waited() {
+      return toldAt - askedAt;
+    }
+  }
+
+  private Question ask(String credential, long takes) {
+    return new Question(credential, takes, 0, false);
+  }
+
+  private void run(long micros) {
+    for (long end = now + micros; now < end; ) {
+      now += STEP;
+      for (Question each : asked) {
+        if (!each.ended
+            && each.turn instanceof Turn.Begin(Runnable over)
+            && now >= each.toldAt + each.takes) {
+          each.ended = true;
+          over.run();
+        }
+      }
+      admission.tick();
+    }
+  }
+
+  /** A hundred a second, where ten can be answered. */
+  private void flood(long micros) {
+    for (long end = now + micros; now < end; run(STEP)) {
+      ask("script", 200 * MILLISECOND);
+    }
+  }
+
+  @Test
+  void atTenTimesItsCapacityItAnswersAllThatItCanAndRefusesTheRestWithinASecond() {
+    flood(10 * SECOND);
+    run(SECOND);
+
+    assertThat(asked).allMatch(each -> each.turn != null && each.waited() < SECOND);
+    assertThat(asked).filteredOn(Question::began).hasSizeBetween(100, 120);
+    assertThat(asked)
+        .filteredOn(each -> !each.began() && each.waited() == 0)
+        .hasSizeGreaterThan(800);
+    assertThat(overloads.total(Overload.REFUSED_QUESTIONS))
+        .isEqualTo(asked.stream().filter(each -> !each.began()).count());
+  }
+
+  @Test
+  void aPersonDoesNotWaitBehindAScript() {
+    flood(3 * SECOND);
+    Question first = ask("person", 200 * MILLISECOND);
+    Question second = ask("person", 200 * MILLISECOND);
+    flood(3 * SECOND);
+
+    assertThat(List.of(first, second))
+        .allMatch(each -> each.began() && each.waited() <= 400 * MILLISECOND);
+    assertThat(first.waited()).isZero();
+  }
+
+  @Test
+  void aColdNodeRefusesNothingOfABurstThoughItIsSlow() {
+    for (int i = 0; i < 16; i++) {
+      var _ = new Question("person", SECOND, 3 * SECOND, false);
+    }
+    run(10 * SECOND);
+
+    assertThat(asked).allMatch(Question::began);
+  }
+
+  @Test
+  void soonAfterAFloodItsCredentialMayWaitAgain() {
+    flood(3 * SECOND);
+    run(3 * SECOND);
+
+    List<Question> later = Stream.generate(() -> ask("script", SECOND)).limit(6).toList();
+    run(5 * SECOND);
+
+    assertThat(later).allMatch(Question::began);
+  }
+
+  @Test
+  void aFloodsTimeInItsClientsOwnQueueCounts() {
+    for (int i = 0; i < ClusterApi.CONNECTIONS_TO_A_NODE - 1; i++) {
+      ask("script", STEP);
+    }
+
+    assertThat(new Question("script", STEP, SECOND, false).turn).isInstanceOf(Turn.Busy.class);
+  }
+
+  @Test
+  void neitherAnAbandonedQuestionNorAHedgeTakesAPlace() {
+    ask("person", SECOND);
+    assertThat(new Question("person", SECOND, 0, true).began()).isTrue();
+    Question left = ask("person", SECOND);
+    Question hedge = new Question("person", SECOND, 0, true);
+    left.abandoned = true;
+    run(3 * SECOND);
+
+    assertThat(List.of(left.turn, hedge.turn)).allMatch(Turn.Busy.class::isInstance);
+    assertThat(overloads.total(Overload.REFUSED_QUESTIONS)).isZero();
+  }
+
+  @Test
+  void questionsThatTakeAMinuteDoNotHoldUpAQuickOne() {
+    ask("person", 60 * SECOND);
+    ask("person", 60 * SECOND);
+    Question quick = ask("person", STEP);
+    run(3 * SECOND);
+
+    assertThat(quick.ended).isTrue();
+  }
+
+  @Test
+  void questionsAreCutBackOnlyWhileFullCoresDelayChanges() {
+    SpareCores spare = new SpareCores(8);
+    for (int i = 0; i < 200; i++) {
+      spare.onLook(i < 100, 7, i < 100 ? 0 : SECOND);
+    }
+    assertThat(spare.questions()).isEqualTo(8);
+
+    for (int i = 0; i < 200; i++) {
+      spare.onLook(true, 7, SECOND);
+    }
+    assertThat(spare.questions()).isEqualTo(1);
+
+    for (int i = 0; i < 200; i++) {
+      spare.onLook(false, 0, 0);
+    }
+    assertThat(spare.questions()).isEqualTo(8);
+  }
+}

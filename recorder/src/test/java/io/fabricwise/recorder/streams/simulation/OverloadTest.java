@@ -1,0 +1,136 @@
+package io.fabricwise.recorder.streams.simulation;
+
+import static io.fabricwise.model.Times.MILLISECOND;
+import static io.fabricwise.model.Times.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import io.fabricwise.agent.Agent;
+import io.fabricwise.agent.Device;
+import io.fabricwise.model.Overload;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.packet.Flow;
+import io.fabricwise.model.packet.Train;
+import io.fabricwise.recorder.streams.Streams;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Forty devices of a real agent each make ten changes a second, on machines that run short of time.
+ */
+class OverloadTest extends Story {
+  private final Agent agent = agent();
+  private final List<Device> devices =
+      IntStream.range(0, 40).mapToObj(i -> outcome(agent.open("tor-" + i))).toList();
+  private int packetsATurn;
+  private int serial;
+
+  OverloadTest() {
+    devices.forEach(device -> time.every(200 * MILLISECOND, () -> write(device)));
+    time.runFor(SECOND);
+  }
+
+  private void write(Device device) {
+    Flow flow = Batches.flowThrough(device.insert(tuple(++serial), null));
+    if (packetsATurn > 0) {
+      long now = agent.now();
+      Train train = new Train();
+      for (int i = 0; i < packetsATurn; i++) {
+        train.add(
+            now - packetsATurn + i, (int) time.between(66, 1500), time.random.nextInt(1 << 16));
+      }
+      device.sent(now, flow.pair(), packetsATurn);
+      device.ended(now, flow, train);
+    }
+  }
+
+  /** The p99 of the changes' waits over this long. One that is still waiting counts too. */
+  private long waitOver(long micros) {
+    var _ = agent.takeAckMicros();
+    time.runFor(micros);
+    Map<Device, Long> last = Maps.toMap(devices, Device::lastSeq);
+    time.runUntil(
+        () -> devices.stream().allMatch(each -> each.acknowledgedSeq() >= last.get(each)),
+        Times.MINUTE,
+        10 * MILLISECOND);
+    return agent.takeAckMicros().getValueAtPercentile(99);
+  }
+
+  private long total(Overload what) {
+    return cluster.machines.stream().mapToLong(each -> each.node().overloads().total(what)).sum();
+  }
+
+  private void slowAllBy(long perTask, long perKib) {
+    cluster.machines.forEach(machine -> machine.slowBy(perTask, perKib));
+  }
+
+  @Test
+  void twiceThePacketsThatFitCostPacketsAndNothingElse() {
+    packetsATurn = 300;
+    slowAllBy(20, 4 * MILLISECOND);
+    time.runFor(5 * SECOND);
+
+    assertThat(waitOver(25 * SECOND)).isLessThan(SECOND);
+    assertThat(agent.stats().droppedRecords()).isZero();
+    assertThat(agent.stats().gapMicros()).isPositive();
+    assertThat(total(Overload.SHED_PACKETS)).isPositive();
+    assertThat(total(Overload.SHED_COUNTS)).isZero();
+    assertThat(a.node().loads().values())
+        .anyMatch(load -> load.overloads().containsKey("shed_packets"));
+
+    slowAllBy(-20, -4 * MILLISECOND);
+    time.runFor(5 * SECOND);
+    long dropped = agent.stats().droppedPackets();
+
+    assertThat(waitOver(2 * SECOND)).isLessThan(100 * MILLISECOND);
+    assertThat(agent.stats().droppedPackets()).isEqualTo(dropped).isPositive();
+  }
+
+  @Test
+  void aBriefOverloadCostsNoPacket() {
+    packetsATurn = 300;
+    slowAllBy(20, 20 * MILLISECOND);
+    time.runFor(6 * SECOND);
+    assertThat(agent.isGivingWay()).isTrue();
+
+    slowAllBy(-20, -20 * MILLISECOND);
+    time.runFor(10 * SECOND);
+
+    assertThat(agent.isGivingWay()).isFalse();
+    assertThat(agent.stats().droppedPackets()).isZero();
+  }
+
+  @Test
+  void aSlowNodeIsNotDeadCostsNoPacketAndSaysThatItIsBehind() {
+    packetsATurn = 30;
+    c.slowBy(3 * MILLISECOND, 20 * MILLISECOND);
+    time.runFor(3 * SECOND);
+
+    boolean saidSo = false;
+    for (int i = 0; i < 150; i++) {
+      time.runFor(100 * MILLISECOND);
+      assertThat(a.node().nodes()).allMatch(Streams.NodeStatus::up);
+      assertThat(c.queuedTasks()).as("the work that waits for it").isLessThan(1_500);
+      saidSo |= !a.node().nodes().stream().allMatch(Streams.NodeStatus::caughtUp);
+    }
+
+    assertThat(saidSo).isTrue();
+    assertThat(total(Overload.SKIPPED_REPLICAS)).isPositive();
+    assertThat(waitOver(2 * SECOND)).isLessThan(SECOND);
+    assertThat(agent.stats().droppedPackets()).isZero();
+  }
+
+  @Test
+  void aSlowNodeThatADeathMakesNecessaryHasNoLongQueueToWorkOff() {
+    packetsATurn = 300;
+    c.slowBy(100, 4 * MILLISECOND);
+    time.runFor(15 * SECOND);
+
+    a.kill();
+    time.runFor(3 * SECOND);
+
+    assertThat(waitOver(5 * SECOND)).isLessThan(SECOND);
+  }
+}

@@ -38,7 +38,7 @@ public final class Timeouts {
   public static final long MOST_LAG_FOR_PACKETS = MOST_LAG / 2;
 
   /** It gets a proposal this often all the same, since the last vote may have been lost. */
-  public static final long PROBE_EVERY = 250 * MILLISECOND;
+  public static final long PROBE_EVERY = MOST_LAG;
 
   static {
     check(LEAST_SILENCE >= 3 * PING_EVERY, "a lost ping or two must not kill a peer");

@@ -27,7 +27,7 @@ class PaceTest {
   void withNothingToSpareItCopiesStateJustFasterThanDevicesWriteAndPacketsTrickle() {
     assertThat(megabytesFromFourPeers(Lane.STATE, 40, SECOND / 4)).isBetween(41L, 50L);
     assertThat(megabytesFromFourPeers(Lane.STATE, 5, SECOND / 4)).isBetween(6L, 7L);
-    assertThat(megabytesFromFourPeers(Lane.PACKETS, 40, SECOND / 4)).isBetween(1L, 3L);
+    assertThat(megabytesFromFourPeers(Lane.PACKETS, 40, SECOND / 4)).isZero();
   }
 
   private static long megabytesFromFourPeers(Lane lane, int megabytesWritten, long delay) {

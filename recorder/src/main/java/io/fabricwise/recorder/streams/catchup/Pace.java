@@ -18,12 +18,13 @@ import java.util.List;
  */
 public final class Pace {
   private static final long QUICKEST = 10 * MILLISECOND;
-  private static final int LEAST_BYTES_A_SECOND = 512 << 10;
+  private static final int LEAST_BYTES_A_SECOND = 64 << 10;
 
   /** With the usual four peers, copies then outrun writes by a fifth. */
   private static final double SHARE_OF_WRITES = 0.3;
 
-  private static final int LEAST_FETCH_BYTES = 256 << 10;
+  private static final int LEAST_FETCH_BYTES = 16 << 10;
+private static final int FIRST_FETCH_BYTES = 256 << 10;
 
   /** Taking in more at once would hold up the votes for too long. */
   private static final int MOST_FETCH_BYTES = 1 << 20;
@@ -35,15 +36,17 @@ public final class Pace {
   private long countedSince;
   private long counted;
   private long writtenASecond;
-  private long delay;
+  private long tickedAt;
+private long delay;
   private boolean needed;
 
   public Pace(Lane lane, long now) {
     this.lane = lane;
     countedSince = now;
-  }
+tickedAt = now;
+}
 
-  /** Counts what devices are writing, whether or not this replica can take it yet. */
+/** Counts what devices are writing, whether or not this replica can take it yet. */
   public void onProposed(List<Batch> batches) {
     for (Batch batch : batches) {
       for (int i = 0; i < batch.getEntriesCount(); i++) {
@@ -55,7 +58,9 @@ public final class Pace {
   /** While a neighbour is down, the node is {@code needed}: writes wait for what it lacks. */
   public void tick(long now, boolean needed, long delayMicros) {
     this.needed = needed;
-    delay = delayMicros;
+    // It falls slowly, or each lull would let in a burst of copies.
+    delay = Math.max(delayMicros, delay - (now - tickedAt) / 4);
+    tickedAt = now;
     if (now - countedSince >= SECOND / 4) {
       writtenASecond = counted * SECOND / (now - countedSince);
       counted = 0;
@@ -81,13 +86,14 @@ public final class Pace {
     long wanted =
         urgent && needed
             ? AWAITED_FETCH_BYTES
-            : Math.min(MOST_FETCH_BYTES, bytesASecond() * Math.max(QUICKEST, lastMicros) / SECOND);
+            : Math.min(MOST_FETCH_BYTES, bytesASecond() * Math.clamp(lastMicros, QUICKEST, SECOND / 2) / SECOND);
     long carried = lastMicros < SECOND ? 2L * lastBytes : lastBytes / 2;
-    return (int) Math.max(LEAST_FETCH_BYTES, Math.min(wanted, carried));
+    int least = Priority.BULK.allowance(LEAST_FETCH_BYTES, FIRST_FETCH_BYTES, urgent ? 0 : delay);
+return (int) Math.max(least, Math.min(wanted, carried));
   }
 
   /** The least time from the start of a fetch that brought this much to the next. */
-  long interval(int bytes) {
-    return Math.max(QUICKEST, bytes * SECOND / bytesASecond());
+  long interval(int bytes, boolean moreIsWanted) {
+return Math.max(moreIsWanted ? QUICKEST : 0, bytes * SECOND / bytesASecond());
   }
 }

@@ -42,7 +42,9 @@ public final class Credit {
   private final Table<String, Lane, Account> accounts = TreeBasedTable.create();
   private volatile Map<Lane, Set<String>> out = Map.of();
 
-  Credit(Host host, Overloads overloads) {
+  private volatile long greatestLag;
+
+Credit(Host host, Overloads overloads) {
     this.host = host;
     this.overloads = overloads;
   }
@@ -79,21 +81,25 @@ public final class Credit {
     for (Table.Cell<String, Lane, Account> cell : accounts.cellSet()) {
       String node = cell.getRowKey();
       Account account = requireNonNull(cell.getValue());
-      boolean behind =
-          lag(account) > Timeouts.MOST_LAG
-              || (cell.getColumnKey() == Lane.PACKETS
-                  && lag(accounts.get(node, Lane.STATE)) > Timeouts.MOST_LAG_FOR_PACKETS);
-      if (behind && host.now() - account.sentAt < Timeouts.PROBE_EVERY) {
+      boolean behind = lag(account) > Timeouts.MOST_LAG && host.now() - account.sentAt < Timeouts.PROBE_EVERY;
+      if (behind || (cell.getColumnKey() == Lane.PACKETS && isBehindOnState(node))) {
         overloads.add(Overload.SKIPPED_REPLICAS, wasLatelyOut(account) ? 0 : 1);
         account.outAt = host.now();
         withheld.computeIfAbsent(cell.getColumnKey(), _ -> new HashSet<>()).add(node);
       }
     }
     out = withheld;
+greatestLag = accounts.column(Lane.STATE).values().stream().mapToLong(this::lag).max().orElse(0);
   }
 
-  private long lag(@Nullable Account account) {
-    return account == null || account.unanswered.isEmpty()
+  private boolean isBehindOnState(String node) {
+    Account state = accounts.get(node, Lane.STATE);
+    // Where no changes follow, a vote that was lost is never made up for.
+    return state != null && lag(state) > Timeouts.MOST_LAG_FOR_PACKETS && host.now() - state.sentAt < Timeouts.ROUND;
+  }
+
+  private long lag(Account account) {
+    return  account.unanswered.isEmpty()
         ? 0
         : host.now() - account.unanswered.element().sentAt();
   }
@@ -108,7 +114,12 @@ public final class Credit {
     return account != null && wasLatelyOut(account);
   }
 
-  /** Safe on any thread. */
+  /** Of any live replica, on changes. Safe on any thread. */
+public long greatestLag() {
+return greatestLag;
+}
+
+/** Safe on any thread. */
   public boolean isOut(String node, Lane lane) {
     return out.getOrDefault(lane, Set.of()).contains(node);
   }

@@ -1,26 +1,30 @@
 package io.fabricwise.recorder.streams.peers;
 
+import java.util.HashMap;
+import java.util.Map;
 import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 
 import io.fabricwise.recorder.store.StreamStore.Lane;
 
-/** How long rounds take here, from a proposal to its confirmation. */
+/** How long rounds take here, from the sending of a proposal to its confirmation. */
 public final class RoundTimes {
   private static final long SMOOTHING = 100 * MILLISECOND;
 
   private final Slowest slowest = new Slowest();
-  private long quickest = Long.MAX_VALUE;
+  /** For each coordinator, since some may be far away. */
+private final Map<String, Long> quickest = new HashMap<>();
+
   private long smoothAt = Long.MIN_VALUE;
   private long sum;
   private int rounds;
   private volatile long delay;
 
-  public void onRound(Lane lane, long micros) {
+  public void onRound(String coordinator, Lane lane, long micros) {
     slowest.note(micros);
     if (lane == Lane.STATE) {
       // A pause of this node is no measure of the load after it.
-      sum += Math.min(micros, SECOND);
+      sum += Math.min(micros - quickest.merge(coordinator, micros, Math::min), SECOND);
       rounds++;
     }
   }
@@ -32,12 +36,7 @@ public final class RoundTimes {
     }
     smoothAt = now + SMOOTHING;
     long before = delay;
-    if (rounds == 0) {
-      delay = before - Math.ceilDiv(before, 8);
-    } else {
-      quickest = Math.min(quickest, sum / rounds);
-      delay = (before + sum / rounds - quickest) / 2;
-    }
+    delay = rounds == 0 ? before - Math.ceilDiv(before, 8) : (before + sum / rounds) / 2;
     sum = 0;
     rounds = 0;
   }

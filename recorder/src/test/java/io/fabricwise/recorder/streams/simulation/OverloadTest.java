@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.streams.simulation;
 
+import io.fabricwise.recorder.streams.Timeouts;
 import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -68,8 +69,8 @@ class OverloadTest extends Story {
 
   @Test
   void twiceThePacketsThatFitCostPacketsAndNothingElse() {
-    packetsATurn = 300;
-    slowAllBy(20, 4 * MILLISECOND);
+    packetsATurn = 1200;
+    slowAllBy(20, MILLISECOND);
     time.runFor(5 * SECOND);
 
     assertThat(waitOver(25 * SECOND)).isLessThan(SECOND);
@@ -80,7 +81,7 @@ class OverloadTest extends Story {
     assertThat(a.node().loads().values())
         .anyMatch(load -> load.overloads().containsKey("shed_packets"));
 
-    slowAllBy(-20, -4 * MILLISECOND);
+    slowAllBy(-20, -MILLISECOND);
     time.runFor(5 * SECOND);
     long dropped = agent.stats().droppedPackets();
 
@@ -90,12 +91,12 @@ class OverloadTest extends Story {
 
   @Test
   void aBriefOverloadCostsNoPacket() {
-    packetsATurn = 300;
-    slowAllBy(20, 20 * MILLISECOND);
+    packetsATurn = 1200;
+    slowAllBy(20, 5 * MILLISECOND);
     time.runFor(6 * SECOND);
     assertThat(agent.isGivingWay()).isTrue();
 
-    slowAllBy(-20, -20 * MILLISECOND);
+    slowAllBy(-20, -5 * MILLISECOND);
     time.runFor(10 * SECOND);
 
     assertThat(agent.isGivingWay()).isFalse();
@@ -105,7 +106,7 @@ class OverloadTest extends Story {
   @Test
   void aSlowNodeIsNotDeadCostsNoPacketAndSaysThatItIsBehind() {
     packetsATurn = 30;
-    c.slowBy(3 * MILLISECOND, 20 * MILLISECOND);
+    c.slowBy(3 * MILLISECOND, 5 * MILLISECOND);
     time.runFor(3 * SECOND);
 
     boolean saidSo = false;
@@ -124,13 +125,13 @@ class OverloadTest extends Story {
 
   @Test
   void aSlowNodeThatADeathMakesNecessaryHasNoLongQueueToWorkOff() {
-    packetsATurn = 300;
-    c.slowBy(100, 4 * MILLISECOND);
+    packetsATurn = 1200;
+    c.slowBy(100, MILLISECOND);
     time.runFor(15 * SECOND);
 
     a.kill();
     time.runFor(3 * SECOND);
 
-    assertThat(waitOver(5 * SECOND)).isLessThan(SECOND);
+    assertThat(waitOver(5 * SECOND)).isLessThan(Timeouts.ROUND);
   }
 }

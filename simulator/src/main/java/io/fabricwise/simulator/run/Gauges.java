@@ -36,7 +36,9 @@ final class Gauges {
       List<Boolean> backedUp,
       List<Boolean> givingWay,
       double trafficLagSeconds,
-      double changeLagSeconds) {}
+      double changeLagSeconds,
+double stepLagSeconds,
+List<Span> lateSteps) {}
 
   /** Every share's, at about one moment. */
   record Sum(List<Totals> shares) {
@@ -89,7 +91,9 @@ final class Gauges {
                 playback.backedUp(),
                 simulation.agents.all().stream().map(Agent::isGivingWay).toList(),
                 playback.trafficLagSeconds(),
-                playback.changeLagSeconds()));
+                playback.changeLagSeconds(),
+playback.lateSteps.mostSeconds(),
+playback.lateSteps.spans()));
     hosts.serve(
         ACKS, _ -> sum(simulation.agents.all().stream().map(Agent::takeAckMicros).toList()));
     hosts.serve(NOT_MADE, _ -> simulation.agentFaults.notMade());

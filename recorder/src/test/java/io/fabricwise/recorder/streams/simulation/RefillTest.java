@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.streams.simulation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -99,6 +100,26 @@ class RefillTest extends Story {
   }
 
   @Test
+  @ExpectedToFail(value = "C20", withExceptions = AssertionError.class)
+  void noDeviceWaitsASecondEvenIfAnotherIsPausedAsTheRefillBegins() {
+    time.runFor(SECOND / 4);
+    a.pause();
+    time.runFor(8 * SECOND);
+
+    assertThat(writers).allMatch(writer -> writer.longestWait < SECOND);
+  }
+
+  @Test
+  void whenAnotherIsPausedAsTheRefillBeginsTheWaitEndsWithTheCopy() {
+    time.runFor(SECOND / 4);
+    assertThat(writers).anyMatch(writer -> writer.heldBy(b) < HISTORY);
+    a.pause();
+    time.runFor(8 * SECOND);
+
+    assertThat(writers).allMatch(writer -> writer.longestWait < 5500 * MILLISECOND);
+  }
+
+@Test
   void noDeviceWaitsASecond() {
     time.runFor(3 * SECOND);
     a.pause();

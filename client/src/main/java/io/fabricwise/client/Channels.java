@@ -5,6 +5,7 @@ import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.grpc.ManagedChannelBuilder;
 import io.grpc.TlsChannelCredentials;
+import io.grpc.netty.shaded.io.netty.util.internal.logging.InternalLoggerFactory;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +16,14 @@ public final class Channels {
   public static final int MAX_MESSAGE_BYTES = 64 << 20;
 
   private Channels() {}
+
+  /**
+   * Call this before starting a thread that opens channels. Netty would set up SLF4J there, which
+   * can fail for good if another thread asks for its first logger at that moment.
+   */
+  public static void prepare() {
+    InternalLoggerFactory.getDefaultFactory();
+  }
 
   /** A client for the HTTP API. */
   public static HttpClient http(ClusterFolder cluster) {

@@ -1,13 +1,15 @@
 package io.fabricwise.agent;
 
-import io.fabricwise.wire.FrameReply;
 import io.fabricwise.model.Times;
+import io.fabricwise.wire.FrameReply;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * How much longer than at their quickest the recorders take over changes. That is at the slowest replica, which would otherwise fall ever further behind, but within a multiple of the median, since one slow node is no overload. Only replies count, so neither is an outage. Written
- * by the state lane, and read by all.
+ * How much longer than at their quickest the recorders take over changes. That is at the slowest
+ * replica, which would otherwise fall ever further behind, but within a multiple of the median,
+ * since one slow node is no overload. Only replies count, so neither is an outage. Written by the
+ * state lane, and read by all.
  */
 final class Delay {
   /** Beyond this, all that can give way has, and the estimate would only be slower to fall. */
@@ -15,39 +17,46 @@ final class Delay {
 
   private static final int MOST_TIMES_THE_MEDIAN = 3;
 
-private record Estimate(long micros, long replicaLag, long heardAt) {}
+  private record Estimate(long micros, long replicaLag, long heardAt) {}
 
   private final Map<String, Estimate> ofNode = new HashMap<>();
-  
-/** For each node, since some may be far away. */
-private final Map<String, Long> quickestOf = new HashMap<>();
+
+  /** For each node, since some may be far away. */
+  private final Map<String, Long> quickestOf = new HashMap<>();
 
   private volatile long micros;
 
-
   /** A refusal may come at once, however slow the rounds are, so it only raises the estimate. */
   void onAnswered(String node, long took, FrameReply reply, long ticks) {
-boolean refused = reply.getRefusalsCount() > 0;
-    long quickest = refused ? quickestOf.getOrDefault(node, took) : quickestOf.merge(node, took, Math::min);
+    boolean refused = reply.getRefusalsCount() > 0;
+    long quickest =
+        refused ? quickestOf.getOrDefault(node, took) : quickestOf.merge(node, took, Math::min);
     Estimate last = ofNode.get(node);
-long before = last == null ? 0 : last.micros();
+    long before = last == null ? 0 : last.micros();
     long sample = Math.max(0, Math.min(took - quickest, MOST));
     if (!refused || sample > before) {
-      ofNode.put(node, new Estimate(before + (sample - before) / 4, reply.getReplicaLag() - quickest, ticks));
+      ofNode.put(
+          node,
+          new Estimate(before + (sample - before) / 4, reply.getReplicaLag() - quickest, ticks));
     }
   }
 
   void tend(long ticks) {
     ofNode.values().removeIf(each -> ticks - each.heardAt() >= SendLimits.DELAY_STALE_AFTER);
     long[] sorted = ofNode.values().stream().mapToLong(Estimate::micros).sorted().toArray();
-    
-long slowest = ofNode.values().stream().mapToLong(each -> Math.max(each.micros(), each.replicaLag())).max().orElse(0);
-    micros = sorted.length == 0 ? 0 : Math.min(slowest, MOST_TIMES_THE_MEDIAN * sorted[(sorted.length - 1) / 2]);
+
+    long slowest =
+        ofNode.values().stream()
+            .mapToLong(each -> Math.max(each.micros(), each.replicaLag()))
+            .max()
+            .orElse(0);
+    micros =
+        sorted.length == 0
+            ? 0
+            : Math.min(slowest, MOST_TIMES_THE_MEDIAN * sorted[(sorted.length - 1) / 2]);
   }
 
-  
-
-long micros() {
+  long micros() {
     return micros;
   }
 }

@@ -10,7 +10,7 @@ final class SendLimits {
   // What a lane may have unanswered on one link.
   static final int LEAST_WINDOW_BYTES = 16 << 10;
   static final int IDLE_WINDOW_BYTES = 256 << 10;
-static final int MOST_WINDOW_BYTES = 4 << 20;
+  static final int MOST_WINDOW_BYTES = 4 << 20;
 
   /** A stream that keeps being refused sends only this much, until some of it is taken. */
   static final int PROBE_BYTES = 1 << 10;
@@ -32,9 +32,9 @@ static final int MOST_WINDOW_BYTES = 4 << 20;
   static {
     check(PROBE_BYTES < LARGE_BATCH_BYTES, "a probe must not wait for a ration");
     check(
-        LEAST_WINDOW_BYTES < IDLE_WINDOW_BYTES && IDLE_WINDOW_BYTES < MOST_WINDOW_BYTES, "windows are in order");
-check( FRAME_BYTES <= MOST_WINDOW_BYTES,
-        "a frame fits a window");
+        LEAST_WINDOW_BYTES < IDLE_WINDOW_BYTES && IDLE_WINDOW_BYTES < MOST_WINDOW_BYTES,
+        "windows are in order");
+    check(FRAME_BYTES <= MOST_WINDOW_BYTES, "a frame fits a window");
     check(MOST_PATIENCE < GIVE_UP_AFTER, "another node is tried before a frame is given up");
     check(DELAY_STALE_AFTER < SHED_AFTER, "an outage must not pass for overload");
   }

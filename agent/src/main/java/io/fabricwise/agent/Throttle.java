@@ -1,17 +1,17 @@
 package io.fabricwise.agent;
 
-import io.fabricwise.model.Times;
 import io.fabricwise.model.Priority;
-import java.util.concurrent.atomic.AtomicLong;
+import io.fabricwise.model.Times;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Makes counts or packets give way to changes. The longer changes are delayed, the less of them may
- * be in flight, and the rest wait in the agent. Only when that has lasted, and the backlog has grown,
- * are new blocks shed. Each then lies in a gap.
+ * be in flight, and the rest wait in the agent. Only when that has lasted, and the backlog has
+ * grown, are new blocks shed. Each then lies in a gap.
  *
- * <p>The window falls at once, grows only as blocks are acknowledged, and is never far above what is
- * used. A backlog that was let go all at once would bring the delay back far worse.
+ * <p>The window falls at once, grows only as blocks are acknowledged, and is never far above what
+ * is used. A backlog that was let go all at once would bring the delay back far worse.
  */
 final class Throttle {
   /** The delay swings about the point at which the lane gives way, so a lull ends no spell. */
@@ -46,7 +46,11 @@ final class Throttle {
 
   /** For each link. */
   int windowBytes() {
-    windowBytes = Math.min(windowBytes, priority.allowance(SendLimits.LEAST_WINDOW_BYTES, SendLimits.MOST_WINDOW_BYTES, delay.micros()));
+    windowBytes =
+        Math.min(
+            windowBytes,
+            priority.allowance(
+                SendLimits.LEAST_WINDOW_BYTES, SendLimits.MOST_WINDOW_BYTES, delay.micros()));
     return windowBytes;
   }
 
@@ -56,10 +60,12 @@ final class Throttle {
    */
   long restAfter(long bytes) {
     long micros = delay.micros();
-    return priority.givesWayAt(micros) ? Math.min(micros * bytes / windowBytes, SendLimits.MOST_PATIENCE) : 0;
+    return priority.givesWayAt(micros)
+        ? Math.min(micros * bytes / windowBytes, SendLimits.MOST_PATIENCE)
+        : 0;
   }
 
-/**
+  /**
    * After each of the lane's polls.
    *
    * @param usedBytes the most that any link has unanswered
@@ -68,7 +74,8 @@ final class Throttle {
   void onPolled(long usedBytes, boolean anyLeft, long ticks) {
     mostUsedBytes = Math.max(mostUsedBytes, usedBytes);
     if (ticks >= reviewAt) {
-      windowBytes = (int) Math.min(windowBytes, Math.max(SendLimits.IDLE_WINDOW_BYTES, 2 * mostUsedBytes));
+      windowBytes =
+          (int) Math.min(windowBytes, Math.max(SendLimits.IDLE_WINDOW_BYTES, 2 * mostUsedBytes));
       mostUsedBytes = 0;
       reviewAt = ticks + REVIEW_EVERY;
     }
@@ -83,7 +90,8 @@ final class Throttle {
       holding = false;
     }
     // What an outage has left may take long to send, and is no reason to shed while it shrinks.
-    shedding = holding && heldBackAt - beganAt >= SendLimits.SHED_AFTER && backlog.get() > backlogAtFirst;
+    shedding =
+        holding && heldBackAt - beganAt >= SendLimits.SHED_AFTER && backlog.get() > backlogAtFirst;
   }
 
   void onAppended() {
@@ -93,7 +101,9 @@ final class Throttle {
   void onAcknowledged(long blocks, int bytes, int links) {
     backlog.addAndGet(-blocks);
     if (windowBytes < Math.max(SendLimits.IDLE_WINDOW_BYTES, 2 * mostUsedBytes)) {
-      windowBytes = Math.min(SendLimits.MOST_WINDOW_BYTES, windowBytes + Math.max(1, bytes / (GROWTH * links)));
+      windowBytes =
+          Math.min(
+              SendLimits.MOST_WINDOW_BYTES, windowBytes + Math.max(1, bytes / (GROWTH * links)));
     }
   }
 

@@ -37,8 +37,8 @@ final class Gauges {
       List<Boolean> givingWay,
       double trafficLagSeconds,
       double changeLagSeconds,
-double stepLagSeconds,
-List<Span> lateSteps) {}
+      double stepLagSeconds,
+      List<Span> lateSteps) {}
 
   /** Every share's, at about one moment. */
   record Sum(List<Totals> shares) {
@@ -92,8 +92,8 @@ List<Span> lateSteps) {}
                 simulation.agents.all().stream().map(Agent::isGivingWay).toList(),
                 playback.trafficLagSeconds(),
                 playback.changeLagSeconds(),
-playback.lateSteps.mostSeconds(),
-playback.lateSteps.spans()));
+                playback.lateSteps.mostSeconds(),
+                playback.lateSteps.spans()));
     hosts.serve(
         ACKS, _ -> sum(simulation.agents.all().stream().map(Agent::takeAckMicros).toList()));
     hosts.serve(NOT_MADE, _ -> simulation.agentFaults.notMade());

@@ -1,7 +1,7 @@
 package io.fabricwise.simulator.run;
 
-import io.fabricwise.simulator.scenario.Span;
 import io.fabricwise.simulator.scenario.Question;
+import io.fabricwise.simulator.scenario.Span;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -50,8 +50,13 @@ final class LateSteps {
     return late.stream()
         .filter(concerned::overlaps)
         .max(Comparator.comparingDouble(Span::seconds))
-        .map(span -> String.format(Locale.ROOT,
-            "the simulator's steps from %.2f s were not all taken until %.2f s, so question %s may be scored against the wrong times",
-            span.from(), span.to(), missed.id()));
+        .map(
+            span ->
+                String.format(
+                    Locale.ROOT,
+                    "the simulator's steps from %.2f s were not all taken until %.2f s, so question %s may be scored against the wrong times",
+                    span.from(),
+                    span.to(),
+                    missed.id()));
   }
 }

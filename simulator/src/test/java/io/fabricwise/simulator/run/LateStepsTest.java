@@ -1,18 +1,27 @@
 package io.fabricwise.simulator.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import io.fabricwise.simulator.scenario.Span;
+
 import io.fabricwise.simulator.scenario.Question;
 import io.fabricwise.simulator.scenario.Question.Leeway;
+import io.fabricwise.simulator.scenario.Span;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import org.junit.jupiter.api.Test;
 
 class LateStepsTest {
   private final LateSteps steps = new LateSteps();
 
   private static Question about(double from, double to) {
-    return new Question("cut-off", to, 1, 2, new Span(from, to), OptionalDouble.empty(), Optional.empty(), Leeway.NONE);
+    return new Question(
+        "cut-off",
+        to,
+        1,
+        2,
+        new Span(from, to),
+        OptionalDouble.empty(),
+        Optional.empty(),
+        Leeway.NONE);
   }
 
   @Test
@@ -23,6 +32,9 @@ class LateStepsTest {
 
     assertThat(steps.mostSeconds()).isEqualTo(1.5);
     assertThat(LateSteps.doubt(steps.spans(), about(0, 19))).isEmpty();
-    assertThat(LateSteps.doubt(steps.spans(), about(15, 21))).get().asString().contains("20.00 s", "22.00 s", "cut-off");
+    assertThat(LateSteps.doubt(steps.spans(), about(15, 21)))
+        .get()
+        .asString()
+        .contains("20.00 s", "22.00 s", "cut-off");
   }
 }

@@ -24,7 +24,7 @@ public final class Pace {
   private static final double SHARE_OF_WRITES = 0.3;
 
   private static final int LEAST_FETCH_BYTES = 16 << 10;
-private static final int FIRST_FETCH_BYTES = 256 << 10;
+  private static final int FIRST_FETCH_BYTES = 256 << 10;
 
   /** Taking in more at once would hold up the votes for too long. */
   private static final int MOST_FETCH_BYTES = 1 << 20;
@@ -37,16 +37,16 @@ private static final int FIRST_FETCH_BYTES = 256 << 10;
   private long counted;
   private long writtenASecond;
   private long tickedAt;
-private long delay;
+  private long delay;
   private boolean needed;
 
   public Pace(Lane lane, long now) {
     this.lane = lane;
     countedSince = now;
-tickedAt = now;
-}
+    tickedAt = now;
+  }
 
-/** Counts what devices are writing, whether or not this replica can take it yet. */
+  /** Counts what devices are writing, whether or not this replica can take it yet. */
   public void onProposed(List<Batch> batches) {
     for (Batch batch : batches) {
       for (int i = 0; i < batch.getEntriesCount(); i++) {
@@ -86,14 +86,16 @@ tickedAt = now;
     long wanted =
         urgent && needed
             ? AWAITED_FETCH_BYTES
-            : Math.min(MOST_FETCH_BYTES, bytesASecond() * Math.clamp(lastMicros, QUICKEST, SECOND / 2) / SECOND);
+            : Math.min(
+                MOST_FETCH_BYTES,
+                bytesASecond() * Math.clamp(lastMicros, QUICKEST, SECOND / 2) / SECOND);
     long carried = lastMicros < SECOND ? 2L * lastBytes : lastBytes / 2;
     int least = Priority.BULK.allowance(LEAST_FETCH_BYTES, FIRST_FETCH_BYTES, urgent ? 0 : delay);
-return (int) Math.max(least, Math.min(wanted, carried));
+    return (int) Math.max(least, Math.min(wanted, carried));
   }
 
   /** The least time from the start of a fetch that brought this much to the next. */
   long interval(int bytes, boolean moreIsWanted) {
-return Math.max(moreIsWanted ? QUICKEST : 0, bytes * SECOND / bytesASecond());
+    return Math.max(moreIsWanted ? QUICKEST : 0, bytes * SECOND / bytesASecond());
   }
 }

@@ -14,7 +14,6 @@ import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Which replicas may be sent proposals. Two votes decide a round, so the third replica could fall
@@ -44,7 +43,7 @@ public final class Credit {
 
   private volatile long greatestLag;
 
-Credit(Host host, Overloads overloads) {
+  Credit(Host host, Overloads overloads) {
     this.host = host;
     this.overloads = overloads;
   }
@@ -81,7 +80,8 @@ Credit(Host host, Overloads overloads) {
     for (Table.Cell<String, Lane, Account> cell : accounts.cellSet()) {
       String node = cell.getRowKey();
       Account account = requireNonNull(cell.getValue());
-      boolean behind = lag(account) > Timeouts.MOST_LAG && host.now() - account.sentAt < Timeouts.PROBE_EVERY;
+      boolean behind =
+          lag(account) > Timeouts.MOST_LAG && host.now() - account.sentAt < Timeouts.PROBE_EVERY;
       if (behind || (cell.getColumnKey() == Lane.PACKETS && isBehindOnState(node))) {
         overloads.add(Overload.SKIPPED_REPLICAS, wasLatelyOut(account) ? 0 : 1);
         account.outAt = host.now();
@@ -89,19 +89,20 @@ Credit(Host host, Overloads overloads) {
       }
     }
     out = withheld;
-greatestLag = accounts.column(Lane.STATE).values().stream().mapToLong(this::lag).max().orElse(0);
+    greatestLag =
+        accounts.column(Lane.STATE).values().stream().mapToLong(this::lag).max().orElse(0);
   }
 
   private boolean isBehindOnState(String node) {
     Account state = accounts.get(node, Lane.STATE);
     // Where no changes follow, a vote that was lost is never made up for.
-    return state != null && lag(state) > Timeouts.MOST_LAG_FOR_PACKETS && host.now() - state.sentAt < Timeouts.ROUND;
+    return state != null
+        && lag(state) > Timeouts.MOST_LAG_FOR_PACKETS
+        && host.now() - state.sentAt < Timeouts.ROUND;
   }
 
   private long lag(Account account) {
-    return  account.unanswered.isEmpty()
-        ? 0
-        : host.now() - account.unanswered.element().sentAt();
+    return account.unanswered.isEmpty() ? 0 : host.now() - account.unanswered.element().sentAt();
   }
 
   private boolean wasLatelyOut(Account account) {
@@ -115,11 +116,11 @@ greatestLag = accounts.column(Lane.STATE).values().stream().mapToLong(this::lag)
   }
 
   /** Of any live replica, on changes. Safe on any thread. */
-public long greatestLag() {
-return greatestLag;
-}
+  public long greatestLag() {
+    return greatestLag;
+  }
 
-/** Safe on any thread. */
+  /** Safe on any thread. */
   public boolean isOut(String node, Lane lane) {
     return out.getOrDefault(lane, Set.of()).contains(node);
   }

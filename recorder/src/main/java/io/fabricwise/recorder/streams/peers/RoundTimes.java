@@ -1,19 +1,20 @@
 package io.fabricwise.recorder.streams.peers;
 
-import java.util.HashMap;
-import java.util.Map;
 import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 
 import io.fabricwise.recorder.store.StreamStore.Lane;
+import java.util.HashMap;
+import java.util.Map;
 
 /** How long rounds take here, from the sending of a proposal to its confirmation. */
 public final class RoundTimes {
   private static final long SMOOTHING = 100 * MILLISECOND;
 
   private final Slowest slowest = new Slowest();
+
   /** For each coordinator, since some may be far away. */
-private final Map<String, Long> quickest = new HashMap<>();
+  private final Map<String, Long> quickest = new HashMap<>();
 
   private long smoothAt = Long.MIN_VALUE;
   private long sum;

@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.streams.simulation;
 
-import io.fabricwise.recorder.streams.Timeouts;
 import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import io.fabricwise.model.Times;
 import io.fabricwise.model.packet.Flow;
 import io.fabricwise.model.packet.Train;
 import io.fabricwise.recorder.streams.Streams;
+import io.fabricwise.recorder.streams.Timeouts;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

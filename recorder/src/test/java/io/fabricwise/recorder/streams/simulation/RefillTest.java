@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.streams.simulation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node b returns empty to 80 MB of state, while its devices write 3 MB a second. */
 class RefillTest extends Story {
@@ -119,7 +119,7 @@ class RefillTest extends Story {
     assertThat(writers).allMatch(writer -> writer.longestWait < 5500 * MILLISECOND);
   }
 
-@Test
+  @Test
   void noDeviceWaitsASecond() {
     time.runFor(3 * SECOND);
     a.pause();

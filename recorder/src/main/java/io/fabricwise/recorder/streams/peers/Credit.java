@@ -78,7 +78,7 @@ public final class Credit {
     accounts.rowKeySet().retainAll(up);
     Map<Lane, Set<String>> withheld = new EnumMap<>(Lane.class);
     for (Table.Cell<String, Lane, Account> cell : accounts.cellSet()) {
-      String node = cell.getRowKey();
+      String node = requireNonNull(cell.getRowKey());
       Account account = requireNonNull(cell.getValue());
       boolean behind =
           lag(account) > Timeouts.MOST_LAG && host.now() - account.sentAt < Timeouts.PROBE_EVERY;

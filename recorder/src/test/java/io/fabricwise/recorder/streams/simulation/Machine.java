@@ -168,7 +168,7 @@ final class Machine {
       target.enqueue(
           link == Network.Link.PINGS,
           () -> {
-            target.spent += kibTime * message.getSerializedSize() >> 10;
+            target.spent += (kibTime * message.getSerializedSize()) >> 10;
             target.node.receive(from, message);
           });
     }

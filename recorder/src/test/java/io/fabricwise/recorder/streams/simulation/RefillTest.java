@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
+import io.fabricwise.recorder.streams.Timeouts;
 import io.fabricwise.wire.Batch;
 import io.fabricwise.wire.FrameReply;
 import java.util.Collections;
@@ -19,6 +20,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class RefillTest extends Story {
   private static final int DEVICES = 40;
   private static final int HISTORY = 1000;
+
+  /** An emptied node first lets its lost votes lapse. */
+  private static final long REFILL_BEGINS = Timeouts.ROUND + 200 * MILLISECOND;
+
   private static final long WRITE_EVERY = 25 * MILLISECOND;
 
   /** All records are alike, which spares the test's heap. */
@@ -102,7 +107,7 @@ class RefillTest extends Story {
   @Test
   @ExpectedToFail(value = "C20", withExceptions = AssertionError.class)
   void noDeviceWaitsASecondEvenIfAnotherIsPausedAsTheRefillBegins() {
-    time.runFor(SECOND / 4);
+    time.runFor(REFILL_BEGINS);
     a.pause();
     time.runFor(8 * SECOND);
 
@@ -111,12 +116,21 @@ class RefillTest extends Story {
 
   @Test
   void whenAnotherIsPausedAsTheRefillBeginsTheWaitEndsWithTheCopy() {
-    time.runFor(SECOND / 4);
+    time.runFor(REFILL_BEGINS);
     assertThat(writers).anyMatch(writer -> writer.heldBy(b) < HISTORY);
     a.pause();
     time.runFor(8 * SECOND);
 
     assertThat(writers).allMatch(writer -> writer.longestWait < 5500 * MILLISECOND);
+  }
+
+  @Test
+  void whatCannotBeTakenYetIsNotFetchedWithoutRest() {
+    a.pause();
+    time.runFor(8 * SECOND);
+
+    assertThat(b.node().gauges().copiedBytes())
+        .isLessThan(3L * DEVICES * HISTORY * RECORD.size() / 2);
   }
 
   @Test

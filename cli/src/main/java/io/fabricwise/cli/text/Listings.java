@@ -1,6 +1,7 @@
 package io.fabricwise.cli.text;
 
 import com.google.common.net.HostAndPort;
+import io.fabricwise.model.Overload;
 import io.fabricwise.model.Placement;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Explanation;
@@ -11,7 +12,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The text of {@code explain}, {@code packets} and {@code status}. */
@@ -126,6 +129,7 @@ public final class Listings {
                         + (node.damagedBlocks() > 0
                             ? ", with " + node.damagedBlocks() + " damaged blocks: see its log"
                             : "")));
+    status.nodes().forEach(node -> overload(node).ifPresent(lines::add));
     if (status.copies() < Placement.COPIES) {
       lines.add(
           "This cluster keeps only "
@@ -159,6 +163,28 @@ public final class Listings {
             + ", packets "
             + kept(retention.packets()));
     return lines;
+  }
+
+  private static Optional<String> overload(Status.Node node) {
+    Status.Load load = node.load();
+    if (load == null) {
+      return Optional.empty();
+    }
+    String gaveWay =
+        Stream.of(Overload.values())
+            .filter(what -> load.overloads().containsKey(what.word()))
+            .map(
+                what ->
+                    String.format(
+                        Locale.ROOT,
+                        "%,d %s",
+                        load.overloads().get(what.word()),
+                        what.description()))
+            .collect(Collectors.joining(", "));
+    return Optional.of(
+            "Overload at %s in the last 5 minutes: %s. Changes there are now delayed by %s ms."
+                .formatted(node.name(), gaveWay, load.delayMs()))
+        .filter(_ -> !gaveWay.isEmpty());
   }
 
   private static String trouble(Status.Device device, Instant now) {

@@ -1,6 +1,5 @@
 package io.fabricwise.adapters.frr;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.model.answer.Answer;
@@ -11,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** FRR 10.3 leaves removals out of FPM. Its routers may or may not send their kernels' routes. */
 class Frr10Test {

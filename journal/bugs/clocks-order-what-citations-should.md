@@ -33,6 +33,14 @@ from the version that it replaces. It is used only for edits after the citation,
 
 What is left makes `explain` incomplete, and `why` if it could change what is named.
 
+## What each gains, and what stays
+
+Of 72 cases in the five test classes with skewed clocks, 9 fail without the cut, and 9 others without `NearbyEdits`.
+
+I expected the cut to replace `Spell.undisturbed`, which steps back from a repair that a slow app seems to have begun early. Without it `aRepositorysFastClockChangesNoCause` fails, so it stays. The likely reason is that the cut takes
+that repair's line along. `BugDetector.isAheadOfItsCause` is needed by none of the 72, and stays because replays also look at earlier moments, which are not cut. `HeardOrder` and `Recoveries` decide whether
+a loss happened at all, which comes before any search.
+
 ## Limits
 
 - By key, a skew over 3 s is not noticed. By id, any is, if the search follows the citation.

@@ -46,4 +46,9 @@ named. No adapter changed.
 **Cost.** On FRR and Open vSwitch, a removal that takes effect over 10 s after its save, or a line that is saved over 10 s after its effect, now exits 3. Three tests in `FabricTest` pinned
 those as complete, and now pin the cause, the trigger and the exact `missing`. Reading the routers' running configuration would decide both.
 
+## On generated incidents
+
+`sim generate --seed 62000000 --count 30` gave 136 incomplete and 2 wrong answers of 1,200, with the rules for triggers and clocks and at 8018822 alike. No trigger added a doubt. The judge does not check triggers, so I read those that
+were no cause in 16 incidents. One was an inventory record from the start of recording, of packets that had never arrived; that is now null. Most were a failure at which an outage began that another fault then carried on.
+
 Tests: `TriggerTest`, and `FabricTest` for N72 and N87.

@@ -79,6 +79,18 @@ class TriggerTest extends FilterCase {
     assertThat(answer.trigger()).isNull();
   }
 
+  @Test
+  void norHasItOneOnceALaterLineHasTakenOverFromTheFirstFault() {
+    TinyFabric young = new TinyFabric(0);
+    young.derive("tor-2", deny(rack(2), 0), young.addLine(12));
+    young.derive("tor-0", deny(rack(2), 0), young.at(30).addLine(13));
+    young.underive("tor-2", deny(rack(2), 0), young.at(40).removeLine(12));
+
+    Answer answer = new CauseCase(young) {}.why();
+    assertThat(answer.verdict()).isEqualTo(Verdict.CAUSE);
+    assertThat(answer.trigger()).isNull();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {20, 70})
   void aLiftedDrainIsTheTriggerWhereverTheWindowBegins(int since) {

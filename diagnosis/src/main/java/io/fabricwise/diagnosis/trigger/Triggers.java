@@ -26,6 +26,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -55,6 +56,7 @@ public final class Triggers {
     List<TableStep> steps =
         Stream.of(incident.began(), grew)
             .flatMap(Stream::ofNullable)
+            .filter(time -> time > incident.recordingBegan())
             .map(time -> new TableStep(incident.retracer(), time))
             .toList();
     // A loss that begins as a failure's is not yet more than a transient.
@@ -64,7 +66,8 @@ public final class Triggers {
             .flatMap(Optional::stream)
             .findFirst();
     if (found.isEmpty()) {
-      return undated(incident, causes);
+      boolean fromTheStart = Objects.equals(incident.began(), incident.recordingBegan());
+      return fromTheStart ? Known.fully(Optional.empty()) : undated(incident, causes);
     }
     Turn turn = found.get();
     return switch (turn.origin()) {

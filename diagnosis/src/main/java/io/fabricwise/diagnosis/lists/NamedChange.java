@@ -62,6 +62,18 @@ final class NamedChange {
                             && isAt(line.file(), line.line())));
   }
 
+  /** Whether a base record is one of this change's. */
+  boolean is(StateRecord origin) {
+    return id != null
+        ? restatements.sameChange(id).stream()
+            .anyMatch(
+                own ->
+                    own.id().equals(origin.id())
+                        || (own.source() instanceof Source.Deploy deploy
+                            && deploy.equals(origin.source())))
+        : origin.source() instanceof Source.Line line && is(RootCause.Config.of(origin, line));
+  }
+
   /** The device of this deploy, if it is one of some that an answer takes on trust. */
   Optional<String> among(List<Answer.Untried> untried) {
     if (id == null || untried.isEmpty()) {

@@ -6,6 +6,8 @@ import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.model.packet.RackPair;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.annotation.JsonInclude;
 
 /**
  * The rack pairs that lost packets in a window, the worst first.
@@ -28,8 +30,20 @@ public record LossList(
     }
   }
 
-  /** Packets lost in one way. There are none if only the tables show the fault. */
-  public record Drop(Outcome symptom, List<String> at, long packets) {}
+  /**
+   * Packets lost in one way. There are none if only the tables show the fault.
+   *
+   * @param packetsAtMost present if more may be a change's own, of a counter that it shares
+   */
+  public record Drop(
+      Outcome symptom,
+      List<String> at,
+      long packets,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long packetsAtMost) {
+    public Drop(Outcome symptom, List<String> at, long packets) {
+      this(symptom, at, packets, null);
+    }
+  }
 
   public LossList {
     missing = missing.stream().distinct().sorted().toList();

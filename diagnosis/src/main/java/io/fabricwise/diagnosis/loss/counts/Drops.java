@@ -9,6 +9,10 @@ import io.fabricwise.rules.forwarding.HeaderSpace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -56,13 +60,66 @@ final class Drops {
   }
 
   DropBounds of(Owner owner, Stretch stretch, long from, long to) {
-    List<Interval> dropping = stretch.dropping(from, to);
+    return divide(stretch, stretch.dropping(from, to), owner.own(stretch), owner.rivals(stretch));
+  }
+
+  /**
+   * The drops of all these, with the counters that leave more open than the intervals in which the
+   * tables changed. Counts never say where in one of those a packet went.
+   */
+  Claimed of(List<Claim> claims) {
+    DropBounds sum = DropBounds.NONE;
+    long edges = 0;
+    Set<Counter> shared = new LinkedHashSet<>();
+    Map<Site, List<Claim>> bySite = claims.stream().collect(Collectors.groupingBy(Claim::site));
+    for (Stretch stretch : ledger.stretches()) {
+      List<Claim> here =
+          stretch.feeders.keySet().stream()
+              .flatMap(site -> bySite.getOrDefault(site, List.of()).stream())
+              .filter(claim -> claim.meets(stretch.from(), stretch.to()))
+              .toList();
+      Map<List<Claim>, List<Interval>> alike = new LinkedHashMap<>();
+      for (Interval each : stretch.dropping(0, here.isEmpty() ? 0 : Long.MAX_VALUE)) {
+        List<Claim> then = here.stream().filter(claim -> claim.meets(each.from, each.to)).toList();
+        alike.computeIfAbsent(then, _ -> new ArrayList<>()).add(each);
+      }
+      alike.remove(List.<Claim>of());
+      for (Map.Entry<List<Claim>, List<Interval>> part : alike.entrySet()) {
+        DropBounds bounds = divide(stretch, part.getValue(), part.getKey());
+        sum = sum.plus(bounds);
+        if (part.getValue().stream().allMatch(each -> ledger.met(each).size() > 1)) {
+          edges += bounds.most() - bounds.least();
+        } else if (bounds.least() < bounds.most()) {
+          shared.add(stretch.counter);
+        }
+      }
+    }
+    DropBounds bounds = new DropBounds(sum.least() + edges, sum.most());
+    return new Claimed(bounds, bounds.isExact() ? Set.of() : shared);
+  }
+
+  record Claimed(DropBounds bounds, Set<Counter> shared) {}
+
+  private DropBounds divide(Stretch stretch, List<Interval> dropping, List<Claim> claims) {
+    HeaderSet own = HeaderSet.NONE;
+    HeaderSet rivals = HeaderSet.NONE;
+    for (Map.Entry<Site, HeaderSet> feeder : stretch.feeders.entrySet()) {
+      HeaderSet left = feeder.getValue();
+      for (Claim claim : claims) {
+        left = claim.site().equals(feeder.getKey()) ? left.minus(claim.headers()) : left;
+      }
+      own = own.union(feeder.getValue().minus(left));
+      rivals = rivals.union(left);
+    }
+    return divide(stretch, dropping, own, rivals);
+  }
+
+  private DropBounds divide(
+      Stretch stretch, List<Interval> dropping, HeaderSet own, HeaderSet rivals) {
     long all = dropping.stream().mapToLong(stretch.counter::in).sum();
-    HeaderSet rivals = owner.rivals(stretch);
     if (all == 0 || rivals.isEmpty()) {
       return DropBounds.exactly(all);
     }
-    HeaderSet own = owner.own(stretch);
     Tally whole = new Tally();
     Tally rest = new Tally();
     Map<Interval, RecordedDrops.Seen> seen = recorded.in(stretch.counter, dropping);

@@ -146,10 +146,15 @@ public final class Traffic {
 
   /** The switches with drops that may or may not be a loss's. */
   private List<Lack> sharedCounters(Drops drops, Drops.Owner owner, long from, long to) {
-    return drops.fedBy(owner, from, to).stream()
-        .filter(stretch -> !drops.of(owner, stretch, from, to).isExact())
-        .map(stretch -> stretch.counter.device())
-        .map(device -> device.isEmpty() ? counts.source() : device)
+    return lacks(
+        drops.fedBy(owner, from, to).stream()
+            .filter(stretch -> !drops.of(owner, stretch, from, to).isExact())
+            .map(stretch -> stretch.counter));
+  }
+
+  private List<Lack> lacks(Stream<Counter> shared) {
+    return shared
+        .map(counter -> counter.device().isEmpty() ? counts.source() : counter.device())
         .distinct()
         .map(device -> Lack.of(device, Reason.UNRECORDED))
         .toList();
@@ -157,16 +162,18 @@ public final class Traffic {
 
   /** How many packets with some headers ended at some sites, in the intervals that a span meets. */
   public DropBounds drops(HeaderSet headers, Predicate<Site> at, long from, long to) {
-    return bounds(headers, at, from, to).value();
+    Drops.Owner owner = new Drops.Owner(headers, at);
+    return telling(owner, from, to).of(owner, from, to);
   }
 
-  /** The same, with the switches whose counters keep the bounds apart. */
-  public Known<DropBounds> bounds(HeaderSet headers, Predicate<Site> at, long from, long to) {
-    Drops.Owner owner = new Drops.Owner(headers, at);
-    Drops drops = telling(owner, from, to);
-    DropBounds bounds = drops.of(owner, from, to);
-    return new Known<>(
-        bounds, bounds.isExact() ? List.of() : sharedCounters(drops, owner, from, to));
+  /** How many of the window's packets some claims took, and whose counters leave that open. */
+  public Known<DropBounds> drops(List<Claim> claims) {
+    Drops.Claimed found = window.drops.of(claims);
+    for (Look look = window; look != null && !found.shared().isEmpty(); ) {
+      look = look.longer();
+      found = look == null ? found : look.drops.of(claims);
+    }
+    return new Known<>(found.bounds(), lacks(found.shared().stream()));
   }
 
   /** The shortest look that leaves no doubt about a span's drops, or else the longest. */

@@ -2,7 +2,6 @@ package io.fabricwise.diagnosis.lists;
 
 import io.fabricwise.diagnosis.loss.Incidents;
 import io.fabricwise.diagnosis.loss.counts.PairCounts;
-import io.fabricwise.diagnosis.loss.counts.SharedDrops;
 import io.fabricwise.diagnosis.loss.tables.Leak;
 import io.fabricwise.diagnosis.loss.tables.Origins;
 import io.fabricwise.diagnosis.loss.tables.Spell;
@@ -17,7 +16,6 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.CauseRelation;
 import io.fabricwise.model.answer.RootCause;
-import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.EntryCheck;
 import io.fabricwise.rules.forwarding.HeaderSet;
@@ -78,7 +76,7 @@ record ChangeLeaks(
     List<Leak> foreign = new ArrayList<>();
     List<Lack> lacks = new ArrayList<>();
     for (List<Leak> leaks : byEntry) {
-      Spell alone = new Spell(leaks, spell.part());
+      Spell alone = spell.withLeaks(leaks);
       boolean denies = leaks.getFirst().site().outcome() == Outcome.ACL_DENY;
       boolean isOwn = !narrow || (denies && isAt(filters, leaks));
       if (denies
@@ -92,22 +90,13 @@ record ChangeLeaks(
       }
       (isOwn ? own : foreign).addAll(leaks);
     }
-    // Beside another entry on its switch, only a rise shows that any of the drops are a filter's.
-    Spell others = new Spell(foreign, spell.part());
-    for (Leak leak : narrow ? List.copyOf(own) : List.<Leak>of()) {
-      if (SharedDrops.mixedWith(leak, others, List.of(), counts, moment + 1) > 0
-          && !SharedDrops.roseClearlyAt(Set.of(leak.site()), counts, made)) {
-        lacks.add(Lack.of(leak.site().device(), Reason.UNRECORDED));
-        own.remove(leak);
-      }
-    }
     if (own.isEmpty() && !narrow) {
       return new Known<>(new Own(spell, List.of()), lacks);
     }
     own.sort(Comparator.comparingLong(Leak::from));
     return new Known<>(
         new Own(
-            new Spell(own, spell.part()),
+            spell.withLeaks(own),
             filters.stream().map(StateRecord::device).distinct().sorted().toList()),
         lacks);
   }

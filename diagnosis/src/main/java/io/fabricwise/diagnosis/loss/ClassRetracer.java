@@ -1,10 +1,9 @@
 package io.fabricwise.diagnosis.loss;
 
-import com.google.common.base.Suppliers;
 import io.fabricwise.diagnosis.loss.tables.HiddenTransients;
 import io.fabricwise.diagnosis.loss.tables.Leak;
-import io.fabricwise.diagnosis.loss.tables.Part;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
+import io.fabricwise.diagnosis.loss.tables.Spell;
 import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.diagnosis.trace.Branch;
@@ -18,7 +17,6 @@ import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.Entry;
 import io.fabricwise.rules.forwarding.HeaderSet;
 import io.fabricwise.rules.forwarding.HeaderSpace;
-import io.fabricwise.rules.forwarding.Ports;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,19 +25,37 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Traces one flow class over other tables, and remembers which of its sites are transients. */
 final class ClassRetracer {
+  /** Further sites that a replay may end at, and the headers that nobody misses there. */
+  record Harmless(Set<Site> sites, HeaderSet headers) {
+    static Harmless of(List<Branch> unused) {
+      return new Harmless(
+          unused.stream().map(Branch::site).collect(Collectors.toSet()),
+          HeaderSet.of(unused.stream().map(Harmless::forAllItsHosts).toList()));
+    }
+
+    /** A port that is unused is so also for a host whose packets a fault keeps from the deny. */
+    private static HeaderSpace forAllItsHosts(Branch denied) {
+      Tuple entry = denied.last().matched().getLast().tuple();
+      return denied.headers().isEveryService()
+          ? denied.headers()
+          : denied.headers().between(entry.prefix("src"), entry.prefix("dst"));
+    }
+  }
+
   private final PathHistory path;
-  private final Part part;
+  private final Spell spell;
   private final HiddenTransients hidden;
   private final Set<List<Entry>> own;
   private final Set<Site> ownSites;
   private final Set<Site> others;
   private final HeaderSet beside;
-  private final Supplier<HeaderSet> inUse;
+  private final HeaderSet inUse;
+  private final HeaderSet lostAnyway;
+  private final Set<Site> shared;
   private final Set<RecordId> untried = new HashSet<>();
   private final Map<List<Entry>, Known<Boolean>> judged = new HashMap<>();
   private final Set<String> reached = new HashSet<>();
@@ -49,21 +65,27 @@ final class ClassRetracer {
 
   /**
    * @param counted the sites whose causes are wanted. Other loss at the moment is left out
-   * @param harmless further sites that a replay may end at
    */
   ClassRetracer(
       PathHistory path,
-      Part part,
+      Spell spell,
       long moment,
       HiddenTransients hidden,
       Set<Site> counted,
-      Set<Site> harmless) {
-    this.part = part;
+      Harmless harmless) {
+    this.spell = spell;
     this.path = path;
     this.hidden = hidden;
     Trace whole = path.flow().tracer(path.tablesAt(moment)).trace();
-    List<Branch> failing = part.of(whole.failing());
-    others = new HashSet<>(harmless);
+    List<Branch> failing = spell.own(whole.failing());
+    List<Branch> foreign =
+        whole.failing().stream()
+            .filter(each -> !Leak.isDeadMember(each) && each.sent().overlaps(spell.others()))
+            .toList();
+    lostAnyway = Branch.sent(foreign);
+    shared = new HashSet<>(harmless.sites());
+    foreign.stream().filter(each -> each.outcome() == Outcome.ACL_DENY).forEach(each -> shared.add(each.site()));
+    others = new HashSet<>(harmless.sites());
     // A dead member that was overtaken may well have outlasted a transient in a replay.
     failing.stream()
         .filter(each -> !Leak.isDeadMember(each))
@@ -92,7 +114,9 @@ final class ClassRetracer {
                 .filter(
                     each -> each.outcome() == Outcome.ACL_DENY && !counted.contains(each.site()))
                 .toList());
-    inUse = Suppliers.memoize(this::findInUse);
+    HeaderSet lost = Branch.sent(recorded.failing()).minus(beside);
+    // Otherwise a port that was unused has come into use.
+    inUse = harmless.headers().contains(lost) ? lost : lost.minus(harmless.headers());
     ownSites = recorded.failing().stream().map(Branch::site).collect(Collectors.toSet());
   }
 
@@ -128,7 +152,7 @@ final class ClassRetracer {
   Trace over(TableSource tables) {
     Trace whole = path.flow().tracer(tables).trace();
     Trace trace =
-        whole.failingOnly(part.of(whole.failing()).stream().filter(this::counts).toList());
+        whole.failingOnly(whole.failing().stream().filter(this::counts).toList());
     reached.addAll(trace.switches());
     Set<Site> passing = new HashSet<>();
     Set<Site> lasting = new HashSet<>();
@@ -148,47 +172,16 @@ final class ClassRetracer {
     return trace.ignoring(passing);
   }
 
-  /** The spell's headers that no harmless filter has been seen to take. */
-  private HeaderSet findInUse() {
-    HeaderSet lost = Branch.sent(recorded.failing()).minus(beside);
-    HeaderSet left = part instanceof Part.AllBut rest ? lost.minus(rest.standing()) : lost;
-    Set<Site> unmet = new HashSet<>(others);
-    unmet.removeIf(site -> site.outcome() != Outcome.ACL_DENY);
-    for (PathHistory then = path; then != null; ) {
-      List<Branch> taken =
-          then.during(then.since(), then.until()).stream()
-              .flatMap(phase -> phase.failing().stream())
-              .filter(each -> each.outcome() == Outcome.ACL_DENY && others.contains(each.site()))
-              .toList();
-      left =
-          left.minus(Branch.sent(taken))
-              .minus(HeaderSet.of(taken.stream().map(ClassRetracer::forAllItsHosts).toList()));
-      taken.forEach(each -> unmet.remove(each.site()));
-      then = unmet.isEmpty() || left.isEmpty() ? null : then.earlier().orElse(null);
-    }
-    // Then a port that was unused has come into use.
-    boolean singlePorts =
-        recorded.failing().stream()
-            .allMatch(
-                each ->
-                    each.outcome() == Outcome.ACL_DENY
-                        && each.headers().ports() instanceof Ports.One);
-    return left.isEmpty() && singlePorts ? lost : left;
-  }
-
-  /** A port that is unused is so also for a host whose packets a fault keeps from the deny. */
-  private static HeaderSpace forAllItsHosts(Branch denied) {
-    Tuple entry = denied.last().matched().getLast().tuple();
-    return denied.headers().between(entry.prefix("src"), entry.prefix("dst"));
-  }
-
   /** A filter whose own ports go unused is not harmless to those that an undo first brings it. */
   private boolean counts(Branch branch) {
-    if (!others.contains(branch.site())) {
+    if (spell.others().contains(branch.sent())
+        && (shared.contains(branch.site()) || lostAnyway.contains(branch.sent()))) {
+      return false;
+    } else if (!others.contains(branch.site())) {
       return true;
     } else if (branch.outcome() != Outcome.ACL_DENY) {
       return false;
-    } else if (!branch.sent().overlaps(inUse.get())) {
+    } else if (!branch.sent().overlaps(inUse)) {
       return stopsThemSooner(branch);
     }
     // Counts do not say whether a permit that went behind a wider fault was in use.

@@ -1,28 +1,28 @@
 package io.fabricwise.diagnosis.loss;
 
-import com.google.common.base.Suppliers;
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Range;
-import com.google.common.collect.Sets;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeRangeSet;
 import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.counts.Run;
 import io.fabricwise.diagnosis.loss.counts.SomeHeaders;
 import io.fabricwise.diagnosis.loss.counts.UnexplainedLoss;
-import io.fabricwise.diagnosis.loss.counts.UnusedPorts;
-import io.fabricwise.diagnosis.loss.tables.Growth;
+import io.fabricwise.diagnosis.loss.tables.FlowClass;
 import io.fabricwise.diagnosis.loss.tables.HeardOrder;
 import io.fabricwise.diagnosis.loss.tables.HiddenLeak;
 import io.fabricwise.diagnosis.loss.tables.Leak;
-import io.fabricwise.diagnosis.loss.tables.Onset;
-import io.fabricwise.diagnosis.loss.tables.Part;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
+import io.fabricwise.diagnosis.loss.tables.RecordedForwarding;
 import io.fabricwise.diagnosis.loss.tables.Recoveries;
 import io.fabricwise.diagnosis.loss.tables.Spell;
 import io.fabricwise.diagnosis.loss.tables.StartUp;
-import io.fabricwise.diagnosis.loss.tables.Surges;
 import io.fabricwise.diagnosis.loss.tables.Transients;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.timeline.Outage;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.model.Relations;
@@ -32,15 +32,16 @@ import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.packet.Outcome;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -67,22 +68,20 @@ public final class Losses {
   private final Scope scope;
   private final Ancestry ancestry;
   private final Incidents incidents;
-  private final LookBack lookBack;
   private final PairCounts counts;
   private final long until;
   private final List<Leak> lasting = new ArrayList<>();
   private final List<Leak> transients = new ArrayList<>();
 
   private final List<Leak> startUp = new ArrayList<>();
-  private final List<Leak> unused = new ArrayList<>();
   private final List<Doubt> doubts = new ArrayList<>();
-  private final SpellOrder spells;
+  private final Outages outages;
+  private final Choice choice;
+  private final @Nullable Spell subject;
   private final List<Lack> doubtsOfStart;
-  private final List<Spell> faults;
   private final long countedUntil;
   private final UnexplainedLoss unexplained;
   private final List<Run> runs;
-  private final Supplier<Boolean> isBackground = Suppliers.memoize(this::findBackground);
   private final long recordedFrom;
   private final long since;
 
@@ -90,23 +89,21 @@ public final class Losses {
     this.scope = scope;
     this.ancestry = ancestry;
     this.incidents = incidents;
-    lookBack = new LookBack(scope);
     counts = scope.counts();
     until = span.until();
-    sort(span);
-    spells = new SpellOrder(scope, ancestry, span, lasting, unused);
-    faults = spells.inOrder();
-
+    outages = new Outages(scope, ancestry, span, sort(span));
+    choice = Choice.among(outages, scope, span);
+    subject = choice.subject().isEmpty() ? null : outages.spell(choice.subject());
     // A fault that is open is the answer whatever the counts say, so it waits for none of them.
     countedUntil =
-        !faults.isEmpty() && faults.getLast().isOpen() ? PairCounts.closedBy(until) : until;
+        subject != null && subject.isOpen() ? PairCounts.closedBy(until) : until;
     unexplained = new UnexplainedLoss(scope.history(), counts, span.since(), countedUntil);
     runs = new ArrayList<>(unexplained.runs());
 
     // Loss that may have ended before the window began is left out of it, and the window says so.
     boolean cut =
         runs.size() == 1
-            && faults.isEmpty()
+            && subject == null
             && runs.getFirst().lastBegan() < span.since()
             && runs.getFirst().lastSeen() < until;
     // Tables that have expired might have shown where that loss ended.
@@ -132,12 +129,14 @@ public final class Losses {
     }
     long start = lit;
     boolean leavesOut =
-        faults.stream().anyMatch(fault -> fault.ended() <= start)
+        outages.faults().stream().anyMatch(fault -> fault.to() <= start)
             || runs.stream().anyMatch(run -> run.lastSeen() <= start);
     return leavesOut ? span.since() : start;
   }
 
-  private void sort(Scope.Span span) {
+  /** Sets the leaks that last apart from those that are no outage. */
+  private RecordedForwarding.Passing sort(Scope.Span span) {
+    Map<Leak, Leak> wholes = new IdentityHashMap<>();
     Transients rerouting = new Transients(scope.history(), ancestry, incidents::isOnlyFailures);
     StartUp first =
         new StartUp(
@@ -148,11 +147,14 @@ public final class Losses {
     Recoveries recoveries = new Recoveries(ancestry);
     List<Leak> latePorts = new ArrayList<>();
     for (Leak whole : scope.paths().leaks()) {
-      if (!whole.overlaps(span.since(), until) || recoveries.isOnlyClocks(whole)) {
+      if (!whole.overlaps(span.since(), until)) {
         continue;
       }
       Leak leak = whole.within(span.since(), until);
-      if (recoveries.mayBeClocks(whole)) {
+      wholes.put(leak, whole);
+      if (recoveries.isOnlyClocks(whole)) {
+        continue;
+      } else if (recoveries.mayBeClocks(whole)) {
         (counts.lostTo(List.of(whole), until) == 0 ? latePorts : lasting).add(leak);
       } else {
         doubts.add(new Doubt(leak, recoveries.undecided(whole).stream().toList()));
@@ -178,48 +180,43 @@ public final class Losses {
       }
     }
     transients.sort(Comparator.comparingLong(Leak::from));
-    Set<Site> idle =
-        scope.namesPort()
-            ? Set.of()
-            : UnusedPorts.among(lasting, counts, span.since(), PairCounts.closedBy(until));
-    lasting.stream().filter(leak -> idle.contains(leak.site())).forEach(unused::add);
-    lasting.removeIf(leak -> idle.contains(leak.site()));
+    lasting.forEach(wholes::remove);
+    Table<FlowClass, Site, RangeSet<Long>> passing = HashBasedTable.create();
+    for (Leak leak : wholes.values()) {
+      passing
+          .row(leak.path().flow())
+          .computeIfAbsent(leak.site(), _ -> TreeRangeSet.create())
+          .add(Range.closedOpen(leak.from(), leak.to()));
+    }
+    return (path, site, time) -> {
+      RangeSet<Long> spans = passing.get(path.flow(), site);
+      return spans != null && spans.contains(time);
+    };
   }
 
   public Latest latest() {
-    if (!runs.isEmpty() && (faults.isEmpty() || isLater(runs.getLast(), faults.getLast()))) {
+    if (!runs.isEmpty() && (subject == null || isLater(runs.getLast(), subject))) {
       return new Latest.Unexplained(runs.getLast());
     }
-    return faults.isEmpty() ? new Latest.None() : new Latest.Fault(faults.getLast());
+    return subject == null ? new Latest.None() : new Latest.Fault(subject);
   }
 
   /** Counted loss that goes on beside an open fault, and beyond what that accounts for. */
   public Optional<Run> beside() {
     return runs.reversed().stream()
         .findFirst()
-        .filter(run -> !faults.isEmpty() && faults.getLast().isOpen())
-        .filter(run -> !run.isOver() && run.lastBegan() >= faults.getLast().began());
+        .filter(run -> subject != null && subject.isOpen() && !run.isOver() && run.lastBegan() >= subject.began());
   }
 
   private boolean isLater(Run run, Spell fault) {
-    return fault.isOpen()
-        ? run.isOver() && isBackground.get()
-        : unexplained.outlasts(run, fault.ended());
+    return fault.isOpen() ? run.isOver() && isBackground(fault) : unexplained.outlasts(run, fault.ended());
   }
 
-  /**
-   * Whether the only fault has shut the same headers from the start, and so must hide no outage.
-   */
-  private boolean findBackground() {
-    Spell fault = faults.getLast();
-    if (faults.size() > 1
-        || !scope.isWholePair()
-        || fault.failingAt(until).stream()
-            .anyMatch(branch -> branch.outcome() != Outcome.ACL_DENY)) {
-      return false;
-    }
-    Onset onset = lookBack.onset(fault, _ -> Set.of());
-    return onset.fromTheStart() && Growth.of(ancestry, fault, until, onset.time()).isEmpty();
+  /** Whether filters have shut the same headers from the start, and so must hide no outage. */
+  private boolean isBackground(Spell fault) {
+    return scope.isWholePair()
+        && outages.faults().stream().allMatch(Outage::neverWorked)
+        && fault.failingAt(until).stream().allMatch(branch -> branch.outcome() == Outcome.ACL_DENY);
   }
 
   /** What could hide a later loss, or change the latest. What came before it cannot. */
@@ -247,7 +244,7 @@ public final class Losses {
       }
       case Latest.Fault(Spell spell) -> {
         List<Lack> lacks = lacksFrom(spell.moment(until));
-        lacks.addAll(spells.doubts());
+        lacks.addAll(choice.doubts());
         if (lacks.isEmpty()
             && !spell.isOpen()
             && !runs.isEmpty()
@@ -263,7 +260,7 @@ public final class Losses {
 
   /** What leaves open whether the last of the faults is the one that loses the packets. */
   public List<Lack> doubtsOfLast() {
-    return spells.doubts();
+    return choice.doubts();
   }
 
   /** What is lacking to know all the loss from a moment on. */
@@ -288,13 +285,6 @@ public final class Losses {
     if (!counts.areProbes() || !(latest() instanceof Latest.Fault)) {
       lacks.addAll(counts.lacks(from, countedUntil));
       lacks.addAll(unexplained.lacks(from));
-    }
-    for (Leak leak : lasting) {
-      if (leak.covers(from)
-          && !scope.namesPort()
-          && UnusedPorts.mayBeUnused(leak, counts, PairCounts.closedBy(until))) {
-        lacks.addAll(counts.lacks(leak.from(), PairCounts.closedBy(until)));
-      }
     }
     if (lacks.isEmpty()
         && latest() instanceof Latest.Unexplained(Run run)
@@ -376,32 +366,20 @@ public final class Losses {
   /**
    * @param time when a fault began, also if that was before the window; null if it is not known
    * @param followsDelivery whether its packets are known to have been delivered before
-   * @param unused the shut ports that nobody used, then or since
+   * @param unused the denies of headers that nobody used, then or since
    */
-  public record Beginning(@Nullable Long time, boolean followsDelivery, Set<Site> unused) {}
+  public record Beginning(@Nullable Long time, boolean followsDelivery, List<Branch> unused) {}
 
-  public Known<Beginning> beginning(Spell spell) {
-    Set<Site> idle = unused.stream().map(Leak::site).collect(Collectors.toCollection(HashSet::new));
-    Leak first = spell.leaks().getFirst();
-    List<Lack> lacks = new ArrayList<>();
-    Set<Site> own = Sets.union(spell.sitesAt(spell.began()), spell.sitesAt(spell.moment(until)));
-    Onset onset =
-        lookBack.onset(
-            spell,
-            earlier -> {
-              Known<Set<Site>> found =
-                  first.from() > since
-                      ? Known.fully(Set.of())
-                      : lookBack.unusedBefore(earlier, own, since);
-              lacks.addAll(found.lacks());
-              idle.addAll(found.value());
-              return idle;
-            });
-    boolean again =
-        first.path().during(first.from(), spell.moment(until)).stream()
-            .anyMatch(phase -> Onset.mayHaveBegunAgain(scope.history(), first.path(), phase));
-    return new Known<>(
-        new Beginning(again ? null : onset.time(), onset.followsDelivery(), idle), lacks);
+  public Beginning beginning(Spell spell) {
+    Outage first = Collections.min(spell.outages(), Comparator.comparingLong(Outage::from));
+    return new Beginning(
+        Outage.beginning(spell.outages()),
+        spell.outages().stream().anyMatch(it -> it.from() == first.from() && it.onceWorked()),
+        outages.unused().stream()
+            .map(Outage::headerClass)
+            .distinct()
+            .flatMap(some -> outages.shutting(some).stream())
+            .toList());
   }
 
   /**
@@ -413,27 +391,16 @@ public final class Losses {
     if (before >= since) {
       return new Among(this, spell);
     }
-    Long began = beginning(spell).value().time();
+    Long began = Outage.beginning(spell.outages());
     Scope wider =
         scope.over(new Scope.Span(began == null ? before : Math.max(before, began), until));
     Losses theirs = new Losses(wider, ancestry, incidents.over(wider), wider.span());
-    return theirs.faults.reversed().stream()
-        .filter(same -> same.ended() == spell.ended())
-        .findFirst()
-        .map(same -> new Among(theirs, same))
-        .orElse(new Among(this, spell));
-  }
-
-  /** When one of a spell's {@link Surges} began, whatever was lost before it. */
-  public @Nullable Long beginningOfSurge(Spell surge) {
-    return lookBack
-        .earliestOnset(
-            surge,
-            path -> {
-              PathHistory.Phase after = path.at(surge.ended());
-              return _ -> phase -> phase.losesMoreThan(after);
-            })
-        .time();
+    List<Outage> ended = theirs.outages.faults().stream().filter(it -> it.to() <= spell.ended()).toList();
+    if (ended.isEmpty() || ended.getLast().to() != spell.ended()) {
+      return new Among(this, spell);
+    }
+    boolean chosen = theirs.subject != null && theirs.subject.ended() == spell.ended();
+    return new Among(theirs, theirs.outages.spell(chosen ? theirs.choice.subject() : theirs.outages.last(ended)));
   }
 
   /** The flow classes that share the pair's packets at a moment. One that is starting has none. */
@@ -470,30 +437,27 @@ public final class Losses {
     return countedUntil;
   }
 
-  /** In order, as are the other lists. */
+  public Outages outages() {
+    return outages;
+  }
+
+  /** The last few spells other than the {@link #latest}, in order of their ends. */
+  public List<Spell> earlier(int most) {
+    List<Outage> some = latest() instanceof Latest.Fault ? choice.others() : outages.faults();
+    return outages.byEnd(some, most).reversed().stream().map(outages::spell).toList();
+  }
+
+  /** Every outage in one spell each, with the chosen one last. */
   public List<Spell> faults() {
-    return faults;
+    List<Spell> all = new ArrayList<>();
+    outages.byEnd(choice.others(), Integer.MAX_VALUE).reversed().forEach(some -> all.add(outages.spell(some)));
+    Optional.ofNullable(subject).ifPresent(all::add);
+    return all;
   }
 
-  /**
-   * A fault on the way takes a standing loss's packets with all the others. Those are its leaks.
-   */
-  public List<Leak> ownLeaks(Spell spell) {
-    return spell.leaks().stream()
-        .filter(
-            leak ->
-                !(spell.part() instanceof Part.Only)
-                    || faults.stream()
-                        .noneMatch(other -> other.takesFirst(leak.site(), leak.from())))
-        .toList();
-  }
-
+  /** In order, as are the runs. */
   public List<Leak> transients() {
     return transients;
-  }
-
-  public List<Spell> unused() {
-    return spells.unused();
   }
 
   public List<Run> runs() {

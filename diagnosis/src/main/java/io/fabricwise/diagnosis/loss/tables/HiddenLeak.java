@@ -104,7 +104,7 @@ public record HiddenLeak(PathHistory path, Branch branch, long from, long to) {
    */
   private boolean joins(Set<Site> sites, Spell spell, Ancestry ancestry, long start) {
     return from > path.since()
-        && !spell.part().of(List.of(branch)).isEmpty()
+        && !spell.own(List.of(branch)).isEmpty()
         && denyAt(from)
             .filter(deny -> sites.contains(deny.site()) || sites.contains(branch.site()))
             .isPresent()

@@ -69,7 +69,7 @@ public final class Origins {
   }
 
   /** When the first of the changes behind these records was made, if any was. */
-  static OptionalLong madeAt(Ancestry ancestry, Collection<StateRecord> records) {
+  public static OptionalLong madeAt(Ancestry ancestry, Collection<StateRecord> records) {
     return of(ancestry, records).value().stream()
         .filter(Origins::isChange)
         .mapToLong(StateRecord::time)

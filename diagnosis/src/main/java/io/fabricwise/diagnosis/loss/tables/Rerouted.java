@@ -20,7 +20,7 @@ public record Rerouted(long moment, List<Leak> leaks, boolean moved) {
 
   /** Empty if none of the leaks is at a next hop that has only just died. */
   public static Optional<Rerouted> after(
-      Ancestry ancestry, List<Leak> leaks, Part part, long moment) {
+      Ancestry ancestry, List<Leak> leaks, Spell spell, long moment) {
     PathHistory path = leaks.getFirst().path();
     List<Leak> whole =
         path.leaks().stream()
@@ -70,7 +70,7 @@ public record Rerouted(long moment, List<Leak> leaks, boolean moved) {
             .filter(
                 leak ->
                     leak.covers(at)
-                        && part.of(path.at(at).failing()).stream()
+                        && spell.own(path.at(at).failing()).stream()
                             .anyMatch(branch -> branch.site().equals(leak.site()))
                         && (whole.contains(leak)
                             || whole.stream()

@@ -67,8 +67,7 @@ public final class StartUp {
                         : origin.time() > settled && wasObserved.test(leak));
     if (repaired || (leak.to() > settled && !origins.lacks().isEmpty())) {
       return new Known<>(false, origins.lacks());
-    } else if (!Onset.of(history, path, leak.from(), _ -> phase -> loses(phase, leak))
-        .fromTheStart()) {
+    } else if (path.findBefore(leak.from(), phase -> !loses(phase, leak)) != PathHistory.Earlier.NEVER) {
       return Known.fully(false);
     } else if (origins.value().stream()
         .noneMatch(origin -> Origins.isChange(origin) && origin.time() > inService)) {

@@ -51,8 +51,7 @@ public final class UnroutedFamily {
     return !last.dark()
         && last.passing().isEmpty()
         && neverHadARoute(history, path)
-        && !Onset.of(history, path, path.until(), _ -> phase -> phase.passing().isEmpty())
-            .followsDelivery()
+        && path.findBefore(path.until(), phase -> !phase.dark() && !phase.passing().isEmpty()) != PathHistory.Earlier.FOUND
         && isUnroutedBack(history, path);
   }
 

@@ -1,0 +1,263 @@
+package io.fabricwise.diagnosis.loss;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Sets;
+import io.fabricwise.diagnosis.loss.counts.PairCounts;
+import io.fabricwise.diagnosis.loss.counts.Traffic;
+import io.fabricwise.diagnosis.loss.counts.Use;
+import io.fabricwise.diagnosis.loss.tables.Origins;
+import io.fabricwise.diagnosis.loss.tables.RecordedForwarding;
+import io.fabricwise.diagnosis.loss.tables.Spell;
+import io.fabricwise.diagnosis.read.Ancestry;
+import io.fabricwise.diagnosis.read.Durations;
+import io.fabricwise.diagnosis.read.Known;
+import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.timeline.Forwarding;
+import io.fabricwise.diagnosis.timeline.HeaderClass;
+import io.fabricwise.diagnosis.timeline.Outage;
+import io.fabricwise.diagnosis.timeline.Segment;
+import io.fabricwise.diagnosis.timeline.Timeline;
+import io.fabricwise.diagnosis.trace.Branch;
+import io.fabricwise.diagnosis.trace.Site;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.packet.Outcome;
+import io.fabricwise.rules.forwarding.HeaderSet;
+import io.fabricwise.rules.forwarding.HeaderSpace;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** The outages that a window shows, each followed back to its beginning, and which belong together. */
+public final class Outages {
+  private final Scope scope;
+  private final Ancestry ancestry;
+  private final RecordedForwarding.Passing passing;
+  private final long since;
+  private final long until;
+  private final Supplier<Traffic> traffic;
+  private final Map<HeaderClass, Known<Use>> uses = new HashMap<>();
+  private final Map<List<StateRecord>, OptionalLong> made = new IdentityHashMap<>();
+  private final List<Outage> all = new ArrayList<>();
+  private final List<Outage> faults = new ArrayList<>();
+  private final List<Outage> unused = new ArrayList<>();
+
+  Outages(Scope scope, Ancestry ancestry, Scope.Span span, RecordedForwarding.Passing passing) {
+    this.scope = scope;
+    this.ancestry = ancestry;
+    this.passing = passing;
+    since = span.since();
+    until = span.until();
+    traffic = Suppliers.memoize(() -> new Traffic(scope.counts(), PairCounts.closedBy(until)));
+    for (Forwarding each : RecordedForwarding.of(scope.history(), scope.paths(), passing, since, until)) {
+      all.addAll(shown(followedBack(new Timeline(each))));
+    }
+    all.sort(Outage.BY_END);
+    all.forEach(outage -> (isUnused(outage.headerClass()) ? unused : faults).add(outage));
+  }
+
+  private List<Outage> shown(Timeline timeline) {
+    return timeline.outages().stream().filter(outage -> outage.to() > since).toList();
+  }
+
+  /** As far as the last delivery. A port that nobody uses is not worth that. */
+  private Timeline followedBack(Timeline timeline) {
+    return shown(timeline).stream().allMatch(it -> it.onceWorked() || isUnused(it.headerClass()))
+        ? timeline
+        : timeline.longer().map(this::followedBack).orElse(timeline);
+  }
+
+  /** Those that are or may be in use, in order of their ends. */
+  List<Outage> faults() {
+    return faults;
+  }
+
+  /** Those of headers that a filter shuts, and the pair does not use. */
+  public List<Outage> unused() {
+    return unused;
+  }
+
+  /** Those that go on at a moment, used or not. */
+  public List<Outage> at(long time) {
+    return all.stream().filter(outage -> outage.covers(time)).toList();
+  }
+
+  private boolean isUnused(HeaderClass some) {
+    return use(some).value() == Use.UNUSED;
+  }
+
+  /** Without this, one rule against telnet would make every pair's answer "never worked". */
+  private Known<Use> use(HeaderClass some) {
+    return uses.computeIfAbsent(
+        some,
+        _ ->
+            scope.namesPort() || shutting(some).isEmpty()
+                ? Known.fully(Use.UNKNOWN)
+                : use(shown(some.timeline()).stream().filter(it -> it.headerClass().equals(some)).toList(), some.headers()));
+  }
+
+  /** What the counts show of some headers, while they were lost in these outages. */
+  Known<Use> use(List<Outage> outages, HeaderSet headers) {
+    long from = outages.stream().mapToLong(Outage::earliest).min().orElseThrow();
+    return traffic.get().use(headers, from, Collections.max(outages, Outage.BY_END).to());
+  }
+
+  /** The denies by which a filter first shut a class's service, or left it off an allow-list. */
+  public List<Branch> shutting(HeaderClass some) {
+    for (Segment segment : some.segments()) {
+      List<Branch> denies =
+          segment.fate().sites().isEmpty() ? List.of() :
+          lost(some, segment.from()).stream().filter(it -> isSelective(it, some.timeline().headers())).toList();
+      if (!denies.isEmpty()) {
+        return Spell.without(some.timeline().headersBut(Set.of(some)), denies);
+      }
+    }
+    return List.of();
+  }
+
+  /** A deny that singles out hosts is always meant for somebody. */
+  private static boolean isSelective(Branch branch, HeaderSpace all) {
+    if (branch.outcome() != Outcome.ACL_DENY) {
+      return false;
+    }
+    Tuple entry = branch.last().matched().getLast().tuple();
+    return !branch.headers().isEveryService()
+        || (entry.prefix("src").contains(all.src())
+            && entry.prefix("dst").contains(all.dst())
+            && !branch.sent().contains(new HeaderSet(List.of(all))));
+  }
+
+  static List<Branch> lost(HeaderClass some, long time) {
+    return some.timeline().lostAt(time).stream()
+        .filter(branch -> branch.sent().overlaps(some.headers()))
+        .toList();
+  }
+
+  /** What leaves open whether the filters in some outages shut anything that is in use. */
+  List<Lack> doubtsOfUse(List<Outage> some) {
+    return some.stream()
+        .flatMap(outage -> use(outage.headerClass()).lacks().stream())
+        .filter(lack -> lack.missing().reason() != Reason.UNRECORDED)
+        .toList();
+  }
+
+  public Spell spell(List<Outage> some) {
+    return Spell.of(some, scope.paths(), passing, since, until);
+  }
+
+  /**
+   * By the change that began them, in order. One change reaches its entries one by one, so what was
+   * made before an outage began is part of that beginning, however late it arrives.
+   */
+  public List<List<Outage>> byBeginning(List<Outage> some) {
+    NavigableMap<Long, List<Outage>> groups = new TreeMap<>();
+    for (Outage outage : some.stream().sorted(Comparator.comparingLong(Outage::from)).toList()) {
+      long time = groups.isEmpty() || groups.containsKey(outage.from()) ? outage.from() : madeAt(outage);
+      long first = Objects.requireNonNullElse(groups.ceilingKey(time), outage.from());
+      groups.computeIfAbsent(first, _ -> new ArrayList<>()).add(outage);
+    }
+    return List.copyOf(groups.values());
+  }
+
+  private long madeAt(Outage outage) {
+    List<StateRecord> changes = outage.headerClass().timeline().changesAt(outage.from());
+    return Math.min(
+        outage.from(),
+        made.computeIfAbsent(changes, _ -> Origins.madeAt(ancestry, changes)).orElse(outage.from()));
+  }
+
+  /**
+   * The last of some outages, which are in order of their ends: all that go on, or else all that
+   * one repair ended. It reaches the switches one by one, so they need not end at one moment.
+   */
+  List<Outage> last(List<Outage> some) {
+    Outage last = some.getLast();
+    if (last.isOpen()) {
+      return some.stream().filter(Outage::isOpen).toList();
+    }
+    long repaired =
+        Origins.of(ancestry, last.headerClass().timeline().changesAt(last.to())).value().stream()
+            .mapToLong(StateRecord::time)
+            .reduce(last.to(), Math::min);
+    int first = some.size() - 1;
+    for (long began = last.from();
+        first > 0 && some.get(first - 1).to() >= Math.max(began, repaired - Durations.PULL_BACK); ) {
+      began = Math.min(began, some.get(--first).from());
+    }
+    List<Outage> near = some.subList(first, some.size());
+    long whole = near.getFirst().to() == last.to() ? 0 : spell(near).ending(ancestry, until).value().lastWhole();
+    return near.stream().filter(outage -> outage.to() > whole).toList();
+  }
+
+  /** The last few groups that some outages make, each with one end, the latest first. */
+  List<List<Outage>> byEnd(List<Outage> some, int most) {
+    List<List<Outage>> groups = new ArrayList<>();
+    for (int left = some.size(); left > 0 && groups.size() < most; ) {
+      List<Outage> last = last(some.subList(0, left));
+      groups.addAll(last.getFirst().isOpen() ? byBeginning(last).reversed() : List.of(last));
+      left -= last.size();
+    }
+    return groups;
+  }
+
+  /**
+   * The branches of some outages at a moment. An entry that came with them is charged with all that
+   * it takes, so a blackhole over an old deny is total.
+   */
+  public List<Branch> branches(List<Outage> some, long time) {
+    long first = some.stream().mapToLong(Outage::from).min().orElseThrow();
+    long latest = some.stream().mapToLong(Outage::from).max().orElseThrow();
+    long end = Collections.max(some, Outage.BY_END).to();
+    Set<HeaderClass> own = some.stream().filter(it -> it.covers(time)).map(Outage::headerClass).collect(Collectors.toSet());
+    Set<HeaderClass> charged = new HashSet<>(own);
+    at(time).stream().filter(it -> it.from() < latest || it.to() > end).forEach(it -> charged.add(it.headerClass()));
+    List<Branch> branches = new ArrayList<>();
+    for (Timeline timeline : some.stream().map(it -> it.headerClass().timeline()).distinct().toList()) {
+      Set<Site> older = sites(timeline.lostAt(first - 1));
+      older.addAll(sites(timeline.lostAt(end)));
+      HeaderSet others = timeline.headersBut(own);
+      HeaderSet spared = timeline.headersBut(charged);
+      Set<Site> its = sites(Spell.without(others, timeline.lostAt(time)));
+      for (Branch branch : timeline.lostAt(time)) {
+        if (its.contains(branch.site())) {
+          branches.addAll(Spell.without(older.contains(branch.site()) ? others : spared, List.of(branch)));
+        }
+      }
+    }
+    return branches;
+  }
+
+  /** The last moment, up to this one, at which no newer fault took some outages' packets first. */
+  public long unhidden(List<Outage> some, long moment) {
+    long latest = some.stream().mapToLong(Outage::from).max().orElseThrow();
+    long time = moment;
+    for (Outage newer : at(moment).stream().sorted(Comparator.comparingLong(Outage::from).reversed()).toList()) {
+      if (latest < newer.from() && newer.from() <= time) {
+        Set<Site> taken = Sets.difference(sitesAt(some, time), sitesAt(some, newer.from() - 1));
+        time = Collections.disjoint(taken, newer.headerClass().at(time).sites()) ? time : newer.from() - 1;
+      }
+    }
+    return time;
+  }
+
+  static Set<Site> sitesAt(List<Outage> some, long time) {
+    return some.stream().flatMap(it -> it.headerClass().at(time).sites().stream()).collect(Collectors.toSet());
+  }
+
+  private static Set<Site> sites(List<Branch> branches) {
+    return branches.stream().map(Branch::site).collect(Collectors.toCollection(HashSet::new));
+  }
+}

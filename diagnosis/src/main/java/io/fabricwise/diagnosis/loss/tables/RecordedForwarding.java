@@ -1,0 +1,185 @@
+package io.fabricwise.diagnosis.loss.tables;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fabricwise.diagnosis.read.Inventory;
+import io.fabricwise.diagnosis.read.Marks;
+import io.fabricwise.diagnosis.timeline.Forwarding;
+import io.fabricwise.diagnosis.timeline.Forwarding.Step;
+import io.fabricwise.diagnosis.timeline.Timeline;
+import io.fabricwise.diagnosis.trace.Branch;
+import io.fabricwise.diagnosis.trace.Endpoint;
+import io.fabricwise.diagnosis.trace.Site;
+import io.fabricwise.model.history.Reason;
+import io.fabricwise.rules.forwarding.HeaderSpace;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** {@link Forwarding} as the rules give it, when they are run over the recorded tables. */
+public final class RecordedForwarding implements Forwarding {
+  /** Which of a path's sites lose packets at a moment only in passing. */
+  public interface Passing {
+    boolean includes(PathHistory path, Site site, long time);
+  }
+
+  /** The part {@code [from, to)} of a path. */
+  private record Stretch(PathHistory path, long from, long to) {}
+
+  private final Marks history;
+  private final List<Stretch> stretches;
+  private final Passing passing;
+  private final long since;
+  private final long until;
+  private final List<Step> steps = new ArrayList<>();
+  private boolean expired;
+  private boolean followsExpiry;
+
+  /** One for each header space of these paths, up to the end of a window. */
+  public static List<Forwarding> of(
+      Marks history, PairPaths paths, Passing passing, long since, long until) {
+    Map<HeaderSpace, List<Stretch>> byHeaders = new LinkedHashMap<>();
+    for (PathHistory path :
+        paths.paths().stream().sorted(Comparator.comparingLong(PathHistory::since)).toList()) {
+      List<Stretch> own = byHeaders.computeIfAbsent(path.flow().headers(), _ -> new ArrayList<>());
+      long end = Math.min(path.flow().to(), until + 1);
+      own.add(new Stretch(path.belowFloors(), path.since(), Math.min(since, end)));
+      own.add(new Stretch(path, Math.max(since, path.since()), end));
+    }
+    return byHeaders.values().stream()
+        .<Forwarding>map(own -> new RecordedForwarding(history, own, passing, since, until))
+        .toList();
+  }
+
+  private RecordedForwarding(
+      Marks history, List<Stretch> stretches, Passing passing, long since, long until) {
+    this.history = history;
+    this.stretches = stretches;
+    this.passing = passing;
+    this.since = since;
+    this.until = until;
+    stretches.stream().filter(each -> each.from() < each.to()).forEach(this::addSteps);
+  }
+
+  private void addSteps(Stretch stretch) {
+    PathHistory path = stretch.path();
+    List<String> patchy =
+        Stream.concat(
+                path.switches(stretch.from(), stretch.to() - 1).stream(),
+                path.flow().monitors().stream().map(Inventory.Monitor::device))
+            .filter(it -> path.coverage(it).unseenDuring(stretch.from(), stretch.to() - 1).isPresent())
+            .toList();
+    NavigableSet<Long> edges = new TreeSet<>(List.of(stretch.from()));
+    path.during(stretch.from(), stretch.to() - 1).forEach(phase -> edges.add(phase.from()));
+    for (String device : patchy) {
+      edges.add(path.coverage(device).began());
+      path.coverage(device).holes().forEach(hole -> edges.addAll(List.of(hole.from(), hole.to())));
+    }
+    for (long from : edges.subSet(stretch.from(), stretch.to())) {
+      long to = Math.min(stretch.to(), Objects.requireNonNullElse(edges.higher(from), Leak.OPEN));
+      addStep(path, from, to > until ? Timeline.OPEN : to, patchy);
+    }
+  }
+
+  private void addStep(PathHistory path, long from, long to, List<String> patchy) {
+    PathHistory.Phase phase = path.at(from);
+    boolean swept = path.hasExpired(patchy, from);
+    // Only within the window does an answer say that what it shows may be wrong.
+    List<Branch> failing = swept && from < since ? List.of() : phase.failing();
+    Map<Boolean, List<Branch>> passes =
+        failing.stream()
+            .collect(Collectors.partitioningBy(it -> passing.includes(path, it.site(), from)));
+    boolean begins = phase.from() == from;
+    steps.add(
+        new Step(
+            from,
+            to,
+            begins ? phase.changes() : List.of(),
+            requireNonNull(passes.get(false)),
+            requireNonNull(passes.get(true)),
+            phase.passing(),
+            swept ? phase.switches() : unknown(path, phase, patchy, from),
+            (followsExpiry && !swept)
+                || (begins && StaleLoss.mayHaveBegunAgain(history, path, phase))));
+    followsExpiry = swept;
+    expired |= swept;
+  }
+
+  /** A switch that is only behind is missing from then on, so the answer is incomplete anyway. */
+  private static Set<String> unknown(
+      PathHistory path, PathHistory.Phase phase, List<String> patchy, long time) {
+    Set<String> unknown = new HashSet<>();
+    phase.unmodelled().forEach(place -> unknown.add(place.device()));
+    patchy.stream()
+        .filter(phase.switches()::contains)
+        .filter(
+            device ->
+                path.unseen(device, time)
+                    .filter(reason -> reason != Reason.LAGGING)
+                    .isPresent())
+        .forEach(unknown::add);
+    return phase.dark() && unknown.isEmpty() ? phase.switches() : unknown;
+  }
+
+  @Override
+  public HeaderSpace headers() {
+    return stretches.getFirst().path().flow().headers();
+  }
+
+  @Override
+  public List<Step> steps() {
+    return steps;
+  }
+
+  @Override
+  public boolean isWhole() {
+    return !expired && stretches.getFirst().from() <= stretches.getFirst().path().flow().from();
+  }
+
+  @Override
+  public Optional<Forwarding> longer() {
+    Stretch first = stretches.getFirst();
+    return (expired ? Optional.<PathHistory>empty() : first.path().earlier())
+        .map(
+            before -> {
+              // Only the earlier stretch has the records of the moment that the two share.
+              long seam = Math.min(first.from() + 1, first.to());
+              List<Stretch> all = new ArrayList<>(stretches);
+              all.set(0, new Stretch(first.path(), seam, first.to()));
+              all.addFirst(new Stretch(before, before.since(), seam));
+              return new RecordedForwarding(history, all, passing, since, until);
+            });
+  }
+
+  @Override
+  public List<Branch> trace(HeaderSpace some, long time) {
+    PathHistory path = pathAt(time);
+    return path.flow().narrowedTo(some).tracer(path.tablesAt(time)).trace().failing();
+  }
+
+  @Override
+  public boolean wouldLose(Branch branch, long time) {
+    PathHistory path = pathAt(time);
+    Endpoint there = Endpoint.on(List.of(branch.last().device()));
+    return path.flow().tracer(there, branch.last().part(), path.tablesAt(time)).trace().failing().stream()
+        .anyMatch(again -> again.site().equals(branch.site()));
+  }
+
+  private PathHistory pathAt(long time) {
+    return stretches.reversed().stream()
+        .filter(stretch -> stretch.from() <= time && stretch.from() < stretch.to())
+        .findFirst()
+        .orElseThrow()
+        .path();
+  }
+}

@@ -1,0 +1,131 @@
+package io.fabricwise.diagnosis.timeline;
+
+import com.google.common.collect.Lists;
+import io.fabricwise.rules.forwarding.HeaderSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+
+/** Headers that no moment of a timeline tells apart, and what became of them. */
+public final class HeaderClass {
+  /** Less than this is a rounding error in a sum of parts. */
+  static final double NO_PART = 1e-9;
+
+  /** The packets between two levels of loss, which have been lost since a segment began. */
+  private record Layer(double low, double high, int first) {}
+
+  private final Timeline timeline;
+  private final HeaderSet headers;
+  private final List<Segment> segments;
+  private final long firstDelivery;
+
+  HeaderClass(Timeline timeline, HeaderSet headers, List<Segment> segments) {
+    this.timeline = timeline;
+    this.headers = headers;
+    this.segments = segments;
+    firstDelivery =
+        segments.stream()
+            .filter(segment -> segment.fate() instanceof Fate.Delivered)
+            .mapToLong(Segment::from)
+            .findFirst()
+            .orElse(Timeline.OPEN);
+  }
+
+  public Timeline timeline() {
+    return timeline;
+  }
+
+  public HeaderSet headers() {
+    return headers;
+  }
+
+  /** In order. */
+  public List<Segment> segments() {
+    return segments;
+  }
+
+  /** Unknown outside the timeline. */
+  public Fate at(long time) {
+    int index = indexAt(time);
+    return index < 0 || time >= segments.get(index).to()
+        ? new Fate.Unknown()
+        : segments.get(index).fate();
+  }
+
+  private int indexAt(long time) {
+    int index = Collections.binarySearch(Lists.transform(segments, Segment::from), time);
+    return index >= 0 ? index : -index - 2;
+  }
+
+  /** Whether it is known to be lost on every path, with no break, all through {@code [from, to]}. */
+  public boolean isAllLost(long from, long to) {
+    return segments.subList(Math.max(0, indexAt(from)), indexAt(to) + 1).stream()
+        .allMatch(
+            segment ->
+                segment.fate() instanceof Fate.Lost lost
+                    && lost.part() + lost.passing() > 1 - NO_PART
+                    && (segment.from() <= from || segment.start() != Segment.Start.ANEW));
+  }
+
+  /** Each rise of its loss begins an outage, which the first fall below that level ends. */
+  List<Outage> outages() {
+    List<Outage> outages = new ArrayList<>();
+    Deque<Layer> layers = new ArrayDeque<>();
+    double[] levels = levels();
+    int anew = -1;
+    for (int i = 0; i < segments.size(); i++) {
+      double level = layers.isEmpty() ? 0 : layers.peek().high();
+      if (levels[i] > level + NO_PART) {
+        layers.push(new Layer(level, levels[i], i));
+      }
+      anew = segments.get(i).start() == Segment.Start.ANEW ? i : anew;
+      long end = segments.get(i).to();
+      double left = i + 1 < segments.size() && segments.get(i + 1).from() == end ? levels[i + 1] : 0;
+      while (!layers.isEmpty() && layers.peek().high() > left + NO_PART) {
+        Layer top = layers.pop();
+        outages.add(outage(top.first(), end, anew >= top.first()));
+        if (top.low() < left - NO_PART) {
+          layers.push(new Layer(top.low(), left, top.first()));
+        }
+      }
+    }
+    return outages;
+  }
+
+  private Outage outage(int first, long to, boolean broken) {
+    Segment segment = segments.get(first);
+    Segment before = first == 0 ? null : segments.get(first - 1);
+    boolean seen = segment.start() == Segment.Start.SEEN;
+    long earliest = broken || (!seen && before == null) ? 0 : segment.from();
+    if (!broken && !seen && before != null) {
+      earliest = first == 1 ? 0 : before.from();
+    }
+    boolean worked =
+        firstDelivery < segment.from()
+            || (seen && before != null && before.fate() instanceof Fate.Unknown);
+    return new Outage(this, earliest, segment.from(), to, worked);
+  }
+
+  /** A transient that takes an outage's packets first neither ends that outage nor begins one. */
+  private double[] levels() {
+    double[] levels = new double[segments.size()];
+    double[] most = new double[segments.size()];
+    for (int i = 0; i < levels.length; i++) {
+      if (segments.get(i).fate() instanceof Fate.Lost lost) {
+        levels[i] = lost.part();
+        most[i] = lost.part() + lost.passing();
+      }
+    }
+    double[] ahead = new double[levels.length];
+    double next = levels.length > 0 && levels[levels.length - 1] > 0 ? 1 : 0;
+    for (int i = levels.length - 1; i >= 0; i--) {
+      ahead[i] = next = Math.clamp(next, levels[i], most[i]);
+    }
+    for (int i = 1; i < levels.length; i++) {
+      levels[i] = Math.clamp(levels[i - 1], levels[i], ahead[i]);
+    }
+    return levels;
+  }
+}

@@ -1,0 +1,153 @@
+package io.fabricwise.diagnosis.timeline;
+
+import com.google.common.collect.Sets;
+import io.fabricwise.diagnosis.timeline.Forwarding.Step;
+import io.fabricwise.diagnosis.trace.Branch;
+import io.fabricwise.diagnosis.trace.Site;
+import io.fabricwise.rules.forwarding.Decision;
+import io.fabricwise.rules.forwarding.HeaderSet;
+import io.fabricwise.rules.forwarding.HeaderSpace;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Divides a header space into classes, and a class's time into segments. Both look only at what
+ * each step changes, so a long list of filters costs little for each further edit.
+ */
+final class Segmenter {
+  /** A failing branch, as far as it decides a fate. */
+  private record End(Site site, HeaderSet headers, double share, boolean lasts) {}
+
+  private final Forwarding forwarding;
+  private final List<Step> steps;
+  private final HeaderSet whole;
+
+  /** For each step, the headers whose loss may differ from that in the step before. */
+  private final List<HeaderSet> touched = new ArrayList<>();
+
+  private final Set<HeaderSet> distinctions = new LinkedHashSet<>();
+
+  Segmenter(Forwarding forwarding, List<Step> steps) {
+    this.forwarding = forwarding;
+    this.steps = steps;
+    whole = new HeaderSet(List.of(forwarding.headers()));
+    Set<End> before = Set.of();
+    for (Step step : steps) {
+      Set<End> ends = new LinkedHashSet<>();
+      step.lost().forEach(it -> ends.add(new End(it.site(), it.sent(), it.share(), true)));
+      step.passing().forEach(it -> ends.add(new End(it.site(), it.sent(), it.share(), false)));
+      touched.add(headers(Sets.symmetricDifference(before, ends).stream()));
+      distinguish(Sets.difference(before, ends));
+      distinguish(Sets.difference(ends, before));
+      before = ends;
+    }
+  }
+
+  /** Entries that come to one switch at once make one class, since its counts are theirs together. */
+  private void distinguish(Set<End> ends) {
+    Map<List<Object>, List<End>> alike =
+        ends.stream()
+            .collect(
+                Collectors.groupingBy(
+                    end -> List.of(end.site().device(), end.site().outcome(), end.lasts()),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
+    alike.values().forEach(some -> distinctions.add(headers(some.stream())));
+  }
+
+  private static HeaderSet headers(Stream<End> ends) {
+    return HeaderSet.of(ends.flatMap(end -> end.headers().parts().stream()).toList());
+  }
+
+  List<HeaderSet> classes() {
+    List<HeaderSet> classes = List.of(whole);
+    for (HeaderSet some : distinctions) {
+      List<HeaderSet> finer = new ArrayList<>();
+      for (HeaderSet each : classes) {
+        HeaderSet outside = each.overlaps(some) ? each.minus(some) : HeaderSet.NONE;
+        finer.addAll(outside.isEmpty() ? List.of(each) : List.of(each.minus(outside), outside));
+      }
+      classes = finer;
+    }
+    return classes;
+  }
+
+  List<Segment> segments(HeaderSet headers) {
+    List<Segment> segments = new ArrayList<>();
+    for (int i = 0; i < steps.size(); i++) {
+      Step step = steps.get(i);
+      Step before = i > 0 && steps.get(i - 1).to() == step.from() ? steps.get(i - 1) : null;
+      Fate fate =
+          before == null
+                  || before.unknown().isEmpty() != step.unknown().isEmpty()
+                  || touched.get(i).overlaps(headers)
+              ? fate(headers, step)
+              : segments.getLast().fate();
+      if (before != null && !step.anew() && fate.equals(segments.getLast().fate())) {
+        Segment last = segments.removeLast();
+        segments.add(new Segment(last.from(), step.to(), fate, last.start()));
+      } else {
+        Segment.Start start =
+            step.anew() || (i == 0 && !forwarding.isWhole())
+                ? Segment.Start.ANEW
+                : before == null || wasSeen(before, among(step.lost(), headers))
+                    ? Segment.Start.SEEN
+                    : Segment.Start.UNSEEN;
+        segments.add(new Segment(step.from(), step.to(), fate, start));
+      }
+    }
+    return segments;
+  }
+
+  /** A switch that was unknown on some other path cannot have lost these packets any sooner. */
+  private static boolean wasSeen(Step before, List<Branch> lost) {
+    return before.unknown().isEmpty()
+        || lost.stream()
+            .anyMatch(
+                branch ->
+                    branch.hops().stream()
+                        .map(Decision::device)
+                        .noneMatch(before.unknown()::contains));
+  }
+
+  private Fate fate(HeaderSet headers, Step step) {
+    List<Branch> lost = among(step.lost(), headers);
+    List<Branch> passing = among(step.passing(), headers);
+    if (lost.isEmpty() && passing.isEmpty()) {
+      return step.unknown().isEmpty() ? new Fate.Delivered() : new Fate.Unknown();
+    }
+    Set<Site> sites = sites(lost);
+    if (passing.isEmpty() && !step.arriving().overlaps(headers)) {
+      return new Fate.Lost(1, sites, 0);
+    }
+    // A branch's share is also that of its headers, unless it has them all.
+    List<Branch> ends = Stream.concat(lost.stream(), passing.stream()).toList();
+    List<Branch> own =
+        ends.stream().allMatch(branch -> branch.sent().equals(whole))
+            ? ends
+            : trace(headers.parts().getFirst(), step);
+    return new Fate.Lost(part(own, sites), sites, part(own, sites(passing)));
+  }
+
+  private List<Branch> trace(HeaderSpace some, Step step) {
+    return forwarding.trace(some, step.from());
+  }
+
+  private static List<Branch> among(List<Branch> branches, HeaderSet headers) {
+    return branches.stream().filter(branch -> branch.sent().overlaps(headers)).toList();
+  }
+
+  private static Set<Site> sites(List<Branch> branches) {
+    return branches.stream().map(Branch::site).collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  private static double part(List<Branch> branches, Set<Site> at) {
+    return branches.stream().filter(it -> at.contains(it.site())).mapToDouble(Branch::share).sum();
+  }
+}

@@ -7,6 +7,7 @@ import io.fabricwise.diagnosis.loss.Losses;
 import io.fabricwise.diagnosis.loss.counts.Claim;
 import io.fabricwise.diagnosis.loss.counts.DropBounds;
 import io.fabricwise.diagnosis.loss.counts.Traffic;
+import io.fabricwise.diagnosis.loss.counts.Use;
 import io.fabricwise.diagnosis.loss.tables.Leak;
 import io.fabricwise.diagnosis.loss.tables.Origins;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
@@ -80,12 +81,30 @@ final class PairImpact {
         });
     if (!parts.isEmpty()) {
       Traffic traffic = new Traffic(losses.scope().counts(), until);
-      parts.forEach((change, own) -> drops.put(change, count(own, traffic)));
+      parts.forEach(
+          (change, own) -> {
+            Known<List<LossList.Drop>> counted = count(own, traffic);
+            lacks.addAll(counted.lacks());
+            if (counted.lacks().isEmpty() || !mayBeHarmless(own, traffic)) {
+              drops.put(change, counted.value());
+            }
+          });
+      losses.doubtsOfLast().stream()
+          .filter(lack -> lack.missing().reason() != Reason.UNRECORDED)
+          .forEach(lacks::add);
     }
     return new Known<>(drops, lacks);
   }
 
-  private List<LossList.Drop> count(SortedMap<Outcome, Part> own, Traffic traffic) {
+  /** Whether a change only shuts headers that nobody is shown to use. */
+  private static boolean mayBeHarmless(SortedMap<Outcome, Part> own, Traffic traffic) {
+    List<Claim> claims = own.values().stream().flatMap(part -> part.claims().stream()).toList();
+    HeaderSet headers = claims.stream().map(Claim::headers).reduce(HeaderSet.NONE, HeaderSet::union);
+    return own.keySet().equals(Set.of(Outcome.ACL_DENY))
+        && traffic.use(headers, 0, Leak.OPEN).value() != Use.IN_USE;
+  }
+
+  private Known<List<LossList.Drop>> count(SortedMap<Outcome, Part> own, Traffic traffic) {
     List<LossList.Drop> drops = new ArrayList<>();
     // Probes do not say how they were lost, so each symptom has only what it adds to those before.
     List<Claim> claims = new ArrayList<>();
@@ -100,9 +119,8 @@ final class PairImpact {
           new LossList.Drop(part.getKey(), List.copyOf(part.getValue().at()), least, most));
       before = all.value();
     }
-    lacks.addAll(all.lacks());
     boolean exact = all.lacks().isEmpty();
-    return drops.stream()
+    return new Known<>(drops.stream()
         .map(
             drop -> {
               long most = requireNonNull(drop.packetsAtMost());
@@ -110,14 +128,10 @@ final class PairImpact {
                   ? new LossList.Drop(drop.symptom(), drop.at(), most)
                   : drop;
             })
-        .toList();
+        .toList(), all.lacks());
   }
 
   private void attribute(Spell spell) {
-    if (spell.equals(losses.faults().getLast()) && !losses.doubtsOfLast().isEmpty()) {
-      lacks.addAll(losses.doubtsOfLast());
-      return;
-    }
     Map<NamedChange, ChangeLoss> found = new HashMap<>();
     NavigableSet<Long> moments = moments(spell);
     for (long moment : moments.descendingSet()) {
@@ -200,7 +214,7 @@ final class PairImpact {
       Spell spell, long moment, List<NamedChange> sought, Map<NamedChange, ChangeLoss> found) {
     onSearch.run();
     Known<Incidents.Explained> explained =
-        losses.incidents().explain(spell, moment, losses.beginning(spell).value(), null);
+        losses.incidents().explain(spell, moment, losses.beginning(spell), null);
     Findings findings = explained.value().findings();
     Predicate<NamedChange> isNamed = change -> findings.causes().stream().anyMatch(change::is);
     // An undo that only swaps the loss for a transient shows at the later moments if it helps.

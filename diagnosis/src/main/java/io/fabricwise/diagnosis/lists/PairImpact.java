@@ -39,6 +39,10 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import io.fabricwise.diagnosis.timeline.HeaderClass;
+import io.fabricwise.diagnosis.timeline.Outage;
+import io.fabricwise.diagnosis.trace.Site;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +73,7 @@ final class PairImpact {
   /** For each change that is a cause at some moment, its own drops. */
   Known<Map<NamedChange, List<LossList.Drop>>> find() {
     if (!wanted.isEmpty()) {
-      losses.faults().reversed().forEach(this::attribute);
+      losses.faults().reversed().forEach(spell -> parts(spell).forEach(this::attribute));
     }
     Map<NamedChange, List<LossList.Drop>> drops = new LinkedHashMap<>();
     // A filter that another fault hides has lost no packet yet.
@@ -129,6 +133,36 @@ final class PairImpact {
                   : drop;
             })
         .toList(), all.lacks());
+  }
+
+  /** A change may be the cause for only some headers, so those that fared differently go apart. */
+  private List<Spell> parts(Spell spell) {
+    record Course(long from, long to, Set<Site> first, Set<Site> last) {}
+    Map<HeaderClass, List<Outage>> byClass =
+        spell.outages().stream()
+            .collect(
+                Collectors.groupingBy(Outage::headerClass, LinkedHashMap::new, Collectors.toList()));
+    Map<List<Course>, List<Outage>> alike = new LinkedHashMap<>();
+    byClass.forEach(
+        (some, outages) -> {
+          List<Course> course =
+              outages.stream()
+                  .map(
+                      each ->
+                          new Course(
+                              each.from(),
+                              each.to(),
+                              some.at(each.from()).sites(),
+                              some.at(Math.min(until, each.to() - 1)).sites()))
+                  .toList();
+          alike.computeIfAbsent(course, _ -> new ArrayList<>()).addAll(outages);
+        });
+    return alike.size() == 1
+        ? List.of(spell)
+        : alike.values().stream()
+            .map(losses.outages()::spell)
+            .filter(part -> !part.leaks().isEmpty())
+            .toList();
   }
 
   private void attribute(Spell spell) {

@@ -94,8 +94,8 @@ final class Drops {
         }
       }
     }
-    DropBounds bounds = new DropBounds(sum.least() + edges, sum.most());
-    return new Claimed(bounds, bounds.isExact() ? Set.of() : shared);
+    boolean exact = new DropBounds(sum.least() + edges, sum.most()).isExact();
+    return new Claimed(sum, exact ? Set.of() : shared);
   }
 
   record Claimed(DropBounds bounds, Set<Counter> shared) {}

@@ -73,7 +73,7 @@ class TrafficTest extends FilterCase {
             scope -> new Traffic(scope.counts(), micros(later)),
             _ -> null);
 
-    assertThat(traffic.use(port(443), micros(10), OPEN).value()).isEqualTo(Use.IN_USE);
+    assertThat(traffic.use(port(443), 0, OPEN).value()).isEqualTo(Use.IN_USE);
   }
 
   @Test

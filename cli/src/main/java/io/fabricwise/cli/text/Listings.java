@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +56,7 @@ public final class Listings {
   }
 
   public static List<String> of(LossList list) {
-    long idle = list.pairs().stream().filter(pair -> pair.lost() == 0).count();
+    long idle = list.pairs().stream().filter(pair -> lostAtMost(pair) == 0).count();
     long losing = list.pairs().size() - idle;
     List<String> lines = new ArrayList<>(Words.limits(list.missing(), List.of()));
     lines.add(
@@ -77,15 +78,29 @@ public final class Listings {
               "rack %d to rack %d: %s %s",
               pair.racks().src(),
               pair.racks().dst(),
-              pair.lost() == 0
-                  ? "packets would be"
-                  : String.format(Locale.ROOT, "%,d of %,d", pair.lost(), pair.sent()),
+              amount(pair),
               pair.drops().stream().map(Listings::drop).collect(Collectors.joining("; "))));
     }
     if (!list.idleIncluded()) {
       lines.add("A pair that sent nothing is not listed. 'why' answers for any pair.");
     }
     return lines;
+  }
+
+  private static String amount(LossList.Pair pair) {
+    long most = lostAtMost(pair);
+    if (most == 0) {
+      return "packets would be";
+    }
+    return most == pair.lost()
+        ? String.format(Locale.ROOT, "%,d of %,d", most, pair.sent())
+        : String.format(Locale.ROOT, "%,d to %,d of %,d", pair.lost(), most, pair.sent());
+  }
+
+  private static long lostAtMost(LossList.Pair pair) {
+    return pair.drops().stream()
+        .mapToLong(drop -> Objects.requireNonNullElse(drop.packetsAtMost(), drop.packets()))
+        .sum();
   }
 
   private static String drop(LossList.Drop drop) {

@@ -18,10 +18,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a pair's traffic shows of the loss in its tables: who uses some headers, and how many
  * packets a loss took. Spans are {@code [from, to)}, and those of the loss, not of the window. It
- * reads as far before the window as a question needs, up to a day.
+ * reads as far before the window as a question needs: up to an hour, and where a loss began.
  */
 public final class Traffic {
-  private static final long LONGEST_LOOK = Times.DAY;
+  /** A pair with one old, unused deny pays for this with every question, also in a list. */
+  private static final long LONGEST_LOOK = Times.HOUR;
+
+  /** Of a loss that is older than that, this much of its beginning is looked at too. */
+  private static final long BEGINNING = 15 * Times.MINUTE;
 
   /** Clients that were sending when their packets began to be lost show within this long. */
   private static final long FIRST_TRIES = Times.MINUTE;
@@ -42,7 +46,7 @@ public final class Traffic {
     }
 
     @Nullable Look longer() {
-      if (longer == null && until - since() < LONGEST_LOOK && counts.getFirst().areKept()) {
+      if (longer == null && window.since() - since() < LONGEST_LOOK && counts.getFirst().areKept()) {
         longer =
             counts
                 .getFirst()
@@ -83,7 +87,7 @@ public final class Traffic {
    * Whether the pair uses some headers that were lost all through a span. Clients give up, so only
    * a silence that reaches back to its beginning shows that none does.
    *
-   * @param from 0 if it is not known
+   * @param from the soonest that the loss can have begun
    * @return with no lacks if it is unknown for want of traffic, or of any counts but the probes'
    */
   public Known<Use> use(HeaderSet headers, long from, long to) {
@@ -101,8 +105,10 @@ public final class Traffic {
       }
     }
     List<Look> seen = new ArrayList<>(List.of(last));
-    if (from > 0 && !last.covers(owner, from)) {
-      seen.add(new Look(List.of(counts.over(from - FIRST_TRIES, from + Times.HOUR))));
+    if (!last.covers(owner, from)) {
+      FirstDenied.before(counts.history(), last.counts.getFirst().paths(), headers, last.since())
+          .map(began -> counts.over(began - FIRST_TRIES, Math.min(until, began + BEGINNING)))
+          .ifPresent(then -> seen.add(new Look(List.of(then))));
     }
     List<Lack> lacks = new ArrayList<>();
     for (Look look : seen) {

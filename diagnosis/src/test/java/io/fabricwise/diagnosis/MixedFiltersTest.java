@@ -24,7 +24,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Filters on either leaf and discard routes, whose losses overlap in time or on one switch. */
 class MixedFiltersTest extends FilterCase {
@@ -209,7 +208,6 @@ class MixedFiltersTest extends FilterCase {
   }
 
   @Test
-  @ExpectedToFail(value = "W183", withExceptions = AssertionError.class)
   void aDenyThatWasLiftedBehindABlackholeDoesNotGoOn() {
     app.put(10, deny(NEAR, 22));
     app.put(40, hole(NEAR));
@@ -222,7 +220,6 @@ class MixedFiltersTest extends FilterCase {
   }
 
   @Test
-  @ExpectedToFail(value = "W184", withExceptions = AssertionError.class)
   void aHarmlessDefaultDenyGetsNoneOfAQuarantinesDrops() {
     app.put(0, open(FAR, 443));
     app.put(0, open(FAR, 22));
@@ -490,7 +487,6 @@ class MixedFiltersTest extends FilterCase {
   }
 
   @Test
-  @ExpectedToFail(value = "W171", withExceptions = AssertionError.class)
   void aPermitThatCameWithAnotherEditIsNamedWhenItGoes() {
     allow(0, FAR, 443, 5432);
     app.remove(40, open(FAR, 5432));

@@ -1,62 +1,35 @@
 package io.fabricwise.diagnosis;
 
-import static io.fabricwise.diagnosis.FilterHistory.END;
-import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fabricwise.model.answer.Answer;
-import io.fabricwise.model.answer.Question;
-import io.fabricwise.model.history.History;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Random edits of filters and routes, judged by brute force. {@code -Dhistories=N} runs more. */
+/** Random edits of filters and routes, judged by brute force. */
 class RandomFiltersTest {
-  /** Five overlapping edits, of which {@code context.earlier} misdates one. */
-  private static final long SHOWS_W171 = 45;
-
   static LongStream seeds() {
-    return LongStream.range(0, Long.getLong("histories", 100)).filter(seed -> seed != SHOWS_W171);
-  }
-
-  @Test
-  @ExpectedToFail(value = "W171", withExceptions = AssertionError.class)
-  void soAreThoseAboutManyOverlappingEdits() {
-    completeAnswersAreTrue(SHOWS_W171);
+    return LongStream.range(0, 100);
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void completeAnswersAreTrue(long seed) {
-    FilterHistory edits = new FilterHistory(seed);
-    History history = edits.fabric.through(END + 10);
-    List<String> devices = edits.fabric.history.devices();
-    int since = seed % 3 == 0 ? 5 : (int) (5 + 10 * (seed / 3 % 9));
-    FilterJudge judge = new FilterJudge(edits, since);
+    assertThat(FilterSurvey.ask(seed)).flatExtracting(FilterSurvey.Ruling::faults).isEmpty();
+  }
 
-    Answer answer =
-        new Diagnoser().why(history, Question.of("0", "2").during(instant(since), instant(END)));
-    List<String> faults = new ArrayList<>(judge.faultsOf(answer));
-    faults.addAll(
-        judge.faultsOfLosses(
-            new Diagnoser()
-                .lossSearch(history, devices)
-                .losses(instant(since), instant(END), 100)));
-    for (FilterHistory.Edit edit :
-        edits.edits.stream().filter(each -> each.second() > 10).toList()) {
-      faults.addAll(
-          judge.faultsOfImpact(
-              edit,
-              new Diagnoser()
-                  .lossSearch(history, devices)
-                  .impact(edit.id().toString(), instant(since), instant(END), 100)));
-    }
+  /** {@code -Dhistories=N -Dfirst=SEED} prints the rates of wrong and of incomplete answers. */
+  @Test
+  @Timeout(value = 1, unit = TimeUnit.DAYS)
+  @EnabledIfSystemProperty(named = "histories", matches = "[0-9]+")
+  void soAreThoseOfOtherSeeds() {
+    String report = FilterSurvey.report(Long.getLong("first", 0), Long.getLong("histories"));
+    System.out.println(report);
 
-    assertThat(faults).as("seed %s, from %s: %s", seed, since, edits).isEmpty();
+    assertThat(report).doesNotContain(" in seed ");
   }
 }

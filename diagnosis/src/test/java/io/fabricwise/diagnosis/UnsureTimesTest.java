@@ -18,7 +18,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Losses that begin where no mark vouches for the time, or end by a slow clock. */
 class UnsureTimesTest extends FilterCase {
   @Test
-  @ExpectedToFail(value = "W185", withExceptions = AssertionError.class)
   void aLossThatBeganInTheSourcesGapIsNotDatedFromTheWindow() {
     RecordId line = fabric.at(7).addLine(12);
     fabric.derive("tor-2", deny(rack(2), 0), line);

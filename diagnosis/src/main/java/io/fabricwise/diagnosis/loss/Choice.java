@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.loss;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.fabricwise.diagnosis.loss.counts.Use;
 import io.fabricwise.diagnosis.read.Known;
@@ -23,15 +24,16 @@ import java.util.Set;
  *
  * @param subject empty if the window has no outage
  * @param others in order of their ends
+ * @param passedOver those of the others that are newer, but may lose no packet
  * @param doubts what leaves open whether newer outages than the subject lose packets, or it does
  */
-record Choice(List<Outage> subject, List<Outage> others, List<Lack> doubts) {
+record Choice(List<Outage> subject, List<Outage> others, List<Outage> passedOver, List<Lack> doubts) {
   /** So many doubtful beginnings are passed over, in search of one that the counts bear out. */
   private static final int MOST_PASSED_OVER = 10;
 
   static Choice among(Outages outages, Scope scope, Scope.Span span) {
     return outages.faults().isEmpty()
-        ? new Choice(List.of(), List.of(), List.of())
+        ? new Choice(List.of(), List.of(), List.of(), List.of())
         : new Chooser(outages, scope, span.since(), span.until()).choose();
   }
 
@@ -41,6 +43,7 @@ record Choice(List<Outage> subject, List<Outage> others, List<Lack> doubts) {
       Set<Outage> superseded = new HashSet<>();
       List<Outage> first = latest(among, superseded);
       List<Lack> doubts = new ArrayList<>();
+      List<Outage> passedOver = new ArrayList<>();
       List<Outage> subject = first;
       for (int passed = 0; passed < MOST_PASSED_OVER; passed++) {
         List<List<Outage>> groups = outages.byBeginning(subject);
@@ -48,12 +51,15 @@ record Choice(List<Outage> subject, List<Outage> others, List<Lack> doubts) {
         if (doubtful == null) {
           boolean shown = passed == 0 || groups.stream().anyMatch(it -> use(it).value() == Use.IN_USE);
           if (shown) {
-            return choice(subject, superseded, doubts);
+            return choice(subject, superseded, passedOver, doubts);
           }
           break;
         }
         boolean followed = groups.stream().dropWhile(it -> !it.equals(doubtful)).anyMatch(it -> use(it).value() == Use.IN_USE);
-        doubts.addAll(followed ? List.of() : use(doubtful).lacks());
+        if (!followed) {
+          doubts.addAll(use(doubtful).lacks());
+          passedOver.addAll(doubtful);
+        }
         among.removeAll(new HashSet<>(doubtful));
         if (among.isEmpty()) {
           break;
@@ -61,13 +67,13 @@ record Choice(List<Outage> subject, List<Outage> others, List<Lack> doubts) {
         subject = latest(among, superseded);
       }
       outages.byBeginning(first).forEach(group -> doubts.addAll(use(group).lacks()));
-      return choice(first, superseded, doubts);
+      return choice(first, superseded, List.of(), doubts);
     }
 
-    private Choice choice(List<Outage> subject, Set<Outage> superseded, List<Lack> doubts) {
+    private Choice choice(List<Outage> subject, Set<Outage> superseded, List<Outage> passedOver, List<Lack> doubts) {
       Set<Outage> gone = Sets.union(new HashSet<>(subject), superseded);
       doubts.addAll(outages.doubtsOfUse(subject));
-      return new Choice(subject, outages.faults().stream().filter(it -> !gone.contains(it)).toList(), doubts);
+      return new Choice(subject, outages.faults().stream().filter(it -> !gone.contains(it)).toList(), passedOver, doubts);
     }
 
     /** A switch counts all its denies together, so its drops may be none of these outages'. */
@@ -92,34 +98,44 @@ record Choice(List<Outage> subject, List<Outage> others, List<Lack> doubts) {
       if (!broke.isEmpty() && last.stream().allMatch(it -> isBackground(it, since, until))) {
         last = outages.last(broke);
       }
-      List<Outage> newest = outages.byBeginning(last).getLast();
-      long began = newest.getFirst().from();
-      long end = Collections.max(newest, Outage.BY_END).to();
-      List<Outage> subject = new ArrayList<>();
-      for (Outage outage : last) {
-        long moment = Math.min(until, Math.min(end, outage.to()) - 1);
-        if (outage.from() >= began || newest.contains(outage) || !wasThereAlready(outage, began, moment)) {
-          subject.add(outage);
-        } else if (!stillStands(outage, newest, moment)) {
+      List<List<Outage>> groups = outages.byBeginning(last);
+      long moment = Math.min(until, last.getFirst().to() - 1);
+      int old = groups.size() - 1;
+      while (old > 0 && !wereThereAlready(groups.subList(0, old), groups.get(old), moment)) {
+        old--;
+      }
+      List<Outage> newer = groups.stream().skip(old).flatMap(List::stream).toList();
+      List<Outage> subject = new ArrayList<>(newer);
+      for (Outage outage : Iterables.concat(groups.subList(0, old))) {
+        if (!stillStands(outage, newer, moment)) {
           // Only the newer fault keeps its packets lost. The window may not show its own at all.
-          (Outages.sitesAt(newest, moment).containsAll(outage.headerClass().at(since).sites()) ? superseded : subject).add(outage);
+          boolean gone = Outages.sitesAt(newer, moment).containsAll(outage.headerClass().at(since).sites());
+          (gone ? superseded : subject).add(outage);
         }
       }
+      subject.sort(Outage.BY_END);
       return subject;
     }
 
-    private boolean wasThereAlready(Outage outage, long newer, long moment) {
-      long from = Math.max(outage.from(), Math.min(since, newer - 1));
-      return (outage.from() <= since || outage.neverWorked()) && from <= moment && outage.headerClass().isAllLost(from, moment);
+    /** Whether they took all their packets all through the window, and before the next began. */
+    private boolean wereThereAlready(List<List<Outage>> older, List<Outage> next, long moment) {
+      long before = Math.min(since, next.getFirst().from() - 1);
+      return older.reversed().stream()
+          .flatMap(List::stream)
+          .allMatch(
+              it ->
+                  (it.from() <= since || it.neverWorked())
+                      && it.headerClass().isAllLost(Math.max(it.from(), before), moment));
     }
 
     /** Whether its packets would be lost without the newer fault, which may take them first. */
     private boolean stillStands(Outage outage, List<Outage> newer, long moment) {
       HeaderClass own = outage.headerClass();
       Set<Site> sites = own.at(moment).sites();
-      return !Outages.sitesAt(newer, moment).containsAll(sites)
+      Set<Site> theirs = Outages.sitesAt(newer, moment);
+      return !theirs.containsAll(sites)
           || Outages.lost(own, newer.getFirst().from() - 1).stream()
-              .anyMatch(then -> sites.contains(then.site()) || own.timeline().wouldLose(then, moment));
+              .anyMatch(then -> sites.contains(then.site()) || own.timeline().wouldLose(then, moment, sites));
     }
   }
 

@@ -12,11 +12,9 @@ import io.fabricwise.diagnosis.trace.TableSource;
 import io.fabricwise.diagnosis.trace.Trace;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
-import io.fabricwise.model.Tuple;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.Entry;
 import io.fabricwise.rules.forwarding.HeaderSet;
-import io.fabricwise.rules.forwarding.HeaderSpace;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,26 +24,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Traces one flow class over other tables, and remembers which of its sites are transients. */
 final class ClassRetracer {
-  /** Further sites that a replay may end at, and the headers that nobody misses there. */
-  record Harmless(Set<Site> sites, HeaderSet headers) {
-    static Harmless of(List<Branch> unused) {
-      return new Harmless(
-          unused.stream().map(Branch::site).collect(Collectors.toSet()),
-          HeaderSet.of(unused.stream().map(Harmless::forAllItsHosts).toList()));
-    }
-
-    /** A port that is unused is so also for a host whose packets a fault keeps from the deny. */
-    private static HeaderSpace forAllItsHosts(Branch denied) {
-      Tuple entry = denied.last().matched().getLast().tuple();
-      return denied.headers().isEveryService()
-          ? denied.headers()
-          : denied.headers().between(entry.prefix("src"), entry.prefix("dst"));
-    }
-  }
-
   private final PathHistory path;
   private final Spell spell;
   private final HiddenTransients hidden;
@@ -152,7 +134,7 @@ final class ClassRetracer {
   Trace over(TableSource tables) {
     Trace whole = path.flow().tracer(tables).trace();
     Trace trace =
-        whole.failingOnly(whole.failing().stream().filter(this::counts).toList());
+        whole.failingOnly(whole.failing().stream().flatMap(this::missed).filter(this::counts).toList());
     reached.addAll(trace.switches());
     Set<Site> passing = new HashSet<>();
     Set<Site> lasting = new HashSet<>();
@@ -172,12 +154,16 @@ final class ClassRetracer {
     return trace.ignoring(passing);
   }
 
+  /** A branch without the other classes' packets, where those are lost with or without an undo. */
+  private Stream<Branch> missed(Branch branch) {
+    return shared.contains(branch.site()) || lostAnyway.contains(branch.sent())
+        ? spell.own(List.of(branch)).stream()
+        : Stream.of(branch);
+  }
+
   /** A filter whose own ports go unused is not harmless to those that an undo first brings it. */
   private boolean counts(Branch branch) {
-    if (spell.others().contains(branch.sent())
-        && (shared.contains(branch.site()) || lostAnyway.contains(branch.sent()))) {
-      return false;
-    } else if (!others.contains(branch.site())) {
+    if (!others.contains(branch.site())) {
       return true;
     } else if (branch.outcome() != Outcome.ACL_DENY) {
       return false;

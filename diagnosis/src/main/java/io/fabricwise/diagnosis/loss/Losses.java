@@ -368,18 +368,14 @@ public final class Losses {
    * @param followsDelivery whether its packets are known to have been delivered before
    * @param unused the denies of headers that nobody used, then or since
    */
-  public record Beginning(@Nullable Long time, boolean followsDelivery, List<Branch> unused) {}
+  public record Beginning(@Nullable Long time, boolean followsDelivery, Harmless unused) {}
 
   public Beginning beginning(Spell spell) {
     Outage first = Collections.min(spell.outages(), Comparator.comparingLong(Outage::from));
     return new Beginning(
         Outage.beginning(spell.outages()),
         spell.outages().stream().anyMatch(it -> it.from() == first.from() && it.onceWorked()),
-        outages.unused().stream()
-            .map(Outage::headerClass)
-            .distinct()
-            .flatMap(some -> outages.shutting(some).stream())
-            .toList());
+        outages.harmless(choice.passedOver()));
   }
 
   /**

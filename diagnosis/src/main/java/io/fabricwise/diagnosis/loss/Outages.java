@@ -40,6 +40,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The outages that a window shows, each followed back to its beginning, and which belong together. */
 public final class Outages {
@@ -146,6 +147,17 @@ public final class Outages {
         .toList();
   }
 
+  /** The filters of unused headers, and those of some outages that are taken to be of such. */
+  Harmless harmless(List<Outage> supposed) {
+    return Harmless.of(
+        shutting(Stream.concat(unused.stream(), supposed.stream())),
+        shutting(faults.stream().filter(it -> use(it.headerClass()).value() == Use.IN_USE)));
+  }
+
+  private List<Branch> shutting(Stream<Outage> some) {
+    return some.map(Outage::headerClass).distinct().flatMap(it -> shutting(it).stream()).toList();
+  }
+
   /** What leaves open whether the filters in some outages shut anything that is in use. */
   List<Lack> doubtsOfUse(List<Outage> some) {
     return some.stream()
@@ -246,8 +258,13 @@ public final class Outages {
     long time = moment;
     for (Outage newer : at(moment).stream().sorted(Comparator.comparingLong(Outage::from).reversed()).toList()) {
       if (latest < newer.from() && newer.from() <= time) {
-        Set<Site> taken = Sets.difference(sitesAt(some, time), sitesAt(some, newer.from() - 1));
-        time = Collections.disjoint(taken, newer.headerClass().at(time).sites()) ? time : newer.from() - 1;
+        Set<Site> now = sitesAt(some, time);
+        Set<Site> before = sitesAt(some, newer.from() - 1);
+        // A fault on other paths of the same class takes none of its packets.
+        boolean beside = now.containsAll(before) && some.stream().anyMatch(it -> it.headerClass().equals(newer.headerClass()));
+        if (!beside && !Collections.disjoint(Sets.difference(now, before), newer.headerClass().at(time).sites())) {
+          time = newer.from() - 1;
+        }
       }
     }
     return time;

@@ -1,6 +1,7 @@
 package io.fabricwise.diagnosis.timeline;
 
 import io.fabricwise.diagnosis.trace.Branch;
+import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.rules.forwarding.HeaderSet;
 import io.fabricwise.rules.forwarding.HeaderSpace;
@@ -44,6 +45,6 @@ public interface Forwarding {
   /** Where some of the headers are lost at a moment, with shares of just those. */
   List<Branch> trace(HeaderSpace some, long time);
 
-  /** Whether a branch's last switch would lose its packets in that way at another moment. */
-  boolean wouldLose(Branch branch, long time);
+  /** Whether a branch's packets would be lost from its last switch on, were it not for some sites. */
+  boolean wouldLose(Branch branch, long time, Set<Site> without);
 }

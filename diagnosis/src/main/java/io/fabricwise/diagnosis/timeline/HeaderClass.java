@@ -61,7 +61,7 @@ public final class HeaderClass {
 
   /** Whether it is known to be lost on every path, with no break, all through {@code [from, to]}. */
   public boolean isAllLost(long from, long to) {
-    return segments.subList(Math.max(0, indexAt(from)), indexAt(to) + 1).stream()
+    return from <= to && segments.subList(Math.max(0, indexAt(from)), indexAt(to) + 1).stream()
         .allMatch(
             segment ->
                 segment.fate() instanceof Fate.Lost lost
@@ -108,23 +108,28 @@ public final class HeaderClass {
     return new Outage(this, earliest, segment.from(), to, worked);
   }
 
-  /** A transient that takes an outage's packets first neither ends that outage nor begins one. */
+  /**
+   * How much is lost in each segment for more than a transient. One that takes an outage's packets
+   * first does not end it, and one that hands its own over to an outage is the start of that.
+   */
   private double[] levels() {
-    double[] levels = new double[segments.size()];
-    double[] most = new double[segments.size()];
-    for (int i = 0; i < levels.length; i++) {
+    int count = segments.size();
+    double[] levels = new double[count + 1];
+    double[] passing = new double[count + 1];
+    double[] resumed = new double[count + 1];
+    resumed[count] = count > 0 && segments.getLast().fate().sites().isEmpty() ? 0 : 1;
+    for (int i = count - 1; i >= 0; i--) {
       if (segments.get(i).fate() instanceof Fate.Lost lost) {
-        levels[i] = lost.part();
-        most[i] = lost.part() + lost.passing();
+        passing[i] = lost.passing();
+        double most = lost.part() + passing[i];
+        double handedOver = Math.max(0, passing[i] - passing[i + 1]);
+        double rise = i + 1 < count && segments.get(i + 1).fate() instanceof Fate.Lost next ? levels[i + 1] - next.part() : 0;
+        levels[i] = Math.clamp(levels[i + 1], lost.part(), Math.min(most, lost.part() + handedOver + rise));
+        resumed[i] = Math.clamp(resumed[i + 1], levels[i], most);
       }
     }
-    double[] ahead = new double[levels.length];
-    double next = levels.length > 0 && levels[levels.length - 1] > 0 ? 1 : 0;
-    for (int i = levels.length - 1; i >= 0; i--) {
-      ahead[i] = next = Math.clamp(next, levels[i], most[i]);
-    }
-    for (int i = 1; i < levels.length; i++) {
-      levels[i] = Math.clamp(levels[i - 1], levels[i], ahead[i]);
+    for (int i = 1; i < count; i++) {
+      levels[i] = Math.clamp(levels[i - 1], levels[i], resumed[i]);
     }
     return levels;
   }

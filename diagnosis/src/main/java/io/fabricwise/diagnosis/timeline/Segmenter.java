@@ -96,7 +96,7 @@ final class Segmenter {
         Segment.Start start =
             step.anew() || (i == 0 && !forwarding.isWhole())
                 ? Segment.Start.ANEW
-                : before == null || wasSeen(before, among(step.lost(), headers))
+                : before == null || wasSeen(before, step, headers)
                     ? Segment.Start.SEEN
                     : Segment.Start.UNSEEN;
         segments.add(new Segment(step.from(), step.to(), fate, start));
@@ -106,9 +106,10 @@ final class Segmenter {
   }
 
   /** A switch that was unknown on some other path cannot have lost these packets any sooner. */
-  private static boolean wasSeen(Step before, List<Branch> lost) {
+  private static boolean wasSeen(Step before, Step step, HeaderSet headers) {
     return before.unknown().isEmpty()
-        || lost.stream()
+        || Stream.concat(step.lost().stream(), step.passing().stream())
+            .filter(branch -> branch.sent().overlaps(headers))
             .anyMatch(
                 branch ->
                     branch.hops().stream()

@@ -2,6 +2,7 @@ package io.fabricwise.diagnosis.timeline;
 
 import com.google.common.collect.Lists;
 import io.fabricwise.diagnosis.trace.Branch;
+import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.rules.forwarding.HeaderSet;
 import io.fabricwise.rules.forwarding.HeaderSpace;
@@ -74,8 +75,8 @@ public final class Timeline {
   }
 
   /** See {@link Forwarding#wouldLose}. */
-  public boolean wouldLose(Branch branch, long time) {
-    return forwarding.wouldLose(branch, time);
+  public boolean wouldLose(Branch branch, long time, Set<Site> without) {
+    return forwarding.wouldLose(branch, time, without);
   }
 
   private Optional<Forwarding.Step> stepAt(long time) {

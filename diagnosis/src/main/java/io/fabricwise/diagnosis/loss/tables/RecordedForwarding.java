@@ -10,6 +10,7 @@ import io.fabricwise.diagnosis.timeline.Timeline;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Endpoint;
 import io.fabricwise.diagnosis.trace.Site;
+import io.fabricwise.diagnosis.trace.TableSource;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.rules.forwarding.HeaderSpace;
 import java.util.ArrayList;
@@ -168,11 +169,17 @@ public final class RecordedForwarding implements Forwarding {
   }
 
   @Override
-  public boolean wouldLose(Branch branch, long time) {
+  public boolean wouldLose(Branch branch, long time, Set<Site> without) {
     PathHistory path = pathAt(time);
+    TableSource tables =
+        new TablesWithout(
+            path.tablesAt(time),
+            (device, entry) ->
+                without.stream()
+                    .anyMatch(it -> it.device().equals(device) && it.detail().equals(Site.detailOf(entry))));
     Endpoint there = Endpoint.on(List.of(branch.last().device()));
-    return path.flow().tracer(there, branch.last().part(), path.tablesAt(time)).trace().failing().stream()
-        .anyMatch(again -> again.site().equals(branch.site()));
+    return path.flow().tracer(there, branch.last().part(), tables).trace().failing().stream()
+        .anyMatch(again -> !without.contains(again.site()));
   }
 
   private PathHistory pathAt(long time) {

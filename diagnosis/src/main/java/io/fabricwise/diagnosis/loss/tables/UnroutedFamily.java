@@ -2,7 +2,6 @@ package io.fabricwise.diagnosis.loss.tables;
 
 import io.fabricwise.diagnosis.read.Marks;
 import io.fabricwise.diagnosis.trace.Branch;
-import io.fabricwise.diagnosis.trace.Probe;
 import io.fabricwise.diagnosis.trace.TableSource;
 import io.fabricwise.diagnosis.trace.Trace;
 import io.fabricwise.model.Relations;
@@ -10,12 +9,10 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.packet.Outcome;
-import io.fabricwise.rules.forwarding.Entry;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An address family that two racks are listed with, and that was never put into service between
@@ -63,24 +60,8 @@ public final class UnroutedFamily {
 
   /** Where a flow class would end at its last moment, were no entry there to drop it. */
   public static Trace unblocked(PathHistory path) {
-    TableSource recorded = path.tablesAt(path.until());
-    return path.flow()
-        .tracer(
-            new TableSource() {
-              @Override
-              public void load(List<Probe> probes) {
-                recorded.load(probes);
-              }
-
-              @Override
-              public @Nullable List<Entry> atHand(Probe probe) {
-                List<Entry> all = recorded.atHand(probe);
-                return all == null
-                    ? null
-                    : all.stream().filter(entry -> !drops(entry.tuple())).toList();
-              }
-            })
-        .trace();
+    TableSource tables = new TablesWithout(path.tablesAt(path.until()), (_, entry) -> drops(entry));
+    return path.flow().tracer(tables).trace();
   }
 
   private static boolean drops(Tuple entry) {

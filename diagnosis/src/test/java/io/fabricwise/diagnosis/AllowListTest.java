@@ -5,6 +5,7 @@ import static io.fabricwise.model.answer.CauseRelation.EACH_SUFFICIENT;
 import static io.fabricwise.model.answer.CauseRelation.JOINT;
 import static io.fabricwise.model.answer.CauseRelation.SINGLE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Tuple;
@@ -48,8 +49,9 @@ class AllowListTest extends FilterCase {
     app.put(30, permit("https", 443));
 
     assertThat(whySince(5).context().earlier())
-        .flatExtracting(Loss::headers)
-        .containsExactly("10.0.0.0/24 to 10.0.2.0/24, port 443");
+        .filteredOn(loss -> loss.headers().equals(List.of("10.0.0.0/24 to 10.0.2.0/24, port 443")))
+        .extracting(Loss::began, Loss::ended)
+        .containsExactly(tuple(instant(20), instant(30)));
   }
 
   @Test

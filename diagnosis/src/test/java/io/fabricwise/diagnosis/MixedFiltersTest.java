@@ -382,7 +382,8 @@ class MixedFiltersTest extends FilterCase {
       drop(FAR, second, second + 1, second == 42 ? 13 : 8 + second % 5);
     }
 
-    assertConfirmed(whySince(5), SINGLE, deny);
+    assertThat(whySince(5).causes()).extracting(RootCause::vertex).containsExactly(deny);
+    assertThat(whySince(5).missing()).containsExactly(new Missing(FAR, Reason.UNRECORDED));
   }
 
   @Test
@@ -437,8 +438,10 @@ class MixedFiltersTest extends FilterCase {
     app.put(40, open(FAR, 80));
 
     assertThat(whySince(5).context().earlier())
-        .flatExtracting(Loss::headers)
-        .containsExactly("10.0.0.0/24 to 10.0.2.0/24, any port but 22, 80, 443");
+        .extracting(Loss::headers, Loss::ended)
+        .containsExactlyInAnyOrder(
+            tuple(List.of("10.0.0.0/24 to 10.0.2.0/24, any port but 22, 80, 443"), null),
+            tuple(List.of(PORT + 80), instant(40)));
   }
 
   @Test

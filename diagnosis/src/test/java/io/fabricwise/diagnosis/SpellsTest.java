@@ -169,8 +169,9 @@ class SpellsTest {
     lift(60, 21, "tor-2", permit(443));
 
     assertThat(ask(1, 100).context().earlier())
-        .extracting(Loss::began, Loss::share)
-        .containsExactly(tuple(instant(60), 1.0));
+        .extracting(Loss::began, Loss::headers)
+        .containsExactly(tuple(instant(60), List.of("10.0.0.0/24 to 10.0.2.0/24, port 443")));
+    assertThat(ask(1, 100).loss().share()).isEqualTo(1);
   }
 
   @ParameterizedTest
@@ -262,8 +263,8 @@ class SpellsTest {
     fabric.at(202).underive("tor-0", member(2, "agg-0-1"), cut);
 
     assertThat(ask(1, until).context().earlier())
-        .extracting(Loss::began, Loss::ended, loss -> loss.share() > 0.5)
-        .containsExactly(tuple(instant(100), instant(200), true));
+        .extracting(Loss::began, Loss::ended, Loss::share, Loss::totalShare)
+        .containsExactly(tuple(instant(100), instant(200), 0.5, 0.5 + 1.0 / 512));
   }
 
   @ParameterizedTest
@@ -322,8 +323,8 @@ class SpellsTest {
     place(70, 21, "tor-2", permit(443));
 
     assertThat(ask(1, 100).context().earlier())
-        .extracting(Loss::began, Loss::ended, Loss::share)
-        .containsExactly(tuple(instant(60), instant(70), 1.0));
+        .extracting(Loss::began, Loss::ended, Loss::headers, Loss::totalShare)
+        .containsExactly(tuple(instant(60), instant(70), List.of("10.0.0.0/24 to 10.0.2.0/24, port 443"), 1.0));
   }
 
   @Test

@@ -91,8 +91,11 @@ public final class Outages {
     return unused;
   }
 
-  /** Those that go on at a moment, used or not. */
-  public List<Outage> at(long time) {
+  public List<Outage> inUseAt(long time) {
+    return faults.stream().filter(outage -> outage.covers(time)).toList();
+  }
+
+  private List<Outage> at(long time) {
     return all.stream().filter(outage -> outage.covers(time)).toList();
   }
 

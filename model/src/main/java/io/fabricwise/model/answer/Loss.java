@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param share of the pair's packets: as counted, or else by the tables, where a port that an entry
  *     names weighs as much as all the others together
  * @param shareBounds present if it shares a counter with other loss. The share is then the most.
+ * @param totalShare present if other loss went on beside it: the share of all of it together
  * @param began null if it began before anything that is still recorded
  * @param grew when a later change last added to it, if one did. The share holds from then.
  * @param ended null if it lasted to the end of the window
@@ -27,6 +28,7 @@ public record Loss(
     List<String> at,
     double share,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Bounds shareBounds,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Double totalShare,
     @Nullable Instant began,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant grew,
     @Nullable Instant ended,
@@ -67,15 +69,19 @@ public record Loss(
       @Nullable Instant ended,
       Evidence evidence,
       List<String> headers) {
-    this(symptom, at, share, null, began, null, ended, evidence, headers);
+    this(symptom, at, share, null, null, began, null, ended, evidence, headers);
   }
 
   public Loss grownAt(Instant time) {
-    return new Loss(symptom, at, share, shareBounds, began, time, ended, evidence, headers);
+    return new Loss(symptom, at, share, shareBounds, totalShare, began, time, ended, evidence, headers);
+  }
+
+  public Loss ofATotal(double total) {
+    return new Loss(symptom, at, share, shareBounds, total, began, grew, ended, evidence, headers);
   }
 
   public Loss with(Share its) {
     return new Loss(
-        symptom, at, its.value(), its.bounds(), began, grew, ended, its.evidence(), headers);
+        symptom, at, its.value(), its.bounds(), totalShare, began, grew, ended, its.evidence(), headers);
   }
 }

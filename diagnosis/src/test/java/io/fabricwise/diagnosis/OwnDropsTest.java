@@ -150,7 +150,7 @@ class OwnDropsTest extends FilterCase {
 
   private Answer onPort(int port) {
     Question question = Question.of("0", "2").during(instant(2), instant(100));
-    return new Diagnoser().why(fabric.through(110), question.onPort(port));
+    return new Diagnoser().why(fabric.through(110), question.narrowed(port, null, null));
   }
 
   @Test

@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Loss;
+import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.RootCause;
+import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.answer.Verdict;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -21,7 +23,7 @@ class AllowListEditsTest extends FilterCase {
   private final RecordId deny = allowTheWeb(app, 0);
 
   @ParameterizedTest
-  @ValueSource(ints = {31, 105})
+  @ValueSource(ints = {33, 105})
   void aLossEndsWhenItsMissingPermitComes(int trafficUntil) {
     RecordId permit = app.put(30, permit("new", 8080));
     drop("tor-2", 1, 30, 200);
@@ -33,6 +35,18 @@ class AllowListEditsTest extends FilterCase {
     assertThat(answer.loss().ended()).isEqualTo(instant(30));
     assertThat(answer.loss().headers()).containsExactly("10.0.0.0/24 to 10.0.2.0/24, port 8080");
     assertThat(answer.context().repair().vertex()).isEqualTo(permit);
+  }
+
+  @Test
+  void whichOneSecondOfTrafficDoesNotShow() {
+    app.put(30, permit("new", 8080));
+    drop("tor-2", 1, 30, 200);
+    drop("tor-2", 30, 31, 0);
+
+    Answer answer = whySince(5);
+
+    assertThat(answer.causes()).extracting(RootCause::vertex).containsExactly(deny);
+    assertThat(answer.missing()).containsExactly(new Missing("tor-2", Reason.UNRECORDED));
   }
 
   @Test

@@ -312,7 +312,7 @@ class CountsTest {
   }
 
   @Test
-  void aShutPortOnAPathThatLosesEverythingLeavesTheShareExact() {
+  void aShareHasTheCountedDropsOfBothSymptoms() {
     fabric.derive("agg-0-0", deny(rack(2), 443), fabric.at(1).addLine(12));
     Tuple discard = TinyFabric.route("pinned", rack(2), "discard", "");
     fabric.derive("agg-0-0", discard, fabric.at(1).addLine(13));
@@ -320,7 +320,7 @@ class CountsTest {
     fabric.count("agg-0-0", 3, Outcome.ACL_DENY, 100);
     fabric.count("agg-0-0", 3, Outcome.DISCARD, 500);
 
-    assertThat(askAt(10).loss().share()).isEqualTo(0.5);
+    assertThat(askAt(10).loss().share()).isEqualTo(0.6);
   }
 
   @Test

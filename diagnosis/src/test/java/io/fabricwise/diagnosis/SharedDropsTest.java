@@ -35,7 +35,7 @@ class SharedDropsTest extends FilterCase {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, false", "6379, false", "80, true"})
+  @CsvSource({"0, false", "80, true"})
   void dropsThatBeginLongAfterADenyAreItsOnlyIfAPacketShowsIt(int recorded, boolean complete) {
     RecordId line = withAllowList().put(20, filter("no-http", 900, 80, "deny"));
     drop("tor-2", 1, 60, 0);
@@ -46,6 +46,18 @@ class SharedDropsTest extends FilterCase {
 
     assertThat(whySince(5).causes()).extracting(RootCause::vertex).containsExactly(line);
     assertThat(whySince(5).complete()).isEqualTo(complete);
+  }
+
+  @Test
+  void andAreTheDefaultDenysIfItShowsAnotherPort() {
+    RuleApp app = new RuleApp(fabric, FILTERS);
+    RecordId deny = allowTheWeb(app, 0);
+    app.put(20, filter("no-http", 900, 80, "deny"));
+    drop("tor-2", 1, 60, 0);
+    drop("tor-2", 60, 105, 300);
+    recordDenied(6379, 60, 105);
+
+    assertThat(whySince(5).causes()).extracting(RootCause::vertex).containsExactly(deny);
   }
 
   @Test

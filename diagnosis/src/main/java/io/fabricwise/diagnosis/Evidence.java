@@ -4,6 +4,7 @@ import static io.fabricwise.model.Checks.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.answer.Answer;
@@ -53,7 +54,12 @@ public final class Evidence implements History {
       SortedMap<RecordId, Reason> missing,
       SortedMap<String, Result<StateRecord>> state,
       SortedMap<String, Result<Counts.PairRow>> traffic,
-      SortedMap<String, Result<Counts.TransitRow>> transit) {}
+      SortedMap<String, Result<Counts.TransitRow>> transit,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<String, Result<PacketTally>> packets) {
+    Contents {
+      packets = Objects.requireNonNullElseGet(packets, TreeMap::new);
+    }
+  }
 
   /** It is shown without a diagnosis, so only its checksum stands between damage and the user. */
   record SavedAnswer(String json, long crc) {
@@ -118,7 +124,8 @@ public final class Evidence implements History {
             new TreeMap<>(),
             new TreeMap<>(),
             new TreeMap<>(),
-            new TreeMap<>()));
+            new TreeMap<>(),
+ new TreeMap<>()));
   }
 
   private synchronized byte[] save(Question question, Answer answer) {
@@ -132,7 +139,8 @@ public final class Evidence implements History {
                 contents.missing(),
                 contents.state(),
                 contents.traffic(),
-                contents.transit()))
+                contents.transit(),
+ contents.packets()))
         .getBytes(UTF_8);
   }
 
@@ -201,11 +209,26 @@ public final class Evidence implements History {
     fellShort |= source == null && !unread.isEmpty();
     if (source != null && !unread.isEmpty()) {
       Iterator<Result<T>> results = source.<T>read(unread).iterator();
-      unread.forEach(read -> this.<T>shelf(read).putIfAbsent(read.toString(), results.next()));
+      unread.forEach(read -> keep(read, results.next()));
     }
     return reads.stream()
-        .map(read -> this.<T>shelf(read).getOrDefault(read.toString(), Result.unreachable()))
+        .map(this::<T>kept)
         .toList();
+  }
+
+  @SuppressWarnings("unchecked") // Each kind of read fixes its own item type.
+  private void keep(Read<?> read, Result<?> found) {
+    Result<?> saved = read instanceof Read.Packets ? PacketTally.of((Result<Packet>) found) : found;
+    shelf(read).putIfAbsent(read.toString(), (Result<Object>) saved);
+  }
+
+  @SuppressWarnings("unchecked") // The same.
+  private <T> Result<T> kept(Read<?> read) {
+    Result<?> saved = shelf(read).getOrDefault(read.toString(), Result.unreachable());
+    return (Result<T>)
+        (read instanceof Read.Packets packets
+            ? PacketTally.packets(packets, (Result<PacketTally>) saved)
+            : saved);
   }
 
   @SuppressWarnings("unchecked") // Each kind of read fixes its own item type.
@@ -215,8 +238,7 @@ public final class Evidence implements History {
           case Read.Select _, Read.Latest _ -> contents.state();
           case Read.Traffic _ -> contents.traffic();
           case Read.Transit _ -> contents.transit();
-          case Read.Packets _ ->
-              throw new IllegalArgumentException("evidence holds no single packets");
+          case Read.Packets _ -> contents.packets();
         };
     return (Map<String, Result<T>>) shelf;
   }

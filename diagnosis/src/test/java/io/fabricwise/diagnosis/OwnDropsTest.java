@@ -108,6 +108,19 @@ class OwnDropsTest extends FilterCase {
   }
 
   @Test
+  void savedEvidenceRepeatsWhatTheyShow() {
+    shutTwoPortsInUse();
+    record(5432, 10, 105, 10);
+    record(443, 20, 105, 30);
+    Question question = Question.of("0", "2").during(instant(50), instant(100));
+
+    Evidence.Outcome saved = Evidence.repeat(Evidence.gather(fabric.through(110), question));
+
+    assertThat(saved.repeated()).isTrue();
+    assertThat(saved.answer()).isEqualTo(whySince(50));
+  }
+
+  @Test
   void withoutThemItGivesOnlyBounds() {
     LossList list = impact(shutTwoPortsInUse().getLast(), 5);
 

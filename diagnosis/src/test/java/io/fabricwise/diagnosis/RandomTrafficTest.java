@@ -16,6 +16,8 @@ import io.fabricwise.rules.forwarding.HeaderSet;
 import io.fabricwise.rules.forwarding.HeaderSpace;
 import io.fabricwise.rules.forwarding.Ports;
 import java.util.List;
+import java.util.function.Function;
+import io.fabricwise.diagnosis.loss.counts.Claim;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,7 +46,7 @@ class RandomTrafficTest {
                   .toArray();
           HeaderSet headers = headers(kind);
           Use use = early.use(headers, 0, micros(END)).value();
-          DropBounds bounds = early.drops(headers, _ -> true, 0, micros(END));
+          DropBounds bounds = drops(history, headers);
           long truth = edits.counted ? IntStream.of(lost).sum() : 0;
 
           String story = "%s in seed %s: %s".formatted(kind, seed, edits);
@@ -59,11 +61,29 @@ class RandomTrafficTest {
         List.of(new HeaderSpace(TinyFabric.rack(0), kind.address(), new Ports.One(kind.port()))));
   }
 
+  /** Wherever they ended. */
+  static DropBounds drops(History history, HeaderSet headers) {
+    return inScope(
+        history,
+        0,
+        scope ->
+            new Traffic(scope.counts(), micros(END))
+                .drops(
+                    scope.paths().leaks().stream()
+                        .map(leak -> new Claim(leak.site(), headers, 0, micros(END)))
+                        .toList())
+                .value());
+  }
+
   static Traffic traffic(History history, double since) {
+    return inScope(history, since, scope -> new Traffic(scope.counts(), micros(END)));
+  }
+
+  private static <T> T inScope(History history, double since, Function<Scope, T> ask) {
     return Scope.resolve(
         new Marks(history),
         Question.of("0", "2").during(instant(since), instant(END)),
-        scope -> new Traffic(scope.counts(), scope.span().until()),
+        ask,
         unplaced -> {
           throw new AssertionError(unplaced);
         });

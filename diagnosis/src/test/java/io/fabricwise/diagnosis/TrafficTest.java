@@ -41,7 +41,7 @@ class TrafficTest extends FilterCase {
   }
 
   private DropBounds drops(int port) {
-    return since(5).drops(port(port), _ -> true, micros(5), OPEN);
+    return RandomTrafficTest.drops(fabric.through(110), port(port));
   }
 
   private Loss.Share share(int port, double shutAt) {

@@ -42,7 +42,7 @@ final class CountedShare {
     // It may have had its counters to itself for a time, or its packets may be known for the last.
     NavigableSet<Long> cuts = new TreeSet<>(List.of(0L, Long.MAX_VALUE));
     drops.fedBy(owner, from, to).forEach(stretch -> cuts.add(stretch.from()));
-    long left = RecordedDrops.AT_ONCE;
+    long left = RecordedDrops.Effort.SHARE.packets;
     for (Interval interval : steady.reversed()) {
       left -= RecordedDrops.cost(interval);
       if (left < 0) {
@@ -117,7 +117,7 @@ final class CountedShare {
     DropBounds lost =
         sent < FEWEST_PACKETS
             ? DropBounds.NONE
-            : drops.of(owner, intervals.getFirst().from, intervals.getLast().to);
+            : drops.of(owner, intervals.getFirst().from, intervals.getLast().to, RecordedDrops.Effort.SHARE);
     if (lost.most() == 0) {
       return Optional.empty();
     }

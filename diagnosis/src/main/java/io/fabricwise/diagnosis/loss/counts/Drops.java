@@ -3,6 +3,7 @@ package io.fabricwise.diagnosis.loss.counts;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
+import io.fabricwise.diagnosis.loss.counts.RecordedDrops.Effort;
 import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.rules.forwarding.HeaderSet;
 import io.fabricwise.rules.forwarding.HeaderSpace;
@@ -53,14 +54,14 @@ final class Drops {
         .toList();
   }
 
-  DropBounds of(Owner owner, long from, long to) {
+  DropBounds of(Owner owner, long from, long to, Effort effort) {
     return fedBy(owner, from, to).stream()
-        .map(stretch -> of(owner, stretch, from, to))
+        .map(stretch -> of(owner, stretch, from, to, effort))
         .reduce(DropBounds.NONE, DropBounds::plus);
   }
 
-  DropBounds of(Owner owner, Stretch stretch, long from, long to) {
-    return divide(stretch, stretch.dropping(from, to), owner.own(stretch), owner.rivals(stretch));
+  DropBounds of(Owner owner, Stretch stretch, long from, long to, Effort effort) {
+    return divide(stretch, stretch.dropping(from, to), owner.own(stretch), owner.rivals(stretch), effort);
   }
 
   /**
@@ -111,18 +112,18 @@ final class Drops {
       own = own.union(feeder.getValue().minus(left));
       rivals = rivals.union(left);
     }
-    return divide(stretch, dropping, own, rivals);
+    return divide(stretch, dropping, own, rivals, Effort.TOTAL);
   }
 
   private DropBounds divide(
-      Stretch stretch, List<Interval> dropping, HeaderSet own, HeaderSet rivals) {
+      Stretch stretch, List<Interval> dropping, HeaderSet own, HeaderSet rivals, Effort effort) {
     long all = dropping.stream().mapToLong(stretch.counter::in).sum();
     if (all == 0 || rivals.isEmpty()) {
       return DropBounds.exactly(all);
     }
     Tally whole = new Tally();
     Tally rest = new Tally();
-    Map<Interval, RecordedDrops.Seen> seen = recorded.in(stretch.counter, dropping);
+    Map<Interval, RecordedDrops.Seen> seen = recorded.in(stretch.counter, dropping, effort);
     seen.forEach(
         (interval, packets) -> {
           (packets.whole() ? whole : rest).seen.addAll(packets.headers());
@@ -141,12 +142,27 @@ final class Drops {
 
   /** Whether the records show that it lost a packet in {@code [from, to)}. */
   boolean show(Owner owner, long from, long to) {
+    return show(owner, from, to, Effort.GLANCE)
+        || (of(owner, from, to, Effort.GLANCE).most() > 0 && show(owner, from, to, Effort.USE));
+  }
+
+  /** What the packets leave of its drops, for as little reading as settles that it has none. */
+  DropBounds ifAny(Owner owner, Stretch stretch, long from, long to) {
+    DropBounds bounds = of(owner, stretch, from, to, Effort.GLANCE);
+    return bounds.most() == 0 ? bounds : of(owner, stretch, from, to, Effort.USE);
+  }
+
+  boolean mayHaveAny(Owner owner, long from, long to) {
+    return fedBy(owner, from, to).stream().anyMatch(each -> ifAny(owner, each, from, to).most() > 0);
+  }
+
+  private boolean show(Owner owner, long from, long to, Effort effort) {
     List<Stretch> open = new ArrayList<>();
     for (Stretch stretch : fedBy(owner, from, to).reversed()) {
-      DropBounds bounds = of(owner, stretch, from, to);
+      DropBounds bounds = of(owner, stretch, from, to, effort);
       if (bounds.least() > 0) {
         return true;
-      } else if (bounds.most() > 0) {
+      } else if (bounds.most() > 0 && !hasPackets(stretch)) {
         open.add(stretch);
       }
     }
@@ -154,6 +170,12 @@ final class Drops {
         && suspects.get().steps().stream()
             .filter(step -> open.contains(step.higher()))
             .anyMatch(step -> !owner.rivals(step.higher()).overlaps(step.headers()));
+  }
+
+  /** Packets that were recorded at its edges leave nothing for a step to suggest. */
+  private boolean hasPackets(Stretch stretch) {
+    return recorded.in(stretch.counter, stretch.dropping(0, Long.MAX_VALUE), Effort.GLANCE).values().stream()
+        .allMatch(RecordedDrops.Seen::whole) && !stretch.counter.device().isEmpty();
   }
 
   /** Some of a counter's drops, and the packets that were recorded of them. */

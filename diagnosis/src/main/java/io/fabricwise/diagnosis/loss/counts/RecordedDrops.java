@@ -1,10 +1,14 @@
 package io.fabricwise.diagnosis.loss.counts;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
+import io.fabricwise.model.packet.Header;
 import io.fabricwise.model.packet.Packet;
 import io.fabricwise.model.packet.RackPair;
 import io.fabricwise.rules.forwarding.HeaderSpace;
@@ -13,18 +17,37 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.NavigableMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
 
-/** The headers of the packets behind a counter, where its switch recorded them. */
+/**
+ * The headers of the packets behind a counter, where its switch recorded them. A read cannot leave
+ * out the pair's delivered packets, so its cost is taken to be all that the pair sent.
+ */
 final class RecordedDrops {
-  /** The most packets that are read in one go, and of one interval. */
-  static final int AT_ONCE = 200_000;
+  /** How many packets it is worth reading of one stretch. */
+  enum Effort {
+    /** Only the first, the last and the worst interval, which any effort includes. */
+    GLANCE(0),
+    SHARE(50_000),
+    USE(200_000),
+    TOTAL(1_000_000);
 
-  /** After this many, only the first, the last and the worst of any intervals are read. */
-  private static final int IN_ALL = 5 * AT_ONCE;
+    final int packets;
+
+    Effort(int packets) {
+      this.packets = packets;
+    }
+  }
+
+  private static final int IN_ONE_READ = 200_000;
+
+  /** After this many for one pair, any effort is a glance. */
+  private static final int IN_ALL = 2 * Effort.TOTAL.packets;
 
   /** A read opens blocks of all pairs' packets, however few are this pair's. */
   private static final int LEAST_COST = 200;
@@ -41,6 +64,7 @@ final class RecordedDrops {
   private final History history;
   private final RackPair pair;
   private final Map<Key, Seen> read = new HashMap<>();
+  private final Map<Counter, Reason> shortfalls = new HashMap<>();
   private long spent;
 
   RecordedDrops(History history, RackPair pair) {
@@ -48,58 +72,92 @@ final class RecordedDrops {
     this.pair = pair;
   }
 
-  /** Those of some intervals with drops, as far as the limits allow: the latest come first. */
-  Map<Interval, Seen> in(Counter counter, List<Interval> dropping) {
-    Map<Interval, Seen> found = new LinkedHashMap<>();
-    if (counter.device().isEmpty()) {
-      return found;
-    }
-    List<Interval> chosen = choose(counter, dropping);
-    List<Interval> unread =
-        chosen.stream().filter(each -> !read.containsKey(new Key(counter, each.from))).toList();
-    List<Read.Packets> reads =
-        unread.stream()
-            .map(each -> new Read.Packets(counter.device(), pair, each.from, each.to - 1, AT_ONCE))
-            .toList();
-    List<Result<Packet>> results = reads.isEmpty() ? List.of() : history.read(reads);
-    for (int i = 0; i < unread.size(); i++) {
-      read.put(new Key(counter, unread.get(i).from), seen(counter, reads.get(i), results.get(i)));
-      spent += cost(unread.get(i));
-    }
-    chosen.forEach(each -> found.put(each, read.get(new Key(counter, each.from))));
-    return found;
-  }
-
-  private List<Interval> choose(Counter counter, List<Interval> dropping) {
-    Set<Interval> chosen = new LinkedHashSet<>();
-    chosen.add(dropping.getFirst());
-    chosen.add(Collections.max(dropping, Comparator.comparingLong(counter::in)));
-    chosen.add(dropping.getLast());
-    long left = spent < IN_ALL ? AT_ONCE : 0;
-    for (Interval interval : dropping.reversed()) {
-      left -= cost(interval);
-      if (left >= 0 || read.containsKey(new Key(counter, interval.from))) {
-        chosen.add(interval);
-      }
-    }
-    return new ArrayList<>(chosen);
-  }
-
   static long cost(Interval interval) {
     return Math.max(LEAST_COST, interval.sent);
   }
 
-  private static Seen seen(Counter counter, Read.Packets read, Result<Packet> result) {
-    Multiset<HeaderSpace> headers = LinkedHashMultiset.create();
-    result.items().stream()
-        .map(Packet::flow)
-        .filter(flow -> flow.outcome() == counter.outcome())
-        .forEach(flow -> headers.add(HeaderSpace.of(flow.header())));
-    // A writer may record counts alone, and then no packet is no news.
-    return new Seen(
-        headers,
-        !headers.isEmpty()
-            && result.items().size() < read.limit()
-            && result.coverage().unknownDuring(read.since(), read.until()).isEmpty());
+  /** Those of some intervals with drops, or of the latest of them. */
+  Map<Interval, Seen> in(Counter counter, List<Interval> dropping, Effort effort) {
+    Map<Interval, Seen> found = new LinkedHashMap<>();
+    if (counter.device().isEmpty()) {
+      return found;
+    }
+    SortedSet<Interval> chosen = choose(counter, dropping, effort);
+    List<Interval> adjoining = new ArrayList<>();
+    long cost = 0;
+    for (Interval next : chosen) {
+      if (read.containsKey(new Key(counter, next.from))) {
+        continue;
+      } else if (!adjoining.isEmpty()
+          && (adjoining.getLast().to < next.from || 2 * (cost + cost(next)) > IN_ONE_READ)) {
+        read(counter, adjoining);
+        adjoining.clear();
+        cost = 0;
+      }
+      adjoining.add(next);
+      cost += cost(next);
+    }
+    if (!adjoining.isEmpty()) {
+      read(counter, adjoining);
+    }
+    if (effort == Effort.TOTAL && chosen.size() < dropping.size()) {
+      shortfalls.putIfAbsent(counter, Reason.TOO_LARGE);
+    }
+    chosen.forEach(each -> found.put(each, requireNonNull(read.get(new Key(counter, each.from)))));
+    return found;
+  }
+
+  /** Why a counter's packets do not divide it. */
+  Reason shortfall(Counter counter) {
+    return shortfalls.getOrDefault(counter, Reason.UNRECORDED);
+  }
+
+  private SortedSet<Interval> choose(Counter counter, List<Interval> dropping, Effort effort) {
+    SortedSet<Interval> chosen = new TreeSet<>(Comparator.comparingLong(each -> each.from));
+    chosen.add(dropping.getFirst());
+    chosen.add(Collections.max(dropping, Comparator.comparingLong(counter::in)));
+    chosen.add(dropping.getLast());
+    long left = spent < IN_ALL ? effort.packets : 0;
+    for (Interval interval : dropping.reversed()) {
+      left -= cost(interval);
+      if (left < 0) {
+        break;
+      }
+      chosen.add(interval);
+    }
+    return chosen;
+  }
+
+  private void read(Counter counter, List<Interval> adjoining) {
+    long last = adjoining.getLast().to - 1;
+    Result<Packet> result =
+        history.read(
+            new Read.Packets(counter.device(), pair, adjoining.getFirst().from, last, IN_ONE_READ));
+    NavigableMap<Long, Multiset<Header>> dropped = new TreeMap<>();
+    adjoining.forEach(each -> dropped.put(each.from, LinkedHashMultiset.create()));
+    for (Packet packet : result.items()) {
+      Map.Entry<Long, Multiset<Header>> then = dropped.floorEntry(packet.time());
+      if (then != null && packet.flow().outcome() == counter.outcome()) {
+        then.getValue().add(packet.flow().header());
+      }
+    }
+    long cutAt = result.items().size() < IN_ONE_READ ? 0 : result.items().getFirst().time() + 1;
+    for (Interval interval : adjoining) {
+      Multiset<HeaderSpace> headers = LinkedHashMultiset.create();
+      requireNonNull(dropped.get(interval.from))
+          .forEachEntry((header, packets) -> headers.add(HeaderSpace.of(header), packets));
+      Reason lacking =
+          interval.from < cutAt
+              ? Reason.TOO_LARGE
+              : result.coverage().unknownDuring(interval.from, interval.to - 1).orElse(null);
+      if (lacking != null) {
+        shortfalls.putIfAbsent(counter, lacking);
+      }
+      // A writer may record counts alone, and then no packet is no news.
+      read.put(
+          new Key(counter, interval.from),
+          new Seen(headers, lacking == null && !headers.isEmpty()));
+      spent += cost(interval);
+    }
   }
 }

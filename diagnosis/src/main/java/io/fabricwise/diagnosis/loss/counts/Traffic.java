@@ -138,7 +138,7 @@ public final class Traffic {
   }
 
   private static boolean isSilent(Drops drops, Drops.Owner owner, long from, long to) {
-    if (drops.of(owner, from, to).most() > 0) {
+    if (drops.mayHaveAny(owner, from, to)) {
       return false;
     }
     Silences silences = new Silences();
@@ -152,24 +152,15 @@ public final class Traffic {
 
   /** The switches with drops that may or may not be a loss's. */
   private List<Lack> sharedCounters(Drops drops, Drops.Owner owner, long from, long to) {
-    return lacks(
-        drops.fedBy(owner, from, to).stream()
-            .filter(stretch -> !drops.of(owner, stretch, from, to).isExact())
-            .map(stretch -> stretch.counter));
-  }
-
-  private List<Lack> lacks(Stream<Counter> shared) {
-    return shared
-        .map(counter -> counter.device().isEmpty() ? counts.source() : counter.device())
+    return drops.fedBy(owner, from, to).stream()
+        .filter(stretch -> drops.ifAny(owner, stretch, from, to).most() > 0)
+        .map(stretch -> Lack.of(device(stretch.counter), Reason.UNRECORDED))
         .distinct()
-        .map(device -> Lack.of(device, Reason.UNRECORDED))
         .toList();
   }
 
-  /** How many packets with some headers ended at some sites, in the intervals that a span meets. */
-  public DropBounds drops(HeaderSet headers, Predicate<Site> at, long from, long to) {
-    Drops.Owner owner = new Drops.Owner(headers, at);
-    return telling(owner, from, to).of(owner, from, to);
+  private String device(Counter counter) {
+    return counter.device().isEmpty() ? counts.source() : counter.device();
   }
 
   /** How many of the window's packets some claims took, and whose counters leave that open. */
@@ -179,19 +170,7 @@ public final class Traffic {
       look = look.longer();
       found = look == null ? found : look.drops.of(claims);
     }
-    return new Known<>(found.bounds(), lacks(found.shared().stream()));
-  }
-
-  /** The shortest look that leaves no doubt about a span's drops, or else the longest. */
-  private Drops telling(Drops.Owner owner, long from, long to) {
-    Drops drops = window.drops;
-    for (Look look : looks()) {
-      drops = look.drops;
-      if (look.covers(owner, from) && drops.of(owner, from, to).isExact()) {
-        break;
-      }
-    }
-    return drops;
+    return new Known<>(found.bounds(), found.shared().stream().map(counter -> Lack.of(device(counter), recorded.shortfall(counter))).toList());
   }
 
   /**
@@ -219,7 +198,7 @@ public final class Traffic {
         if (share.bounds() == null) {
           break;
         }
-      } else if (look.covers(owner, from) && look.drops.of(owner, from, to).most() == 0) {
+      } else if (look.covers(owner, from) && !look.drops.mayHaveAny(owner, from, to)) {
         break;
       }
     }

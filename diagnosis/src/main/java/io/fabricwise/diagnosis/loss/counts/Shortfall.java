@@ -61,7 +61,7 @@ final class Shortfall {
     long to = interval.to + Counts.GRACE_MICROS;
     return counts.areProbes()
         ? lostToLeaks(interval) == 0
-        : leaks.stream()
+        : paths.leaksDuring(from, to)
             .noneMatch(
                 leak ->
                     (leak.from() > Math.max(from, leak.path().since()) && leak.from() <= to)
@@ -100,21 +100,19 @@ final class Shortfall {
       return interval.dropped(drop -> isPredicted(drop, interval) || isOutside(drop, interval));
     }
     double micros = 0;
-    for (Leak leak : leaks) {
-      if (leak.overlaps(interval.from - Counts.GRACE_MICROS, interval.to + Counts.GRACE_MICROS)) {
-        boolean counted = interval.dropped(drop -> drop.isAt(leak.site())) > 0;
-        long overlap = Math.min(leak.to(), interval.to) - Math.max(leak.from(), interval.from);
-        micros +=
-            leak.branch().share()
-                * (Durations.SILENT_FLOOR_AT_A_CHANGE + (counted ? 0 : Math.max(0, overlap)));
-      }
+    for (Leak leak : paths.leaksDuring(interval.from - Counts.GRACE_MICROS, interval.to + Counts.GRACE_MICROS).toList()) {
+      boolean counted = interval.dropped(drop -> drop.isAt(leak.site())) > 0;
+      long overlap = Math.min(leak.to(), interval.to) - Math.max(leak.from(), interval.from);
+      micros +=
+          leak.branch().share()
+              * (Durations.SILENT_FLOOR_AT_A_CHANGE + (counted ? 0 : Math.max(0, overlap)));
     }
     return interval.dropped(_ -> true)
         + Math.round(interval.sent * micros / (interval.to - interval.from));
   }
 
   boolean isPredicted(Interval.Drop drop, Interval interval) {
-    return leaks.stream().anyMatch(leak -> leak.covers(interval.from) && drop.isAt(leak.site()));
+    return paths.leaksAt(interval.from).anyMatch(leak -> drop.isAt(leak.site()));
   }
 
   /** Whether its switch had an entry that is not understood, but only outside the window. */

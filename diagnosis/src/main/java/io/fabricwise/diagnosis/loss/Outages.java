@@ -152,9 +152,14 @@ public final class Outages {
 
   /** The filters of unused headers, and those of some outages that are taken to be of such. */
   Harmless harmless(List<Outage> supposed) {
-    return Harmless.of(
-        shutting(Stream.concat(unused.stream(), supposed.stream())),
-        shutting(faults.stream().filter(it -> use(it.headerClass()).value() == Use.IN_USE)));
+    List<Branch> idle = shutting(Stream.concat(unused.stream(), supposed.stream()));
+    // That a class is in use does not say on which of its ports.
+    List<Branch> used =
+        shutting(faults.stream().filter(it -> use(it.headerClass()).value() == Use.IN_USE)).stream()
+            .filter(_ -> !idle.isEmpty())
+            .filter(deny -> traffic.get().use(deny.sent(), since, until).value() == Use.IN_USE)
+            .toList();
+    return Harmless.of(idle, used);
   }
 
   private List<Branch> shutting(Stream<Outage> some) {

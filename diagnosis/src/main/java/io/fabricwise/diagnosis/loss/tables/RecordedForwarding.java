@@ -8,7 +8,6 @@ import io.fabricwise.diagnosis.timeline.Forwarding;
 import io.fabricwise.diagnosis.timeline.Forwarding.Step;
 import io.fabricwise.diagnosis.timeline.Timeline;
 import io.fabricwise.diagnosis.trace.Branch;
-import io.fabricwise.diagnosis.trace.Endpoint;
 import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.diagnosis.trace.TableSource;
 import io.fabricwise.model.history.Reason;
@@ -177,8 +176,7 @@ public final class RecordedForwarding implements Forwarding {
             (device, entry) ->
                 without.stream()
                     .anyMatch(it -> it.device().equals(device) && it.detail().equals(Site.detailOf(entry))));
-    Endpoint there = Endpoint.on(List.of(branch.last().device()));
-    return path.flow().tracer(there, branch.last().part(), tables).trace().failing().stream()
+    return path.flow().tracer(branch.last().device(), branch.last().part(), tables).trace().failing().stream()
         .anyMatch(again -> !without.contains(again.site()));
   }
 

@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis.answer;
 
+import static org.assertj.core.api.Assertions.tuple;
+
 import io.fabricwise.diagnosis.loss.Scope;
 import io.fabricwise.diagnosis.loss.counts.Probes;
 import io.fabricwise.diagnosis.loss.tables.FlowClass;
@@ -88,7 +90,7 @@ final class ProbeReach {
       if (probes.headers().stream().noneMatch(flow.whole().headers()::overlaps)) {
         unprobed.add(
             new Answer.Unseen(
-                List.of(flow.dst().tor()),
+                flow.dst().switches(),
                 "the way from %s to %s, which no probe takes"
                     .formatted(flow.src().prefix(), flow.dst().prefix()),
                 "give the probes addresses in both prefixes, other than their last"));

@@ -121,27 +121,33 @@ public final class Outages {
 
   /** The denies by which a filter first shut a class's service, or left it off an allow-list. */
   public List<Branch> shutting(HeaderClass some) {
+    Timeline timeline = some.timeline();
     for (Segment segment : some.segments()) {
       List<Branch> denies =
           segment.fate().sites().isEmpty() ? List.of() :
-          lost(some, segment.from()).stream().filter(it -> isSelective(it, some.timeline().headers())).toList();
+          lost(some, segment.from()).stream().filter(it -> isSelective(it, timeline, segment.from())).toList();
       if (!denies.isEmpty()) {
-        return Spell.without(some.timeline().headersBut(Set.of(some)), denies);
+        return Spell.without(timeline.headersBut(Set.of(some)), denies);
       }
     }
     return List.of();
   }
 
-  /** A deny that singles out hosts is always meant for somebody. */
-  private static boolean isSelective(Branch branch, HeaderSpace all) {
+  /**
+   * A deny that singles out hosts is meant for somebody, and so is one that comes to take all. One
+   * that is left with all, as its last permit goes, is still an allow-list's.
+   */
+  private static boolean isSelective(Branch branch, Timeline timeline, long time) {
     if (branch.outcome() != Outcome.ACL_DENY) {
       return false;
     }
+    HeaderSpace all = timeline.headers();
     Tuple entry = branch.last().matched().getLast().tuple();
     return !branch.headers().isEveryService()
         || (entry.prefix("src").contains(all.src())
             && entry.prefix("dst").contains(all.dst())
-            && !branch.sent().contains(new HeaderSet(List.of(all))));
+            && Stream.concat(Stream.of(branch), timeline.lostAt(time - 1).stream())
+                .anyMatch(it -> it.site().equals(branch.site()) && !it.sent().contains(new HeaderSet(List.of(all)))));
   }
 
   static List<Branch> lost(HeaderClass some, long time) {

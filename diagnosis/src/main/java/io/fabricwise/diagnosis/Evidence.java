@@ -125,7 +125,7 @@ public final class Evidence implements History {
             new TreeMap<>(),
             new TreeMap<>(),
             new TreeMap<>(),
- new TreeMap<>()));
+            new TreeMap<>()));
   }
 
   private synchronized byte[] save(Question question, Answer answer) {
@@ -140,7 +140,7 @@ public final class Evidence implements History {
                 contents.state(),
                 contents.traffic(),
                 contents.transit(),
- contents.packets()))
+                contents.packets()))
         .getBytes(UTF_8);
   }
 
@@ -211,9 +211,7 @@ public final class Evidence implements History {
       Iterator<Result<T>> results = source.<T>read(unread).iterator();
       unread.forEach(read -> keep(read, results.next()));
     }
-    return reads.stream()
-        .map(this::<T>kept)
-        .toList();
+    return reads.stream().map(this::<T>kept).toList();
   }
 
   @SuppressWarnings("unchecked") // Each kind of read fixes its own item type.

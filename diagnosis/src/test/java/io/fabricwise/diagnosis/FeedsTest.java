@@ -277,7 +277,8 @@ class FeedsTest {
                   List.of(),
                   Optional.empty(),
                   List.of(),
-                  List.of(), Findings.Undoing.NONE);
+                  List.of(),
+                  Findings.Undoing.NONE);
             });
 
     assertThat(blamingTheFirstState.why(fabric.through(600), WHY).verdict())

@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
-/** Asks {@code why}, {@code losses} and each edit's {@code impact} about a {@link FilterHistory}. */
+/**
+ * Asks {@code why}, {@code losses} and each edit's {@code impact} about a {@link FilterHistory}.
+ */
 final class FilterSurvey {
   /** One answer, and what is false in it. */
   record Ruling(String question, boolean complete, List<String> faults) {}

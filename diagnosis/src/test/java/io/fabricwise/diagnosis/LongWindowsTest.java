@@ -19,7 +19,9 @@ import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Ten times the changes in a window take about ten times the work, as told by what it allocates. */
+/**
+ * Ten times the changes in a window take about ten times the work, as told by what it allocates.
+ */
 class LongWindowsTest {
   private static final int APART_SECONDS = 4;
 
@@ -39,7 +41,10 @@ class LongWindowsTest {
         return;
       }
       Tuple deny = deny(rack(2), this == DENY_OF_A_PORT ? 22 : 0);
-      Tuple entry = this == HARMLESS_PERMIT ? Tuple.of("acl", deny.keyFields(), Map.of("action", "permit")) : deny;
+      Tuple entry =
+          this == HARMLESS_PERMIT
+              ? Tuple.of("acl", deny.keyFields(), Map.of("action", "permit"))
+              : deny;
       fabric.derive("tor-2", entry, fabric.at(second).addLine(11));
       fabric.underive("tor-2", entry, fabric.at(second + 2).removeLine(11));
     }
@@ -60,7 +65,8 @@ class LongWindowsTest {
     History history = fabric.through(end + 10);
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long before = threads.getCurrentThreadAllocatedBytes();
-    Answer answer = new Diagnoser().why(history, Question.of("0", "2").during(instant(3), instant(end)));
+    Answer answer =
+        new Diagnoser().why(history, Question.of("0", "2").during(instant(3), instant(end)));
     long bytes = threads.getCurrentThreadAllocatedBytes() - before;
     assertThat(answer.missing()).isEmpty();
     return bytes;

@@ -27,7 +27,8 @@ class OutagesTest extends FilterCase {
   private RecordId filter(double seconds, int line, Prefix dst, int priority, String action) {
     RecordId id = fabric.at(seconds).addLine(line);
     Map<String, Object> key =
-        Map.of("name", "l" + line, "priority", priority, "src", Prefix.ANY_V4, "dst", dst, "port", 0);
+        Map.of(
+            "name", "l" + line, "priority", priority, "src", Prefix.ANY_V4, "dst", dst, "port", 0);
     fabric.derive("tor-2", Tuple.of("acl", key, Map.of("action", action)), id);
     return id;
   }
@@ -80,7 +81,9 @@ class OutagesTest extends FilterCase {
     app.remove(25, filter("ssh", 900, 22, "deny"));
 
     assertConfirmed(whySince(since), SINGLE, line);
-    assertThat(whySince(since).loss()).extracting(Loss::began, Loss::grew).containsExactly(instant(20), null);
+    assertThat(whySince(since).loss())
+        .extracting(Loss::began, Loss::grew)
+        .containsExactly(instant(20), null);
     assertThat(whySince(since).context().earlier())
         .extracting(Loss::began, Loss::ended)
         .isEqualTo(since < 25 ? List.of(tuple(instant(10), instant(25))) : List.of());
@@ -93,7 +96,9 @@ class OutagesTest extends FilterCase {
     fabric.derive("tor-2", DISCARD, line);
 
     assertComplete(whySince(50), SINGLE, line);
-    assertThat(whySince(50).loss()).extracting(Loss::share, Loss::totalShare).containsExactly(0.5, 1.0);
+    assertThat(whySince(50).loss())
+        .extracting(Loss::share, Loss::totalShare)
+        .containsExactly(0.5, 1.0);
   }
 
   @ParameterizedTest
@@ -105,7 +110,9 @@ class OutagesTest extends FilterCase {
     fabric.at(41).derive("tor-0", TinyFabric.member(2, "agg-0-1"), cut);
     fabric.underive("tor-0", TinyFabric.member(2, "agg-0-0"), cut);
 
-    assertThat(whySince(since).loss()).extracting(Loss::began, Loss::grew).containsExactly(instant(10), null);
+    assertThat(whySince(since).loss())
+        .extracting(Loss::began, Loss::grew)
+        .containsExactly(instant(10), null);
     assertThat(whySince(since).context().earlier()).isEmpty();
   }
 }

@@ -104,7 +104,9 @@ class OwnDropsTest extends FilterCase {
     assertThat(impact(lines.getFirst(), 5).missing()).isEmpty();
     assertThat(ofThePair(impact(lines.getFirst(), 5))).containsExactly(denied("tor-2", 900));
     assertThat(ofThePair(impact(lines.getLast(), 5))).containsExactly(denied("tor-2", 2_400));
-    assertThat(whySince(50).loss()).extracting(Loss::share, Loss::shareBounds).containsExactly(0.03, null);
+    assertThat(whySince(50).loss())
+        .extracting(Loss::share, Loss::shareBounds)
+        .containsExactly(0.03, null);
   }
 
   @Test

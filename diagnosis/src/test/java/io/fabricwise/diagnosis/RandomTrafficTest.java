@@ -6,6 +6,7 @@ import static io.fabricwise.diagnosis.TinyFabric.micros;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.diagnosis.loss.Scope;
+import io.fabricwise.diagnosis.loss.counts.Claim;
 import io.fabricwise.diagnosis.loss.counts.DropBounds;
 import io.fabricwise.diagnosis.loss.counts.Traffic;
 import io.fabricwise.diagnosis.loss.counts.Use;
@@ -17,7 +18,6 @@ import io.fabricwise.rules.forwarding.HeaderSpace;
 import io.fabricwise.rules.forwarding.Ports;
 import java.util.List;
 import java.util.function.Function;
-import io.fabricwise.diagnosis.loss.counts.Claim;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;

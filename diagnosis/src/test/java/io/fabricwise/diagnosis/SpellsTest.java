@@ -324,7 +324,8 @@ class SpellsTest {
 
     assertThat(ask(1, 100).context().earlier())
         .extracting(Loss::began, Loss::ended, Loss::headers, Loss::totalShare)
-        .containsExactly(tuple(instant(60), instant(70), List.of("10.0.0.0/24 to 10.0.2.0/24, port 443"), 1.0));
+        .containsExactly(
+            tuple(instant(60), instant(70), List.of("10.0.0.0/24 to 10.0.2.0/24, port 443"), 1.0));
   }
 
   @Test

@@ -1,7 +1,5 @@
 package io.fabricwise.diagnosis.answer;
 
-import static org.assertj.core.api.Assertions.tuple;
-
 import io.fabricwise.diagnosis.loss.Scope;
 import io.fabricwise.diagnosis.loss.counts.Probes;
 import io.fabricwise.diagnosis.loss.tables.FlowClass;

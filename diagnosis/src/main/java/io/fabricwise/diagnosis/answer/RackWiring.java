@@ -1,7 +1,5 @@
 package io.fabricwise.diagnosis.answer;
 
-import static org.assertj.core.api.Assertions.tuple;
-
 import io.fabricwise.diagnosis.loss.tables.FlowClass;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.trace.Branch;

@@ -16,8 +16,11 @@ import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.timeline.HeaderClass;
+import io.fabricwise.diagnosis.timeline.Outage;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Findings;
+import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.LossList;
@@ -38,11 +41,8 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import java.util.stream.Collectors;
-import io.fabricwise.diagnosis.timeline.HeaderClass;
-import io.fabricwise.diagnosis.timeline.Outage;
-import io.fabricwise.diagnosis.trace.Site;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,7 +103,8 @@ final class PairImpact {
   /** Whether a change only shuts headers that nobody is shown to use. */
   private static boolean mayBeHarmless(SortedMap<Outcome, Part> own, Traffic traffic) {
     List<Claim> claims = own.values().stream().flatMap(part -> part.claims().stream()).toList();
-    HeaderSet headers = claims.stream().map(Claim::headers).reduce(HeaderSet.NONE, HeaderSet::union);
+    HeaderSet headers =
+        claims.stream().map(Claim::headers).reduce(HeaderSet.NONE, HeaderSet::union);
     return own.keySet().equals(Set.of(Outcome.ACL_DENY))
         && traffic.use(headers, 0, Leak.OPEN).value() != Use.IN_USE;
   }
@@ -119,20 +120,21 @@ final class PairImpact {
       all = traffic.drops(claims);
       long most = Math.max(0, all.value().most() - before.most());
       long least = Math.clamp(all.value().least() - before.least(), 0, most);
-      drops.add(
-          new LossList.Drop(part.getKey(), List.copyOf(part.getValue().at()), least, most));
+      drops.add(new LossList.Drop(part.getKey(), List.copyOf(part.getValue().at()), least, most));
       before = all.value();
     }
     boolean exact = all.lacks().isEmpty();
-    return new Known<>(drops.stream()
-        .map(
-            drop -> {
-              long most = requireNonNull(drop.packetsAtMost());
-              return exact || most == drop.packets()
-                  ? new LossList.Drop(drop.symptom(), drop.at(), most)
-                  : drop;
-            })
-        .toList(), all.lacks());
+    return new Known<>(
+        drops.stream()
+            .map(
+                drop -> {
+                  long most = requireNonNull(drop.packetsAtMost());
+                  return exact || most == drop.packets()
+                      ? new LossList.Drop(drop.symptom(), drop.at(), most)
+                      : drop;
+                })
+            .toList(),
+        all.lacks());
   }
 
   /** A change may be the cause for only some headers, so those that fared differently go apart. */
@@ -141,7 +143,8 @@ final class PairImpact {
     Map<HeaderClass, List<Outage>> byClass =
         spell.outages().stream()
             .collect(
-                Collectors.groupingBy(Outage::headerClass, LinkedHashMap::new, Collectors.toList()));
+                Collectors.groupingBy(
+                    Outage::headerClass, LinkedHashMap::new, Collectors.toList()));
     Map<List<Course>, List<Outage>> alike = new LinkedHashMap<>();
     byClass.forEach(
         (some, outages) -> {
@@ -270,7 +273,9 @@ final class PairImpact {
         own.disown(lost);
       } else if (findings.moment() < moment || !findings.takenBack().isEmpty()) {
         // Until a cause is taken back, a bug in a trusted deploy loses no packet of its own.
-        change.among(findings.untried()).ifPresent(app -> lacks.add(Lack.of(app, Reason.UNRECORDED)));
+        change
+            .among(findings.untried())
+            .ifPresent(app -> lacks.add(Lack.of(app, Reason.UNRECORDED)));
       }
     }
   }

@@ -27,7 +27,8 @@ import java.util.Set;
  * @param passedOver those of the others that are newer, but may lose no packet
  * @param doubts what leaves open whether newer outages than the subject lose packets, or it does
  */
-record Choice(List<Outage> subject, List<Outage> others, List<Outage> passedOver, List<Lack> doubts) {
+record Choice(
+    List<Outage> subject, List<Outage> others, List<Outage> passedOver, List<Lack> doubts) {
   /** So many doubtful beginnings are passed over, in search of one that the counts bear out. */
   private static final int MOST_PASSED_OVER = 10;
 
@@ -47,15 +48,23 @@ record Choice(List<Outage> subject, List<Outage> others, List<Outage> passedOver
       List<Outage> subject = first;
       for (int passed = 0; passed < MOST_PASSED_OVER; passed++) {
         List<List<Outage>> groups = outages.byBeginning(subject);
-        List<Outage> doubtful = groups.reversed().stream().filter(group -> !use(group).lacks().isEmpty()).findFirst().orElse(null);
+        List<Outage> doubtful =
+            groups.reversed().stream()
+                .filter(group -> !use(group).lacks().isEmpty())
+                .findFirst()
+                .orElse(null);
         if (doubtful == null) {
-          boolean shown = passed == 0 || groups.stream().anyMatch(it -> use(it).value() == Use.IN_USE);
+          boolean shown =
+              passed == 0 || groups.stream().anyMatch(it -> use(it).value() == Use.IN_USE);
           if (shown) {
             return choice(subject, superseded, passedOver, doubts);
           }
           break;
         }
-        boolean followed = groups.stream().dropWhile(it -> !it.equals(doubtful)).anyMatch(it -> use(it).value() == Use.IN_USE);
+        boolean followed =
+            groups.stream()
+                .dropWhile(it -> !it.equals(doubtful))
+                .anyMatch(it -> use(it).value() == Use.IN_USE);
         if (!followed) {
           doubts.addAll(use(doubtful).lacks());
           passedOver.addAll(doubtful);
@@ -70,10 +79,15 @@ record Choice(List<Outage> subject, List<Outage> others, List<Outage> passedOver
       return choice(first, superseded, List.of(), doubts);
     }
 
-    private Choice choice(List<Outage> subject, Set<Outage> superseded, List<Outage> passedOver, List<Lack> doubts) {
+    private Choice choice(
+        List<Outage> subject, Set<Outage> superseded, List<Outage> passedOver, List<Lack> doubts) {
       Set<Outage> gone = Sets.union(new HashSet<>(subject), superseded);
       doubts.addAll(outages.doubtsOfUse(subject));
-      return new Choice(subject, outages.faults().stream().filter(it -> !gone.contains(it)).toList(), passedOver, doubts);
+      return new Choice(
+          subject,
+          outages.faults().stream().filter(it -> !gone.contains(it)).toList(),
+          passedOver,
+          doubts);
     }
 
     /** A switch counts all its denies together, so its drops may be none of these outages'. */
@@ -109,7 +123,8 @@ record Choice(List<Outage> subject, List<Outage> others, List<Outage> passedOver
       for (Outage outage : Iterables.concat(groups.subList(0, old))) {
         if (!stillStands(outage, newer, moment)) {
           // Only the newer fault keeps its packets lost. The window may not show its own at all.
-          boolean gone = Outages.sitesAt(newer, moment).containsAll(outage.headerClass().at(since).sites());
+          boolean gone =
+              Outages.sitesAt(newer, moment).containsAll(outage.headerClass().at(since).sites());
           (gone ? superseded : subject).add(outage);
         }
       }
@@ -135,12 +150,16 @@ record Choice(List<Outage> subject, List<Outage> others, List<Outage> passedOver
       Set<Site> theirs = Outages.sitesAt(newer, moment);
       return !theirs.containsAll(sites)
           || Outages.lost(own, newer.getFirst().from() - 1).stream()
-              .anyMatch(then -> sites.contains(then.site()) || own.timeline().wouldLose(then, moment, sites));
+              .anyMatch(
+                  then ->
+                      sites.contains(then.site()) || own.timeline().wouldLose(then, moment, sites));
     }
   }
 
   /** Whether it has taken all its class's packets since the records began. */
   static boolean isBackground(Outage outage, long since, long until) {
-    return outage.isOpen() && outage.neverWorked() && outage.headerClass().isAllLost(Math.max(since, outage.from()), until);
+    return outage.isOpen()
+        && outage.neverWorked()
+        && outage.headerClass().isAllLost(Math.max(since, outage.from()), until);
   }
 }

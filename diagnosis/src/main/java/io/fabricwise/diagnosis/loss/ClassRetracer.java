@@ -66,7 +66,9 @@ final class ClassRetracer {
             .toList();
     lostAnyway = Branch.sent(foreign);
     shared = new HashSet<>(harmless.sites());
-    foreign.stream().filter(each -> each.outcome() == Outcome.ACL_DENY).forEach(each -> shared.add(each.site()));
+    foreign.stream()
+        .filter(each -> each.outcome() == Outcome.ACL_DENY)
+        .forEach(each -> shared.add(each.site()));
     others = new HashSet<>(harmless.sites());
     // A dead member that was overtaken may well have outlasted a transient in a replay.
     failing.stream()
@@ -134,7 +136,8 @@ final class ClassRetracer {
   Trace over(TableSource tables) {
     Trace whole = path.flow().tracer(tables).trace();
     Trace trace =
-        whole.failingOnly(whole.failing().stream().flatMap(this::missed).filter(this::counts).toList());
+        whole.failingOnly(
+            whole.failing().stream().flatMap(this::missed).filter(this::counts).toList());
     reached.addAll(trace.switches());
     Set<Site> passing = new HashSet<>();
     Set<Site> lasting = new HashSet<>();

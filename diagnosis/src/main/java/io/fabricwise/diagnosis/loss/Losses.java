@@ -93,8 +93,7 @@ public final class Losses {
     choice = Choice.among(outages, scope, span);
     subject = choice.subject().isEmpty() ? null : outages.spell(choice.subject());
     // A fault that is open is the answer whatever the counts say, so it waits for none of them.
-    countedUntil =
-        subject != null && subject.isOpen() ? PairCounts.closedBy(until) : until;
+    countedUntil = subject != null && subject.isOpen() ? PairCounts.closedBy(until) : until;
     unexplained = new UnexplainedLoss(scope.history(), counts, span.since(), countedUntil);
     runs = new ArrayList<>(unexplained.runs());
 
@@ -203,11 +202,18 @@ public final class Losses {
   public Optional<Run> beside() {
     return runs.reversed().stream()
         .findFirst()
-        .filter(run -> subject != null && subject.isOpen() && !run.isOver() && run.lastBegan() >= subject.began());
+        .filter(
+            run ->
+                subject != null
+                    && subject.isOpen()
+                    && !run.isOver()
+                    && run.lastBegan() >= subject.began());
   }
 
   private boolean isLater(Run run, Spell fault) {
-    return fault.isOpen() ? run.isOver() && isBackground(fault) : unexplained.outlasts(run, fault.ended());
+    return fault.isOpen()
+        ? run.isOver() && isBackground(fault)
+        : unexplained.outlasts(run, fault.ended());
   }
 
   /** Whether filters have shut the same headers from the start, and so must hide no outage. */
@@ -366,12 +372,15 @@ public final class Losses {
     Scope wider =
         scope.over(new Scope.Span(began == null ? before : Math.max(before, began), until));
     Losses theirs = new Losses(wider, ancestry, incidents.over(wider), wider.span());
-    List<Outage> ended = theirs.outages.faults().stream().filter(it -> it.to() <= spell.ended()).toList();
+    List<Outage> ended =
+        theirs.outages.faults().stream().filter(it -> it.to() <= spell.ended()).toList();
     if (ended.isEmpty() || ended.getLast().to() != spell.ended()) {
       return new Among(this, spell);
     }
     boolean chosen = theirs.subject != null && theirs.subject.ended() == spell.ended();
-    return new Among(theirs, theirs.outages.spell(chosen ? theirs.choice.subject() : theirs.outages.last(ended)));
+    return new Among(
+        theirs,
+        theirs.outages.spell(chosen ? theirs.choice.subject() : theirs.outages.last(ended)));
   }
 
   /** The flow classes that share the pair's packets at a moment. One that is starting has none. */
@@ -421,7 +430,10 @@ public final class Losses {
   /** Every outage in one spell each, with the chosen one last. */
   public List<Spell> faults() {
     List<Spell> all = new ArrayList<>();
-    outages.byEnd(choice.others(), Integer.MAX_VALUE).reversed().forEach(some -> all.add(outages.spell(some)));
+    outages
+        .byEnd(choice.others(), Integer.MAX_VALUE)
+        .reversed()
+        .forEach(some -> all.add(outages.spell(some)));
     Optional.ofNullable(subject).ifPresent(all::add);
     return all;
   }

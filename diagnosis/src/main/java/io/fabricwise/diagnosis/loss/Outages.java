@@ -42,7 +42,9 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The outages that a window shows, each followed back to its beginning, and which belong together. */
+/**
+ * The outages that a window shows, each followed back to its beginning, and which belong together.
+ */
 public final class Outages {
   private final Scope scope;
   private final Ancestry ancestry;
@@ -63,7 +65,8 @@ public final class Outages {
     since = span.since();
     until = span.until();
     traffic = Suppliers.memoize(() -> new Traffic(scope.counts(), PairCounts.closedBy(until)));
-    for (Forwarding each : RecordedForwarding.of(scope.history(), scope.paths(), passing, since, until)) {
+    for (Forwarding each :
+        RecordedForwarding.of(scope.history(), scope.paths(), passing, since, until)) {
       all.addAll(shown(followedBack(new Timeline(each))));
     }
     all.sort(Outage.BY_END);
@@ -110,7 +113,11 @@ public final class Outages {
         _ ->
             scope.namesPort() || shutting(some).isEmpty()
                 ? Known.fully(Use.UNKNOWN)
-                : use(shown(some.timeline()).stream().filter(it -> it.headerClass().equals(some)).toList(), some.headers()));
+                : use(
+                    shown(some.timeline()).stream()
+                        .filter(it -> it.headerClass().equals(some))
+                        .toList(),
+                    some.headers()));
   }
 
   /** What the counts show of some headers, while they were lost in these outages. */
@@ -124,8 +131,11 @@ public final class Outages {
     Timeline timeline = some.timeline();
     for (Segment segment : some.segments()) {
       List<Branch> denies =
-          segment.fate().sites().isEmpty() ? List.of() :
-          lost(some, segment.from()).stream().filter(it -> isSelective(it, timeline, segment.from())).toList();
+          segment.fate().sites().isEmpty()
+              ? List.of()
+              : lost(some, segment.from()).stream()
+                  .filter(it -> isSelective(it, timeline, segment.from()))
+                  .toList();
       if (!denies.isEmpty()) {
         return Spell.without(timeline.headersBut(Set.of(some)), denies);
       }
@@ -147,7 +157,10 @@ public final class Outages {
         || (entry.prefix("src").contains(all.src())
             && entry.prefix("dst").contains(all.dst())
             && Stream.concat(Stream.of(branch), timeline.lostAt(time - 1).stream())
-                .anyMatch(it -> it.site().equals(branch.site()) && !it.sent().contains(new HeaderSet(List.of(all)))));
+                .anyMatch(
+                    it ->
+                        it.site().equals(branch.site())
+                            && !it.sent().contains(new HeaderSet(List.of(all)))));
   }
 
   static List<Branch> lost(HeaderClass some, long time) {
@@ -191,7 +204,8 @@ public final class Outages {
   public List<List<Outage>> byBeginning(List<Outage> some) {
     NavigableMap<Long, List<Outage>> groups = new TreeMap<>();
     for (Outage outage : some.stream().sorted(Comparator.comparingLong(Outage::from)).toList()) {
-      long time = groups.isEmpty() || groups.containsKey(outage.from()) ? outage.from() : madeAt(outage);
+      long time =
+          groups.isEmpty() || groups.containsKey(outage.from()) ? outage.from() : madeAt(outage);
       long first = Objects.requireNonNullElse(groups.ceilingKey(time), outage.from());
       groups.computeIfAbsent(first, _ -> new ArrayList<>()).add(outage);
     }
@@ -202,7 +216,8 @@ public final class Outages {
     List<StateRecord> changes = outage.headerClass().timeline().changesAt(outage.from());
     return Math.min(
         outage.from(),
-        made.computeIfAbsent(changes, _ -> Origins.madeAt(ancestry, changes)).orElse(outage.from()));
+        made.computeIfAbsent(changes, _ -> Origins.madeAt(ancestry, changes))
+            .orElse(outage.from()));
   }
 
   /**
@@ -220,11 +235,15 @@ public final class Outages {
             .reduce(last.to(), Math::min);
     int first = some.size() - 1;
     for (long began = last.from();
-        first > 0 && some.get(first - 1).to() >= Math.max(began, repaired - Durations.PULL_BACK); ) {
+        first > 0
+            && some.get(first - 1).to() >= Math.max(began, repaired - Durations.PULL_BACK); ) {
       began = Math.min(began, some.get(--first).from());
     }
     List<Outage> near = some.subList(first, some.size());
-    long whole = near.getFirst().to() == last.to() ? 0 : spell(near).ending(ancestry, until).value().lastWhole();
+    long whole =
+        near.getFirst().to() == last.to()
+            ? 0
+            : spell(near).ending(ancestry, until).value().lastWhole();
     return near.stream().filter(outage -> outage.to() > whole).toList();
   }
 
@@ -247,11 +266,18 @@ public final class Outages {
     long first = some.stream().mapToLong(Outage::from).min().orElseThrow();
     long latest = some.stream().mapToLong(Outage::from).max().orElseThrow();
     long end = Collections.max(some, Outage.BY_END).to();
-    Set<HeaderClass> own = some.stream().filter(it -> it.covers(time)).map(Outage::headerClass).collect(Collectors.toSet());
+    Set<HeaderClass> own =
+        some.stream()
+            .filter(it -> it.covers(time))
+            .map(Outage::headerClass)
+            .collect(Collectors.toSet());
     Set<HeaderClass> charged = new HashSet<>(own);
-    at(time).stream().filter(it -> it.from() < latest || it.to() > end).forEach(it -> charged.add(it.headerClass()));
+    at(time).stream()
+        .filter(it -> it.from() < latest || it.to() > end)
+        .forEach(it -> charged.add(it.headerClass()));
     List<Branch> branches = new ArrayList<>();
-    for (Timeline timeline : some.stream().map(it -> it.headerClass().timeline()).distinct().toList()) {
+    for (Timeline timeline :
+        some.stream().map(it -> it.headerClass().timeline()).distinct().toList()) {
       Set<Site> older = sites(timeline.lostAt(first - 1));
       older.addAll(sites(timeline.lostAt(end)));
       HeaderSet others = timeline.headersBut(own);
@@ -259,7 +285,8 @@ public final class Outages {
       Set<Site> its = sites(Spell.without(others, timeline.lostAt(time)));
       for (Branch branch : timeline.lostAt(time)) {
         if (its.contains(branch.site())) {
-          branches.addAll(Spell.without(older.contains(branch.site()) ? others : spared, List.of(branch)));
+          branches.addAll(
+              Spell.without(older.contains(branch.site()) ? others : spared, List.of(branch)));
         }
       }
     }
@@ -270,13 +297,18 @@ public final class Outages {
   public long unhidden(List<Outage> some, long moment) {
     long latest = some.stream().mapToLong(Outage::from).max().orElseThrow();
     long time = moment;
-    for (Outage newer : at(moment).stream().sorted(Comparator.comparingLong(Outage::from).reversed()).toList()) {
+    for (Outage newer :
+        at(moment).stream().sorted(Comparator.comparingLong(Outage::from).reversed()).toList()) {
       if (latest < newer.from() && newer.from() <= time) {
         Set<Site> now = sitesAt(some, time);
         Set<Site> before = sitesAt(some, newer.from() - 1);
         // A fault on other paths of the same class takes none of its packets.
-        boolean beside = now.containsAll(before) && some.stream().anyMatch(it -> it.headerClass().equals(newer.headerClass()));
-        if (!beside && !Collections.disjoint(Sets.difference(now, before), newer.headerClass().at(time).sites())) {
+        boolean beside =
+            now.containsAll(before)
+                && some.stream().anyMatch(it -> it.headerClass().equals(newer.headerClass()));
+        if (!beside
+            && !Collections.disjoint(
+                Sets.difference(now, before), newer.headerClass().at(time).sites())) {
           time = newer.from() - 1;
         }
       }
@@ -285,7 +317,9 @@ public final class Outages {
   }
 
   static Set<Site> sitesAt(List<Outage> some, long time) {
-    return some.stream().flatMap(it -> it.headerClass().at(time).sites().stream()).collect(Collectors.toSet());
+    return some.stream()
+        .flatMap(it -> it.headerClass().at(time).sites().stream())
+        .collect(Collectors.toSet());
   }
 
   private static Set<Site> sites(List<Branch> branches) {

@@ -1,7 +1,5 @@
 package io.fabricwise.diagnosis.read;
 
-import static org.assertj.core.api.Assertions.tuple;
-
 import com.google.common.base.Suppliers;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;

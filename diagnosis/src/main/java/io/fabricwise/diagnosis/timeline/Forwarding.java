@@ -36,7 +36,9 @@ public interface Forwarding {
   /** In order. There is none while the headers are no rack's. */
   List<Step> steps();
 
-  /** Whether the first step is the first in which these headers were recorded, and is still kept. */
+  /**
+   * Whether the first step is the first in which these headers were recorded, and is still kept.
+   */
   boolean isWhole();
 
   /** The same with earlier steps too, unless no more can be known. */
@@ -45,6 +47,8 @@ public interface Forwarding {
   /** Where some of the headers are lost at a moment, with shares of just those. */
   List<Branch> trace(HeaderSpace some, long time);
 
-  /** Whether a branch's packets would be lost from its last switch on, were it not for some sites. */
+  /**
+   * Whether a branch's packets would be lost from its last switch on, were it not for some sites.
+   */
   boolean wouldLose(Branch branch, long time, Set<Site> without);
 }

@@ -59,14 +59,17 @@ public final class HeaderClass {
     return index >= 0 ? index : -index - 2;
   }
 
-  /** Whether it is known to be lost on every path, with no break, all through {@code [from, to]}. */
+  /**
+   * Whether it is known to be lost on every path, with no break, all through {@code [from, to]}.
+   */
   public boolean isAllLost(long from, long to) {
-    return from <= to && segments.subList(Math.max(0, indexAt(from)), indexAt(to) + 1).stream()
-        .allMatch(
-            segment ->
-                segment.fate() instanceof Fate.Lost lost
-                    && lost.part() + lost.passing() > 1 - NO_PART
-                    && (segment.from() <= from || segment.start() != Segment.Start.ANEW));
+    return from <= to
+        && segments.subList(Math.max(0, indexAt(from)), indexAt(to) + 1).stream()
+            .allMatch(
+                segment ->
+                    segment.fate() instanceof Fate.Lost lost
+                        && lost.part() + lost.passing() > 1 - NO_PART
+                        && (segment.from() <= from || segment.start() != Segment.Start.ANEW));
   }
 
   /** Each rise of its loss begins an outage, which the first fall below that level ends. */
@@ -82,7 +85,8 @@ public final class HeaderClass {
       }
       anew = segments.get(i).start() == Segment.Start.ANEW ? i : anew;
       long end = segments.get(i).to();
-      double left = i + 1 < segments.size() && segments.get(i + 1).from() == end ? levels[i + 1] : 0;
+      double left =
+          i + 1 < segments.size() && segments.get(i + 1).from() == end ? levels[i + 1] : 0;
       while (!layers.isEmpty() && layers.peek().high() > left + NO_PART) {
         Layer top = layers.pop();
         outages.add(outage(top.first(), end, anew >= top.first()));
@@ -123,8 +127,12 @@ public final class HeaderClass {
         passing[i] = lost.passing();
         double most = lost.part() + passing[i];
         double handedOver = Math.max(0, passing[i] - passing[i + 1]);
-        double rise = i + 1 < count && segments.get(i + 1).fate() instanceof Fate.Lost next ? levels[i + 1] - next.part() : 0;
-        levels[i] = Math.clamp(levels[i + 1], lost.part(), Math.min(most, lost.part() + handedOver + rise));
+        double rise =
+            i + 1 < count && segments.get(i + 1).fate() instanceof Fate.Lost next
+                ? levels[i + 1] - next.part()
+                : 0;
+        levels[i] =
+            Math.clamp(levels[i + 1], lost.part(), Math.min(most, lost.part() + handedOver + rise));
         resumed[i] = Math.clamp(resumed[i + 1], levels[i], most);
       }
     }

@@ -49,7 +49,9 @@ final class Segmenter {
     }
   }
 
-  /** Entries that come to one switch at once make one class, since its counts are theirs together. */
+  /**
+   * Entries that come to one switch at once make one class, since its counts are theirs together.
+   */
   private void distinguish(Set<End> ends) {
     Map<List<Object>, List<End>> alike =
         ends.stream()

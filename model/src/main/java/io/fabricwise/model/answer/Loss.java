@@ -73,7 +73,8 @@ public record Loss(
   }
 
   public Loss grownAt(Instant time) {
-    return new Loss(symptom, at, share, shareBounds, totalShare, began, time, ended, evidence, headers);
+    return new Loss(
+        symptom, at, share, shareBounds, totalShare, began, time, ended, evidence, headers);
   }
 
   public Loss ofATotal(double total) {
@@ -82,6 +83,15 @@ public record Loss(
 
   public Loss with(Share its) {
     return new Loss(
-        symptom, at, its.value(), its.bounds(), totalShare, began, grew, ended, its.evidence(), headers);
+        symptom,
+        at,
+        its.value(),
+        its.bounds(),
+        totalShare,
+        began,
+        grew,
+        ended,
+        its.evidence(),
+        headers);
   }
 }

@@ -1,13 +1,13 @@
 package io.fabricwise.model.answer;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.model.packet.RackPair;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.annotation.JsonInclude;
 
 /**
  * The rack pairs that lost packets in a window, the worst first.

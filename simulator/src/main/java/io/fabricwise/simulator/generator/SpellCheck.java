@@ -172,12 +172,14 @@ final class SpellCheck {
     // What was counted of a partial loss depends on how the flows were hashed.
     boolean counted = loss.evidence() == Loss.Evidence.OBSERVED && least < 1;
     double tolerance =
-        SHARE_TOLERANCE + (counted || needsCounts(all) ? samplingError(timeline.steady(moment)) : 0);
+        SHARE_TOLERANCE
+            + (counted || needsCounts(all) ? samplingError(timeline.steady(moment)) : 0);
     // Left out, a transient may uncover a loss that depends on the port.
     double alone = samplingError(timeline.steady(moment, counts.and(this::isSameSort)));
     double below =
         Math.max(
-            tolerance, (counted || needsCounts(sure)) && Double.isFinite(alone) ? SHARE_TOLERANCE + alone : 0);
+            tolerance,
+            (counted || needsCounts(sure)) && Double.isFinite(alone) ? SHARE_TOLERANCE + alone : 0);
     boolean fits =
         least - below <= loss.share()
             && loss.share() <= most + tolerance

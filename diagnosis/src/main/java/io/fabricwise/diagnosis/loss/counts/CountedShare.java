@@ -117,7 +117,11 @@ final class CountedShare {
     DropBounds lost =
         sent < FEWEST_PACKETS
             ? DropBounds.NONE
-            : drops.of(owner, intervals.getFirst().from, intervals.getLast().to, RecordedDrops.Effort.SHARE);
+            : drops.of(
+                owner,
+                intervals.getFirst().from,
+                intervals.getLast().to,
+                RecordedDrops.Effort.SHARE);
     if (lost.most() == 0) {
       return Optional.empty();
     }

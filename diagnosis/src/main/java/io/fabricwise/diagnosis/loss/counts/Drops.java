@@ -8,14 +8,14 @@ import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.rules.forwarding.HeaderSet;
 import io.fabricwise.rules.forwarding.HeaderSpace;
 import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Whose a ledger's drops are. One is a loss's own if nothing else can have fed its counter, or if
@@ -61,7 +61,8 @@ final class Drops {
   }
 
   DropBounds of(Owner owner, Stretch stretch, long from, long to, Effort effort) {
-    return divide(stretch, stretch.dropping(from, to), owner.own(stretch), owner.rivals(stretch), effort);
+    return divide(
+        stretch, stretch.dropping(from, to), owner.own(stretch), owner.rivals(stretch), effort);
   }
 
   /**
@@ -153,7 +154,8 @@ final class Drops {
   }
 
   boolean mayHaveAny(Owner owner, long from, long to) {
-    return fedBy(owner, from, to).stream().anyMatch(each -> ifAny(owner, each, from, to).most() > 0);
+    return fedBy(owner, from, to).stream()
+        .anyMatch(each -> ifAny(owner, each, from, to).most() > 0);
   }
 
   private boolean show(Owner owner, long from, long to, Effort effort) {
@@ -174,8 +176,12 @@ final class Drops {
 
   /** Packets that were recorded at its edges leave nothing for a step to suggest. */
   private boolean hasPackets(Stretch stretch) {
-    return recorded.in(stretch.counter, stretch.dropping(0, Long.MAX_VALUE), Effort.GLANCE).values().stream()
-        .allMatch(RecordedDrops.Seen::whole) && !stretch.counter.device().isEmpty();
+    return recorded
+            .in(stretch.counter, stretch.dropping(0, Long.MAX_VALUE), Effort.GLANCE)
+            .values()
+            .stream()
+            .allMatch(RecordedDrops.Seen::whole)
+        && !stretch.counter.device().isEmpty();
   }
 
   /** Some of a counter's drops, and the packets that were recorded of them. */

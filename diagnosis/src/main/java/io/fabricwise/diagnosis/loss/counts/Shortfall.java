@@ -61,7 +61,8 @@ final class Shortfall {
     long to = interval.to + Counts.GRACE_MICROS;
     return counts.areProbes()
         ? lostToLeaks(interval) == 0
-        : paths.leaksDuring(from, to)
+        : paths
+            .leaksDuring(from, to)
             .noneMatch(
                 leak ->
                     (leak.from() > Math.max(from, leak.path().since()) && leak.from() <= to)
@@ -100,7 +101,10 @@ final class Shortfall {
       return interval.dropped(drop -> isPredicted(drop, interval) || isOutside(drop, interval));
     }
     double micros = 0;
-    for (Leak leak : paths.leaksDuring(interval.from - Counts.GRACE_MICROS, interval.to + Counts.GRACE_MICROS).toList()) {
+    for (Leak leak :
+        paths
+            .leaksDuring(interval.from - Counts.GRACE_MICROS, interval.to + Counts.GRACE_MICROS)
+            .toList()) {
       boolean counted = interval.dropped(drop -> drop.isAt(leak.site())) > 0;
       long overlap = Math.min(leak.to(), interval.to) - Math.max(leak.from(), interval.from);
       micros +=

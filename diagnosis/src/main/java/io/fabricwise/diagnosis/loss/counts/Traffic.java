@@ -46,7 +46,9 @@ public final class Traffic {
     }
 
     @Nullable Look longer() {
-      if (longer == null && window.since() - since() < LONGEST_LOOK && counts.getFirst().areKept()) {
+      if (longer == null
+          && window.since() - since() < LONGEST_LOOK
+          && counts.getFirst().areKept()) {
         longer =
             counts
                 .getFirst()
@@ -170,7 +172,11 @@ public final class Traffic {
       look = look.longer();
       found = look == null ? found : look.drops.of(claims);
     }
-    return new Known<>(found.bounds(), found.shared().stream().map(counter -> Lack.of(device(counter), recorded.shortfall(counter))).toList());
+    return new Known<>(
+        found.bounds(),
+        found.shared().stream()
+            .map(counter -> Lack.of(device(counter), recorded.shortfall(counter)))
+            .toList());
   }
 
   /**

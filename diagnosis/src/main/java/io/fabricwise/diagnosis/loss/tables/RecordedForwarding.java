@@ -77,7 +77,8 @@ public final class RecordedForwarding implements Forwarding {
         Stream.concat(
                 path.switches(stretch.from(), stretch.to() - 1).stream(),
                 path.flow().monitors().stream().map(Inventory.Monitor::device))
-            .filter(it -> path.coverage(it).unseenDuring(stretch.from(), stretch.to() - 1).isPresent())
+            .filter(
+                it -> path.coverage(it).unseenDuring(stretch.from(), stretch.to() - 1).isPresent())
             .toList();
     NavigableSet<Long> edges = new TreeSet<>(List.of(stretch.from()));
     path.during(stretch.from(), stretch.to() - 1).forEach(phase -> edges.add(phase.from()));
@@ -124,9 +125,7 @@ public final class RecordedForwarding implements Forwarding {
         .filter(phase.switches()::contains)
         .filter(
             device ->
-                path.unseen(device, time)
-                    .filter(reason -> reason != Reason.LAGGING)
-                    .isPresent())
+                path.unseen(device, time).filter(reason -> reason != Reason.LAGGING).isPresent())
         .forEach(unknown::add);
     return phase.dark() && unknown.isEmpty() ? phase.switches() : unknown;
   }
@@ -175,8 +174,16 @@ public final class RecordedForwarding implements Forwarding {
             path.tablesAt(time),
             (device, entry) ->
                 without.stream()
-                    .anyMatch(it -> it.device().equals(device) && it.detail().equals(Site.detailOf(entry))));
-    return path.flow().tracer(branch.last().device(), branch.last().part(), tables).trace().failing().stream()
+                    .anyMatch(
+                        it ->
+                            it.device().equals(device)
+                                && it.detail().equals(Site.detailOf(entry))));
+    return path
+        .flow()
+        .tracer(branch.last().device(), branch.last().part(), tables)
+        .trace()
+        .failing()
+        .stream()
         .anyMatch(again -> !without.contains(again.site()));
   }
 

@@ -21,8 +21,7 @@ final class StaleLoss {
   private StaleLoss() {}
 
   /** Whether the loss before a phase may have ended in a gap, so that the phase's is another. */
-  static boolean mayHaveBegunAgain(
-      Marks history, PathHistory path, PathHistory.Phase phase) {
+  static boolean mayHaveBegunAgain(Marks history, PathHistory path, PathHistory.Phase phase) {
     return followsStaleLoss(path, phase) || isNewAfterAGap(history, path, phase);
   }
 
@@ -33,7 +32,9 @@ final class StaleLoss {
   private static boolean followsStaleLoss(PathHistory path, PathHistory.Phase phase) {
     long then = phase.from() - 1;
     PathHistory.Phase before = path.at(then);
-    return before.failing().stream().anyMatch(branch -> path.unseen(branch.last().device(), then).equals(Optional.of(Reason.GAP)))
+    return before.failing().stream()
+            .anyMatch(
+                branch -> path.unseen(branch.last().device(), then).equals(Optional.of(Reason.GAP)))
         && phase.failing().stream()
             .anyMatch(branch -> before.lostShare(branch.site()::equals) == 0);
   }

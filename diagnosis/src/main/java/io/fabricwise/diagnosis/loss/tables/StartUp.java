@@ -67,7 +67,8 @@ public final class StartUp {
                         : origin.time() > settled && wasObserved.test(leak));
     if (repaired || (leak.to() > settled && !origins.lacks().isEmpty())) {
       return new Known<>(false, origins.lacks());
-    } else if (path.findBefore(leak.from(), phase -> !loses(phase, leak)) != PathHistory.Earlier.NEVER) {
+    } else if (path.findBefore(leak.from(), phase -> !loses(phase, leak))
+        != PathHistory.Earlier.NEVER) {
       return Known.fully(false);
     } else if (origins.value().stream()
         .noneMatch(origin -> Origins.isChange(origin) && origin.time() > inService)) {

@@ -9,7 +9,8 @@ import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Some tables, had they lacked some entries. */
-record TablesWithout(TableSource recorded, BiPredicate<String, Tuple> leftOut) implements TableSource {
+record TablesWithout(TableSource recorded, BiPredicate<String, Tuple> leftOut)
+    implements TableSource {
   @Override
   public void load(List<Probe> probes) {
     recorded.load(probes);

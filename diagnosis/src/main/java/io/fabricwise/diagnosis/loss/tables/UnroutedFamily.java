@@ -48,7 +48,8 @@ public final class UnroutedFamily {
     return !last.dark()
         && last.passing().isEmpty()
         && neverHadARoute(history, path)
-        && path.findBefore(path.until(), phase -> !phase.dark() && !phase.passing().isEmpty()) != PathHistory.Earlier.FOUND
+        && path.findBefore(path.until(), phase -> !phase.dark() && !phase.passing().isEmpty())
+            != PathHistory.Earlier.FOUND
         && isUnroutedBack(history, path);
   }
 

@@ -8,7 +8,6 @@ import static io.fabricwise.model.packet.IpProtocol.ICMP;
 import static io.fabricwise.model.packet.IpProtocol.TCP;
 import static io.fabricwise.model.packet.IpProtocol.UDP;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.tuple;
 
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;

@@ -1,29 +1,16 @@
 package io.fabricwise.diagnosis.loss;
 
-import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.Table;
-import com.google.common.collect.TreeRangeSet;
 import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.counts.Run;
 import io.fabricwise.diagnosis.loss.counts.SomeHeaders;
 import io.fabricwise.diagnosis.loss.counts.UnexplainedLoss;
-import io.fabricwise.diagnosis.loss.tables.FlowClass;
-import io.fabricwise.diagnosis.loss.tables.HeardOrder;
 import io.fabricwise.diagnosis.loss.tables.Leak;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
-import io.fabricwise.diagnosis.loss.tables.RecordedForwarding;
-import io.fabricwise.diagnosis.loss.tables.Recoveries;
 import io.fabricwise.diagnosis.loss.tables.Spell;
-import io.fabricwise.diagnosis.loss.tables.StartUp;
-import io.fabricwise.diagnosis.loss.tables.Transients;
 import io.fabricwise.diagnosis.read.Ancestry;
-import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.diagnosis.timeline.Outage;
-import io.fabricwise.diagnosis.trace.Branch;
-import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.history.Coverage;
@@ -32,15 +19,12 @@ import io.fabricwise.model.packet.Outcome;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** All the loss in one window, from the tables and the counts together, and which is the latest. */
@@ -57,9 +41,6 @@ public final class Losses {
     record Unexplained(Run run) implements Latest {}
   }
 
-  /** What was missing to judge a leak. It matters only if nothing later is the answer. */
-  private record Doubt(Leak leak, List<Lack> lacks) {}
-
   /** A spell, and the window's losses of which it is one. */
   public record Among(Losses losses, Spell spell) {}
 
@@ -68,11 +49,7 @@ public final class Losses {
   private final Incidents incidents;
   private final PairCounts counts;
   private final long until;
-  private final List<Leak> lasting = new ArrayList<>();
-  private final List<Leak> transients = new ArrayList<>();
-
-  private final List<Leak> startUp = new ArrayList<>();
-  private final List<Doubt> doubts = new ArrayList<>();
+  private final PassingLoss passing;
   private final Outages outages;
   private final Choice choice;
   private final @Nullable Spell subject;
@@ -89,7 +66,8 @@ public final class Losses {
     this.incidents = incidents;
     counts = scope.counts();
     until = span.until();
-    outages = new Outages(scope, ancestry, span, sort(span));
+    passing = new PassingLoss(scope, ancestry, incidents, span);
+    outages = new Outages(scope, ancestry, span, passing);
     choice = Choice.among(outages, scope, span);
     subject = choice.subject().isEmpty() ? null : outages.spell(choice.subject());
     // A fault that is open is the answer whatever the counts say, so it waits for none of them.
@@ -129,66 +107,6 @@ public final class Losses {
         outages.faults().stream().anyMatch(fault -> fault.to() <= start)
             || runs.stream().anyMatch(run -> run.lastSeen() <= start);
     return leavesOut ? span.since() : start;
-  }
-
-  /** Sets the leaks that last apart from those that are no outage. */
-  private RecordedForwarding.Passing sort(Scope.Span span) {
-    Map<Leak, Leak> wholes = new IdentityHashMap<>();
-    Transients rerouting = new Transients(scope.history(), ancestry, incidents::isOnlyFailures);
-    StartUp first =
-        new StartUp(
-            scope.history(),
-            ancestry,
-            leak -> counts.lostTo(List.of(leak), until) > 0,
-            incidents::hasCause);
-    Recoveries recoveries = new Recoveries(ancestry);
-    List<Leak> latePorts = new ArrayList<>();
-    for (Leak whole : scope.paths().leaks()) {
-      if (!whole.overlaps(span.since(), until)) {
-        continue;
-      }
-      Leak leak = whole.within(span.since(), until);
-      wholes.put(leak, whole);
-      if (recoveries.isOnlyClocks(whole)) {
-        continue;
-      } else if (recoveries.mayBeClocks(whole)) {
-        (counts.lostTo(List.of(whole), until) == 0 ? latePorts : lasting).add(leak);
-      } else {
-        doubts.add(new Doubt(leak, recoveries.undecided(whole).stream().toList()));
-        Known<Boolean> starting = first.includes(whole, until);
-        Known<Boolean> passing =
-            starting.value() ? Known.fully(false) : rerouting.include(whole, span.since(), until);
-        (starting.value() ? startUp : passing.value() ? transients : lasting).add(leak);
-        doubts.add(new Doubt(leak, starting.lacks()));
-        doubts.add(new Doubt(leak, passing.lacks()));
-      }
-    }
-    List<Leak> repeated = new ArrayList<>(Transients.addingUp(transients, until));
-    repeated.addAll(Transients.addingUp(latePorts, until));
-    transients.addAll(latePorts);
-    transients.removeAll(new HashSet<>(repeated));
-    lasting.addAll(repeated);
-    lasting.sort(Comparator.comparingLong(Leak::from));
-    for (Spell spell : Spell.of(lasting)) {
-      if (HeardOrder.mayExplain(scope.history(), ancestry, spell)
-          && counts.lostTo(spell.leaks(), until) == 0) {
-        lasting.removeAll(spell.leaks());
-        transients.addAll(spell.leaks());
-      }
-    }
-    transients.sort(Comparator.comparingLong(Leak::from));
-    lasting.forEach(wholes::remove);
-    Table<FlowClass, Site, RangeSet<Long>> passing = HashBasedTable.create();
-    for (Leak leak : wholes.values()) {
-      passing
-          .row(leak.path().flow())
-          .computeIfAbsent(leak.site(), _ -> TreeRangeSet.create())
-          .add(Range.closedOpen(leak.from(), leak.to()));
-    }
-    return (path, site, time) -> {
-      RangeSet<Long> spans = passing.get(path.flow(), site);
-      return spans != null && spans.contains(time);
-    };
   }
 
   public Latest latest() {
@@ -282,9 +200,7 @@ public final class Losses {
           .forEach(margin -> lacks.add(margin.lack()));
     }
     lacks.addAll(doubtsOfStart);
-    doubts.stream()
-        .filter(doubt -> doubt.leak().to() > from)
-        .forEach(doubt -> lacks.addAll(doubt.lacks()));
+    lacks.addAll(passing.lacksAfter(from));
     // Probes come and go, and are needed only to say that nothing was lost.
     if (!counts.areProbes() || !(latest() instanceof Latest.Fault)) {
       lacks.addAll(counts.lacks(from, countedUntil));
@@ -302,7 +218,7 @@ public final class Losses {
 
   /** Where a switch's death loses the packets anyway, its margins only blur the spell's edges. */
   private boolean isPartOfASpell(PathHistory.Margin margin) {
-    return lasting.stream()
+    return passing.lasting().stream()
         .filter(leak -> Leak.mayBeRerouting(leak.site().outcome()))
         .anyMatch(
             leak -> leak.overlaps(margin.span().lowerEndpoint(), margin.span().upperEndpoint()));
@@ -387,17 +303,8 @@ public final class Losses {
   public List<PathHistory> inServiceAt(long time) {
     return scope.paths().paths().stream()
         .filter(path -> !path.during(time, time).isEmpty())
-        .filter(path -> !path.at(time).passing().isEmpty() || !losesOnlyToStartUp(path, time))
+        .filter(path -> !path.at(time).passing().isEmpty() || !passing.isStarting(path, time))
         .toList();
-  }
-
-  private boolean losesOnlyToStartUp(PathHistory path, long time) {
-    Set<Site> starting =
-        startUp.stream()
-            .filter(leak -> leak.path().equals(path) && leak.covers(time))
-            .map(Leak::site)
-            .collect(Collectors.toSet());
-    return path.at(time).failing().stream().map(Branch::site).allMatch(starting::contains);
   }
 
   public Scope scope() {
@@ -440,7 +347,7 @@ public final class Losses {
 
   /** In order, as are the runs. */
   public List<Leak> transients() {
-    return transients;
+    return passing.transients();
   }
 
   public List<Run> runs() {

@@ -30,12 +30,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -53,7 +51,6 @@ public final class Outages {
   private final long until;
   private final Supplier<Traffic> traffic;
   private final Map<HeaderClass, Known<Use>> uses = new HashMap<>();
-  private final Map<List<StateRecord>, OptionalLong> made = new IdentityHashMap<>();
   private final List<Outage> all = new ArrayList<>();
   private final List<Outage> faults = new ArrayList<>();
   private final List<Outage> unused = new ArrayList<>();
@@ -214,10 +211,7 @@ public final class Outages {
 
   private long madeAt(Outage outage) {
     List<StateRecord> changes = outage.headerClass().timeline().changesAt(outage.from());
-    return Math.min(
-        outage.from(),
-        made.computeIfAbsent(changes, _ -> Origins.madeAt(ancestry, changes))
-            .orElse(outage.from()));
+    return Math.min(outage.from(), Origins.madeAt(ancestry, changes).orElse(outage.from()));
   }
 
   /**

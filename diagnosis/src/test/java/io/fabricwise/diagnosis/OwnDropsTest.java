@@ -153,6 +153,15 @@ class OwnDropsTest extends FilterCase {
   }
 
   @Test
+  void whichIsNotCalledTotalIfEveryFlowTookIt() {
+    shut(10, "agg-0-0", 0);
+    drop("agg-0-0", 0, 10, 0);
+    drop("agg-0-0", 10, 105, 1_000);
+
+    assertThat(whySince(12).loss().share()).isStrictlyBetween(0.999, 1.0);
+  }
+
+  @Test
   void aQuestionAboutOnePortDoesNotObserveAnothersDrops() {
     shut(5, "tor-2", 23);
     shut(20, "tor-2", 22);

@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
-/** The part of the counted packets that a loss took, since the tables last changed that loss. */
+/** The part of the counted packets that a partial loss took, since the tables last changed that loss. */
 final class CountedShare {
   /** Fewer packets than this give no share in percent. */
   private static final long FEWEST_PACKETS = 100;
@@ -125,8 +125,10 @@ final class CountedShare {
     if (lost.most() == 0) {
       return Optional.empty();
     }
+    // The tables deliver some packets, though all that were sent may have been of a few flows.
+    double cap = sent / (sent + 1);
     Loss.Bounds bounds =
-        new Loss.Bounds(Math.min(1, lost.least() / sent), Math.min(1, lost.most() / sent));
+        new Loss.Bounds(Math.min(cap, lost.least() / sent), Math.min(cap, lost.most() / sent));
     return Optional.of(
         new Loss.Share(bounds.most(), Loss.Evidence.OBSERVED, lost.isExact() ? null : bounds));
   }

@@ -1,7 +1,6 @@
 package io.fabricwise.diagnosis.read;
 
 import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.tuple;
 
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;

@@ -1,7 +1,6 @@
 package io.fabricwise.diagnosis.trace;
 
 import static io.fabricwise.model.Checks.check;
-import static org.assertj.core.api.Assertions.tuple;
 
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.Tuple;

@@ -32,7 +32,7 @@ record PacketTally(long interval, Header header, Outcome outcome, int packets) {
               1));
     }
     return new Result<>(
-        alike.entrySet().stream().map(each -> each.getElement().times(each.getCount())).toList(),
+        alike.elementSet().stream().map(each -> each.times(alike.count(each))).toList(),
         found.coverage());
   }
 

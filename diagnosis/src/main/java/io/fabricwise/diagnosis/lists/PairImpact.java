@@ -178,10 +178,7 @@ final class PairImpact {
       List<NamedChange> sought =
           wanted.stream()
               .filter(
-                  change ->
-                      found.get(change) instanceof ChangeLoss own
-                          ? !passing && own.made <= moment && !own.hasJudged(lost)
-                          : !passing || hasShown(change, spell, lost))
+                  change -> { ChangeLoss own = found.get(change); return own != null ? !passing && own.made <= moment && !own.hasJudged(lost) : !passing || hasShown(change, spell, lost); })
               .toList();
       Set<NamedChange> known = Set.copyOf(found.keySet());
       if (!sought.isEmpty()) {
@@ -269,8 +266,8 @@ final class PairImpact {
         if (!own.judge(lost, findings, change::is)) {
           lacks.add(Lack.of(lost.getFirst().last().device(), Reason.TOO_LARGE));
         }
-      } else if (found.get(change) instanceof ChangeLoss own) {
-        own.disown(lost);
+      } else if (found.containsKey(change)) {
+        requireNonNull(found.get(change)).disown(lost);
       } else if (findings.moment() < moment || !findings.takenBack().isEmpty()) {
         // Until a cause is taken back, a bug in a trusted deploy loses no packet of its own.
         change

@@ -13,7 +13,6 @@ import io.fabricwise.model.Tuple;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Losses that begin where no mark vouches for the time, or end by a slow clock. */
 class UnsureTimesTest extends FilterCase {
@@ -34,7 +33,6 @@ class UnsureTimesTest extends FilterCase {
   }
 
   @Test
-  @ExpectedToFail(value = "W186", withExceptions = AssertionError.class)
   void aDenyThatIsEditedWithinASlowClocksLagOfItsRemovalHasACause() {
     RuleApp app = new RuleApp(fabric, FILTERS);
     fabric.slowClock("tor-2", 0.5);

@@ -178,7 +178,12 @@ final class PairImpact {
       List<NamedChange> sought =
           wanted.stream()
               .filter(
-                  change -> { ChangeLoss own = found.get(change); return own != null ? !passing && own.made <= moment && !own.hasJudged(lost) : !passing || hasShown(change, spell, lost); })
+                  change -> {
+                    ChangeLoss own = found.get(change);
+                    return own != null
+                        ? !passing && own.made <= moment && !own.hasJudged(lost)
+                        : !passing || hasShown(change, spell, lost);
+                  })
               .toList();
       Set<NamedChange> known = Set.copyOf(found.keySet());
       if (!sought.isEmpty()) {

@@ -12,7 +12,10 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
-/** The part of the counted packets that a partial loss took, since the tables last changed that loss. */
+/**
+ * The part of the counted packets that a partial loss took, since the tables last changed that
+ * loss.
+ */
 final class CountedShare {
   /** Fewer packets than this give no share in percent. */
   private static final long FEWEST_PACKETS = 100;

@@ -20,6 +20,10 @@ import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.model.packet.Packet;
 import io.fabricwise.model.packet.PacketId;
 import java.util.List;
+import java.util.Map;
+import io.fabricwise.model.Op;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.Relations;
 import org.junit.jupiter.api.Test;
 
 /** An answer or an impact has only the drops that the records show to be its own. */
@@ -85,6 +89,38 @@ class OwnDropsTest extends FilterCase {
     denyHalf("agg-0-1", 20, 40);
 
     assertThat(ofThePair(impact(first, 5))).containsExactly(denied("agg-0-0", 45_000));
+  }
+
+  /** Plane 1 is drained, and then gets a discard route that loses nothing. */
+  private void hideADiscard() {
+    fabric.underive("tor-0", TinyFabric.member(2, "agg-0-1"), fabric.at(2).addLine(10));
+    fabric.derive(
+        "agg-0-1", TinyFabric.route("pinned", rack(2), "discard", ""), fabric.at(10).addLine(20));
+  }
+
+  @Test
+  void aLinkThatCameUpHasTheDropsOfTheOldDenyThatItLedTo() {
+    RecordId cut = fabric.at(2).link(Op.INSERT, "tor-0", "agg-0-1");
+    fabric.at(2.1).underive("tor-0", TinyFabric.member(2, "agg-0-1"), cut);
+    shut(10, "agg-0-1", 0);
+    RecordId up = fabric.at(50).link(Op.DELETE, "tor-0", "agg-0-1");
+    fabric.at(50.1).derive("tor-0", TinyFabric.member(2, "agg-0-1"), up);
+    drop("agg-0-1", 3, 50, 0);
+    drop("agg-0-1", 50, 105, 500);
+
+    assertThat(impact(up, 20).missing()).isEmpty();
+    assertThat(ofThePair(impact(up, 20))).containsExactly(denied("agg-0-1", 25_000));
+  }
+
+  @Test
+  void aLineThatMayHaveBegunALossIsNotSaidToHaveNoImpact() {
+    hideADiscard();
+    RecordId cost = fabric.at(50).addLine(30);
+    Tuple unread = Tuple.of(Relations.UNMODELLED, Map.of("name", "cost"), Map.of("text", "cost"));
+    fabric.derive("tor-0", unread, cost);
+    fabric.at(50.1).insert("tor-0", TinyFabric.member(2, "agg-0-1"), null);
+
+    assertThat(impact(cost, 20).missing()).contains(new Missing("tor-0", Reason.UNRECORDED));
   }
 
   private List<RecordId> shutTwoPortsInUse() {

@@ -35,6 +35,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
+import io.fabricwise.diagnosis.trigger.Trigger;
+import io.fabricwise.diagnosis.trigger.Triggers;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -171,6 +174,7 @@ final class PairImpact {
   private void attribute(Spell spell) {
     Map<NamedChange, ChangeLoss> found = new HashMap<>();
     NavigableSet<Long> moments = moments(spell);
+    List<Incidents.Explained> searched = new ArrayList<>();
     for (long moment : moments.descendingSet()) {
       long from = Objects.requireNonNullElse(moments.lower(moment), spell.began() - 1) + 1;
       List<Branch> lost = spell.failingAt(moment);
@@ -187,7 +191,7 @@ final class PairImpact {
               .toList();
       Set<NamedChange> known = Set.copyOf(found.keySet());
       if (!sought.isEmpty()) {
-        search(spell, moment, sought, found);
+        searched.add(search(spell, moment, sought, found));
       }
       found.forEach(
           (change, own) -> {
@@ -198,6 +202,53 @@ final class PairImpact {
           });
     }
     found.forEach((change, own) -> hidden.putIfAbsent(change, own.alone()));
+    List<NamedChange> rest = wanted.stream().filter(change -> !found.containsKey(change)).toList();
+    if (!rest.isEmpty()) {
+      claimTriggered(spell, searched, rest);
+    }
+  }
+
+  /** A trigger that is no cause, such as a link that came up, has the leaks that it opened. */
+  private void claimTriggered(
+      Spell spell, List<Incidents.Explained> searched, List<NamedChange> changes) {
+    Triggers triggers = new Triggers(losses.scope().history(), ancestry);
+    for (long began :
+        spell.outages().stream().filter(Outage::isDated).filter(each -> !each.neverWorked()).map(Outage::from).distinct().toList()) {
+      Incidents.Explained first =
+          searched.reversed().stream()
+              .filter(each -> each.incident().moment() >= began)
+              .findFirst()
+              .orElse(searched.getFirst());
+      Known<Optional<Trigger>> trigger =
+          triggers.of(first.incident().since(began), first.findings().causes(), null);
+      lacks.addAll(trigger.lacks());
+      for (NamedChange change : trigger.lacks().isEmpty() ? changes : List.<NamedChange>of()) {
+        if (trigger.value().map(Trigger::change).filter(change::is).isPresent()) {
+          claimOpened(change, spell, began);
+        }
+      }
+    }
+  }
+
+  private void claimOpened(NamedChange change, Spell spell, long began) {
+    long shown = Math.max(began, spell.began());
+    List<Leak> opened =
+        spell.leaks().stream()
+            .filter(
+                leak ->
+                    leak.from() == shown
+                        || Origins.of(ancestry, leak.begunBy()).value().stream()
+                            .anyMatch(change::is))
+            .toList();
+    hidden.putIfAbsent(change, spell.failingAt(shown));
+    if (opened.isEmpty()) {
+      // It sent more packets to a site that had some already, and no count tells those apart.
+      spell.at(shown).stream()
+          .map(leak -> Lack.of(leak.branch().last().device(), Reason.UNRECORDED))
+          .forEach(lacks::add);
+    } else {
+      claim(change, new ChangeLoss(began), spell.withLeaks(opened), shown, until + 1);
+    }
   }
 
   /** One change's late effect may end a leak that no other moment shows. */
@@ -249,7 +300,7 @@ final class PairImpact {
         .flatMap(path -> path.during(from, to).stream());
   }
 
-  private void search(
+  private Incidents.Explained search(
       Spell spell, long moment, List<NamedChange> sought, Map<NamedChange, ChangeLoss> found) {
     onSearch.run();
     Known<Incidents.Explained> explained =
@@ -280,6 +331,7 @@ final class PairImpact {
             .ifPresent(app -> lacks.add(Lack.of(app, Reason.UNRECORDED)));
       }
     }
+    return explained.value();
   }
 
   private static long made(NamedChange change, Findings findings, long moment) {

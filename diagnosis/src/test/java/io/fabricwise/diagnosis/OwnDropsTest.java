@@ -5,7 +5,10 @@ import static io.fabricwise.diagnosis.TinyFabric.micros;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Relations;
+import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Loss;
 import io.fabricwise.model.answer.LossList;
@@ -21,9 +24,6 @@ import io.fabricwise.model.packet.Packet;
 import io.fabricwise.model.packet.PacketId;
 import java.util.List;
 import java.util.Map;
-import io.fabricwise.model.Op;
-import io.fabricwise.model.Tuple;
-import io.fabricwise.model.Relations;
 import org.junit.jupiter.api.Test;
 
 /** An answer or an impact has only the drops that the records show to be its own. */

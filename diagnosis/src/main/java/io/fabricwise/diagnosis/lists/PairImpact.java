@@ -21,6 +21,8 @@ import io.fabricwise.diagnosis.timeline.Outage;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Findings;
 import io.fabricwise.diagnosis.trace.Site;
+import io.fabricwise.diagnosis.trigger.Trigger;
+import io.fabricwise.diagnosis.trigger.Triggers;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.LossList;
@@ -36,8 +38,6 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
-import io.fabricwise.diagnosis.trigger.Trigger;
-import io.fabricwise.diagnosis.trigger.Triggers;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -213,7 +213,12 @@ final class PairImpact {
       Spell spell, List<Incidents.Explained> searched, List<NamedChange> changes) {
     Triggers triggers = new Triggers(losses.scope().history(), ancestry);
     for (long began :
-        spell.outages().stream().filter(Outage::isDated).filter(each -> !each.neverWorked()).map(Outage::from).distinct().toList()) {
+        spell.outages().stream()
+            .filter(Outage::isDated)
+            .filter(each -> !each.neverWorked())
+            .map(Outage::from)
+            .distinct()
+            .toList()) {
       Incidents.Explained first =
           searched.reversed().stream()
               .filter(each -> each.incident().moment() >= began)

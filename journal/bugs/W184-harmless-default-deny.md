@@ -6,6 +6,6 @@
 
 **Cause.** By reading, `ChangeLeaks.isNarrow` looks at the entry, which for a default deny matches everything. So nothing asks whether the drops rose.
 
-**Still open.** No fix was tried.
+**Fixed** with [its kind](one-drop-counter.md).
 
-**Test.** `MixedFiltersTest.aHarmlessDefaultDenyGetsNoneOfAQuarantinesDrops` is expected to fail.
+**Test.** `MixedFiltersTest.aHarmlessDefaultDenyGetsNoneOfAQuarantinesDrops` failed before.

@@ -1,0 +1,62 @@
+# Whose a drop is: a ledger of counters, and bounds
+
+## The problem
+
+A switch counts a pair's drops by outcome. `SharedDrops` and `UnusedPorts` (550 lines) divided that counter by tests on means and
+spreads, each called from its own place, with the window as its sample. 26 of the last 86 wrong answers came from there
+([the kind](../bugs/one-drop-counter.md)). Counting by entry would end it, but needs a new stored format.
+
+## The design
+
+`Ledger` cuts each counter into stretches in which the same headers could feed it. `Drops` gives a stretch to a loss if nothing else fed it, or by
+its recorded packets, and otherwise returns bounds. `Suspects` is all that is left of inference from counts, and it never divides:
+it rules out headers that were silent right next to the drops, and takes a step at an edge as proof of use. `Traffic` asks them in terms of header sets and spans.
+
+## Options
+
+Use was checked against the true loads of 1,500 random filter histories, for each class's last outage.
+
+| Evidence | Classes | Wrong | Unknown |
+|---|--:|--:|--:|
+| With recorded packets | 1,163 | 0 | 0 |
+| Counts alone | 1,140 | 0 | 145 |
+
+@@ABLATION@@
+
+- **Witnesses of count rows** were the first idea, since they outlive packets. A recorder's reads leave them out, and there is one for a row, so
+  they could prove use and never divide. Not built.
+- **Subtracting the rival's earlier rate** would make most bounds tight in the random histories, whose loads are constant. It is the statistical division again. Not built.
+- **Silence after the drops** is, strictly, no evidence: the clients may have given up. It is kept only where the drops last right up to an edit and stop there.
+  Without it "a forgotten permit ends the loss" is never complete once its packets have expired. The price: if two ports are shut together, one's clients give up, the other is
+  reopened, *and* the packets are gone, the first reads as unused.
+- **How far back.** The first version read a day of counts for every unused deny: 172,800 rows a pair, so `losses` would have met its 10 million rows after 58 pairs.
+  It now reads an hour, and 15 minutes where the filter shut the headers. `FirstDenied` finds that from the switch's own edits, since tracing 31 days of tables would cost every question.
+  A client that first tries later than that, and gives up over an hour before the window, is still missed.
+
+## What a share is
+
+| Option | Result |
+|---|---|
+| The tables' share, called observed | W192: 0.4% where 58% was dropped, and 25% where 48% of probes were lost |
+| Counted only beyond 100,000 packets | Leaves both of W192's cases (23,000 packets, 600 probes) |
+| **Counted from 100 packets** | Both exact. In the simulator's few heavy flows, a third of the paths can read 1.3% over 8 s, which is what was lost. Both judges had to allow their sampling error for it |
+
+Counted shares first reached 1 where every flow hashed onto the bad path. A partial loss must not be called total, so the share stops at n/(n+1).
+
+## What an impact is
+
+A spell's causes at one moment do not say which of its drops are whose (W190). Ancestry cannot either, since a missing permit or route is no ancestor. Two replays do: the packets are
+a change's own unless they still die there without it, and do not with it alone. Each class is judged apart: on whole spells, 9 of 450 lists were wrong, because lifting one default deny
+ends everything and no removed permit is then needed.
+
+@@IMPACT@@
+
+## Packets are costly
+
+On one node with 10,000 packets a second, reading 200,000 for every question made `why` take 0.6 s, and still left a 60 s impact inexact. With a glance first, 50,000 for a share, a million for an impact,
+and adjoining seconds in one read, `why` takes 0.1 to 0.2 s and the impact is exact in 1.1 s (single runs). The same trial showed that `why --save` refused any diagnosis that read packets. Evidence now keeps a tally: 86 kB here.
+
+## C66
+
+`impact` searched for causes just before each change showed on each broken pair's path. In the middle of a rollout a search tries all the first state's plumbing, and took 2 to 3 s, against 0.05 s at rest.
+Those stages are now searched only for a change that had reached the path. On the lab's saved history that took the list from 16.5 s to 5.0 s (single runs).

@@ -5,7 +5,6 @@ import com.google.common.collect.Sets;
 import io.fabricwise.diagnosis.loss.counts.Use;
 import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.read.Lack;
-import io.fabricwise.diagnosis.timeline.HeaderClass;
 import io.fabricwise.diagnosis.timeline.Outage;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Site;
@@ -119,17 +118,17 @@ record Choice(
         old--;
       }
       List<Outage> newer = groups.stream().skip(old).flatMap(List::stream).toList();
-      List<Outage> subject = new ArrayList<>(newer);
+      // The window shows nothing of a fault that has gone, if a newer one had all its packets.
+      Set<Site> theirs = Outages.sitesAt(newer, moment);
       for (Outage outage : Iterables.concat(groups.subList(0, old))) {
-        if (!stillStands(outage, newer, moment)) {
-          // Only the newer fault keeps its packets lost. The window may not show its own at all.
-          boolean gone =
-              Outages.sitesAt(newer, moment).containsAll(outage.headerClass().at(since).sites());
-          (gone ? superseded : subject).add(outage);
+        if (theirs.containsAll(Outages.sitesAt(List.of(outage), since))
+            && theirs.containsAll(Outages.sitesAt(List.of(outage), moment))
+            && outage.covers(since)
+            && !Outages.stillStands(outage, newer.getFirst().from() - 1, moment)) {
+          superseded.add(outage);
         }
       }
-      subject.sort(Outage.BY_END);
-      return subject;
+      return newer.stream().sorted(Outage.BY_END).toList();
     }
 
     /** Whether they took all their packets all through the window, and before the next began. */
@@ -141,18 +140,6 @@ record Choice(
               it ->
                   (it.from() <= since || it.neverWorked())
                       && it.headerClass().isAllLost(Math.max(it.from(), before), moment));
-    }
-
-    /** Whether its packets would be lost without the newer fault, which may take them first. */
-    private boolean stillStands(Outage outage, List<Outage> newer, long moment) {
-      HeaderClass own = outage.headerClass();
-      Set<Site> sites = own.at(moment).sites();
-      Set<Site> theirs = Outages.sitesAt(newer, moment);
-      return !theirs.containsAll(sites)
-          || Outages.lost(own, newer.getFirst().from() - 1).stream()
-              .anyMatch(
-                  then ->
-                      sites.contains(then.site()) || own.timeline().wouldLose(then, moment, sites));
     }
   }
 

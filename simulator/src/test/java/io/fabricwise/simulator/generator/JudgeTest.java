@@ -67,7 +67,7 @@ class JudgeTest {
           /loss/began    | "2026-06-01T12:00:06.001Z" | loss: began at 6.001, not 6
           /loss/ended    | "2026-06-01T12:00:08.999Z" | loss: ended at 8.999, not 9
           /loss/ended    | null                       | loss: goes on
-          /loss/share    | 0.45                       | loss: share is 0.45, not 0.5
+          /loss/share    | 1                          | loss: share is 1, not 0.5
           /loss/at       | ["agg-0-0"]                | loss: is at [agg-0-0]
           /loss/symptom  | "no_route"                 | loss: symptom is no_route
           /context/repair | null                      | repair: none is named
@@ -85,6 +85,14 @@ class JudgeTest {
 
     assertThat(ruling.grade()).isEqualTo(Grade.WRONG);
     assertThat(ruling.reason()).startsWith(reason);
+  }
+
+  @Test
+  void aPredictedShareMustBeExact() throws IOException {
+    Ruling ruling =
+        rule(answer -> ((ObjectNode) answer.get("loss")).put("evidence", "predicted").put("share", 0.45));
+
+    assertThat(ruling.reason()).startsWith("loss: share is 0.45, not 0.5");
   }
 
   @Test

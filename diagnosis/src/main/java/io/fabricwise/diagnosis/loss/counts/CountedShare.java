@@ -129,10 +129,25 @@ final class CountedShare {
       return Optional.empty();
     }
     // The tables deliver some packets, though all that were sent may have been of a few flows.
-    double cap = sent / (sent + 1);
+    double cap = sent >= Ledger.ENOUGH_PACKETS && takesServices(intervals.getLast()) ? 1 : sent / (sent + 1);
     Loss.Bounds bounds =
         new Loss.Bounds(Math.min(cap, lost.least() / sent), Math.min(cap, lost.most() / sent));
     return Optional.of(
         new Loss.Share(bounds.most(), Loss.Evidence.OBSERVED, lost.isExact() ? null : bounds));
+  }
+
+  /** Whether it takes some ports on every path. Those may well be all that the pair uses. */
+  private boolean takesServices(Interval interval) {
+    Map<Way, HeaderSet> own = own(drops.ledger.met(interval).iterator().next());
+    return own.values().stream()
+        .flatMap(headers -> headers.parts().stream())
+        .allMatch(
+            part ->
+                !part.isEveryService()
+                    && own.entrySet().stream()
+                            .filter(way -> way.getValue().parts().stream().anyMatch(part::overlaps))
+                            .mapToDouble(way -> way.getKey().part())
+                            .sum()
+                        > 0.999);
   }
 }

@@ -100,6 +100,8 @@ public final class RecordedForwarding implements Forwarding {
     Map<Boolean, List<Branch>> passes =
         failing.stream()
             .collect(Collectors.partitioningBy(it -> passing.includes(path, it.site(), from)));
+    // Before the window no answer lists what is not understood, and that may have been the loss.
+    boolean blind = swept || (from < since && (phase.dark() || !phase.unmodelled().isEmpty()));
     boolean begins = phase.from() == from;
     steps.add(
         new Step(
@@ -109,7 +111,7 @@ public final class RecordedForwarding implements Forwarding {
             requireNonNull(passes.get(false)),
             requireNonNull(passes.get(true)),
             phase.passing(),
-            swept ? phase.switches() : unknown(path, phase, patchy, from),
+            blind ? phase.switches() : unknown(path, phase, patchy, from),
             (followsExpiry && !swept)
                 || (begins && StaleLoss.mayHaveBegunAgain(history, path, phase))));
     followsExpiry = swept;

@@ -123,6 +123,22 @@ class OwnDropsTest extends FilterCase {
     assertThat(impact(cost, 20).missing()).contains(new Missing("tor-0", Reason.UNRECORDED));
   }
 
+  @Test
+  void aHostsPermitThatWentWithAPortsHasAnImpactToo() {
+    RuleApp app = new RuleApp(fabric, FilterHistory.PROGRAM);
+    Tuple port = new FilterHistory.Line("port", "tor-2", 600, 0, 443, "permit").tuple();
+    Tuple host = new FilterHistory.Line("host", "tor-2", 700, 2, 0, "permit").tuple();
+    app.put(0, port);
+    app.put(0, new FilterHistory.Line("default", "tor-2", 1, 0, 0, "deny").tuple());
+    app.put(10, host);
+    app.put(10, new FilterHistory.Line("near", "tor-0", 600, 0, 443, "permit").tuple());
+    app.put(10, new FilterHistory.Line("rest", "tor-0", 1, 0, 0, "deny").tuple());
+    app.remove(80, port);
+    RecordId removal = app.remove(80, host);
+
+    assertThat(ofThePair(impact(removal, 20))).containsExactly(denied("tor-2", 0));
+  }
+
   private List<RecordId> shutTwoPortsInUse() {
     List<RecordId> lines = List.of(shut(10, "tor-2", 5432), shut(20, "tor-2", 443));
     drop("tor-2", 0, 10, 0);

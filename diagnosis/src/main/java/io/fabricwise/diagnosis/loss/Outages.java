@@ -301,7 +301,8 @@ public final class Outages {
             now.containsAll(before)
                 && some.stream().anyMatch(it -> it.headerClass().equals(newer.headerClass()));
         if (!beside
-            && !Collections.disjoint(Sets.difference(now, before), newer.headerClass().at(time).sites())
+            && !Collections.disjoint(
+                Sets.difference(now, before), newer.headerClass().at(time).sites())
             && some.stream().anyMatch(it -> stillStands(it, newer.from() - 1, moment))) {
           time = newer.from() - 1;
         }
@@ -315,7 +316,9 @@ public final class Outages {
     HeaderClass own = outage.headerClass();
     Set<Site> sites = own.at(now).sites();
     return lost(own, then).stream()
-        .anyMatch(branch -> sites.contains(branch.site()) || own.timeline().wouldLose(branch, now, sites));
+        .anyMatch(
+            branch ->
+                sites.contains(branch.site()) || own.timeline().wouldLose(branch, now, sites));
   }
 
   static Set<Site> sitesAt(List<Outage> some, long time) {

@@ -90,7 +90,9 @@ class JudgeTest {
   @Test
   void aPredictedShareMustBeExact() throws IOException {
     Ruling ruling =
-        rule(answer -> ((ObjectNode) answer.get("loss")).put("evidence", "predicted").put("share", 0.45));
+        rule(
+            answer ->
+                ((ObjectNode) answer.get("loss")).put("evidence", "predicted").put("share", 0.45));
 
     assertThat(ruling.reason()).startsWith("loss: share is 0.45, not 0.5");
   }

@@ -129,7 +129,8 @@ final class CountedShare {
       return Optional.empty();
     }
     // The tables deliver some packets, though all that were sent may have been of a few flows.
-    double cap = sent >= Ledger.ENOUGH_PACKETS && takesServices(intervals.getLast()) ? 1 : sent / (sent + 1);
+    double cap =
+        sent >= Ledger.ENOUGH_PACKETS && takesServices(intervals.getLast()) ? 1 : sent / (sent + 1);
     Loss.Bounds bounds =
         new Loss.Bounds(Math.min(cap, lost.least() / sent), Math.min(cap, lost.most() / sent));
     return Optional.of(

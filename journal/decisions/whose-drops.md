@@ -21,7 +21,14 @@ Use was checked against the true loads of 1,500 random filter histories, for eac
 | With recorded packets | 1,163 | 0 | 0 |
 | Counts alone | 1,140 | 0 | 145 |
 
-@@ABLATION@@
+What each inference gains alone, as unknown classes of those 1,140. None changed a result where packets were recorded, or made one wrong.
+
+| Without | Unknown |
+|---|--:|
+| Nothing | 145 |
+| The step at an edge | 328 |
+| Any silence | 357 |
+| Silence after the drops | 200 |
 
 - **Witnesses of count rows** were the first idea, since they outlive packets. A recorder's reads leave them out, and there is one for a row, so
   they could prove use and never divide. Not built.
@@ -43,13 +50,25 @@ Use was checked against the true loads of 1,500 random filter histories, for eac
 
 Counted shares first reached 1 where every flow hashed onto the bad path. A partial loss must not be called total, so the share stops at n/(n+1).
 
+The filters' judge checked a share only for losses by port, and only between its own and all drops. It now wants every observed share within 0.01 of the truth, or of its bounds.
+That found two faults in 2,500 histories: a loss of two ports was "total" by the tables' weights and so was not counted, and a look that ended at the edge of a loss fell back on the tables.
+
 ## What an impact is
 
 A spell's causes at one moment do not say which of its drops are whose (W190). Ancestry cannot either, since a missing permit or route is no ancestor. Two replays do: the packets are
 a change's own unless they still die there without it, and do not with it alone. Each class is judged apart: on whole spells, 9 of 450 lists were wrong, because lifting one default deny
 ends everything and no removed permit is then needed.
 
-@@IMPACT@@
+| `impact`, on seeds 2100 to 2399 of the random filters (705 lists) | Wrong | Incomplete |
+|---|--:|--:|
+| 8018822 | 2 | 58 |
+| Now, with every dropped packet recorded, as an agent does | 0 | 47 |
+| Now, as the histories are: one packet of each kind a second | 0 | @@S@@ |
+| If a list with bounds counted as complete (by count, not built) | | 13 |
+
+So there are more incomplete lists on the histories as they are, where fewer were wanted. The old code gave a filter its whole counter if that had risen, up to twice the truth in the cases that were looked at,
+and the judge allows anything up to the whole counter. Calling such a list complete would bring W190 back wherever packets have expired. It stays incomplete, and names the pair and the bounds.
+With all packets, every incomplete list is of a history with counts alone.
 
 ## Packets are costly
 

@@ -85,6 +85,13 @@ final class FilterJudge {
         .earlier()
         .forEach(each -> faultsOf(each).forEach(it -> faults.add("earlier-" + it)));
     faults.addAll(faultsOfCauses(answer, hit, moment));
+    if (!isCounted(loss, moment)) {
+      faults.add("counted: " + loss.share());
+    }
+    // A newer fault may hide an older one, which is then described as it was before.
+    answer.context().earlier().stream()
+        .filter(each -> IntStream.rangeClosed(0, moment(each)).noneMatch(at -> isCounted(each, at)))
+        .forEach(each -> faults.add("earlier-counted: " + each.share()));
     return faults;
   }
 
@@ -112,28 +119,30 @@ final class FilterJudge {
             .anyMatch(at -> used.stream().noneMatch(kind -> isLost(kind, at)))) {
       faults.add("began-early");
     }
-    if (history.counted && loss.evidence() == Loss.Evidence.OBSERVED) {
-      // A switch counts its drops together, and an address weighs as much as any other.
-      List<Kind> there =
-          listed.stream()
-              .filter(
-                  kind ->
-                      history.drops(kind, history.linesAt(moment), moment).stream()
-                          .allMatch(drop -> loss.at().contains(drop.device())))
-              .toList();
-      double own = packets(there, moment, List.of()) / (double) history.sent();
-      double every = packets(used, moment, List.of()) / (double) history.sent();
-      boolean byPort =
-          loss.headers().stream().allMatch(each -> each.contains("port") && !each.contains("/32"));
-      if (hit.isEmpty() && every == 0) {
-        faults.add("observed");
-      } else if (byPort
-          && !loss.headers().isEmpty()
-          && (loss.share() < own - 0.02 || loss.share() > every + 0.02)) {
-        faults.add("share: %.3f..%.3f".formatted(own, every));
+    return faults;
+  }
+
+  /** An observed share is that of the packets which it dropped, or its bounds hold that. */
+  private boolean isCounted(Loss loss, int second) {
+    if (loss.evidence() != Loss.Evidence.OBSERVED) {
+      return true;
+    }
+    double least = loss.shareBounds() == null ? loss.share() : loss.shareBounds().least();
+    // It may have several symptoms, or another loss may have one at the same switch.
+    return Stream.of(Set.of(loss.symptom()), Set.of(Outcome.values()))
+        .map(outcomes -> dropped(loss, outcomes, second) / (double) history.sent())
+        .anyMatch(share -> share > 0 && least - 0.01 <= share && share <= loss.share() + 0.01);
+  }
+
+  private long dropped(Loss loss, Set<Outcome> outcomes, int second) {
+    long dropped = 0;
+    for (Kind kind : used.stream().filter(kind -> covers(loss, kind)).toList()) {
+      for (FilterHistory.Drop drop : history.drops(kind, history.linesAt(second), second)) {
+        boolean its = loss.at().contains(drop.device()) && outcomes.contains(drop.outcome());
+        dropped += its ? history.load.get(kind) / 2 : 0;
       }
     }
-    return faults;
+    return dropped;
   }
 
   private List<String> faultsOfCauses(Answer answer, List<Kind> hit, int moment) {

@@ -193,15 +193,14 @@ public final class Traffic {
       double predicted,
       boolean wholePair) {
     Drops.Owner owner = new Drops.Owner(headers, at);
+    boolean countable = wholePair && (predicted < 1 || !isEverything(headers, to - 1));
     Loss.Share share = new Loss.Share(predicted, Loss.Evidence.PREDICTED, null);
     for (Look look : looks()) {
       if (look.drops.show(owner, from, to)) {
         Optional<Loss.Share> counted =
-            wholePair && predicted < 1
-                ? CountedShare.of(look.drops, owner, from, to)
-                : Optional.empty();
+            countable ? CountedShare.of(look.drops, owner, from, to) : Optional.empty();
         share = counted.orElse(new Loss.Share(predicted, Loss.Evidence.OBSERVED, null));
-        if (share.bounds() == null) {
+        if (counted.isPresent() ? share.bounds() == null : !countable || look.covers(owner, from)) {
           break;
         }
       } else if (look.covers(owner, from) && !look.drops.mayHaveAny(owner, from, to)) {
@@ -209,5 +208,11 @@ public final class Traffic {
       }
     }
     return share;
+  }
+
+  private boolean isEverything(HeaderSet headers, long time) {
+    return counts.paths().paths().stream()
+        .filter(path -> !path.during(time, time).isEmpty())
+        .allMatch(path -> headers.contains(new HeaderSet(List.of(path.flow().headers()))));
   }
 }

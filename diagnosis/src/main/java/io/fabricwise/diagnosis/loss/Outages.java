@@ -1,7 +1,6 @@
 package io.fabricwise.diagnosis.loss;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Sets;
 import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.counts.Traffic;
 import io.fabricwise.diagnosis.loss.counts.Use;
@@ -287,25 +286,18 @@ public final class Outages {
     return branches;
   }
 
-  /** The last moment, up to this one, at which no newer fault took some outages' packets first. */
+  /** The last moment, up to this one, at which no newer fault took all their packets first. */
   public long unhidden(List<Outage> some, long moment) {
     long latest = some.stream().mapToLong(Outage::from).max().orElseThrow();
     long time = moment;
     for (Outage newer :
         at(moment).stream().sorted(Comparator.comparingLong(Outage::from).reversed()).toList()) {
-      if (latest < newer.from() && newer.from() <= time) {
-        Set<Site> now = sitesAt(some, time);
-        Set<Site> before = sitesAt(some, newer.from() - 1);
-        // A fault on other paths of the same class takes none of its packets.
-        boolean beside =
-            now.containsAll(before)
-                && some.stream().anyMatch(it -> it.headerClass().equals(newer.headerClass()));
-        if (!beside
-            && !Collections.disjoint(
-                Sets.difference(now, before), newer.headerClass().at(time).sites())
-            && some.stream().anyMatch(it -> stillStands(it, newer.from() - 1, moment))) {
-          time = newer.from() - 1;
-        }
+      long before = newer.from() - 1;
+      if (latest <= before
+          && before < time
+          && Collections.disjoint(sitesAt(some, time), sitesAt(some, before))
+          && some.stream().anyMatch(it -> stillStands(it, before, moment))) {
+        time = before;
       }
     }
     return time;

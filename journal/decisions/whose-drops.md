@@ -63,7 +63,7 @@ ends everything and no removed permit is then needed.
 |---|--:|--:|
 | 8018822 | 2 | 58 |
 | Now, with every dropped packet recorded, as an agent does | 0 | 47 |
-| Now, as the histories are: one packet of each kind a second | 0 | @@S@@ |
+| Now, as the histories are: one packet of each kind a second | 0 | 90 |
 | If a list with bounds counted as complete (by count, not built) | | 13 |
 
 So there are more incomplete lists on the histories as they are, where fewer were wanted. The old code gave a filter its whole counter if that had risen, up to twice the truth in the cases that were looked at,

@@ -79,6 +79,18 @@ class TriggerTest extends FilterCase {
     assertThat(answer.trigger()).isNull();
   }
 
+  @Test
+  void norHasItOneOnceALaterLineHasTakenOverFromTheFirstFault() {
+    TinyFabric young = new TinyFabric(0);
+    young.derive("tor-2", deny(rack(2), 0), young.addLine(12));
+    young.derive("tor-0", deny(rack(2), 0), young.at(30).addLine(13));
+    young.underive("tor-2", deny(rack(2), 0), young.at(40).removeLine(12));
+
+    Answer answer = new CauseCase(young) {}.why();
+    assertThat(answer.verdict()).isEqualTo(Verdict.CAUSE);
+    assertThat(answer.trigger()).isNull();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {20, 70})
   void aLiftedDrainIsTheTriggerWhereverTheWindowBegins(int since) {
@@ -144,6 +156,16 @@ class TriggerTest extends FilterCase {
     fabric.at(50.1).derive("tor-0", PLANE_1, change);
 
     assertTrigger(whySince(20), change, discard);
+  }
+
+  @Test
+  void aTimerStandsForTheChangeThatWaitedForIt() {
+    RecordId discard = hideADiscard();
+    RecordId lifted = fabric.at(40).removeLine(10);
+    RecordId timer = fabric.at(50).insert("app", line("waited", "agg-0-1"), Source.CLOCK);
+    fabric.derive("tor-0", PLANE_1, fabric.derive("app", line("usable", "agg-0-1"), timer, lifted));
+
+    assertTrigger(whySince(20), lifted, discard);
   }
 
   @Test
@@ -221,6 +243,25 @@ class TriggerTest extends FilterCase {
     assertThat(answer.trigger().vertex()).isEqualTo(cost);
     assertThat(answer.possible()).extracting(RootCause::vertex).containsExactly(rival);
     assertThat(answer.complete()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itAlsoStandsForAnOldLineThatAnAdapterHadBeenWaitingFor(boolean ofTheFirstState) {
+    fabric.insert(
+        "tor-0", Tuple.of(Relations.UNSEEN, Map.of("part", "kernel"), Map.of()), Source.INVENTORY);
+    hideADiscard();
+    RecordId awaited = ofTheFirstState ? new RecordId("config", 1, 1) : fabric.at(12).addLine(13);
+    RecordId lifted = unmodelledLine(49, "agg-0-1", 42);
+    fabric.at(50).derive("tor-0", PLANE_1, awaited);
+
+    Answer answer = whySince(20);
+    // A later line may have been deployed late, so both are named.
+    assertThat(answer.trigger().vertex()).isEqualTo(ofTheFirstState ? lifted : awaited);
+    assertThat(answer.possible())
+        .extracting(RootCause::vertex)
+        .isEqualTo(ofTheFirstState ? List.of() : List.of(lifted));
+    assertThat(answer.missing()).contains(new Missing("tor-0", Reason.UNRECORDED));
   }
 
   @Test

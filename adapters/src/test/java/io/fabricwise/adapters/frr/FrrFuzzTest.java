@@ -9,6 +9,7 @@ import io.fabricwise.adapters.bmp.BmpMessage;
 import io.fabricwise.adapters.config.ConfigSource;
 import io.fabricwise.adapters.config.ConfigWatcher;
 import io.fabricwise.adapters.fpm.Fib;
+import io.fabricwise.adapters.fpm.KernelTable;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.fuzz.FuzzSuite;
 import io.fabricwise.fuzz.Target;
@@ -61,6 +62,10 @@ class FrrFuzzTest extends FuzzSuite {
     Program program = BgpProgram.load();
     return List.of(
         Target.of("fpm", FrrFuzzTest::readFpm, () -> List.of(capture("fpm"), framed)),
+        Target.of(
+            "kernel-routes",
+            input -> readAll(input, KernelTable::read),
+            () -> List.of(Frames.listing(inline, Frames.citing(7, inline)))),
         Target.of("bmp", FrrFuzzTest::readBmp, () -> List.of(capture("bmp"))),
         Target.of(
                 "frr-config",

@@ -71,19 +71,7 @@ final class RecordedFabric {
     fabric = new Fabric(agent, INVENTORY, () -> now * 1000);
     List<Sent> first = steps.next().getValue();
     first.stream().filter(sent -> sent.feed().equals("conf")).forEach(this::save);
-    ConfigSource source =
-        () -> {
-          List<ConfigSource.Edit> news = List.copyOf(edits);
-          edits.clear();
-          return news;
-        };
-    watcher =
-        ConfigWatcher.begin(
-            () -> agent.device(BgpModel.CONFIG_DEVICE),
-            source,
-            new FrrDialect(INVENTORY.switches().keySet()),
-            agent::now);
-    fabric.restateConfig(agent.device(BgpModel.CONFIG_DEVICE), watcher);
+    watcher = PaperFabric.watch(agent, fabric, INVENTORY.switches().keySet(), edits);
     connect(first);
   }
 
@@ -155,7 +143,17 @@ final class RecordedFabric {
       lastStep = Times.instant(now);
       agent.advanceTo(now += Times.MILLISECOND);
       for (Sent sent : step.getValue()) {
-        play(sent);
+        if (!sent.feed().equals("routes")) {
+          play(sent);
+        }
+      }
+      fabric.tick();
+      // As on real routers, the listings come last.
+      agent.advanceTo(now += 100 * Times.MILLISECOND);
+      for (Sent sent : step.getValue()) {
+        if (sent.feed().equals("routes")) {
+          play(sent);
+        }
       }
       settle();
       played = step.getKey();

@@ -1,0 +1,325 @@
+package io.fabricwise.diagnosis.loss;
+
+import com.google.common.base.Suppliers;
+import io.fabricwise.diagnosis.loss.counts.PairCounts;
+import io.fabricwise.diagnosis.loss.counts.Traffic;
+import io.fabricwise.diagnosis.loss.counts.Use;
+import io.fabricwise.diagnosis.loss.tables.Origins;
+import io.fabricwise.diagnosis.loss.tables.RecordedForwarding;
+import io.fabricwise.diagnosis.loss.tables.Spell;
+import io.fabricwise.diagnosis.read.Ancestry;
+import io.fabricwise.diagnosis.read.Durations;
+import io.fabricwise.diagnosis.read.Known;
+import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.timeline.Forwarding;
+import io.fabricwise.diagnosis.timeline.HeaderClass;
+import io.fabricwise.diagnosis.timeline.Outage;
+import io.fabricwise.diagnosis.timeline.Segment;
+import io.fabricwise.diagnosis.timeline.Timeline;
+import io.fabricwise.diagnosis.trace.Branch;
+import io.fabricwise.diagnosis.trace.Site;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.packet.Outcome;
+import io.fabricwise.rules.forwarding.HeaderSet;
+import io.fabricwise.rules.forwarding.HeaderSpace;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The outages that a window shows, each followed back to its beginning, and which belong together.
+ */
+public final class Outages {
+  private final Scope scope;
+  private final Ancestry ancestry;
+  private final RecordedForwarding.Passing passing;
+  private final long since;
+  private final long until;
+  private final Supplier<Traffic> traffic;
+  private final Map<HeaderClass, Known<Use>> uses = new HashMap<>();
+  private final List<Outage> all = new ArrayList<>();
+  private final List<Outage> faults = new ArrayList<>();
+  private final List<Outage> unused = new ArrayList<>();
+
+  Outages(Scope scope, Ancestry ancestry, Scope.Span span, RecordedForwarding.Passing passing) {
+    this.scope = scope;
+    this.ancestry = ancestry;
+    this.passing = passing;
+    since = span.since();
+    until = span.until();
+    traffic = Suppliers.memoize(() -> new Traffic(scope.counts(), PairCounts.closedBy(until)));
+    for (Forwarding each :
+        RecordedForwarding.of(scope.history(), scope.paths(), passing, since, until)) {
+      all.addAll(shown(followedBack(new Timeline(each))));
+    }
+    all.sort(Outage.BY_END);
+    all.forEach(outage -> (isUnused(outage.headerClass()) ? unused : faults).add(outage));
+  }
+
+  private List<Outage> shown(Timeline timeline) {
+    return timeline.outages().stream().filter(outage -> outage.to() > since).toList();
+  }
+
+  /** As far as the last delivery. A port that nobody uses is not worth that. */
+  private Timeline followedBack(Timeline timeline) {
+    return shown(timeline).stream().allMatch(it -> it.onceWorked() || isUnused(it.headerClass()))
+        ? timeline
+        : timeline.longer().map(this::followedBack).orElse(timeline);
+  }
+
+  /** Those that are or may be in use, in order of their ends. */
+  List<Outage> faults() {
+    return faults;
+  }
+
+  /** Those of headers that a filter shuts, and the pair does not use. */
+  public List<Outage> unused() {
+    return unused;
+  }
+
+  public List<Outage> inUseAt(long time) {
+    return faults.stream().filter(outage -> outage.covers(time)).toList();
+  }
+
+  private List<Outage> at(long time) {
+    return all.stream().filter(outage -> outage.covers(time)).toList();
+  }
+
+  private boolean isUnused(HeaderClass some) {
+    return use(some).value() == Use.UNUSED;
+  }
+
+  /** Without this, one rule against telnet would make every pair's answer "never worked". */
+  private Known<Use> use(HeaderClass some) {
+    return uses.computeIfAbsent(
+        some,
+        _ ->
+            scope.namesPort() || shutting(some).isEmpty()
+                ? Known.fully(Use.UNKNOWN)
+                : use(
+                    shown(some.timeline()).stream()
+                        .filter(it -> it.headerClass().equals(some))
+                        .toList(),
+                    some.headers()));
+  }
+
+  /** What the counts show of some headers, while they were lost in these outages. */
+  Known<Use> use(List<Outage> outages, HeaderSet headers) {
+    long from = outages.stream().mapToLong(Outage::earliest).min().orElseThrow();
+    return traffic.get().use(headers, from, Collections.max(outages, Outage.BY_END).to());
+  }
+
+  /** The denies by which a filter first shut a class's service, or left it off an allow-list. */
+  public List<Branch> shutting(HeaderClass some) {
+    Timeline timeline = some.timeline();
+    for (Segment segment : some.segments()) {
+      List<Branch> denies =
+          segment.fate().sites().isEmpty()
+              ? List.of()
+              : lost(some, segment.from()).stream()
+                  .filter(it -> isSelective(it, timeline, segment.from()))
+                  .toList();
+      if (!denies.isEmpty()) {
+        return Spell.without(timeline.headersBut(Set.of(some)), denies);
+      }
+    }
+    return List.of();
+  }
+
+  /**
+   * A deny that singles out hosts is meant for somebody, and so is one that comes to take all. One
+   * that is left with all, as its last permit goes, is still an allow-list's.
+   */
+  private static boolean isSelective(Branch branch, Timeline timeline, long time) {
+    if (branch.outcome() != Outcome.ACL_DENY) {
+      return false;
+    }
+    HeaderSpace all = timeline.headers();
+    Tuple entry = branch.last().matched().getLast().tuple();
+    return !branch.headers().isEveryService()
+        || (entry.prefix("src").contains(all.src())
+            && entry.prefix("dst").contains(all.dst())
+            && Stream.concat(Stream.of(branch), timeline.lostAt(time - 1).stream())
+                .anyMatch(
+                    it ->
+                        it.site().equals(branch.site())
+                            && !it.sent().contains(new HeaderSet(List.of(all)))));
+  }
+
+  static List<Branch> lost(HeaderClass some, long time) {
+    return some.timeline().lostAt(time).stream()
+        .filter(branch -> branch.sent().overlaps(some.headers()))
+        .toList();
+  }
+
+  /** The filters of unused headers, and those of some outages that are taken to be of such. */
+  Harmless harmless(List<Outage> supposed) {
+    List<Branch> idle = shutting(Stream.concat(unused.stream(), supposed.stream()));
+    // That a class is in use does not say on which of its ports.
+    List<Branch> used =
+        shutting(faults.stream().filter(it -> use(it.headerClass()).value() == Use.IN_USE)).stream()
+            .filter(_ -> !idle.isEmpty())
+            .filter(deny -> traffic.get().use(deny.sent(), since, until).value() == Use.IN_USE)
+            .toList();
+    return Harmless.of(idle, used);
+  }
+
+  private List<Branch> shutting(Stream<Outage> some) {
+    return some.map(Outage::headerClass).distinct().flatMap(it -> shutting(it).stream()).toList();
+  }
+
+  /** What leaves open whether the filters in some outages shut anything that is in use. */
+  List<Lack> doubtsOfUse(List<Outage> some) {
+    return some.stream()
+        .flatMap(outage -> use(outage.headerClass()).lacks().stream())
+        .filter(lack -> lack.missing().reason() != Reason.UNRECORDED)
+        .toList();
+  }
+
+  public Spell spell(List<Outage> some) {
+    return Spell.of(some, scope.paths(), passing, since, until);
+  }
+
+  /**
+   * By the change that began them, in order. One change reaches its entries one by one, so what was
+   * made before an outage began is part of that beginning, however late it arrives.
+   */
+  public List<List<Outage>> byBeginning(List<Outage> some) {
+    NavigableMap<Long, List<Outage>> groups = new TreeMap<>();
+    for (Outage outage : some.stream().sorted(Comparator.comparingLong(Outage::from)).toList()) {
+      long time =
+          groups.isEmpty() || groups.containsKey(outage.from()) ? outage.from() : madeAt(outage);
+      long first = Objects.requireNonNullElse(groups.ceilingKey(time), outage.from());
+      groups.computeIfAbsent(first, _ -> new ArrayList<>()).add(outage);
+    }
+    return List.copyOf(groups.values());
+  }
+
+  private long madeAt(Outage outage) {
+    List<StateRecord> changes = outage.headerClass().timeline().changesAt(outage.from());
+    return Math.min(outage.from(), Origins.madeAt(ancestry, changes).orElse(outage.from()));
+  }
+
+  /**
+   * The last of some outages, which are in order of their ends: all that go on, or else all that
+   * one repair ended. It reaches the switches one by one, so they need not end at one moment.
+   */
+  List<Outage> last(List<Outage> some) {
+    Outage last = some.getLast();
+    if (last.isOpen()) {
+      return some.stream().filter(Outage::isOpen).toList();
+    }
+    long repaired =
+        Origins.of(ancestry, last.headerClass().timeline().changesAt(last.to())).value().stream()
+            .mapToLong(StateRecord::time)
+            .reduce(last.to(), Math::min);
+    int first = some.size() - 1;
+    for (long began = last.from();
+        first > 0
+            && some.get(first - 1).to() >= Math.max(began, repaired - Durations.PULL_BACK); ) {
+      began = Math.min(began, some.get(--first).from());
+    }
+    List<Outage> near = some.subList(first, some.size());
+    long whole =
+        near.getFirst().to() == last.to()
+            ? 0
+            : spell(near).ending(ancestry, until).value().lastWhole();
+    return near.stream().filter(outage -> outage.to() > whole).toList();
+  }
+
+  /** The last few groups that some outages make, each with one end, the latest first. */
+  List<List<Outage>> byEnd(List<Outage> some, int most) {
+    List<List<Outage>> groups = new ArrayList<>();
+    for (int left = some.size(); left > 0 && groups.size() < most; ) {
+      List<Outage> last = last(some.subList(0, left));
+      groups.addAll(last.getFirst().isOpen() ? byBeginning(last).reversed() : List.of(last));
+      left -= last.size();
+    }
+    return groups;
+  }
+
+  /**
+   * The branches of some outages at a moment. An entry that came with them is charged with all that
+   * it takes, so a blackhole over an old deny is total.
+   */
+  public List<Branch> branches(List<Outage> some, long time) {
+    long first = some.stream().mapToLong(Outage::from).min().orElseThrow();
+    long latest = some.stream().mapToLong(Outage::from).max().orElseThrow();
+    long end = Collections.max(some, Outage.BY_END).to();
+    Set<HeaderClass> own =
+        some.stream()
+            .filter(it -> it.covers(time))
+            .map(Outage::headerClass)
+            .collect(Collectors.toSet());
+    Set<HeaderClass> charged = new HashSet<>(own);
+    at(time).stream()
+        .filter(it -> it.from() < latest || it.to() > end)
+        .forEach(it -> charged.add(it.headerClass()));
+    List<Branch> branches = new ArrayList<>();
+    for (Timeline timeline :
+        some.stream().map(it -> it.headerClass().timeline()).distinct().toList()) {
+      Set<Site> older = sites(timeline.lostAt(first - 1));
+      older.addAll(sites(timeline.lostAt(end)));
+      HeaderSet others = timeline.headersBut(own);
+      HeaderSet spared = timeline.headersBut(charged);
+      Set<Site> its = sites(Spell.without(others, timeline.lostAt(time)));
+      for (Branch branch : timeline.lostAt(time)) {
+        if (its.contains(branch.site())) {
+          branches.addAll(
+              Spell.without(older.contains(branch.site()) ? others : spared, List.of(branch)));
+        }
+      }
+    }
+    return branches;
+  }
+
+  /** The last moment, up to this one, at which no newer fault took all their packets first. */
+  public long unhidden(List<Outage> some, long moment) {
+    long latest = some.stream().mapToLong(Outage::from).max().orElseThrow();
+    long time = moment;
+    for (Outage newer :
+        at(moment).stream().sorted(Comparator.comparingLong(Outage::from).reversed()).toList()) {
+      long before = newer.from() - 1;
+      if (latest <= before
+          && before < time
+          && Collections.disjoint(sitesAt(some, time), sitesAt(some, before))
+          && some.stream().anyMatch(it -> stillStands(it, before, moment))) {
+        time = before;
+      }
+    }
+    return time;
+  }
+
+  /** Whether what took an outage's packets then would take them now, were nothing in its way. */
+  static boolean stillStands(Outage outage, long then, long now) {
+    HeaderClass own = outage.headerClass();
+    Set<Site> sites = own.at(now).sites();
+    return lost(own, then).stream()
+        .anyMatch(
+            branch ->
+                sites.contains(branch.site()) || own.timeline().wouldLose(branch, now, sites));
+  }
+
+  static Set<Site> sitesAt(List<Outage> some, long time) {
+    return some.stream()
+        .flatMap(it -> it.headerClass().at(time).sites().stream())
+        .collect(Collectors.toSet());
+  }
+
+  private static Set<Site> sites(List<Branch> branches) {
+    return branches.stream().map(Branch::site).collect(Collectors.toCollection(HashSet::new));
+  }
+}

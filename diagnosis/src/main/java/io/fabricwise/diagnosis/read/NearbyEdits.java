@@ -63,7 +63,10 @@ public final class NearbyEdits {
     boolean whole =
         around.coverage().holes().stream()
             .noneMatch(hole -> hole.from() <= time + SKEW && time - SKEW < hole.to());
-    return crowded && whole ? Optional.of(nearby) : Optional.empty();
+    // A sweep takes an old removal, and the key's next edit would then pass for its first.
+    boolean beginsRightly =
+        around.coverage().expiredBefore() == 0 || nearby.current(nearby.edits).isPresent();
+    return crowded && whole && beginsRightly ? Optional.of(nearby) : Optional.empty();
   }
 
   /** Reads what became of the citing entry at about that time. */

@@ -193,7 +193,7 @@ final class PairImpact {
     Triggers triggers = new Triggers(losses.scope().history(), ancestry);
     Map<Long, List<Outage>> byBeginning =
         stages.spell().outages().stream()
-            .filter(each -> each.isDated() && !each.neverWorked())
+            .filter(each -> each.isDated() && !each.neverWorked() && opensASite(each))
             .collect(Collectors.groupingBy(Outage::from, TreeMap::new, Collectors.toList()));
     byBeginning.forEach(
         (began, outages) -> {
@@ -213,6 +213,12 @@ final class PairImpact {
         });
   }
 
+  /** More packets for a site that had some already are no loss of their own. */
+  private static boolean opensASite(Outage outage) {
+    HeaderClass some = outage.headerClass();
+    return !some.at(outage.from() - 1).sites().containsAll(some.at(outage.from()).sites());
+  }
+
   private void claimOpened(NamedChange change, Stages stages, long began, List<Outage> outages) {
     Spell spell = stages.spell();
     long shown = Math.max(began, spell.began());
@@ -227,12 +233,7 @@ final class PairImpact {
                         || Origins.of(ancestry, leak.begunBy()).value().stream()
                             .anyMatch(change::is))
             .toList();
-    if (opened.isEmpty()) {
-      // It sent more packets to a site that had some already, and no count tells those apart.
-      spell.at(shown).stream()
-          .map(leak -> Lack.of(leak.branch().last().device(), Reason.UNRECORDED))
-          .forEach(lacks::add);
-    } else {
+    if (!opened.isEmpty()) {
       dropsOf(change).claim(stages.of(opened), Branch::sent, shown, until + 1);
     }
   }

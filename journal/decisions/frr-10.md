@@ -37,7 +37,7 @@ Whole listings were chosen over `ip monitor`'s events, since the kernel announce
 | Starting mgmtd, and private folders in place of `-f` | The lab starts |
 | The listing | Of the five real cases, none failed |
 | Leaving out host routes for own addresses | Three of 22 replayed checks had failed: a wrong address was blamed with two entries of unknown origin beside its line, and such a route outlived its subnet |
+| Vouching for half a second less than the last listing | Case 26, two links failing together, had given one complete answer that named only the first. They were recorded 55 ms apart, and the default window ended between them, most likely because a listing that a change sets off put the marks there |
 
 **Cost.** One more service on a router with 10.2 or later, and its table on the wire once a second. The real cases and the lab start it there, so they do not show FRR 10 without it. `Frr10Test` does, from a recording.
-
-**Left.** A group that is older than one of its subnets is still doubted at first contact, though 10.2 mends such groups and the listing could show that.
+A failed link is dated about 0.1 s late on two busy cores, and a window that is asked to end between two such records still sees only the first.

@@ -147,6 +147,16 @@ class TriggerTest extends FilterCase {
   }
 
   @Test
+  void aTimerStandsForTheChangeThatWaitedForIt() {
+    RecordId discard = hideADiscard();
+    RecordId lifted = fabric.at(40).removeLine(10);
+    RecordId timer = fabric.at(50).insert("app", line("waited", "agg-0-1"), Source.CLOCK);
+    fabric.derive("tor-0", PLANE_1, fabric.derive("app", line("usable", "agg-0-1"), timer, lifted));
+
+    assertTrigger(whySince(20), lifted, discard);
+  }
+
+  @Test
   void soIsTheRemovalOfAMoreSpecificRoute() {
     RecordId summary = fabric.at(10).addLine(20);
     fabric.derive("agg-1-0", route("main", Prefix.parse("10.0.0.0/16"), "discard", ""), summary);
@@ -221,6 +231,25 @@ class TriggerTest extends FilterCase {
     assertThat(answer.trigger().vertex()).isEqualTo(cost);
     assertThat(answer.possible()).extracting(RootCause::vertex).containsExactly(rival);
     assertThat(answer.complete()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itAlsoStandsForAnOldLineThatAnAdapterHadBeenWaitingFor(boolean ofTheFirstState) {
+    fabric.insert(
+        "tor-0", Tuple.of(Relations.UNSEEN, Map.of("part", "kernel"), Map.of()), Source.INVENTORY);
+    hideADiscard();
+    RecordId awaited = ofTheFirstState ? new RecordId("config", 1, 1) : fabric.at(12).addLine(13);
+    RecordId lifted = unmodelledLine(49, "agg-0-1", 42);
+    fabric.at(50).derive("tor-0", PLANE_1, awaited);
+
+    Answer answer = whySince(20);
+    // A later line may have been deployed late, so both are named.
+    assertThat(answer.trigger().vertex()).isEqualTo(ofTheFirstState ? lifted : awaited);
+    assertThat(answer.possible())
+        .extracting(RootCause::vertex)
+        .isEqualTo(ofTheFirstState ? List.of() : List.of(lifted));
+    assertThat(answer.missing()).contains(new Missing("tor-0", Reason.UNRECORDED));
   }
 
   @Test

@@ -70,6 +70,10 @@ So there are more incomplete lists on the histories as they are, where fewer wer
 and the judge allows anything up to the whole counter. Calling such a list complete would bring W190 back wherever packets have expired. It stays incomplete, and names the pair and the bounds.
 With all packets, every incomplete list is of a history with counts alone.
 
+On seeds 9000 to 10499, 1 of 3,276 lists was wrong and 581 incomplete. In 10063 the replay "with it alone" left a default deny's new priority in place, since an answer does not name that edit. It is now undone too.
+
+A trigger that is no cause has the sites that it opened. Giving it a site that had loss already claimed another fault's drops, and doubting that made lists incomplete which had been exact.
+
 ## Packets are costly
 
 On one node with 10,000 packets a second, reading 200,000 for every question made `why` take 0.6 s, and still left a 60 s impact inexact. With a glance first, 50,000 for a share, a million for an impact,
@@ -79,3 +83,4 @@ and adjoining seconds in one read, `why` takes 0.1 to 0.2 s and the impact is ex
 
 `impact` searched for causes just before each change showed on each broken pair's path. In the middle of a rollout a search tries all the first state's plumbing, and took 2 to 3 s, against 0.05 s at rest.
 Those stages are now searched only for a change that had reached the path. On the lab's saved history that took the list from 16.5 s to 5.0 s (single runs).
+What is left is one search that `why` needs too, to judge a link's transient. On the lab itself, sharing two cores with it, the list took over 10 s once, and later 10 s and 9 s, against 40 s and no pair.

@@ -139,6 +139,11 @@ class OwnDropsTest extends FilterCase {
     assertThat(ofThePair(impact(removal, 20))).containsExactly(denied("tor-2", 0));
   }
 
+  @Test
+  void aQuarantineBehindARenumberedDenyHasNoneOfItsDrops() {
+    assertThat(FilterSurvey.ask(10_063)).flatMap(FilterSurvey.Ruling::faults).isEmpty();
+  }
+
   private List<RecordId> shutTwoPortsInUse() {
     List<RecordId> lines = List.of(shut(10, "tor-2", 5432), shut(20, "tor-2", 443));
     drop("tor-2", 0, 10, 0);

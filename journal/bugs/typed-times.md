@@ -10,3 +10,12 @@ something speaks against that, as the zero of `09:00 to 10pm` or two different d
 well be the window's end, as in `9:00 -10:00`, is refused unless a date comes first. Of the cases that were added to `TypedTimesTest`, 18 failed before.
 
 Times with no am or pm at all stay on the 24-hour clock. Reading `1:30 to 2:00` by the time of asking would make one text mean two windows.
+
+## Checked by a model that wrote none of it
+
+About 90 spellings were tried.
+
+- **The fix moved timestamps.** `2027-01-02T10:30:00+00:00 to 11pm` began at 22:30, and `09:30:00Z to 10am` was refused for its zone `amZ`. A timestamp is now left as it is.
+- **The doubt about a hyphen covered only `-HH:MM`.** `9:00 -10`, `9:00:00 -10:00:00` and `2pm -3` were still moments in other zones, and are now refused.
+
+The cost of that doubt is that `22:00 -05:00` is refused, since it could be a night. `22:00 UTC-05:00` says the zone.

@@ -58,7 +58,11 @@ public final class TypedTimes {
 
   /** As in {@code 9:00 -10:00}, which is an hour of the morning or a moment in Hawaii. */
   private static final Pattern END_OR_OFFSET =
-      Pattern.compile("(?i)(?!\\d{4}-).*[\\dm] -(\\d\\d:\\d\\d)");
+      Pattern.compile("(?i)(?!\\d{4}-).*(?:\\d|(?<half>m)) -(?<end>\\d\\d?(?::\\d\\d){0,2})");
+
+  /** Programs write these, and always on the 24-hour clock. */
+  private static final Pattern TIMESTAMP =
+      Pattern.compile("(?i)\\d{4}-\\d\\d-\\d\\d(T| \\d\\d:\\d\\d:\\d\\d).*");
 
   /** Only after RFC 3339's T or seconds is a hyphen and two numbers surely an offset. */
   private static final Pattern DOUBTFUL_OFFSET =
@@ -147,9 +151,14 @@ public final class TypedTimes {
   private static void requireOneReading(String text) {
     Matcher offset = END_OR_OFFSET.matcher(text);
     Clock clock = offset.matches() ? clock(text) : null;
+    if (clock == null) {
+      return;
+    }
+    String end = offset.group("end");
+    LocalTime ends = requireNonNull(clock(end.contains(":") ? end : end + ":00")).time();
+    boolean endsOn12HourClock = offset.group("half") != null && !end.startsWith("0");
     require(
-        clock == null
-            || ahead(clock.time(), LocalTime.parse(offset.group(1))).compareTo(LONGEST_NIGHT) >= 0,
+        !endsOn12HourClock && ahead(clock.time(), ends).compareTo(LONGEST_NIGHT) >= 0,
         "in '%s', the hyphen may begin a window's end or a zone: write 'A to B', or UTC before the offset",
         text);
   }
@@ -172,7 +181,7 @@ public final class TypedTimes {
       return text;
     }
     int hour = Integer.parseInt(open.group("hour"));
-    if (open.group("half") != null || hour == 0 || hour > 12) {
+    if (open.group("half") != null || hour == 0 || hour > 12 || TIMESTAMP.matcher(text).matches()) {
       return whole;
     }
     LocalTime known = requireNonNull(clock(other)).time();
@@ -186,7 +195,7 @@ public final class TypedTimes {
         "beside '%s', '%s' may be am or pm: say which",
         other,
         text);
-    return new StringBuilder(whole).insert(open.end("rest"), am ? "am" : "pm").toString();
+    return tidy(new StringBuilder(whole).insert(open.end("rest"), am ? "am " : "pm ").toString());
   }
 
   private static boolean agree(Matcher one, Matcher other, String part) {

@@ -15,3 +15,10 @@
 | Leave out whatever shares a device's first instant | A JSON feed's first line is often the very change that `why` names, and a complete list would lack it |
 | Have every agent write `restated` in its first incarnation | It shifts every writer's ids, and cannot be told from the end of a gap |
 | **The adapter ends its first reading with `first_look`** | Chosen. It costs one record, and one read for each device in a list. Lines that earlier releases recorded are still listed |
+
+## Checked by a model that wrote none of it
+
+Six adapters followed real clones, of depth 1 and 2, blobless, treeless and bare, through pulls of one and of three commits. None named a wrong author, and no first reading was listed as a change.
+
+A partial clone lacks the files of the commits that a pull passes over, so each pull of several made a gap, and lost its removals' authors. Such a commit now joins the next step.
+A bare one said "Missing unknown" for ever, as in N101, and now says what to do.

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
+import org.eclipse.jgit.errors.MissingObjectException;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.Ref;
@@ -95,8 +96,17 @@ final class GitSource implements ConfigSource {
     if (!head.equals(given)) {
       try (RevWalk walk = new RevWalk(repository)) {
         for (RevCommit commit : steps(walk, walk.parseCommit(head))) {
-          addDifference(commit, edits);
-          given = commit.copy();
+          try {
+            edits.addAll(advanceTo(commit));
+          } catch (MissingObjectException e) {
+            // A partial clone fetches only what it checks out, so this step joins the next.
+            if (commit.equals(head)) {
+              throw new IOException(
+                  "it lacks files of commit %s, as a partial clone does until they are checked out. Clone it without --filter, or give --uncommitted"
+                      .formatted(head.abbreviate(12).name()),
+                  e);
+            }
+          }
         }
       }
     }
@@ -153,7 +163,9 @@ final class GitSource implements ConfigSource {
     return List.of(head);
   }
 
-  private void addDifference(RevCommit after, List<Edit> edits) throws IOException {
+  /** Changes nothing if it fails. */
+  private List<Edit> advanceTo(RevCommit after) throws IOException {
+    List<Edit> edits = new ArrayList<>();
     Map<String, GitFiles.File> now = GitFiles.of(repository, after);
     for (String name : new TreeSet<>(Sets.union(files.keySet(), now.keySet()))) {
       GitFiles.File file = now.get(name);
@@ -170,6 +182,8 @@ final class GitSource implements ConfigSource {
       }
     }
     files = now;
+    given = after.copy();
+    return edits;
   }
 
   private byte[] content(String name, GitFiles.File file) throws IOException {

@@ -18,7 +18,9 @@ import org.eclipse.jgit.dircache.DirCache;
 import org.eclipse.jgit.dircache.DirCacheBuilder;
 import org.eclipse.jgit.dircache.DirCacheEntry;
 import org.eclipse.jgit.internal.storage.file.FileRepository;
+import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.FileMode;
+import org.eclipse.jgit.lib.ObjectInserter;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -194,6 +196,43 @@ class GitSourceTest {
       assertThat(List.of(1, 2, 3))
           .map(line -> edit.lineRevision().apply(line).author())
           .containsExactly("", "", "cat");
+    }
+  }
+
+  /** As in a clone with {@code --filter=blob:none}, which fetches only what it checks out. */
+  private void lackTheBlobOf(String text) throws IOException {
+    try (ObjectInserter.Formatter names = new ObjectInserter.Formatter()) {
+      String id = names.idFor(Constants.OBJ_BLOB, text.getBytes(UTF_8)).name();
+      Files.delete(folder.resolve(".git/objects/" + id.substring(0, 2) + "/" + id.substring(2)));
+    }
+  }
+
+  @Test
+  void aCommitThatAPartialCloneLacksIsOneStepWithTheNext() throws Exception {
+    commit("ann", "first\n");
+    try (ConfigSource source = ConfigSource.open(folder)) {
+      source.edits();
+      Files.writeString(folder.resolve("0.conf"), "other\n");
+      commit("bob", "second\n");
+      commit("cat", "second\nthird\n");
+      lackTheBlobOf("second\n");
+
+      List<Edit> edits = source.edits();
+
+      assertThat(edits).extracting(Edit::file).containsExactly("0.conf", "a.conf");
+      assertThat(edits.getLast().content()).asString(UTF_8).isEqualTo("second\nthird\n");
+      assertThat(edits.getFirst().lineRevision().apply(1).author()).isEqualTo("bob");
+      assertThat(edits.getLast().lineRevision().apply(1).author()).isNotEqualTo("cat");
+    }
+  }
+
+  @Test
+  void aHeadThatAPartialCloneLacksIsNamedWithTheWayOut() throws Exception {
+    commit("ann", "first\n");
+    lackTheBlobOf("first\n");
+
+    try (ConfigSource source = ConfigSource.open(folder)) {
+      assertThatThrownBy(source::edits).hasMessageContainingAll("partial clone", "--filter");
     }
   }
 

@@ -23,4 +23,16 @@ lists have no indent. The other list, of words for secrets, looked only at the e
 **The cost.** Under a heading with one unknown word, as in `group UPLINK {`, an AS number is now masked. Its edit still shows, by the fingerprint.
 A line that is newly masked has a new key, so it is listed once as a change after the upgrade.
 
-**What is left.** `switch<TAB>X` at the top of a file reads as a command.
+## Checked by a model that wrote none of it
+
+It planted about 110 secrets in INI, TOML, YAML, JSON, env, XML, CSV, TSV and vendor files. By default 11 were kept, and none from a vendor's file.
+
+| Kept in the clear | Now |
+|---|---|
+| `interface,X` and `port;X`: a listed setting kept its value after any separator | Only after `:` or `=` |
+| `switch<TAB>X` | A row of a table is no command |
+| JSON without indents | A block with an unknown heading lasts until its bracket closes |
+| Under `[ passwords ]`, `[2fa]` or `[hosts.'lab-1'.passwords]`, which were not seen as sections | Any line in brackets may hide what follows. Only a plain heading ends a section, since a list looks alike |
+| With `--no-secrets-in`: `<token_prod>`, `--api-key-prod X`, `ENV API_KEY_PROD X`, `define('API_KEY_PROD', X)` | Tags, options and variables' names are labels too |
+
+**What is left.** A line that reads as a command and is none, such as `set SWITCH X`, or `switch X` inside unindented XML. With `--no-secrets-in`, whatever no word on its line or above it marks.

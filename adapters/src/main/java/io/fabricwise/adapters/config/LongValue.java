@@ -99,7 +99,8 @@ final class LongValue {
     return QUOTED.matcher(unescaped(text)).replaceAll("x");
   }
 
-  private static int depth(String text) {
+  /** How many more brackets it opens than it closes. */
+  static int depth(String text) {
     String bare = COMMENT.matcher(unquoted(text)).replaceFirst("");
     return OPENING.countIn(bare) - CLOSING.countIn(bare);
   }

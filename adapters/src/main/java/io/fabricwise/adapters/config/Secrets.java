@@ -64,7 +64,14 @@ public final class Secrets {
 
   /** A heading of an INI or TOML file, whose lines are not indented. */
   static final Pattern SECTION =
-      Pattern.compile("\\[\\[?([A-Za-z][\\w .:/\"-]*+)]]?\\s*+([#;].*)?");
+      Pattern.compile("\\[\\[? *+([A-Za-z][\\w .:/\"-]*+)]]?\\s*+([#;].*)?");
+
+  /** A heading with any other name, or else a list. It may hide what follows, and never show it. */
+  static final Pattern PERHAPS_SECTION = Pattern.compile("\\[\\[?([^]]++)]]?\\s*+([#;].*)?");
+
+  /** Where a label begins that is not assigned to: a tag, an option, or a variable's name. */
+  private static final Pattern LABEL =
+      Pattern.compile("(?<=<|[(\\[][\"']|env\\s)|--", CASE_INSENSITIVE);
 
   private static final Pattern ITEM = Pattern.compile("-(\\s|$)");
 
@@ -95,6 +102,8 @@ public final class Secrets {
       if (masked.size() > valueEnd && section.matches()) {
         wasInSection = false;
         inSection = namesASecret(section.group(1));
+      } else if (masked.size() > valueEnd && section.usePattern(PERHAPS_SECTION).matches()) {
+        inSection |= indent == 0 && namesASecret(section.group(1));
       }
       if (indent == line.length()) {
         masked.add(line);
@@ -141,6 +150,7 @@ public final class Secrets {
     int limit = unnamed.find() ? unnamed.end() : line.length();
     Matcher random = RANDOM.matcher(line).region(0, limit);
     limit = random.find() ? random.start() : limit;
+    Matcher label = LABEL.matcher(line).useTransparentBounds(true);
     String previous = "";
     int index = 0;
     for (Matcher words = WORD.matcher(line).region(0, limit); words.find(); index++) {
@@ -158,6 +168,7 @@ public final class Secrets {
       // Elsewhere in a command, a keyword inside a word is part of a name that someone chose.
       boolean isLabel =
           index == 0
+              || label.region(words.start(), line.length()).lookingAt()
               || LongValue.ASSIGNS.matcher(line).region(words.end(), line.length()).lookingAt();
       if (!isName
           && !isPolicy

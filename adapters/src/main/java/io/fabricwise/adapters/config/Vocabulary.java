@@ -57,6 +57,11 @@ final class Vocabulary {
   /** What stands between a command's word and its argument. */
   private static final Pattern IN_A_COMMAND = Pattern.compile("\\s+[\"'\\[]?\\s*");
 
+  /** What stands between a setting and its value, and not between two columns of a table. */
+  private static final Pattern ASSIGNED = Pattern.compile("[\"']?\\s*+[:=][\\s\"'\\[]*+");
+
+  private static final Pattern TABLE_ROW = Pattern.compile("\\S++\\t\\S.*");
+
   /** The lines below are this line's argument. */
   private static final Pattern OPENS_TEXT =
       Pattern.compile("[:=] ?([&!]\\S*+ )*+[|>][-+\\d]{0,2}( #.*)?$");
@@ -67,15 +72,21 @@ final class Vocabulary {
   static List<String> keep(List<String> lines) {
     List<String> kept = new ArrayList<>(Collections.nCopies(lines.size(), ""));
     boolean continued = false;
+    // The brackets that are open in a block with an unknown heading, which needs no indent.
+    int unknownDepth = 0;
     LoadingCache<String, Boolean> isKnown =
         CacheBuilder.newBuilder().build(CacheLoader.from(text -> !keep(text, true).contains(MASK)));
     for (Outline.Line line : Outline.of(nested(lines))) {
       String whole = lines.get(line.number() - 1);
       boolean isArgument = continued || line.within().stream().anyMatch(OPENS_TEXT.asPredicate());
-      String text =
-          isArgument
-              ? addressesOf(line.text())
-              : keep(line.text(), line.within().stream().allMatch(isKnown::getUnchecked));
+      boolean inKnownPlace =
+          unknownDepth == 0
+              && !TABLE_ROW.matcher(whole).matches()
+              && line.within().stream().allMatch(isKnown::getUnchecked);
+      String text = isArgument ? addressesOf(line.text()) : keep(line.text(), inKnownPlace);
+      if (unknownDepth > 0 || (line.text().endsWith("{") && text.contains(MASK))) {
+        unknownDepth = Math.max(0, unknownDepth + LongValue.depth(line.text()));
+      }
       kept.set(line.number() - 1, whole.substring(0, Outline.indent(whole)) + text);
       continued = line.text().endsWith("\\");
     }
@@ -88,7 +99,8 @@ final class Vocabulary {
     String inSection = "";
     for (String line : lines) {
       String text = line.strip();
-      if (Secrets.SECTION.matcher(text).matches()) {
+      if (Secrets.SECTION.matcher(text).matches()
+          || (Secrets.PERHAPS_SECTION.matcher(line).matches() && keep(text, true).contains(MASK))) {
         inSection = " ";
         nested.add(text);
       } else {
@@ -99,7 +111,7 @@ final class Vocabulary {
     return nested;
   }
 
-  private static String keep(String text, boolean underKnownHeadings) {
+  private static String keep(String text, boolean inKnownPlace) {
     List<String> words = WORDS.splitToList(text);
     String previous = "";
     int end = 0;
@@ -108,8 +120,9 @@ final class Vocabulary {
       for (String part : PARTS.split(word)) {
         int start = text.indexOf(part, end);
         boolean introduced =
-            underKnownHeadings
-                && (SETTINGS.contains(previous)
+            inKnownPlace
+                && ((SETTINGS.contains(previous)
+                        && ASSIGNED.matcher(text).region(end, start).matches())
                     || IN_A_COMMAND.matcher(text).region(end, start).matches());
         if (!isPlain(introduced ? previous : "", part)) {
           return count == 0

@@ -61,6 +61,16 @@ class MaskingTest {
         "DEV=%s",
         "enable = %s",
         "switch,%s",
+        "interface,%s",
+        "port;%s",
+        "switch\t%s",
+        "enable\t%s\t10.0.0.9",
+        "[ logins ]\nhostname = %s",
+        "[2fa]\nport = %s",
+        "[vlan]\n[logins 'lab']\nswitch %s",
+        "[logins]\n[10, 20]\nswitch %s",
+        "{\n\"logins\": {\n\"hostname\": \"%s\"\n}\n}",
+        "logins {\nvlan {\n}\nswitch %s\n}",
         "{\"switch\": \"%s\"}",
         "router bgp 65001\n neighbor 10.0.0.1 remote-as 2 ! login is %s",
         "router bgp 65001\n neighbor 10.0.0.1 activate !%s",
@@ -107,6 +117,12 @@ class MaskingTest {
       })
   void whatCannotBeASecretIsKept(String line, String recorded) {
     assertThat(read(Masking.DEFAULT, line)).extracting(Shown::text).containsExactly(recorded);
+  }
+
+  @Test
+  void whatFollowsAnUnknownBlockIsReadableAgain() {
+    assertThat(read(Masking.DEFAULT, "logins {\nswitch a\n}\nswitch leaf-1").getLast().text())
+        .isEqualTo("switch leaf-1");
   }
 
   @Test

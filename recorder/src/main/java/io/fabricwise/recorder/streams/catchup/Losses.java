@@ -42,6 +42,9 @@ public final class Losses {
   /** The peers that answered with a disk that nobody had vouched for, and its generation. */
   private final Map<String, Long> unvouched = new TreeMap<>();
 
+  /** All that was acknowledged before this run of the node is dated before this. */
+  private long startedBefore = UNDATED;
+
   public Losses(String self, DiskWitness witness, Standing standing, LongSupplier clusterTime) {
     this.self = self;
     this.witness = witness;
@@ -56,8 +59,12 @@ public final class Losses {
    */
   public boolean mayPassLostRecords(int shard, @Nullable StreamLog log, long markTime) {
     Long lost = lostBefore.get(shard);
-    if (lost == null || log == null) {
-      return lost != null;
+    return lost != null && mayPassRecordsBefore(lost, log, markTime);
+  }
+
+  private static boolean mayPassRecordsBefore(long lost, @Nullable StreamLog log, long markTime) {
+    if (log == null) {
+      return true;
     }
     long whole = Math.max(log.mark().time(), log.lastTime() - 1);
     return markTime > whole && whole < lost;
@@ -65,10 +72,20 @@ public final class Losses {
 
   /**
    * Whether this node votes although it may lack records that it shared with a peer which is away.
-   * A new mark at its end would deny them, which it does not do in a read either.
+   * A new mark at its end would deny them, which it does not do in a read either. They are from
+   * before its start, so a stream that has gone on since then lacks none.
    */
   public boolean mayPassAbsentRecords(String device, @Nullable StreamLog log, long markTime) {
-    return !standing.isWitness(device, Lane.STATE) && (log == null || markTime > log.mark().time());
+    dateStart();
+    return !standing.isWitness(device, Lane.STATE)
+        && mayPassRecordsBefore(startedBefore, log, markTime);
+  }
+
+  private void dateStart() {
+    long now = clusterTime.getAsLong();
+    if (startedBefore == UNDATED && now != 0) {
+      startedBefore = now + AHEAD;
+    }
   }
 
   /** Adds to the answer to a survey of shards. */
@@ -96,6 +113,7 @@ public final class Losses {
    * @param counted the shards on which this node catches up by the answer
    */
   void onHeads(String from, Heads heads, long least, Set<Integer> counted) {
+    dateStart();
     Map<Integer, Long> before = Map.copyOf(lostBefore);
     heads.getLostBeforeMap().forEach((shard, time) -> lostBefore.merge(shard, time, Math::max));
     if (heads.hasUnvouchedGeneration() && heads.getUnvouchedGeneration() < least) {

@@ -74,9 +74,9 @@ public record Origin(
    * any other device, the space between two incarnations shows that.
    */
   Optional<Coverage.Hole> unknownBefore(String device, Coverage.Life first) {
-    // An agent records only the present, and a writer that numbers its own may have loaded any
-    // past.
-    long from = first.incarnation() >= leastIncarnation ? takenAt : 0;
+    // An agent is given this very number, and records only the present. A writer that numbers its
+    // own, as by the clock, may have loaded any past.
+    long from = first.incarnation() == leastIncarnation ? takenAt : 0;
     long to = Math.min(first.began(), restoredAt);
     return lengths.containsKey(device) || first.incarnation() == 1 || from >= to
         ? Optional.empty()

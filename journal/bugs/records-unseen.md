@@ -21,7 +21,7 @@ So a device that the backup lacks has a gap before its first incarnation, up to 
 |---|---|
 | At 0, for every such device | Each switch that is added later would spoil lists about the time before the backup, which are promised to repeat |
 | At the backup, for every such device | Misses history that was loaded late, which is L71 itself |
-| Chosen: at the backup for an agent's number, since agents record only the present, and at 0 for a writer's own | A JSON writer that numbers its incarnations by the clock counts as an agent. The gap is not stored, so an export or a backup of the restored cluster lacks it |
+| Chosen: at the backup for an agent's number, since agents record only the present, and at 0 for a writer's own | A JSON writer that is new since the backup, and does not begin with 1, spoils those lists. The gap is not stored, so an export or a backup of the restored cluster lacks it (L80) |
 
 ## L73, beside it
 
@@ -72,3 +72,13 @@ So only a richer export can mend it, and release 8018822 refuses a line with a f
 | When each kept version ended | Sound and complete, but unbounded, and the copy can store it only in the stand-ins for a run |
 
 The last belongs with a stored format in which kept records live outside their streams. Until then a backup is the way to study such a history.
+
+## Checked by a model that wrote none of it
+
+- **L71 was left for the writer that the API's page shows.** It numbers its incarnations by the clock, which is above the least number of a restored cluster, so it counted as an agent. `why` gave the same complete `no_fault`.
+  An agent is given exactly that number, so only that one counts now.
+- **L80.** A backup of the restored cluster, restored in turn, gives that `no_fault` again. The backup would have to carry the gap, which changes its format. It is open.
+- **L73 held.** 2,000 lists were asked of 40 random histories, with silent, announced and interrupted restarts. None was wrong, and none was incomplete while no tuple was owed.
+- **L74's script.** Its set-up needs a node to say `expired` of packets that two running peers hold, which is the bug itself, so no right fix passes it. The changed wait is as strict: 8018822 gave 4 `expired` in 144 replies, and the fix none.
+- **L67 and L70 are open.** The two histories above show that today's export cannot settle the citation, but its source can, so a user still loses an answer. The same goes for a gap that 64 incarnations follow. Their expected failures are back.
+- **L72** was read and its script run. No second case was tried.

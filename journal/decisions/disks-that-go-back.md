@@ -53,3 +53,21 @@ This had been rejected because it shuts such agents out of a cluster that is rig
 **The rest.** On the first day, three empty founders with map 1 hear only each other, and a writer with a first-day folder sends a record. In the second execution the cluster has grown, the founders are set up
 again from those same folders, every later member is cut off, and the same writer sends the same record. All files and messages are alike. They must acknowledge it on the first day, so they do on the second.
 A command that founds the cluster would not help: whoever sets the founders up again runs it again, as on the first day. Only state outside every folder could, and the product has none.
+
+## Checked by a model that wrote none of it
+
+**Both arguments show that the nodes cannot tell the histories apart. That they must then record is a choice.** For L30, the nodes could wait until an operator removes b. A loss would then take two lost disks,
+which nothing promises to survive, and the price is that any restart beside a dead node stops recording. For L23, a founding command would help whoever sets the founders up *to rejoin*, and so does not run it;
+the price is a step in every installation. Neither price is paid, so an acknowledged record can still be lost. Both are known issues again, with their first tests, beside the tests of what holds.
+
+**What the refusal costs.** A writer on three real nodes sent records and bare progress lines:
+
+| After | Bare progress lines |
+|---|---|
+| Each step of a rolling upgrade from 8018822 | Taken |
+| One node killed; then a second, or both others, restarted or killed and back | Taken |
+| All stopped cleanly, and two back | Taken |
+| All killed and two back; or one killed, a second lost meanwhile, and the first back | Put off |
+
+They were put off for as long as the third node was away, even on a device that began afterwards, and after the writer had repeated its last record. But whatever a rolled-back disk lacks is older than the node's start.
+So the refusal now ends as L65's does, once the stream has a record or a mark from after that. A writer that only ever retries its bare line still waits for the third node, or its replacement.

@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.node;
 
+import static io.fabricwise.model.Checks.check;
 import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -49,6 +50,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One backup, taken with a node down, and all that can go wrong in restoring it. */
 class BackupTest {
@@ -350,7 +352,7 @@ class BackupTest {
 
       long claimed = cluster.status(A).leastIncarnation();
       Instant now = Times.instant(cluster.streams(A).now());
-      Map.of("loaded", 2L, "agent", claimed, "new", 1L)
+      Map.of("loaded", 2L, "by-clock", claimed + 5, "agent", claimed, "new", 1L)
           .forEach(
               (device, number) ->
                   cluster.record(
@@ -365,10 +367,36 @@ class BackupTest {
                   .unknownDuring(Times.of(time), Times.of(time));
 
       assertThat(unknown.apply("loaded", old)).contains(Reason.GAP);
+      assertThat(unknown.apply("by-clock", old)).contains(Reason.GAP);
       assertThat(unknown.apply("loaded", now)).isEmpty();
       assertThat(unknown.apply("agent", takenAt)).contains(Reason.GAP);
       assertThat(unknown.apply("agent", old)).isEmpty();
       assertThat(unknown.apply("new", takenAt)).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "L80", withExceptions = AssertionError.class)
+  void norOnceTheRestoredClusterIsBackedUpAndRestoredInTurn() throws Exception {
+    ClusterFolder first = LocalCluster.create(directory.resolve("first"), 1);
+    restore(shared.resolve("all"), first);
+    long lost = Times.of(new Restore(shared.resolve("all"), (_, _) -> {}).summary().takenAt());
+    try (SupervisedCluster cluster = new SupervisedCluster(first)) {
+      cluster.record(
+          A,
+          """
+          {"device":"lost","incarnation":2,"seq":1,"time":"%s","op":"restated"}"""
+              .formatted(Times.instant(cluster.streams(A).now())));
+      new Backup(first, directory.resolve("backup"), Set.of(StreamKind.STATE), (_, _) -> {}).take();
+    }
+    ClusterFolder second = LocalCluster.create(directory.resolve("second"), 1);
+    restore(directory.resolve("backup"), second);
+
+    try (SupervisedCluster cluster = new SupervisedCluster(second)) {
+      LocalHistory history = cluster.store(A).history(() -> 0);
+      check(!history.coverage("lost", StreamKind.STATE).lives().isEmpty(), "it was restored");
+      assertThat(history.coverage("lost", StreamKind.STATE).unknownDuring(lost, lost))
+          .contains(Reason.GAP);
     }
   }
 

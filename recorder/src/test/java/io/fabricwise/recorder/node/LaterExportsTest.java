@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.node;
 
+import static io.fabricwise.model.Checks.check;
 import static io.fabricwise.model.Times.SECOND;
 import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -35,6 +36,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy takes one export after another, and its source has swept records in between. */
 class LaterExportsTest {
@@ -98,6 +100,40 @@ class LaterExportsTest {
 
       assertThat(cluster.explain(A, citing).missing()).isEmpty();
       assertThat(tuples(cluster, A, 100, 100).missing()).isEmpty();
+    }
+  }
+
+  /** The source knows that no swept record had replaced the first version by then. */
+  @Test
+  @ExpectedToFail(value = "L70", withExceptions = AssertionError.class)
+  void aKeptCitationByKeyResolvesInTheCopyAsInItsSource() throws Exception {
+    RecordId citing = new RecordId("tor", 1, 1);
+    Cause cause = new Cause.ByKey("app", Tuple.of("policy", Map.of(), Map.of()).key());
+    Tuple entry = Tuple.of("entry", Map.of(), Map.of());
+    String cites =
+        line(
+            RecordJson.toJson(
+                new StateRecord(citing, at(15), Op.DERIVE, entry, "r", List.of(cause), null)));
+    ClusterFolder folder = LocalCluster.create(directory.resolve("source"), 1);
+    Config.DEFAULTS
+        .overlaid("min_stay = 1s\npackets.age = 1h\ncounts.age = 1h\nchanges.age = 1h")
+        .write(folder.path());
+    try (SupervisedCluster source = new SupervisedCluster(folder);
+        SupervisedCluster copy =
+            new SupervisedCluster(LocalCluster.create(directory.resolve("copy"), 1))) {
+      source.record(
+          A,
+          cites
+              + version(1, 1, 10)
+              + version(1, 2, 20)
+              + version(1, 3, 30)
+              + version(1, 4, 40)
+              + progress(1, 100));
+      eventually().until(() -> !source.explain(A, new RecordId("app", 1, 2)).complete());
+      copy.record(A, cites + exportOf(source, "app"));
+
+      check(source.explain(A, citing).complete(), "the source resolves it");
+      assertThat(copy.explain(A, citing).missing()).isEmpty();
     }
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node a is put back to an earlier disk while b is down, and c has heard nothing since then. */
 class OldDiskTest extends Story {
@@ -56,6 +57,22 @@ class OldDiskTest extends Story {
     assertNoRivalIsTakenAt(2);
   }
 
+  /** To a and c, this is {@link #twoNodesThatWentDownTogetherVouchForEachOther}. */
+  @Test
+  @ExpectedToFail(value = "L30", withExceptions = AssertionError.class)
+  void aSnapshotFromTheMomentWhenThePeerLeftIsNotVouchedFor() {
+    save(a, entries(1, 1));
+    time.runFor(SECOND);
+    c.cutPower();
+    DiskImage snapshot = a.disk.copy();
+    save(a, entries(2, 2));
+
+    b.kill();
+    a.restore(snapshot);
+
+    assertNoRivalIsTakenAt(2);
+  }
+
   /** To a and c, this is a power cut that b did not survive. So they vote, but deny nothing. */
   @Test
   void aSnapshotFromTheMomentWhenThePeerLeftVouchesForNoEnd() {
@@ -88,6 +105,25 @@ class OldDiskTest extends Story {
 
     save(c, entries(1, 1).setCompleteThrough(T + SECOND));
     save(c, entries(2, 2));
+  }
+
+  /** Whatever b alone could hold is older than the restart. */
+  @Test
+  void andNeedNotNameItAgainOnceItsStreamIsNewerThanTheRestart() {
+    save(a, entries(1, 1));
+    time.runFor(SECOND);
+    List.of(a, b, c).forEach(Machine::cutPower);
+    List.of(a, c).forEach(Machine::start);
+    time.runFor(5 * SECOND);
+
+    save(c, entries(1, 1).setCompleteThrough(T + 2 * SECOND));
+    assertThat(isBusy(insist(c, batch(DEVICE, 2).setTrialMark(c.node().now())))).isTrue();
+
+    save(c, entries(1, 1).setCompleteThrough(c.node().now()));
+    save(c, batch("tor-9", 1, record(c.node().now(), "of a new device")));
+    time.runFor(SECOND);
+    save(c, batch(DEVICE, 2).setTrialMark(c.node().now()));
+    save(c, batch("tor-9", 2).setTrialMark(c.node().now()));
   }
 
   @Test

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Maps that the keepers never agreed on, and nodes that have lost theirs. */
 class WrongMapTest extends Story {
@@ -136,6 +137,17 @@ class WrongMapTest extends Story {
   }
 
   /** Their files and all that other nodes tell them are those of a new cluster. */
+  @Test
+  @ExpectedToFail(value = "L23", withExceptions = AssertionError.class)
+  void norWhileNoneCan() {
+    drainTheFounders().forEach(Machine::pause);
+
+    setUpTheFoundersAgain();
+    time.runFor(10 * SECOND);
+
+    assertThat(founders).noneMatch(founder -> founder.node().isReady());
+  }
+
   @Test
   void whileNoneCanTheyTakeNothingFromAnAgentThatKnowsOfTheGrowth() {
     List<Machine> added = drainTheFounders();

@@ -74,6 +74,9 @@ On seeds 9000 to 10499, 1 of 3,276 lists was wrong and 581 incomplete. In 10063 
 
 A trigger that is no cause has the sites that it opened. Giving it a site that had loss already claimed another fault's drops, and doubting that made lists incomplete which had been exact.
 
+After that, seeds 30000 to 30599 had no wrong list in 1,318, and 202 incomplete. `sim generate --lists` on 30 seeds from 71000000 had 2 wrong incidents, of which one was the trigger's and is mended, and from 72100000 had 1.
+The two that remain, W220 and W221, are wrong at 8018822 too. In both the list follows the causes that the search names.
+
 ## Packets are costly
 
 On one node with 10,000 packets a second, reading 200,000 for every question made `why` take 0.6 s, and still left a 60 s impact inexact. With a glance first, 50,000 for a share, a million for an impact,

@@ -24,12 +24,28 @@ trace read the fields that it knew and passed over the rest.
   rightly by luck: it would have had no route anywhere. So a switch whose routes to the source are all in another VRF is doubted.
 - With both of a rack's switches dead, only the first death was named. Each failing branch now cites all of them.
 - On real FRR, a blackhole on one of a rack's two leaves also blamed that leaf's old `network` line, since undoing it sends
-  everything to the other leaf. Such a line is now a cause only if the loss came with it. For a fault further upstream, on a
-  switch that leads only to one leaf, it is still named.
+  everything to the other leaf. Such a line is now a cause only if the loss came with it.
 - `forwardsAlike` compared declared fields only, so an entry that changed only its `only_protocol` began no new phase.
+
+## A second look
+
+A model that wrote none of it asked about 61 hand-made histories on a real node, 50 of them also on the release, and made nine
+states of a real FRR fabric of three tiers with a rack on two leaves. Protocols, nested racks and `impact` held.
+
+| Found | Now |
+|---|---|
+| On FRR, a blackhole above one leaf also blamed that leaf's old `network` line, complete and confirmed | An old line for a switch of the destination is plumbing if its undo only steers packets to another |
+| On FRR, with the cable to one leaf down, a total loss behind the other was a complete "half". The doubt looked only at the switch where the *lost* packets entered | A source's switch with unseen parts and no subnet in the rack puts a partial share in doubt. Giving it no share would be a guess: a removed gateway address looks the same |
+| An `attachment` for half of a prefix, with `"1"` for 1, or without `switch`, was dropped: a complete `no_fault` | Named, and incomplete. The number in quotes costs one more select for each rack, in the same batch |
+| Leaving out other VRFs broke four answers that the release got right by luck: a transit switch wholly in one VRF became a complete `no_route`, and a fault was missed where the `vrf` was on the arriving `link`, on the source's `attached`, or on a subnet under a default one. The rules read only the ways *out* of a switch | Where entries of another VRF are met, the ways in are read too. Comparing all routes back by length was dropped: a tenant with the same prefix would doubt every switch that has only a default route |
+| `vrf` of `Default` or 0 was another VRF | It is the default |
+| By accident, and in the release too: a static route that is deployed a second after it is saved had a second cause, the end of the adapter's `route_missing` | A tuple of no origin that came and went while the change was on its way is no cause |
+
+An unknown field on an entry for another port also makes an answer incomplete. That looked needless and is not: the field may be the end of a range.
 
 ## Left
 
+- W251: an `attachment` with its rack in its value. Finding it means reading every attachment for every question.
 - An unknown field is seen only on an entry that a trace reads, which it finds by `src` and `dst`. A field that negates those is missed.
-- A failed cable between a rack and one of its FRR switches is in no table, so that switch keeps its share. The answer is incomplete, and does not name the port.
+- A failed cable between a rack and one of its FRR switches is in no table, so that switch keeps its share. A partial loss is then incomplete.
 - Packets are taken to enter in equal shares. A host that uses one switch as a standby does not do that, and only counts show it.

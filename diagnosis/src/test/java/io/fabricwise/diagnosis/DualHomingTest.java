@@ -24,7 +24,9 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rack 0 also hangs off tor-1, and rack 2 off tor-3. */
 class DualHomingTest {
@@ -109,6 +111,43 @@ class DualHomingTest {
     fabric.derive("agg-1-1", member(2, "tor-3"), announcement);
 
     assertBlames(ask(0, 40), 0.5, deny, announcement);
+  }
+
+  @Test
+  void norIsItOneOfALossFurtherUpThatLeadsOnlyToThatSwitch() {
+    attach(2, "tor-3");
+    Tuple network = Tuple.of("network", Map.of("router", "tor-3", "prefix", rack(2)), Map.of());
+    RecordId announcement =
+        fabric.insert("config", network, new Source.Line("tor-3.conf", 7, "", "", ""));
+    connectTor3By("side", announcement);
+
+    RecordId deny = denyAt(20, "side", 12);
+
+    assertBlames(ask(10, 40), 1.0 / 3, deny);
+  }
+
+  private void connectTor3By(String device, RecordId announcement) {
+    fabric.insert("tor-0", Tuple.of("link", Map.of("peer", device), Map.of()), Source.INVENTORY);
+    fabric.insert(device, Tuple.of("link", Map.of("peer", "tor-3"), Map.of()), Source.INVENTORY);
+    fabric.derive(device, route("main", rack(2), "next", "tor-3"), announcement);
+    fabric.derive("tor-0", member(2, device), announcement);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aShareIsInDoubtWhileASwitchThatCannotShowItsPortHasNoSubnetInTheRack(boolean lostIt) {
+    attach(0, "tor-1");
+    Tuple unseen = Tuple.of("unseen", Map.of("part", "ports"), Map.of("advice", "probe"));
+    fabric.insert("tor-1", unseen, Source.INVENTORY);
+    if (lostIt) {
+      fabric.underive("tor-1", route("main", rack(0), "local", ""), fabric.at(5).removeLine(50));
+    }
+    RecordId line = denyAt(10, "tor-0", 12);
+
+    Answer answer = ask(0, 30);
+
+    assertThat(answer.causes()).map(RootCause::vertex).containsExactly(line);
+    assertThat(answer.complete()).isEqualTo(!lostIt);
   }
 
   @Test
@@ -228,6 +267,38 @@ class DualHomingTest {
     denyAt(10, "tor-1", 12);
 
     assertThat(ask(0, 30).verdict()).isEqualTo(Verdict.NO_FAULT);
+  }
+
+  static List<Map<String, Object>> attachmentsThatAreNotFollowed() {
+    return List.of(
+        Map.of("rack", "0", "switch", "tor-1"),
+        Map.of("rack", 0, "device", "tor-1"),
+        Map.of("rack", 0, "switch", "tor-1", "prefix", rack(0).upperHalf()),
+        Map.of("rack", 0, "switch", "tor-1", "prefix", "v4"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("attachmentsThatAreNotFollowed")
+  void anAttachmentThatCannotBeFollowedIsNamed(Map<String, Object> key) {
+    plug(0, "tor-1");
+    fabric.insert("inventory", Tuple.of("attachment", key, Map.of()), Source.INVENTORY);
+    denyAt(10, "tor-1", 12);
+
+    Answer answer = ask(0, 30);
+
+    assertThat(answer.missing()).containsExactly(new Missing("inventory", Reason.UNMODELLED));
+    assertThat(answer.context().unmodelled().toString()).contains("attachment(");
+  }
+
+  @Test
+  @ExpectedToFail(value = "W251", withExceptions = AssertionError.class)
+  void soIsOneThatHasItsRackInItsValue() {
+    plug(0, "tor-1");
+    Tuple bySwitch = Tuple.of("attachment", Map.of("switch", "tor-1"), Map.of("rack", 0));
+    fabric.insert("inventory", bySwitch, Source.INVENTORY);
+    denyAt(10, "tor-1", 12);
+
+    assertThat(ask(0, 30).verdict()).isNotEqualTo(Verdict.NO_FAULT);
   }
 
   @Test

@@ -139,9 +139,10 @@ class EntryFieldsTest {
     assertThat(ask(PAIR).verdict()).isEqualTo(Verdict.NO_FAULT);
   }
 
-  @Test
-  void oneInTheDefaultVrfDoes() {
-    Tuple discard = with(route("pinned", rack(2), "discard", ""), true, "vrf", "default");
+  @ParameterizedTest
+  @ValueSource(strings = {"default", "Default", "", "0"})
+  void oneInTheDefaultVrfDoes(String vrf) {
+    Tuple discard = with(route("pinned", rack(2), "discard", ""), true, "vrf", vrf);
 
     RecordId line = add(10, "tor-0", discard, 12);
 
@@ -164,6 +165,47 @@ class EntryFieldsTest {
     add(10, "tor-0", with(route("main", rack(0), "local", ""), false, "vrf", "red"), 13);
 
     assertThat(ask(PAIR).missing()).contains(new Missing("tor-0", Reason.UNMODELLED));
+  }
+
+  private static Tuple inRed(Tuple entry) {
+    return with(entry, false, "vrf", "red");
+  }
+
+  @Test
+  void orASwitchOnTheWayHasBothEndsOnlyInAnotherVrf() {
+    add(10, "agg-0-0", inRed(route("main", rack(2), "group", "to-2")), 12);
+    add(10, "agg-0-0", inRed(route("main", rack(0), "group", "to-0")), 13);
+
+    assertThat(ask(PAIR).missing()).contains(new Missing("agg-0-0", Reason.UNMODELLED));
+  }
+
+  static List<Arguments> waysIntoAnotherVrf() {
+    return List.of(
+        Arguments.of("tor-0", Tuple.of("attached", Map.of("prefix", rack(0)), Map.of())),
+        Arguments.of("tor-0", route("pinned", rack(0).upperHalf(), "local", "")),
+        Arguments.of("agg-0-0", Tuple.of("link", Map.of("peer", "tor-0"), Map.of())));
+  }
+
+  @ParameterizedTest
+  @MethodSource("waysIntoAnotherVrf")
+  void aDiscardInTheVrfThatThePacketsComeInByIsNotPassedOver(String device, Tuple wayIn) {
+    add(0, device, inRed(wayIn), 11);
+    add(10, device, inRed(route("pinned", rack(2), "discard", "")), 12);
+
+    assertThat(ask(PAIR).missing()).containsExactly(new Missing(device, Reason.UNMODELLED));
+  }
+
+  @Test
+  void aManagementVrfWithADefaultRouteRaisesNoDoubt() {
+    Tuple port = Tuple.of("link", Map.of("peer", "console"), Map.of());
+    for (String device : List.of("tor-0", "agg-0-0", "tor-2")) {
+      add(0, device, inRed(route("main", Prefix.ANY_V4, "next", "console")), 11);
+      add(0, device, inRed(port), 11);
+    }
+
+    RecordId deny = add(10, "tor-2", acl(1, 0, "deny"), 12);
+
+    assertBlames(ask(PAIR), deny);
   }
 
   static List<Arguments> unknownFields() {

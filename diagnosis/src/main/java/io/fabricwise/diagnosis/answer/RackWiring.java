@@ -51,6 +51,29 @@ final class RackWiring {
     return doubts;
   }
 
+  /**
+   * The doubts about a partial loss. The source's other switches are taken to pass their share, but
+   * one with no subnet in the rack has probably lost its cable, and takes none.
+   */
+  static List<Answer.Unseen> unsureShare(
+      History history, PathHistory path, Branch lost, long time) {
+    PathHistory.Phase phase = path.at(time);
+    return path.flow().src().switches().stream()
+        .filter(device -> !device.equals(lost.hops().getFirst().device()))
+        .filter(device -> phase.switches().contains(device))
+        .filter(_ -> phase.lostShare(_ -> true) < 1 - 1e-9)
+        .filter(device -> subnet(path, device, time).isEmpty())
+        .filter(device -> hasUnseenParts(history, device, time))
+        .map(
+            device ->
+                new Answer.Unseen(
+                    List.of(device),
+                    "the share that is lost, since it has no subnet in %s, and so may take none of those packets"
+                        .formatted(path.flow().src().prefix()),
+                    "see whether its port to the rack is down"))
+        .toList();
+  }
+
   private static boolean hasUnseenParts(History history, String device, long time) {
     Read.Select unseen = Read.Select.at(device, Relations.UNSEEN, KeyFilter.ALL, time);
     return !history.read(unseen).items().isEmpty();
@@ -68,14 +91,7 @@ final class RackWiring {
   /** Hosts hand a packet to a switch's routes only as their gateway, and for another subnet. */
   private static Optional<String> whyBridged(PathHistory path, String device, long time) {
     FlowClass flow = path.flow();
-    KeyFilter toSource = KeyFilter.ALL.overlaps("dst", flow.headers().src());
-    Probe routes = new Probe(device, Relations.ROUTE, toSource);
-    Optional<Tuple> subnet =
-        path.tablesAt(time).read(List.of(routes)).getFirst().stream()
-            .map(Entry::tuple)
-            .filter(route -> Relations.isMatchEntry(route.shape()) && toSource.matches(route))
-            .filter(route -> List.of("local", "flows").contains(route.text("action")))
-            .max(Comparator.comparingInt(route -> route.prefix("dst").length()));
+    Optional<Tuple> subnet = subnet(path, device, time);
     if (subnet.isEmpty()) {
       return Optional.of("it has no subnet in " + flow.src().prefix());
     }
@@ -84,5 +100,15 @@ final class RackWiring {
         .map(route -> route.prefix("dst"))
         .filter(prefix -> prefix.contains(flow.headers().dst()))
         .map(prefix -> "both ends are in its subnet " + prefix);
+  }
+
+  private static Optional<Tuple> subnet(PathHistory path, String device, long time) {
+    KeyFilter toSource = KeyFilter.ALL.overlaps("dst", path.flow().headers().src());
+    Probe routes = new Probe(device, Relations.ROUTE, toSource);
+    return path.tablesAt(time).read(List.of(routes)).getFirst().stream()
+        .map(Entry::tuple)
+        .filter(route -> Relations.isMatchEntry(route.shape()) && toSource.matches(route))
+        .filter(route -> List.of("local", "flows").contains(route.text("action")))
+        .max(Comparator.comparingInt(route -> route.prefix("dst").length()));
   }
 }

@@ -31,6 +31,7 @@ final class UnprovenLoss {
     long moment = spell.moment(losses.span().until());
     List<Answer.Unseen> doubts = new ArrayList<>();
     for (Leak leak : spell.at(moment)) {
+      doubts.addAll(RackWiring.unsureShare(scope.history(), leak.path(), leak.branch(), moment));
       List<String> device = List.of(leak.branch().last().device());
       if (scope.counts().probesPass(leak, losses.countedUntil())) {
         doubts.add(

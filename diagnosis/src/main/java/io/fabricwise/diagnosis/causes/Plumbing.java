@@ -5,11 +5,14 @@ import io.fabricwise.diagnosis.control.Change;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Tuple;
 import io.fabricwise.model.Value;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Lines that say of themselves that they only connect things, as a session or an address does.
@@ -38,9 +41,17 @@ final class Plumbing {
    */
   static boolean closesTheWay(Trial trial) {
     Branch lost = trial.last().branch();
-    return (isPlumbing(trial.last().change())
-            || trial.trace().reached().takesAnotherExitThan(lost.last().device()))
+    Change change = trial.last().change();
+    return (isPlumbing(change)
+            || Stream.concat(Stream.of(lost.last().device()), names(change))
+                .anyMatch(trial.trace().reached()::takesAnotherExitThan))
         && !Steering.reaches(trial.trace(), lost);
+  }
+
+  /** A line says which switch it is for in one of its fields, whatever that is called. */
+  private static Stream<String> names(Change change) {
+    Tuple line = change.record().tuple();
+    return IntStream.range(0, line.shape().size()).mapToObj(line::get).map(Value::toString);
   }
 
   /** Notes the lines that end the loss alone and were not named, so that no set brings them in. */

@@ -48,7 +48,7 @@ final class RackListings {
   private final List<Coverage> coverages = new ArrayList<>();
   private final TreeMap<Prefix, List<Listed>> byPrefix = new TreeMap<>();
   private final ListMultimap<Tuple.Key, StateRecord> versions;
-  private final ListMultimap<Value, Listed> attachments;
+  private final ListMultimap<String, Listed> attachments;
 
   /** Takes the results of selects of {@code rack} over a span, with their filters. */
   RackListings(
@@ -71,7 +71,10 @@ final class RackListings {
     filters(rack -> KeyFilter.ALL.overlaps("prefix", prefix(rack)))
         .forEach(filter -> reads.add(Inventory.select(Relations.RACK, filter, earliest, until)));
     int rackReads = reads.size();
-    filters(RackListings::byNumber)
+    Stream.concat(
+            filters(RackListings::byNumber).stream(),
+            filters(rack -> KeyFilter.ALL.where("rack", Value.of(number(rack)))).stream())
+        .distinct()
         .forEach(
             filter -> reads.add(Inventory.select(Relations.ATTACHMENT, filter, earliest, until)));
     List<Result<StateRecord>> more = reads.isEmpty() ? List.of() : history.read(reads);
@@ -92,7 +95,7 @@ final class RackListings {
                 .flatMap(result -> Listed.in(result, earliest, until, Tuple::equals).stream())
                 .filter(each -> each.tuple().find("rack") != null)
                 .iterator(),
-            each -> each.tuple().get("rack"));
+            RackListings::number);
   }
 
   private List<Listed> racks(Result<StateRecord> result, long from) {
@@ -122,6 +125,11 @@ final class RackListings {
     return KeyFilter.ALL.where("rack", rack.tuple().get("rack"));
   }
 
+  /** As text, so that an attachment that has it in quotes is found too. */
+  private static String number(Listed listed) {
+    return listed.tuple().get("rack").toString();
+  }
+
   /** What each of its reads vouched for. */
   List<Coverage> coverages() {
     return coverages;
@@ -142,15 +150,20 @@ final class RackListings {
   /** Empty if other racks have all its addresses. */
   private Optional<Rack> rack(Listed listed) {
     Prefix prefix = prefix(listed);
-    List<Listed> further =
-        attachments.get(listed.tuple().get("rack")).stream()
-            .filter(each -> Endpoint.attaches(each.tuple(), prefix))
-            .toList();
+    List<Unclear> doubts = new ArrayList<>();
+    List<Listed> further = new ArrayList<>();
+    for (Listed each : attachments.get(number(listed))) {
+      Optional<String> problem = problem(each.tuple(), prefix);
+      if (problem.isPresent() && each.to() > since) {
+        doubts.add(new Unclear(each.record().id(), problem.get()));
+      } else if (problem.isEmpty() && Endpoint.attaches(each.tuple(), prefix)) {
+        further.add(each);
+      }
+    }
     List<Listed> inSpan = further.stream().filter(each -> each.to() > since).toList();
     List<String> switches = inSpan.stream().map(each -> tor(each.tuple())).sorted().toList();
 
     List<Attachment> throughout = new ArrayList<>(List.of(Attachment.to(tor(listed.tuple()))));
-    List<Unclear> doubts = new ArrayList<>();
     for (String former : stillAttached(listed)) {
       if (!switches.contains(former)) {
         throughout.add(Attachment.to(former));
@@ -186,6 +199,24 @@ final class RackListings {
                     listed.from(),
                     listed.to(),
                     List.copyOf(doubts)));
+  }
+
+  /** Why an attachment that may be for some of these addresses cannot be followed. */
+  private static Optional<String> problem(Tuple attachment, Prefix addresses) {
+    Value only = attachment.find("prefix");
+    Prefix part = only == null ? addresses : KeyFilter.prefixOf(only);
+    if (part == null) {
+      return Optional.of("its field 'prefix' is no prefix");
+    } else if (!part.overlaps(addresses)) {
+      return Optional.empty();
+    } else if (!part.contains(addresses)) {
+      return Optional.of("it is for a part of %s. List the parts as prefixes".formatted(addresses));
+    } else if (attachment.get("rack") instanceof Value.Text) {
+      return Optional.of("its field 'rack' is no number");
+    }
+    return attachment.find("switch") == null
+        ? Optional.of("it has no field 'switch'")
+        : Optional.empty();
   }
 
   /**

@@ -52,8 +52,8 @@ public record Endpoint(
   /** Whether an {@code attachment} tuple is one for these addresses of its rack. */
   public static boolean attaches(Tuple attachment, Prefix addresses) {
     Value only = attachment.find("prefix");
-    Prefix prefix = only == null ? null : KeyFilter.prefixOf(only);
-    return attachment.find("switch") != null && (prefix == null || prefix.contains(addresses));
+    Prefix prefix = only == null ? addresses : KeyFilter.prefixOf(only);
+    return attachment.find("switch") != null && prefix != null && prefix.contains(addresses);
   }
 
   /** All that it hangs off in the span that is asked about, the rack's own first. */

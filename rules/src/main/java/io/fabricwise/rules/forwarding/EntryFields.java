@@ -5,6 +5,7 @@ import io.fabricwise.model.Tuple;
 import io.fabricwise.model.Value;
 import io.fabricwise.model.packet.IpProtocol;
 import io.fabricwise.rules.lang.Declaration;
+import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -50,6 +51,9 @@ public final class EntryFields {
           Relations.MEMBER,
           Relations.FLOW);
 
+  /** As with a port or a protocol, 0 names none. */
+  private static final Set<String> DEFAULT_VRF = Set.of(Location.DEFAULT_VRF, "", "0");
+
   private EntryFields() {}
 
   /** Whether a value field is known to say nothing of where packets go. */
@@ -59,7 +63,9 @@ public final class EntryFields {
 
   public static String vrf(Tuple tuple) {
     Value vrf = tuple.find(Relations.VRF);
-    return vrf == null || vrf.toString().isEmpty() ? Location.DEFAULT_VRF : vrf.toString();
+    return vrf == null || DEFAULT_VRF.contains(vrf.toString().toLowerCase(Locale.ROOT))
+        ? Location.DEFAULT_VRF
+        : vrf.toString();
   }
 
   /** Whether the packets in this VRF never meet the entry. */

@@ -86,4 +86,4 @@ and adjoining seconds in one read, `why` takes 0.1 to 0.2 s and the impact is ex
 
 `impact` searched for causes just before each change showed on each broken pair's path. In the middle of a rollout a search tries all the first state's plumbing, and took 2 to 3 s, against 0.05 s at rest.
 Those stages are now searched only for a change that had reached the path. On the lab's saved history that took the list from 16.5 s to 5.0 s (single runs).
-What is left is one search that `why` needs too, to judge a link's transient. On the lab itself, sharing two cores with it, the list took over 10 s once, and later 10 s and 9 s, against 40 s and no pair.
+What is left is one search that `why` needs too, to judge a link's transient. On the lab itself, sharing two cores with it, four runs took over 10 s, 10 s, 9 s and 14 s, against 40 s and no pair. So the aim of 10 s is not met, and that search is the next thing to speed up.

@@ -9,7 +9,7 @@
 | N85 | Yes | `port_down` now follows the port both ways between shut and suspected, and a loss is judged by the port's state at that moment. The earlier fix did only one way, which was N91 |
 | N99 | Yes | Filters on a default qdisc are listed. `log`, a named counter and a trace are harmless with any of their known options, as is a dormant table |
 | N73 | On the switch's own machine | The daemon traces a packet that misses. If it cannot, the miss is doubted |
-| N69, N71 | No | The listing is byte for byte that of a healthy switch. `no_fault` states each as assumed |
+| N69, N71 | Only a port that the inventory names | Otherwise the listing is byte for byte that of a healthy switch. `no_fault` states each as assumed |
 | N70 | No | The chance is stated, and may be 1 in 1,000 at most |
 
 ## N73
@@ -27,6 +27,9 @@
 
 Making these incomplete would make every answer about a real fabric incomplete, for ever: no record could end the doubt. So `complete` means that the tables deliver, probes arrived, and nothing that was listed could tell
 them from other packets. `context.assumed` gives the rest. Their old tests asked a listing to differ from an identical one, and now ask that the limit is recorded.
+
+A model that wrote none of it found that a part of N69 can be seen: the inventory may name a rack's port. If that is missing or down while the rack is still routed on a bridge, it is now selective. The inventory
+has one port for a prefix on a switch, so the other servers' ports stay assumed. One that is shut and on no bridge is listed, but so is every spare port.
 
 N70's limit was 1 in 20 for each next hop, which on four paths is about 1 in 8 that some path has no probe. That is not complete. Any limit is a choice; this one is the strictest power of ten that the least set-up, four
 addresses on two paths, meets (1 in 4,096). Four paths now need six addresses, eight need eight, and sixteen need eleven. These are computed.

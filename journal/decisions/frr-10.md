@@ -41,9 +41,20 @@ Whole listings were chosen over `ip monitor`'s events, since the kernel announce
 
 **Cost.** One more service on a router with 10.2 or later, and its table on the wire once a second. The real cases and the lab start it there, so they do not show FRR 10 without it. `Frr10Test` does, from a recording.
 
-## Two links that fail together (N110, open)
+## Two links that fail together (N110)
 
 Of 62 real cases on 10.3 with probes, 61 passed. In case 26 one complete answer named only the first of two links. I blamed the marks, which fell on the listing that a failure sets off, and moved them back.
 That guess was wrong: one run in six still failed. Both times the window ended just before the second link's `port_down`, since diagnosis could not yet tell whether that was a transient, and did not
-go on back before the first. The answer was true to the records, but those are dated when the listing comes, 70 to 130 ms after the sessions ended. Either the failure should be dated by its session's end, or
-the window should end before both.
+go on back before the first. My next guess was that the records were dated too late, since the listing comes 70 to 130 ms after the sessions end.
+
+A model that wrote none of it then replayed the failed run's history, asking every 10 to 100 ms with only the records of that moment. The wrong answer came for 3 s on end, with no lag at all, so neither the marks nor FRR 10
+were at fault. A hand-written history gives it too, with failures 0.04, 0.5 or 2 s apart. The second failure took over the first one's packets before rerouting could. That makes the first an outage and no transient, on the evidence of records
+after the window. The second was undecided, so the window was pulled back before it, and what was left looked final.
+
+| Option | Result |
+|---|---|
+| Date a failed link by its session's end | Not built. In that history it would have put both failures before the first withdrawal, which only hides the fault: links that fail further apart show it whatever their dates |
+| Vouch for less | Tried above. In the replay, a lag of 1 s only moved the start of the wrong answers |
+| **Do not pull a window back to between a failure's brief loss and the change that took over its packets** | The window ends before both, or the answer is `in_flight`. From 5 s on it names both, completely. A window that is asked to end there is answered as before |
+
+The test that asked for the earlier date went with that guess. `ReroutingTest` now asks every 20 ms instead. For as long as the failures are apart, 3 s later, an incomplete answer names only the first.

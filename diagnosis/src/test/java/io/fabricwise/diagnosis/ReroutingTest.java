@@ -4,6 +4,7 @@ import static io.fabricwise.diagnosis.TinyFabric.deny;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static io.fabricwise.diagnosis.TinyFabric.member;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
+import static io.fabricwise.diagnosis.TinyFabric.route;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -72,6 +73,29 @@ class ReroutingTest {
 
     assertThat(askUntil(6).verdict()).isEqualTo(verdict);
     assertThat(askUntil(50).verdict()).isEqualTo(verdict);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.04, 0.5, 2})
+  void noWindowIsMadeToEndBetweenTwoFailuresOfWhichTheSecondTakesOverTheLoss(double later) {
+    RecordId first = fabric.at(5).link(Op.INSERT, "agg-1-0", "tor-2");
+    fabric.at(5.01).underive("agg-1-0", member(2, "tor-2"), first);
+    RecordId second = fabric.at(5 + later).link(Op.INSERT, "agg-1-1", "tor-2");
+    fabric.at(5.01 + later).underive("agg-1-1", member(2, "tor-2"), second);
+    fabric.at(5.05 + later).underive("tor-0", route("main", rack(2), "group", "to-2"), second);
+
+    for (double now = 5.1 + later; now < 14; now += 0.02) {
+      Answer answer = askAt(now);
+      if (answer.complete() && answer.window().until().isAfter(instant(5))) {
+        assertThat(answer.causes())
+            .as("asked at %s, about %s", now, answer.window())
+            .extracting(RootCause::vertex)
+            .containsExactly(first, second);
+      }
+    }
+    assertThat(askAt(14).complete()).isTrue();
+    assertThat(askUntil(5.02).causes()).extracting(RootCause::vertex).containsExactly(first);
+    assertThat(askUntil(5.02).complete()).isTrue();
   }
 
   @Test

@@ -54,12 +54,14 @@ final class BridgePorts {
    *
    * @param interfaces the lines of {@code ip -oneline link}
    * @param gateways the interfaces that have a route into one of the switch's racks
+   * @param named the ports that the inventory gives those racks
    */
   static Stream<String> stray(
       List<String> links,
       List<String> interfaces,
       Set<String> gateways,
       Set<String> routed,
+      List<String> named,
       FormerPorts former) {
     Map<String, String> parents = new HashMap<>();
     interfaces.stream()
@@ -85,7 +87,21 @@ final class BridgePorts {
             .stream()
             .map(name -> name + " has gone from a rack's bridge"),
         ports.stream().flatMap(port -> misplaced(port, bridges)),
-        bridges.isEmpty() ? Stream.of() : unattached(interfaces, routed));
+        bridges.isEmpty()
+            ? Stream.of()
+            : Stream.concat(unattached(interfaces, routed), missing(named, interfaces)));
+  }
+
+  /** Any other port that is down and on no bridge looks like a spare one. */
+  private static Stream<String> missing(List<String> named, List<String> interfaces) {
+    List<String> cabled = cabled(interfaces.stream()).toList();
+    return named.stream()
+        .filter(port -> !cabled.contains(port))
+        .map(port -> port + ", which the inventory gives a rack, is missing or down");
+  }
+
+  private static Stream<String> cabled(Stream<String> interfaces) {
+    return interfaces.flatMap(line -> CABLED.matcher(line).results()).map(link -> link.group(1));
   }
 
   private static Stream<String> misplaced(Port port, List<String> racksBridges) {
@@ -99,10 +115,9 @@ final class BridgePorts {
   }
 
   private static Stream<String> unattached(List<String> interfaces, Set<String> routed) {
-    return interfaces.stream()
-        .filter(line -> !line.contains(" master ") && !line.contains("LOOPBACK"))
-        .flatMap(line -> CABLED.matcher(line).results())
-        .map(link -> link.group(1))
+    return cabled(
+            interfaces.stream()
+                .filter(line -> !line.contains(" master ") && !line.contains("LOOPBACK")))
         .filter(name -> !routed.contains(name))
         .filter(name -> interfaces.stream().noneMatch(child -> child.contains("@" + name + ":")))
         .map(name -> name + " has a cable, but is on no bridge and has no route");

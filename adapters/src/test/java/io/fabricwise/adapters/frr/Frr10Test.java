@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** FRR 10.3 leaves removals out of FPM. Its routers may or may not send their kernels' routes. */
 class Frr10Test {
@@ -99,15 +98,6 @@ class Frr10Test {
 
     assertThat(causes(answer)).containsExactlyInAnyOrder("link_down [a, x]", "link_down [a, y]");
     assertThat(answer.complete()).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(value = "N110", withExceptions = AssertionError.class)
-  void aFailedLinkIsDatedWhenItsSessionEndedAndNotWhenTheListingCame() throws IOException {
-    Answer answer = after("numbered-link-fails", true);
-
-    assertThat(answer.causes())
-        .allMatch(cause -> cause.time().isBefore(answer.window().since().plusMillis(50)));
   }
 
   @Test

@@ -600,6 +600,33 @@ class KernelListingTest {
         .anyMatch(that -> that.contains("no server's port or gateway went"));
   }
 
+  private static List<String> selectiveWithTheRackOn(String port, String listing) {
+    Inventory named =
+        Inventory.parse("fabric.txt", ("rack 1 10.1.1.0/24 leaf:" + port).getBytes(UTF_8));
+    return new KernelListing(listing)
+        .selective("leaf", named, new FormerPorts()).stream()
+            .map(entry -> entry.text("text"))
+            .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "== XDP\n5: swp2@if9: <BROADCAST> mtu 1500"})
+  void butItMissesAPortThatTheInventoryNames(String leftOfIt) {
+    String whole = TWO_PORTS + "== ROUTE\n10.1.1.0/24 dev hosts proto kernel scope link\n";
+    String listing = whole.replaceAll("5: swp2.*\n", "") + leftOfIt;
+
+    assertThat(selectiveWithTheRackOn("swp2", listing))
+        .containsExactly("bridge port swp2, which the inventory gives a rack, is missing or down");
+    assertThat(selectiveWithTheRackOn("swp2", whole)).isEmpty();
+    assertThat(List.of("swp1", "br0", "hosts"))
+        .allMatch(port -> selectiveWithTheRackOn(port, listing).isEmpty());
+  }
+
+  @Test
+  void aRoutedPortIsLeftToTheProbesWhateverItIsCalled() {
+    assertThat(selectiveWithTheRackOn("eth1", USUAL)).isEmpty();
+  }
+
   @Test
   void norCanItKnowWhoAnsweredForAServerOrWhatNoListingShows() {
     String usurped = USUAL.replace("02:00:00:00:00:08 REACHABLE", "02:00:00:00:00:99 REACHABLE");

@@ -59,6 +59,7 @@ final class PassingLoss implements RecordedForwarding.Passing {
   private void sort(
       List<Leak> shown, Scope scope, Ancestry ancestry, Incidents incidents, Scope.Span span) {
     long until = span.until();
+    boolean pulledBack = until < scope.span().until();
     Predicate<List<Leak>> wereSeen = leaks -> scope.counts().lostTo(leaks, until) > 0;
     Transients rerouting = new Transients(scope.history(), ancestry, incidents::isOnlyFailures);
     StartUp first =
@@ -74,7 +75,9 @@ final class PassingLoss implements RecordedForwarding.Passing {
         doubts.add(new Doubt(leak, recoveries.undecided(whole).stream().toList()));
         Known<Boolean> starting = first.includes(whole, until);
         Known<Boolean> passes =
-            starting.value() ? Known.fully(false) : rerouting.include(whole, span.since(), until);
+            starting.value()
+                ? Known.fully(false)
+                : rerouting.include(whole, span.since(), until, pulledBack);
         (starting.value() ? startUp : passes.value() ? transients : lasting).add(leak);
         doubts.add(new Doubt(leak, starting.lacks()));
         doubts.add(new Doubt(leak, passes.lacks()));

@@ -75,7 +75,7 @@ final class RulelessReplay {
       } else if (wasRemoved) {
         return returns(version, gaveWay, depth) ? Fact.of(version) : null;
       } else {
-        return gaveWay && hasLostAnInput(version, versions.get(index + 1).time(), depth)
+        return gaveWay && hasLostAnInput(version, versions.get(index + 1), depth)
             ? null
             : Fact.of(version);
       }
@@ -114,7 +114,9 @@ final class RulelessReplay {
   }
 
   /** An input that the version outlived while it stood was never needed. */
-  private boolean hasLostAnInput(StateRecord version, long displaced, int depth) {
+  private boolean hasLostAnInput(StateRecord version, StateRecord displacer, int depth) {
+    // An effect comes a moment after the change that took its input.
+    long displaced = Math.min(displacer.time(), past.triggers(displacer).getLast().time());
     Set<StateRecord> lost = new HashSet<>();
     past.reads()
         .<StateRecord>each(

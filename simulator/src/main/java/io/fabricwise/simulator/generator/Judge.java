@@ -61,7 +61,8 @@ public final class Judge {
       VERDICT,
       CAUSES,
       LOSS,
-      REPAIR
+      REPAIR,
+      TRIGGER
     }
 
     Mistake by(Reading reading) {
@@ -241,7 +242,12 @@ public final class Judge {
         .mistake(answer)
         .map(what -> new Mistake(Mistake.Part.CAUSES, what))
         .or(() -> spell.wrongLoss(loss).map(what -> new Mistake(Mistake.Part.LOSS, what)))
-        .or(() -> spell.wrongRepair(answer).map(what -> new Mistake(Mistake.Part.REPAIR, what)));
+        .or(() -> spell.wrongRepair(answer).map(what -> new Mistake(Mistake.Part.REPAIR, what)))
+        .or(
+            () ->
+                spell
+                    .wrongTrigger(answer, loss)
+                    .map(what -> new Mistake(Mistake.Part.TRIGGER, what)));
   }
 
   private Ruling right(Answer answer, Reading reading) {

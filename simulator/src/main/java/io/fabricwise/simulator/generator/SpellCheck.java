@@ -2,6 +2,8 @@ package io.fabricwise.simulator.generator;
 
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Loss;
+import io.fabricwise.model.answer.RootCause;
+import io.fabricwise.model.answer.Verdict;
 import io.fabricwise.simulator.generator.Timeline.Stage;
 import io.fabricwise.simulator.generator.Walk.Way;
 import io.fabricwise.simulator.run.check.Scorer;
@@ -233,6 +235,29 @@ final class SpellCheck {
     boolean named = fair.stream().anyMatch(step -> judge.isAt(made, step));
     return complain(!named || made > window.to(), "the change made at %s is none", made)
         .or(() -> complain(repair.applied() != finding.isOver(), "applied is " + repair.applied()));
+  }
+
+  /** The trigger is a step whose effect began the loss, at the beginning that the answer states. */
+  Optional<String> wrongTrigger(Answer answer, Loss loss) {
+    RootCause trigger = answer.attribution().trigger();
+    Instant began = loss.began();
+    if (answer.verdict() != Verdict.CAUSE) {
+      return complain(trigger != null, "is named, though no change began the loss");
+    } else if (trigger == null) {
+      return complain(
+          began != null && judge.seconds(began) > judge.recordedFrom() + Judge.STAMP_SECONDS,
+          "none is named");
+    }
+    // A transient that ran into the loss may date it, and yet did not begin it.
+    double stated = began == null ? beganAsThisSort() : judge.seconds(began);
+    double made = judge.seconds(trigger.time());
+    return complain(
+        DoubleStream.of(stated + Judge.STAMP_SECONDS, beganAsThisSort())
+            .mapToObj(from -> timeline.at(from).origins())
+            .flatMap(Set::stream)
+            .noneMatch(step -> judge.isAt(made, step)),
+        "the change made at %s did not begin the loss",
+        made);
   }
 
   /** When each cause is taken back. */

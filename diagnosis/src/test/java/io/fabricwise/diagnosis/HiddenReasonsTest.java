@@ -95,6 +95,47 @@ class HiddenReasonsTest extends CauseCase {
   }
 
   @Test
+  void aSpareLineThatTookOverIsNoCauseBesideTheRemovalThatLetIt() {
+    RecordId own = write(1, Op.INSERT, announce("own", "tor-2"));
+    fabric.derive("tor-0", ROUTE, fabric.derive("app", SITE, own));
+    RecordId spare = write(5, Op.INSERT, announce("spare", "tor-0"));
+    RecordId removal = write(10, Op.DELETE, announce("own", "tor-2"));
+    moveTheRackHome(10.002, removal, spare);
+
+    assertThat(why().causes()).extracting(RootCause::vertex).contains(removal);
+    assertThat(why().complete() && why().causes().size() > 1).isFalse();
+  }
+
+  @Test
+  void aLineThatCameOnceTheKeyWasEmptyMayHaveLostToTheFirst() {
+    withdrawTheRack();
+    moveTheRackHome(20.002, write(20, Op.INSERT, announce("other", "tor-0")));
+
+    assertThat(why().missing()).containsExactly(APP);
+  }
+
+  @Test
+  void aFaultyLineThatIsEditedAndStillMisroutesIsNamedWithItsEdit() {
+    RuleApp app =
+        new RuleApp(
+            fabric,
+            """
+            relation pin(name: text | note: int).
+            pin: route(@"tor-0", "pinned", 10.0.2.0/24, "r", "local", "") :- pin(@"config", _, _).
+            """);
+    RecordId first = app.put(10, Tuple.of("pin", Map.of("name", "p"), Map.of("note", 1)));
+    RecordId edit = app.put(20, Tuple.of("pin", Map.of("name", "p"), Map.of("note", 2)));
+
+    assertConfirmed(why(), EACH_SUFFICIENT, first, edit);
+  }
+
+  private void moveTheRackHome(double at, RecordId... inputs) {
+    Tuple site = Tuple.of("site", Map.of("prefix", rack(2)), Map.of("leaf", "tor-0"));
+    fabric.derive(
+        "tor-0", route("main", rack(2), "local", ""), fabric.at(at).derive("app", site, inputs));
+  }
+
+  @Test
   void aListDoesNotGoWithAnOlderMember() {
     RecordId old = write(1, Op.INSERT, line("member", "harmless"));
     RecordId guilty = write(10, Op.INSERT, line("member", "guilty"));

@@ -37,8 +37,9 @@ final class IdleEdits {
     }
     List<Trial.Undo> withNewText = withOldText.stream().filter(each -> !each.equals(edit)).toList();
     Trace now = trials.run(withNewText).trace();
-    // Where a route is missing, no entry shows what else the new text keeps away.
-    return now.failing().stream().noneMatch(branch -> branch.outcome() == Outcome.NO_ROUTE)
+    // Only an entry that drops the packets shows all that the new text does to them.
+    return now.failing().stream()
+            .allMatch(branch -> branch.outcome() == Outcome.ACL_DENY || branch.outcome() == Outcome.DISCARD)
         && loseAlike(trials.run(withOldText).trace(), now);
   }
 

@@ -1,5 +1,10 @@
 package io.fabricwise.diagnosis.causes;
 
+import io.fabricwise.diagnosis.control.SwitchRelations;
+import io.fabricwise.model.packet.Outcome;
+import io.fabricwise.diagnosis.replay.Counterfactual;
+import io.fabricwise.diagnosis.control.Change;
+import io.fabricwise.diagnosis.compare.Candidates;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.control.App;
@@ -46,6 +51,7 @@ final class RulelessDoubts {
   private final ControlHistory past;
   private final BatchedReads reads;
   private final Trials trials;
+  private final LossOnset onset;
   private final Trial root;
   private final List<App> ruleless;
 
@@ -53,7 +59,8 @@ final class RulelessDoubts {
   private record Moved(
       StateRecord version, boolean putBack, long since, List<StateRecord> inputs) {}
 
-  RulelessDoubts(ControlHistory past, Trials trials) {
+  RulelessDoubts(ControlHistory past, Trials trials, LossOnset onset) {
+    this.onset = onset;
     this.trials = trials;
     this.past = past;
     this.reads = past.reads();
@@ -89,10 +96,24 @@ final class RulelessDoubts {
               news.isEmpty()
                   || isSumOfOthers(each, proof)
                   || hasChangedInput(each, proof)
+                  || wasSetOffAnyway(each, proof)
+                  || predatesADeploy(each, proof)
                   || news.get().stream().anyMatch(other -> mayAlter(other, each, premises, proof));
       reads
           .complete(() -> reads.filter(all, isDoubtful))
           .forEach(each -> apps.add(maker(each.version())));
+    }
+    List<Moved> byProofs = proofs.stream().map(moved::get).flatMap(List::stream).toList();
+    for (Trial failed : trials.failed(1)) {
+      if (failsOnAGuess(failed, solution)) {
+        reads
+            .complete(
+                () ->
+                    reads.filter(
+                        Stream.concat(byProofs.stream(), moved(failed).stream()).toList(),
+                        each -> isAReaction(each, failed)))
+            .forEach(each -> apps.add(maker(each.version())));
+      }
     }
     reads.<Trial>completeEach(
         trials.traced(solution.size()), failed -> apps.addAll(outranksItsOlderEntry(failed)));
@@ -168,7 +189,10 @@ final class RulelessDoubts {
             }
             List<StateRecord> causes = reads.causes(version);
             level.addAll(takenAway ? reads.filter(causes, proof.world()::descends) : causes);
-            if (next != null && proof.world().descends(next)) {
+            if (takenAway) {
+              Optional.ofNullable(past.recordOf(proof.world().at(DeviceKey.of(version))))
+                  .ifPresent(level::add);
+            } else if (next != null && proof.world().descends(next)) {
               level.add(next);
             }
             if (version.op().adds()) {
@@ -240,6 +264,63 @@ final class RulelessDoubts {
                   && !proof.world().descends(last);
             })
         .isEmpty();
+  }
+
+  /**
+   * Whether a change that stands set a tuple off, and the replay takes it back only since some
+   * input differs. Citations do not say what the app makes of that change with the other input.
+   */
+  private boolean wasSetOffAnyway(Moved moved, Trial proof) {
+    Counterfactual world = proof.world();
+    StateRecord made = moved.putBack() ? successor(moved.version()) : moved.version();
+    return made != null
+        && made.op().adds()
+        && world.descends(made)
+        && !world.descends(past.triggers(made).getLast())
+        && world.undone().stream().noneMatch(Change.Deploy.class::isInstance)
+        && (moved.putBack()
+            || !reads
+                .filter(
+                    moved.inputs(),
+                    input -> world.descends(input) && world.at(DeviceKey.of(input)) != null)
+                .isEmpty());
+  }
+
+  /** A version that came while a tuple was away has never shown that it would make it. */
+  private boolean predatesADeploy(Moved moved, Trial proof) {
+    return moved.putBack()
+        && past.rulebook().makers(moved.version()).stream()
+            .flatMap(app -> app.deploys().stream())
+            .anyMatch(
+                deploy ->
+                    deploy.time() > moved.since() && !proof.world().undone().contains(deploy));
+  }
+
+  /**
+   * If undoing what began the loss is not enough, later changes are in the way, and the app has
+   * never had those without it. Only an entry that drops, or the same line's later text, shows that
+   * they are.
+   */
+  private boolean failsOnAGuess(Trial failed, Solution solution) {
+    Trial.Undo undo = failed.last();
+    Outcome outcome = failed.trace().failing().getFirst().outcome();
+    return undo.change().time() <= onset.time()
+        && onset.includes(undo.change(), undo.branch())
+        && (solution.size() > 1
+            || solution.changes().stream().allMatch(cause -> cause.time() < undo.change().time()))
+        && outcome != Outcome.ACL_DENY
+        && outcome != Outcome.DISCARD
+        && solution.changes().stream()
+            .map(cause -> DeviceKey.of(cause.record()))
+            .anyMatch(line -> !line.equals(DeviceKey.of(undo.change().record())));
+  }
+
+  /** Whether an app, and not a switch by itself, moved the tuple for a replay's undone change. */
+  private boolean isAReaction(Moved moved, Trial trial) {
+    StateRecord made = moved.putBack() ? successor(moved.version()) : moved.version();
+    return made != null
+        && !SwitchRelations.REPORTED.contains(made.tuple().relation())
+        && trial.world().descends(made);
   }
 
   /** What the control plane has gained since a time and still holds, if no tuple is made of it. */

@@ -130,10 +130,10 @@ final class UndoResults {
             () -> byOtherSlots(trial),
             () -> byRerouting(trial, trial.trace()),
             () -> byCatchingUp(trial),
-            () -> heldBack.in(trial),
             () -> byAnotherCut(trial),
             () -> byAnUnheardChange(trial),
-            () -> byAHiddenChange(trial))
+            () -> byAHiddenChange(trial),
+            () -> heldBack.in(trial))
         .map(Supplier::get)
         .filter(switches -> !switches.isEmpty())
         .<UndoResult>map(UndoResult.Depends::new)
@@ -315,12 +315,13 @@ final class UndoResults {
       return List.of();
     }
     Set<String> failed = new HashSet<>();
-    for (Pending each : pending.of(trial)) {
-      StateRecord change = each.change().record();
+    long recent = past.time() - Durations.TRANSIENT;
+    for (StateRecord change :
+        reads.complete(() -> pending.inputsAfter(recent, trial, past, _ -> true)).keySet()) {
       if (change.source() instanceof Source.Event event
           && change.op().adds()
-          && change.time() > past.time() - Durations.TRANSIENT
-          && !trial.world().undone().contains(each.change())) {
+          && change.time() > recent
+          && !trial.world().descends(change)) {
         failed.addAll(event.devices());
       }
     }

@@ -196,7 +196,7 @@ public final class Judge {
             ? Math.min(earliest, Math.floor(moment.seconds()))
             : earliest;
     since =
-        silentLossTurns(since) || mayShowOnlyIn(since, new Span(Math.ceil(since), moment.seconds()))
+        silentLossTurns(since) || mayShowOnlyIn(since, new Span(Math.ceil(since), moment.seconds())) || followsALoss(since)
             ? Math.ceil(since)
             : since;
     String what = null;
@@ -215,6 +215,16 @@ public final class Judge {
   private boolean mayShowOnlyIn(double edge, Span rest) {
     return oracle.timeline().leaksAt(edge).stream()
         .anyMatch(leak -> leak.site().isSilent() && !oracle.isEvident(leak, rest));
+  }
+
+  /** Whether the second that holds a window's start loses packets, and only before that start. */
+  private boolean followsALoss(double since) {
+    List<Leak> within =
+        oracle.timeline().leaks().stream()
+            .filter(leak -> leak.span().from() < Math.ceil(since))
+            .filter(leak -> leak.span().to() > Math.floor(since))
+            .toList();
+    return !within.isEmpty() && within.stream().allMatch(leak -> leak.span().to() <= since);
   }
 
   /** Whether silent loss begins or ends in the whole second that holds a moment. */

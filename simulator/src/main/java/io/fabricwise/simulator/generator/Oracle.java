@@ -125,7 +125,7 @@ public final class Oracle {
 
   /**
    * The oracle of the other packets, if some are lost on every path all through a window, and
-   * already were before the others' loss began, which still goes on.
+   * already were before the others' loss began. If that is over, they must have been lost from the start.
    */
   Optional<Oracle> besideStandingLoss(Span window) {
     double last = Math.nextDown(window.to());
@@ -135,7 +135,12 @@ public final class Oracle {
     }
     var others = new Oracle(reruns, src, dst, standing);
     if (others.timeline.leaksAt(last).isEmpty()) {
-      return Optional.empty();
+      boolean inWindow =
+          others.timeline.leaks().stream()
+              .anyMatch(leak -> leak.span().from() < window.to() && leak.span().to() > window.from());
+      return inWindow && lostOnEveryPath(new Span(Seconds.INITIAL, last)).containsAll(standing)
+          ? Optional.of(others)
+          : Optional.empty();
     }
     double began = others.timeline.spell(last, _ -> true).from();
     return began > Seconds.INITIAL

@@ -70,6 +70,8 @@ class JudgeTest {
           /loss/share    | 0.45                       | loss: share is 0.45, not 0.5
           /loss/at       | ["agg-0-0"]                | loss: is at [agg-0-0]
           /loss/symptom  | "no_route"                 | loss: symptom is no_route
+          /trigger       | null                       | trigger: none is named
+          /trigger/time  | "2026-06-01T12:00:02Z"     | trigger: the change made at 2
           /context/repair | null                      | repair: none is named
           /context/repair/applied | false             | repair: applied is false
           """)
@@ -85,6 +87,16 @@ class JudgeTest {
 
     assertThat(ruling.grade()).isEqualTo(Grade.WRONG);
     assertThat(ruling.reason()).startsWith(reason);
+  }
+
+  @Test
+  void aCompleteAnswerWithAPossibleCauseIsWrong() throws IOException {
+    Ruling ruling =
+        rule(
+            answer ->
+                answer.put("confirmed", false).putArray("possible").add(answer.at("/causes/0")));
+
+    assertThat(ruling.reason()).startsWith("possible: ");
   }
 
   @Test

@@ -29,7 +29,6 @@ class HardSeedsTest {
 
   @ParameterizedTest(name = "{1}")
   @CsvSource({
-    "13003001, a dead switch's link fails just before the repair",
     "13004593, a shutdown and a drain are both lifted during the loss",
     "20002567, an undo gives the same route but has moved it through a full table",
     "16009969, a removed route can stand in for one undo of three",
@@ -44,6 +43,15 @@ class HardSeedsTest {
   })
   void theAnswerIsRight(long seed, String story) {
     assertThat(survey(seed).misses()).as(story).isEmpty();
+  }
+
+  @Test
+  void aDeadSwitchWhoseLinkFailsJustBeforeTheRepairIsPossibleBesideTheTwoDrains()
+      throws IOException {
+    Answer answer = why(13003001, 3, 4, 12);
+
+    assertThat(answer.causes()).extracting("line").containsExactly(618, 626);
+    assertThat(answer.possible()).singleElement().isInstanceOf(RootCause.Event.class);
   }
 
   @Test

@@ -24,7 +24,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Filters on either leaf and discard routes, whose losses overlap in time or on one switch. */
 class MixedFiltersTest extends FilterCase {
@@ -209,7 +208,6 @@ class MixedFiltersTest extends FilterCase {
   }
 
   @Test
-  @ExpectedToFail(value = "W183", withExceptions = AssertionError.class)
   void aDenyThatWasLiftedBehindABlackholeDoesNotGoOn() {
     app.put(10, deny(NEAR, 22));
     app.put(40, hole(NEAR));
@@ -222,7 +220,6 @@ class MixedFiltersTest extends FilterCase {
   }
 
   @Test
-  @ExpectedToFail(value = "W184", withExceptions = AssertionError.class)
   void aHarmlessDefaultDenyGetsNoneOfAQuarantinesDrops() {
     app.put(0, open(FAR, 443));
     app.put(0, open(FAR, 22));
@@ -385,7 +382,8 @@ class MixedFiltersTest extends FilterCase {
       drop(FAR, second, second + 1, second == 42 ? 13 : 8 + second % 5);
     }
 
-    assertConfirmed(whySince(5), SINGLE, deny);
+    assertThat(whySince(5).causes()).extracting(RootCause::vertex).containsExactly(deny);
+    assertThat(whySince(5).missing()).containsExactly(new Missing(FAR, Reason.UNRECORDED));
   }
 
   @Test
@@ -440,8 +438,10 @@ class MixedFiltersTest extends FilterCase {
     app.put(40, open(FAR, 80));
 
     assertThat(whySince(5).context().earlier())
-        .flatExtracting(Loss::headers)
-        .containsExactly("10.0.0.0/24 to 10.0.2.0/24, any port but 22, 80, 443");
+        .extracting(Loss::headers, Loss::ended)
+        .containsExactlyInAnyOrder(
+            tuple(List.of("10.0.0.0/24 to 10.0.2.0/24, any port but 22, 80, 443"), null),
+            tuple(List.of(PORT + 80), instant(40)));
   }
 
   @Test
@@ -490,7 +490,6 @@ class MixedFiltersTest extends FilterCase {
   }
 
   @Test
-  @ExpectedToFail(value = "W171", withExceptions = AssertionError.class)
   void aPermitThatCameWithAnotherEditIsNamedWhenItGoes() {
     allow(0, FAR, 443, 5432);
     app.remove(40, open(FAR, 5432));

@@ -41,7 +41,7 @@ class TrafficTest extends FilterCase {
   }
 
   private DropBounds drops(int port) {
-    return since(5).drops(port(port), _ -> true, micros(5), OPEN);
+    return RandomTrafficTest.drops(fabric.through(110), port(port));
   }
 
   private Loss.Share share(int port, double shutAt) {
@@ -73,7 +73,7 @@ class TrafficTest extends FilterCase {
             scope -> new Traffic(scope.counts(), micros(later)),
             _ -> null);
 
-    assertThat(traffic.use(port(443), micros(10), OPEN).value()).isEqualTo(Use.IN_USE);
+    assertThat(traffic.use(port(443), 0, OPEN).value()).isEqualTo(Use.IN_USE);
   }
 
   @Test

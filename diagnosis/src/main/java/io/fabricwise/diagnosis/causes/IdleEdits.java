@@ -39,7 +39,9 @@ final class IdleEdits {
     Trace now = trials.run(withNewText).trace();
     // Only an entry that drops the packets shows all that the new text does to them.
     return now.failing().stream()
-            .allMatch(branch -> branch.outcome() == Outcome.ACL_DENY || branch.outcome() == Outcome.DISCARD)
+            .allMatch(
+                branch ->
+                    branch.outcome() == Outcome.ACL_DENY || branch.outcome() == Outcome.DISCARD)
         && loseAlike(trials.run(withOldText).trace(), now);
   }
 

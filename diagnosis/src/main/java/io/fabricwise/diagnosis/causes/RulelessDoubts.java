@@ -1,20 +1,18 @@
 package io.fabricwise.diagnosis.causes;
 
-import io.fabricwise.diagnosis.control.SwitchRelations;
-import io.fabricwise.model.packet.Outcome;
-import io.fabricwise.diagnosis.replay.Counterfactual;
-import io.fabricwise.diagnosis.control.Change;
-import io.fabricwise.diagnosis.compare.Candidates;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.control.App;
 import io.fabricwise.diagnosis.control.BatchedReads;
+import io.fabricwise.diagnosis.control.Change;
 import io.fabricwise.diagnosis.control.ControlHistory;
 import io.fabricwise.diagnosis.control.DeviceKey;
 import io.fabricwise.diagnosis.control.DeviceLog;
 import io.fabricwise.diagnosis.control.Fact;
 import io.fabricwise.diagnosis.control.Query;
+import io.fabricwise.diagnosis.control.SwitchRelations;
 import io.fabricwise.diagnosis.loss.tables.Origins;
+import io.fabricwise.diagnosis.replay.Counterfactual;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
@@ -23,6 +21,7 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.Value;
 import io.fabricwise.model.history.KeyFilter;
+import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.Decision;
 import io.fabricwise.rules.forwarding.Entry;
 import java.util.ArrayList;

@@ -196,7 +196,9 @@ public final class Judge {
             ? Math.min(earliest, Math.floor(moment.seconds()))
             : earliest;
     since =
-        silentLossTurns(since) || mayShowOnlyIn(since, new Span(Math.ceil(since), moment.seconds())) || followsALoss(since)
+        silentLossTurns(since)
+                || mayShowOnlyIn(since, new Span(Math.ceil(since), moment.seconds()))
+                || followsALoss(since)
             ? Math.ceil(since)
             : since;
     String what = null;

@@ -125,7 +125,8 @@ public final class Oracle {
 
   /**
    * The oracle of the other packets, if some are lost on every path all through a window, and
-   * already were before the others' loss began. If that is over, they must have been lost from the start.
+   * already were before the others' loss began. If that is over, they must have been lost from the
+   * start.
    */
   Optional<Oracle> besideStandingLoss(Span window) {
     double last = Math.nextDown(window.to());
@@ -137,7 +138,8 @@ public final class Oracle {
     if (others.timeline.leaksAt(last).isEmpty()) {
       boolean inWindow =
           others.timeline.leaks().stream()
-              .anyMatch(leak -> leak.span().from() < window.to() && leak.span().to() > window.from());
+              .anyMatch(
+                  leak -> leak.span().from() < window.to() && leak.span().to() > window.from());
       return inWindow && lostOnEveryPath(new Span(Seconds.INITIAL, last)).containsAll(standing)
           ? Optional.of(others)
           : Optional.empty();

@@ -96,15 +96,14 @@ final class PendingChanges {
 
   /** Whether every app that a replay runs makes statements, where it matters. */
   boolean areStated(Trial trial) {
-    return statedThrough(trial) > 0;
+    return !reads
+        .complete(() -> statedBy(trial.world().reliance().apps(), trial, past))
+        .containsValue(0L);
   }
 
-  long statedThrough(Trial trial) {
-    return reads
-        .complete(() -> statedBy(trial.world().reliance().apps(), trial, past))
-        .values()
-        .stream()
-        .reduce(past.time(), Math::min);
+  /** The origins of a replay's inputs since a time, stated or not. */
+  Set<StateRecord> madeSince(long time, Trial trial) {
+    return inputsAfter(time, trial, past, _ -> true).keySet();
   }
 
   /** Any change to a late key's inputs that its app has yet to state may be what holds it up. */
@@ -174,7 +173,7 @@ final class PendingChanges {
   }
 
   /** Any field of an input may matter to the rules, so every new version counts. */
-  SortedMap<StateRecord, SortedSet<Long>> inputsAfter(
+  private SortedMap<StateRecord, SortedSet<Long>> inputsAfter(
       long since, Trial trial, ControlHistory then, Predicate<StateRecord> unstated) {
     SortedMap<StateRecord, SortedSet<Long>> origins = new TreeMap<>(StateRecord.ORDER);
     reads.<Query>each(

@@ -60,7 +60,6 @@ final class UndoResults {
   private final LossOnset onset;
   private final PendingChanges pending;
   private final ReplayBasis basis;
-  private final HeldBack heldBack;
   private int replays;
 
   UndoResults(ControlHistory past, Trials trials, Solution solution, LossOnset onset) {
@@ -71,13 +70,12 @@ final class UndoResults {
     this.solution = solution;
     pending = new PendingChanges(past, trials);
     basis = new ReplayBasis(past, trials);
-    heldBack = new HeldBack(past, trials, basis, pending);
   }
 
   /** The solution, with what is left of it once nothing rests on a guess. */
   Solution judged() {
     Set<String> switches = new TreeSet<>(past.deviations().unordered());
-    switches.addAll(heldBack.beside(solution));
+    switches.addAll(portsThatMayBeShut());
     Set<Change> sure = new LinkedHashSet<>();
     Map<Change, Trial.Undo> open = new LinkedHashMap<>();
     List<Trial> smaller = new ArrayList<>();
@@ -103,6 +101,29 @@ final class UndoResults {
     }
     open.keySet().removeAll(sure);
     return solution.dependingOn(switches, List.copyOf(open.values()));
+  }
+
+  /** A port that seems late to come up may be shut by a change that no app has recorded yet. */
+  private List<String> portsThatMayBeShut() {
+    Trial root = trials.root();
+    Map<Boolean, List<Conformance.Late>> ports =
+        trials.candidates(root).late().stream()
+            .collect(
+                Collectors.partitioningBy(
+                    key -> key.place().key().relation().equals(Relations.PORT_DOWN)));
+    List<Conformance.Late> others = requireNonNull(ports.get(false));
+    if (others.isEmpty()) {
+      return List.of();
+    }
+    Counterfactual due = trials.caughtUp(others, root);
+    return requireNonNull(ports.get(true)).stream()
+        .map(Conformance.Late::place)
+        .filter(
+            port ->
+                reads.complete(
+                    () -> Derivation.at(reads, due.rules(Relations.PORT_DOWN), port, due) != null))
+        .map(DeviceKey::device)
+        .toList();
   }
 
   /** The replays that would give other causes, if they went the other way. */
@@ -132,8 +153,7 @@ final class UndoResults {
             () -> byCatchingUp(trial),
             () -> byAnotherCut(trial),
             () -> byAnUnheardChange(trial),
-            () -> byAHiddenChange(trial),
-            () -> heldBack.in(trial))
+            () -> byAHiddenChange(trial))
         .map(Supplier::get)
         .filter(switches -> !switches.isEmpty())
         .<UndoResult>map(UndoResult.Depends::new)
@@ -317,7 +337,7 @@ final class UndoResults {
     Set<String> failed = new HashSet<>();
     long recent = past.time() - Durations.TRANSIENT;
     for (StateRecord change :
-        reads.complete(() -> pending.inputsAfter(recent, trial, past, _ -> true)).keySet()) {
+        reads.complete(() -> pending.madeSince(recent, trial))) {
       if (change.source() instanceof Source.Event event
           && change.op().adds()
           && change.time() > recent

@@ -44,6 +44,7 @@ public final class Oracle {
   private final Map<Rerun, Timeline> undone = new HashMap<>();
 
   private final Supplier<Oracle> prompt;
+  private final Supplier<Timeline> whole;
 
   private record Rerun(Set<Undo> undos, Pace pace) {}
 
@@ -62,6 +63,7 @@ public final class Oracle {
     this.src = src;
     this.dst = dst;
     timeline = new Timeline(reruns, reruns.actual(), src, dst, apart);
+    whole = Suppliers.memoize(() -> apart.isEmpty() ? timeline : new Timeline(reruns, reruns.actual(), src, dst, Set.of()));
     prompt =
         Suppliers.memoize(
             () ->
@@ -76,6 +78,11 @@ public final class Oracle {
 
   Timeline timeline() {
     return timeline;
+  }
+
+  /** That of all the pair's packets, with those that this oracle leaves out. */
+  Timeline wholeTimeline() {
+    return whole.get();
   }
 
   Controllers controllers() {

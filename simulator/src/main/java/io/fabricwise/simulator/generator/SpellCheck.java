@@ -1,5 +1,6 @@
 package io.fabricwise.simulator.generator;
 
+import static java.util.Objects.requireNonNull;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Loss;
 import io.fabricwise.model.answer.RootCause;
@@ -32,6 +33,7 @@ final class SpellCheck {
   /** The counts place an edge of silent loss within this, once enough packets have been sent. */
   private static final double COUNTED_SECONDS = 2;
 
+  private final Oracle oracle;
   private final Scenario scenario;
   private final Timeline timeline;
   private final Finding finding;
@@ -43,6 +45,7 @@ final class SpellCheck {
   private final double ends;
 
   SpellCheck(Oracle oracle, Finding finding, Span window, Predicate<Leak> counts, Judge judge) {
+    this.oracle = oracle;
     this.finding = finding;
     this.window = window;
     this.counts = counts;
@@ -158,8 +161,8 @@ final class SpellCheck {
 
   /** A transient, or silent loss beside loss in the tables, may be counted in or left out. */
   private Optional<String> wrongPicture(Loss loss, double moment) {
-    List<Way> all = timeline.lostAt(moment, _ -> true);
-    List<Way> sure = timeline.lostAt(moment, counts.and(this::isSameSort));
+    List<Way> all = takenAt(moment, _ -> true);
+    List<Way> sure = takenAt(moment, counts.and(this::isSameSort));
     Set<String> outcomes = Way.outcomes(all);
     if (!outcomes.contains("off")) {
       if (!outcomes.contains(loss.symptom().word())) {
@@ -187,6 +190,21 @@ final class SpellCheck {
             && loss.share() <= most + tolerance
             && (loss.share() < 1 || most >= 1);
     return complain(!fits, "share is %s, not %s", loss.share(), least);
+  }
+
+  /** A place of loss that came with this spell has all that it takes, an older one's packets too. */
+  private List<Way> takenAt(double moment, Predicate<Leak> among) {
+    Timeline whole = oracle.wholeTimeline();
+    double before = Math.max(Seconds.INITIAL, Math.nextDown(finding.spell().from()));
+    var older = whole.at(before).lost().keySet();
+    return timeline.leaksAt(moment).stream()
+        .filter(among)
+        .map(Leak::site)
+        .flatMap(
+            site ->
+                requireNonNull((older.contains(site) ? timeline : whole).at(moment).lost().get(site))
+                    .stream())
+        .toList();
   }
 
   /** Only the counts show how much vanishes, or how much goes to each port. */
@@ -254,6 +272,9 @@ final class SpellCheck {
     }
     // A transient that ran into the loss may date it, and yet did not begin it.
     double stated = began == null ? beganAsThisSort() : judge.seconds(began);
+    if (loss.grew() != null && stated <= judge.recordedFrom() + Judge.STAMP_SECONDS) {
+      stated = judge.seconds(loss.grew());
+    }
     double made = judge.seconds(trigger.time());
     return complain(
         DoubleStream.of(stated + Judge.STAMP_SECONDS, beganAsThisSort())

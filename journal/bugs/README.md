@@ -6,8 +6,10 @@
 
 - [Clocks order what citations should (W186, W187, W188)](clocks-order-what-citations-should.md)
 - [The model is narrower than the network](model-narrower-than-the-network.md)
+- [One drop counter, divided by statistics: W184, W189, W190, W192, W193](one-drop-counter.md)
 - [The build's version, and hardened hosts (C68, C69)](packaging.md)
 - [Records: vouching for, or deleting, what was not seen](records-unseen.md)
+- [Replay guesses (W179, W180, W181, W200, W201, W202, W203)](replay-guesses.md)
 - [Secrets stored in the clear (N96)](secrets-by-their-place.md)
 - [The change that began the loss is left out (N93, N72, N87)](the-change-that-began-the-loss.md)
 - [Times read otherwise than they were meant (W199)](typed-times.md)
@@ -267,9 +269,6 @@
 - [W176: a version that declares no rules was trusted without a word](W176-ruleless-version-not-listed.md)
 - [W177: with clocks that differ, a repaired loss was described by its remnant](W177-repair-dated-early.md)
 - [W178: an unused deny was a cause behind an older quarantine](W178-unused-deny-behind-a-quarantine.md)
-- [W179: full table beside failures](W179-full-table-beside-failures.md)
-- [W180: drain beside a dead switch](W180-drain-beside-a-dead-switch.md)
-- [W181: slow shutdown beside a drain](W181-slow-shutdown-beside-a-drain.md)
 - [W182: late beginning of overlapping faults](W182-late-beginning-of-overlapping-faults.md)
 - [W183: a deny that was lifted behind a blackhole is listed as going on](W183-lifted-deny-goes-on.md)
 - [W184: a harmless default deny claims a quarantine's drops](W184-harmless-default-deny.md)

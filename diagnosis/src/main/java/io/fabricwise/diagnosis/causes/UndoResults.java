@@ -336,8 +336,7 @@ final class UndoResults {
     }
     Set<String> failed = new HashSet<>();
     long recent = past.time() - Durations.TRANSIENT;
-    for (StateRecord change :
-        reads.complete(() -> pending.madeSince(recent, trial))) {
+    for (StateRecord change : reads.complete(() -> pending.madeSince(recent, trial))) {
       if (change.source() instanceof Source.Event event
           && change.op().adds()
           && change.time() > recent

@@ -63,7 +63,12 @@ public final class Oracle {
     this.src = src;
     this.dst = dst;
     timeline = new Timeline(reruns, reruns.actual(), src, dst, apart);
-    whole = Suppliers.memoize(() -> apart.isEmpty() ? timeline : new Timeline(reruns, reruns.actual(), src, dst, Set.of()));
+    whole =
+        Suppliers.memoize(
+            () ->
+                apart.isEmpty()
+                    ? timeline
+                    : new Timeline(reruns, reruns.actual(), src, dst, Set.of()));
     prompt =
         Suppliers.memoize(
             () ->

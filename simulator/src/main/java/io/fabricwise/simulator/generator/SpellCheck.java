@@ -1,6 +1,7 @@
 package io.fabricwise.simulator.generator;
 
 import static java.util.Objects.requireNonNull;
+
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Loss;
 import io.fabricwise.model.answer.RootCause;
@@ -192,7 +193,9 @@ final class SpellCheck {
     return complain(!fits, "share is %s, not %s", loss.share(), least);
   }
 
-  /** A place of loss that came with this spell has all that it takes, an older one's packets too. */
+  /**
+   * A place of loss that came with this spell has all that it takes, an older one's packets too.
+   */
   private List<Way> takenAt(double moment, Predicate<Leak> among) {
     Timeline whole = oracle.wholeTimeline();
     double before = Math.max(Seconds.INITIAL, Math.nextDown(finding.spell().from()));
@@ -202,7 +205,8 @@ final class SpellCheck {
         .map(Leak::site)
         .flatMap(
             site ->
-                requireNonNull((older.contains(site) ? timeline : whole).at(moment).lost().get(site))
+                requireNonNull(
+                    (older.contains(site) ? timeline : whole).at(moment).lost().get(site))
                     .stream())
         .toList();
   }

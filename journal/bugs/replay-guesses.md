@@ -26,6 +26,7 @@ guess, and what depends is `possible`. [The design](../decisions/guesses.md) has
 | 61000217 | A change counted as stated once its *origin* was. An app states its own inputs, which may be another app's reaction half a minute later |
 | 61000184 | A failure and its repair both waited behind the undone failure. Only replays that lose had been tried with such entries freed |
 | 61000164, 61000402 | A hidden failure, under 5 s old, was taken for a lasting fault in a replay |
+| 61000454 (W232) | A transient dated the loss, so its trigger was looked for only where it last grew |
 | 61000074, 61000093 | A full table was taken to keep a route that a bug had cost its slot, or that only the replay moves |
 
 ## Apps without rules
@@ -40,14 +41,15 @@ Their replay is all guess, and `RulelessDoubts` says where that matters. Each ro
 | Two of those replaced by rules: any version since, and a failed undo of what began the loss | 300 | 3 | 13.4% |
 | A tuple that a standing change set off, and that only loses an input's value | 500 | 2 | 14.9% |
 
-Patching seed by seed bought nothing here either. I also called W203 fixed when a test of my own passed and its script did not: the test had the wrong mechanism.
+The last three rows had one patch that was later taken out. Patching seed by seed bought nothing here either. I also called W203 fixed when a test of my own passed and its script did not: the test had the wrong mechanism.
 
 ## Still open
 
 - W230, seed 61000391: an old link failure is left out beside a slow shutdown. Without it the simulator never makes a removal that it really made. Not traced further.
+- W231, seed 61000142: undoing a pinned route only uncovers an older deny, so its link's failure seems to be the only cause, and the loss a transient.
 - That checker undoes one record, where a line's undo gives it its previous content. So it calls an answer wrong that leaves out a new priority (W172), or
   edits that lead back to the faulty text (its seeds 61000547 and 61001162).
-- Its seed 61003282 names an edit whose undoing brings back an older, narrower deny, in an app without rules. Not traced.
+- In apps without rules, its seed 61003282 names an edit whose undoing brings back an older, narrower deny, and 61000507 names three lines where one is enough. Neither was traced.
 
 **Tests.** `HardMomentsTest`, `HardSeedsTest`, `HiddenReasonsTest`, `CausesAcrossRestartsTest.soIsOneThatADeclaredRuleStillGives` and
 `AllowListTest.everyRemovedPermitIsNamedAndNoneIsEnoughAlone`.

@@ -47,13 +47,25 @@ One is left, for a port that an app without statements may have shut. `ReplayBas
 
 Each is `sim generate` on seeds that had not been used, run once. The judge checks `trigger` from the second on.
 
-RUNS
+| Seeds | Code | Incidents | Wrong answers | In incidents | Incomplete |
+|---|---|--:|--:|--:|--:|
+| 61000000 | 8018822 | 242 | 36 | 6 | 6.5% |
+| 61000250 | The first design | 16 | 1, the judge's mistake about a trigger | 1 | 0.2% |
+| 61000270 | The same | 295 | 32 | 5 | 5.5% |
+| 61001000 | With rerouting widened | 51 | 0 | 0 | 6.5% |
+| 61002000 | With outages by class | 67 | 0 | 0 | 4.0% |
+| 61003000 | Without the special cases | 8 | 0 | 0 | 20% |
+
+The final code has had no run on unused seeds.
+Of the five incidents, 61000402 and the trigger of 61000454 (W232) are fixed, 61000435 and 61000521 were the judge not following the docs, and 61000391 is W230.
+The random checkers: 300 flow tables and 300 histories had no wrong answer, and 150 mixed programs had one, without rules. Of 250 programs with declared rules one was wrong, as W203.
 
 ## Wrong guesses
 
 - **That a change is stated once its origin is.** Each app states its own inputs. Going only by the input's relation then lost 84000006, so both are used.
 - **That a late entry may always catch up.** In a replay that delivers, that doubted a plain withdrawal on FRR. It now needs another pending change.
 - **That replaying a group's members for each moment is cheap.** It was where most stack samples of a slow run stood. Their recorded changes make the same steps.
+- **That a key of an app without rules could be followed back past tuples that came and went.** It mended one seed, and made a long window quadratic.
 - **That the judge's reruns take the time.** Diagnosis took 80% of a sweep, and in two slow seeds the repeats for order were half of all CPU.
 
 ## Changes to the judge
@@ -61,7 +73,7 @@ RUNS
 | Change | Why |
 |---|---|
 | A complete answer with `possible`, or a change in both lists, is wrong | New |
-| `trigger` must be a step that began the loss | New |
+| `trigger` must be a step that began the loss, or a cause that reached its app after that step | New. The simulator dates a write by its latest step, though an earlier one may arrive last |
 | Beside a deny as old as the records, the answer may be about a later outage that is over (61000435) | It always was so by the docs. The deny must be listed as going on |
 | A place of loss that came with an outage has the older outage's packets too (55100035) | The definition. The share is still one exact figure |
 | A window may start at the next whole second if that second lost packets only before the start (61000521) | The docs. No loss in the window is cut off |

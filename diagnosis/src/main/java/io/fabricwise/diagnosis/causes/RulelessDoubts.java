@@ -248,7 +248,7 @@ final class RulelessDoubts {
 
   /**
    * Whether something that a tuple was made of has since taken another value, which the replay
-   * leaves in place. That value may keep the tuple away, or make it again.
+   * leaves in place. That value may keep the tuple away, and a line's may make it again.
    */
   private boolean hasChangedInput(Moved moved, Trial proof) {
     return !reads
@@ -258,6 +258,7 @@ final class RulelessDoubts {
               StateRecord last = past.lastVersion(DeviceKey.of(input));
               return last != null
                   && last.op().adds()
+                  && (moved.putBack() || last.op().isBase())
                   && last.time() > moved.since()
                   && !last.tuple().equals(input.tuple())
                   && !proof.world().descends(last);

@@ -168,7 +168,7 @@ final class UndoResults {
       Set<DeviceKey> given = new LinkedHashSet<>();
       for (Decision hop : trial.hops()) {
         hop.matched().stream()
-            .filter(entry -> entry.id() == null || world.revives(hop.device()))
+            .filter(entry -> entry.id() == null)
             .filter(entry -> entry.tuple().relation().equals(Relations.ROUTE))
             .forEach(entry -> given.add(new DeviceKey(hop.device(), entry.tuple().key())));
       }

@@ -73,12 +73,7 @@ final class RulelessReplay {
         }
         wasRemoved = true;
       } else if (wasRemoved) {
-        if (returns(version, gaveWay, depth)) {
-          return Fact.of(version);
-        } else if (index == 0 || versions.get(index - 1).op().adds()) {
-          return null;
-        }
-        // It came and went on an empty key, so what had emptied that decides.
+        return returns(version, gaveWay, depth) ? Fact.of(version) : null;
       } else {
         return gaveWay && hasLostAnInput(version, versions.get(index + 1), depth)
             ? null

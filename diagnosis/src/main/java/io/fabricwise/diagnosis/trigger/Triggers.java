@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.trigger;
 
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.control.DeviceKey;
@@ -53,15 +54,19 @@ public final class Triggers {
    */
   public Known<Optional<Trigger>> of(
       Incident incident, List<RootCause> causes, @Nullable Long grew) {
-    List<TableStep> steps =
-        Stream.of(incident.began(), grew)
-            .flatMap(Stream::ofNullable)
+    List<Long> times =
+        Stream.concat(
+                Stream.of(incident.began(), grew).flatMap(Stream::ofNullable),
+                arrivalsBefore(grew, incident))
             .filter(time -> time > incident.recordingBegan())
-            .map(time -> new TableStep(incident.retracer(), time))
+            .distinct()
+            .sorted()
             .toList();
+    Supplier<Stream<TableStep>> steps =
+        () -> times.stream().map(time -> new TableStep(incident.retracer(), time));
     // A loss that begins as a failure's is not yet more than a transient.
     Optional<Turn> found =
-        Stream.concat(steps.stream().filter(TableStep::addsLoss), steps.stream())
+        Stream.concat(steps.get().filter(TableStep::addsLoss), steps.get())
             .map(this::turnIn)
             .flatMap(Optional::stream)
             .findFirst();
@@ -76,6 +81,19 @@ public final class Triggers {
       case Link.To(StateRecord origin) ->
           behind(turn, firstStated(beforeItsTimer(turn, origin)), causes, incident);
     };
+  }
+
+  /** A loss that a transient dates may have begun with any entry that came before it last grew. */
+  private Stream<Long> arrivalsBefore(@Nullable Long grew, Incident incident) {
+    Long began = incident.began();
+    if (began == null || grew == null) {
+      return Stream.empty();
+    }
+    List<RecordId> entries =
+        incident.trace().failing().stream().flatMap(branch -> branch.records().stream()).toList();
+    return Ancestry.found(ancestry.records(entries)).stream()
+        .map(StateRecord::time)
+        .filter(time -> began < time && time < Math.min(grew, began + Durations.TRANSIENT));
   }
 
   /**

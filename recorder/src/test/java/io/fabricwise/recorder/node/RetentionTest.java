@@ -275,7 +275,10 @@ class RetentionTest {
       lines.add("tor-1", Op.UNDERIVE, route(0, "group", "across"), null, line(31));
       recordAndAwaitForgetting(cluster, firstState);
 
-      assertThat(linesBlamed(cluster, "1", "0")).containsExactly("30", "31");
+      // The app makes no statements, and never wrote the route that line 30 would give.
+      JsonNode answer = why(cluster, A, "1", "0");
+      assertThat(answer.path("causes").findValuesAsText("line")).containsExactly("31");
+      assertThat(answer.path("possible").findValuesAsText("line")).containsExactly("30");
     }
   }
 

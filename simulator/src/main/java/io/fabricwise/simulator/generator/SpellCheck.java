@@ -280,8 +280,21 @@ final class SpellCheck {
       stated = judge.seconds(loss.grew());
     }
     double made = judge.seconds(trigger.time());
+    // A write is dated by the latest step that it needs, though an earlier one may arrive last.
+    double at = stated;
+    boolean arrivedLast =
+        finding.cures().stream()
+            .filter(cure -> cure.size() == 1)
+            .map(cure -> cure.getFirst().at())
+            .filter(step -> judge.isAt(made, step))
+            .flatMap(step -> oracle.reruns().actual().heard(step).stream())
+            .anyMatch(
+                heard ->
+                    heard <= at
+                        && timeline.at(at + Judge.STAMP_SECONDS).origins().stream()
+                            .anyMatch(origin -> made < origin && origin < heard));
     return complain(
-        DoubleStream.of(stated + Judge.STAMP_SECONDS, beganAsThisSort())
+        !arrivedLast && DoubleStream.of(stated + Judge.STAMP_SECONDS, beganAsThisSort())
             .mapToObj(from -> timeline.at(from).origins())
             .flatMap(Set::stream)
             .noneMatch(step -> judge.isAt(made, step)),

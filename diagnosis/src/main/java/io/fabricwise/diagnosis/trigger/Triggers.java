@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.trigger;
 
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.control.DeviceKey;
@@ -31,6 +30,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

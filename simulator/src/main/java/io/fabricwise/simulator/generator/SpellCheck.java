@@ -294,10 +294,11 @@ final class SpellCheck {
                         && timeline.at(at + Judge.STAMP_SECONDS).origins().stream()
                             .anyMatch(origin -> made < origin && origin < heard));
     return complain(
-        !arrivedLast && DoubleStream.of(stated + Judge.STAMP_SECONDS, beganAsThisSort())
-            .mapToObj(from -> timeline.at(from).origins())
-            .flatMap(Set::stream)
-            .noneMatch(step -> judge.isAt(made, step)),
+        !arrivedLast
+            && DoubleStream.of(stated + Judge.STAMP_SECONDS, beganAsThisSort())
+                .mapToObj(from -> timeline.at(from).origins())
+                .flatMap(Set::stream)
+                .noneMatch(step -> judge.isAt(made, step)),
         "the change made at %s did not begin the loss",
         made);
   }

@@ -60,7 +60,6 @@ final class UndoResults {
   private final LossOnset onset;
   private final PendingChanges pending;
   private final ReplayBasis basis;
-  private final HeldBack heldBack;
   private int replays;
 
   UndoResults(ControlHistory past, Trials trials, Solution solution, LossOnset onset) {
@@ -71,13 +70,12 @@ final class UndoResults {
     this.solution = solution;
     pending = new PendingChanges(past, trials);
     basis = new ReplayBasis(past, trials);
-    heldBack = new HeldBack(past, trials, basis, pending);
   }
 
   /** The solution, with what is left of it once nothing rests on a guess. */
   Solution judged() {
     Set<String> switches = new TreeSet<>(past.deviations().unordered());
-    switches.addAll(heldBack.beside(solution));
+    switches.addAll(portsThatMayBeShut());
     Set<Change> sure = new LinkedHashSet<>();
     Map<Change, Trial.Undo> open = new LinkedHashMap<>();
     List<Trial> smaller = new ArrayList<>();
@@ -105,6 +103,29 @@ final class UndoResults {
     return solution.dependingOn(switches, List.copyOf(open.values()));
   }
 
+  /** A port that seems late to come up may be shut by a change that no app has recorded yet. */
+  private List<String> portsThatMayBeShut() {
+    Trial root = trials.root();
+    Map<Boolean, List<Conformance.Late>> ports =
+        trials.candidates(root).late().stream()
+            .collect(
+                Collectors.partitioningBy(
+                    key -> key.place().key().relation().equals(Relations.PORT_DOWN)));
+    List<Conformance.Late> others = requireNonNull(ports.get(false));
+    if (others.isEmpty()) {
+      return List.of();
+    }
+    Counterfactual due = trials.caughtUp(others, root);
+    return requireNonNull(ports.get(true)).stream()
+        .map(Conformance.Late::place)
+        .filter(
+            port ->
+                reads.complete(
+                    () -> Derivation.at(reads, due.rules(Relations.PORT_DOWN), port, due) != null))
+        .map(DeviceKey::device)
+        .toList();
+  }
+
   /** The replays that would give other causes, if they went the other way. */
   private List<Trial> deciding() {
     Map<Set<Change>, Trial> all = new LinkedHashMap<>();
@@ -130,7 +151,6 @@ final class UndoResults {
             () -> byOtherSlots(trial),
             () -> byRerouting(trial, trial.trace()),
             () -> byCatchingUp(trial),
-            () -> heldBack.in(trial),
             () -> byAnotherCut(trial),
             () -> byAnUnheardChange(trial),
             () -> byAHiddenChange(trial))
@@ -148,7 +168,7 @@ final class UndoResults {
       Set<DeviceKey> given = new LinkedHashSet<>();
       for (Decision hop : trial.hops()) {
         hop.matched().stream()
-            .filter(entry -> entry.id() == null || world.revives(hop.device()))
+            .filter(entry -> entry.id() == null)
             .filter(entry -> entry.tuple().relation().equals(Relations.ROUTE))
             .forEach(entry -> given.add(new DeviceKey(hop.device(), entry.tuple().key())));
       }
@@ -315,12 +335,12 @@ final class UndoResults {
       return List.of();
     }
     Set<String> failed = new HashSet<>();
-    for (Pending each : pending.of(trial)) {
-      StateRecord change = each.change().record();
+    long recent = past.time() - Durations.TRANSIENT;
+    for (StateRecord change : reads.complete(() -> pending.madeSince(recent, trial))) {
       if (change.source() instanceof Source.Event event
           && change.op().adds()
-          && change.time() > past.time() - Durations.TRANSIENT
-          && !trial.world().undone().contains(each.change())) {
+          && change.time() > recent
+          && !trial.world().descends(change)) {
         failed.addAll(event.devices());
       }
     }

@@ -44,6 +44,7 @@ public final class Oracle {
   private final Map<Rerun, Timeline> undone = new HashMap<>();
 
   private final Supplier<Oracle> prompt;
+  private final Supplier<Timeline> whole;
 
   private record Rerun(Set<Undo> undos, Pace pace) {}
 
@@ -62,6 +63,12 @@ public final class Oracle {
     this.src = src;
     this.dst = dst;
     timeline = new Timeline(reruns, reruns.actual(), src, dst, apart);
+    whole =
+        Suppliers.memoize(
+            () ->
+                apart.isEmpty()
+                    ? timeline
+                    : new Timeline(reruns, reruns.actual(), src, dst, Set.of()));
     prompt =
         Suppliers.memoize(
             () ->
@@ -76,6 +83,11 @@ public final class Oracle {
 
   Timeline timeline() {
     return timeline;
+  }
+
+  /** That of all the pair's packets, with those that this oracle leaves out. */
+  Timeline wholeTimeline() {
+    return whole.get();
   }
 
   Controllers controllers() {
@@ -125,7 +137,8 @@ public final class Oracle {
 
   /**
    * The oracle of the other packets, if some are lost on every path all through a window, and
-   * already were before the others' loss began, which still goes on.
+   * already were before the others' loss began. If that is over, they must have been lost from the
+   * start.
    */
   Optional<Oracle> besideStandingLoss(Span window) {
     double last = Math.nextDown(window.to());
@@ -135,7 +148,13 @@ public final class Oracle {
     }
     var others = new Oracle(reruns, src, dst, standing);
     if (others.timeline.leaksAt(last).isEmpty()) {
-      return Optional.empty();
+      boolean inWindow =
+          others.timeline.leaks().stream()
+              .anyMatch(
+                  leak -> leak.span().from() < window.to() && leak.span().to() > window.from());
+      return inWindow && lostOnEveryPath(new Span(Seconds.INITIAL, last)).containsAll(standing)
+          ? Optional.of(others)
+          : Optional.empty();
     }
     double began = others.timeline.spell(last, _ -> true).from();
     return began > Seconds.INITIAL

@@ -1,7 +1,11 @@
 package io.fabricwise.simulator.generator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Loss;
+import io.fabricwise.model.answer.RootCause;
+import io.fabricwise.model.answer.Verdict;
 import io.fabricwise.simulator.generator.Timeline.Stage;
 import io.fabricwise.simulator.generator.Walk.Way;
 import io.fabricwise.simulator.run.check.Scorer;
@@ -30,6 +34,7 @@ final class SpellCheck {
   /** The counts place an edge of silent loss within this, once enough packets have been sent. */
   private static final double COUNTED_SECONDS = 2;
 
+  private final Oracle oracle;
   private final Scenario scenario;
   private final Timeline timeline;
   private final Finding finding;
@@ -41,6 +46,7 @@ final class SpellCheck {
   private final double ends;
 
   SpellCheck(Oracle oracle, Finding finding, Span window, Predicate<Leak> counts, Judge judge) {
+    this.oracle = oracle;
     this.finding = finding;
     this.window = window;
     this.counts = counts;
@@ -156,8 +162,8 @@ final class SpellCheck {
 
   /** A transient, or silent loss beside loss in the tables, may be counted in or left out. */
   private Optional<String> wrongPicture(Loss loss, double moment) {
-    List<Way> all = timeline.lostAt(moment, _ -> true);
-    List<Way> sure = timeline.lostAt(moment, counts.and(this::isSameSort));
+    List<Way> all = takenAt(moment, _ -> true);
+    List<Way> sure = takenAt(moment, counts.and(this::isSameSort));
     Set<String> outcomes = Way.outcomes(all);
     if (!outcomes.contains("off")) {
       if (!outcomes.contains(loss.symptom().word())) {
@@ -185,6 +191,24 @@ final class SpellCheck {
             && loss.share() <= most + tolerance
             && (loss.share() < 1 || most >= 1);
     return complain(!fits, "share is %s, not %s", loss.share(), least);
+  }
+
+  /**
+   * A place of loss that came with this spell has all that it takes, an older one's packets too.
+   */
+  private List<Way> takenAt(double moment, Predicate<Leak> among) {
+    Timeline whole = oracle.wholeTimeline();
+    double before = Math.max(Seconds.INITIAL, Math.nextDown(finding.spell().from()));
+    var older = whole.at(before).lost().keySet();
+    return timeline.leaksAt(moment).stream()
+        .filter(among)
+        .map(Leak::site)
+        .flatMap(
+            site ->
+                requireNonNull(
+                    (older.contains(site) ? timeline : whole).at(moment).lost().get(site))
+                    .stream())
+        .toList();
   }
 
   /** Only the counts show how much vanishes, or how much goes to each port. */
@@ -237,6 +261,46 @@ final class SpellCheck {
     boolean named = fair.stream().anyMatch(step -> judge.isAt(made, step));
     return complain(!named || made > window.to(), "the change made at %s is none", made)
         .or(() -> complain(repair.applied() != finding.isOver(), "applied is " + repair.applied()));
+  }
+
+  /** The trigger is a step whose effect began the loss, at the beginning that the answer states. */
+  Optional<String> wrongTrigger(Answer answer, Loss loss) {
+    RootCause trigger = answer.attribution().trigger();
+    Instant began = loss.began();
+    if (answer.verdict() != Verdict.CAUSE) {
+      return complain(trigger != null, "is named, though no change began the loss");
+    } else if (trigger == null) {
+      return complain(
+          began != null && judge.seconds(began) > judge.recordedFrom() + Judge.STAMP_SECONDS,
+          "none is named");
+    }
+    // A transient that ran into the loss may date it, and yet did not begin it.
+    double stated = began == null ? beganAsThisSort() : judge.seconds(began);
+    if (loss.grew() != null && stated <= judge.recordedFrom() + Judge.STAMP_SECONDS) {
+      stated = judge.seconds(loss.grew());
+    }
+    double made = judge.seconds(trigger.time());
+    // A write is dated by the latest step that it needs, though an earlier one may arrive last.
+    double at = stated;
+    boolean arrivedLast =
+        finding.cures().stream()
+            .filter(cure -> cure.size() == 1)
+            .map(cure -> cure.getFirst().at())
+            .filter(step -> judge.isAt(made, step))
+            .flatMap(step -> oracle.reruns().actual().heard(step).stream())
+            .anyMatch(
+                heard ->
+                    heard <= at
+                        && timeline.at(at + Judge.STAMP_SECONDS).origins().stream()
+                            .anyMatch(origin -> made < origin && origin < heard));
+    return complain(
+        !arrivedLast
+            && DoubleStream.of(stated + Judge.STAMP_SECONDS, beganAsThisSort())
+                .mapToObj(from -> timeline.at(from).origins())
+                .flatMap(Set::stream)
+                .noneMatch(step -> judge.isAt(made, step)),
+        "the change made at %s did not begin the loss",
+        made);
   }
 
   /** When each cause is taken back. */

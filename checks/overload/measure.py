@@ -160,9 +160,11 @@ def main() -> None:
     figures = ["ack_ms", "questions", "changes_per_s", "packets_per_s", "recorder_cores"]
     figures += ["dropped_records", "dropped_packets", "restart_s", "catch_up_s", "simulator_lag_s"]
     lines.append(json.dumps({name: report.get(name) for name in figures}).replace('"', ""))
-    kinds = sorted({violation.split(":")[0][:60] for violation in report["violations"]})
-    lines.append(f"violations: {'; '.join(kinds) or 'none'}")
-    print("\n" + "\n".join(lines)[:1750])
+    # The first of each kind. Broken promises come last, since a caller may keep only the end.
+    firsts = {text.split(":")[0]: text for text in reversed(report["violations"])}
+    lines += [text[:60] for kind, text in firsts.items() if " " in kind]
+    lines += [text[:220] for kind, text in firsts.items() if " " not in kind]
+    print("\n" + "\n".join([*lines, f"{len(report['violations'])} violations"]))
 
 
 if __name__ == "__main__":

@@ -187,7 +187,9 @@ public final class Promises {
               .findFirst();
       note(
           Promise.NO_SILENT_LOSS,
-          listed.isPresent() || !list.complete() ? "" : which + " is gone, with no gap");
+          listed.isPresent() || !list.complete()
+              ? ""
+              : which + " is gone, with no gap, in a list through " + list.window().until());
       return listed;
     } catch (IOException | BadInputException e) {
       note(Promise.NO_SILENT_LOSS, which + " cannot be listed: " + e.getMessage());

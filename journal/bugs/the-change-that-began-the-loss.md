@@ -16,6 +16,8 @@ true, and it sent the operator to the wrong change. The search asks what would e
 
 Several changes can arrive in one instant, as in loaded history. They are applied oldest first, until more is lost.
 
+Counting the kinds of trigger in `sim generate` showed a clock record in 22 of the first 357 answers with a cause. Routing waits before it believes a failure, so the chain ends at that timer. A timer now stands for the newest line or event that the waiting rule read.
+
 The first version read the tables of the window's stretch. Below a sweep's floor those put every change off until the floor, so an old line had no trigger once its switch had been swept.
 `SweepEdgeTest` compares swept with unswept answers, and found that.
 
@@ -28,6 +30,10 @@ On FRR, an OSPF cost or `bgp graceful-shutdown` is a line that no rule reads, so
 | Any unmodelled line within 10 s | The repros save a harmless line on another spine 3 s before the fault. It would be the trigger of the flushed address |
 | One on the switch whose entry changed, or that the packets newly reach or leave | Chosen. The nearest in time is named, and others are `possible` |
 | Call it complete if there is just one | Rejected. The real change may be in no file, as the flush is, and then a bystander is named in a complete answer |
+
+I had assumed that such a record would cite nothing. On real FRR the lifted drain gave a complete answer whose trigger was an `ip address` line of the first state. The rules had wanted that next hop from
+the start, and when it came at last, the adapter cited what it had been waiting for. That is right for a slow deploy. So on a switch that is watched from outside, a line that is over 10 s older than its effect is the trigger only
+if it is a cause and no unmodelled line is near. Changing the adapter's citation instead would have left stored history as it was, and made its bookkeeping a candidate cause.
 
 A cause that was saved within 10 s of such a record is taken for the line that was typed first, as before.
 

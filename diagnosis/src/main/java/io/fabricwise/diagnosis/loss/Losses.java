@@ -1,45 +1,30 @@
 package io.fabricwise.diagnosis.loss;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Range;
-import com.google.common.collect.Sets;
 import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.counts.Run;
 import io.fabricwise.diagnosis.loss.counts.SomeHeaders;
 import io.fabricwise.diagnosis.loss.counts.UnexplainedLoss;
-import io.fabricwise.diagnosis.loss.counts.UnusedPorts;
-import io.fabricwise.diagnosis.loss.tables.Growth;
-import io.fabricwise.diagnosis.loss.tables.HeardOrder;
 import io.fabricwise.diagnosis.loss.tables.Leak;
-import io.fabricwise.diagnosis.loss.tables.Onset;
-import io.fabricwise.diagnosis.loss.tables.Part;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
-import io.fabricwise.diagnosis.loss.tables.Recoveries;
 import io.fabricwise.diagnosis.loss.tables.Spell;
-import io.fabricwise.diagnosis.loss.tables.StartUp;
-import io.fabricwise.diagnosis.loss.tables.Surges;
-import io.fabricwise.diagnosis.loss.tables.Transients;
 import io.fabricwise.diagnosis.read.Ancestry;
-import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.read.Lack;
-import io.fabricwise.diagnosis.trace.Branch;
-import io.fabricwise.diagnosis.trace.Site;
+import io.fabricwise.diagnosis.timeline.Outage;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.packet.Outcome;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** All the loss in one window, from the tables and the counts together, and which is the latest. */
@@ -56,31 +41,22 @@ public final class Losses {
     record Unexplained(Run run) implements Latest {}
   }
 
-  /** What was missing to judge a leak. It matters only if nothing later is the answer. */
-  private record Doubt(Leak leak, List<Lack> lacks) {}
-
   /** A spell, and the window's losses of which it is one. */
   public record Among(Losses losses, Spell spell) {}
 
   private final Scope scope;
   private final Ancestry ancestry;
   private final Incidents incidents;
-  private final LookBack lookBack;
   private final PairCounts counts;
   private final long until;
-  private final List<Leak> lasting = new ArrayList<>();
-  private final List<Leak> transients = new ArrayList<>();
-
-  private final List<Leak> startUp = new ArrayList<>();
-  private final List<Leak> unused = new ArrayList<>();
-  private final List<Doubt> doubts = new ArrayList<>();
-  private final SpellOrder spells;
+  private final PassingLoss passing;
+  private final Outages outages;
+  private final Choice choice;
+  private final @Nullable Spell subject;
   private final List<Lack> doubtsOfStart;
-  private final List<Spell> faults;
   private final long countedUntil;
   private final UnexplainedLoss unexplained;
   private final List<Run> runs;
-  private final Supplier<Boolean> isBackground = Suppliers.memoize(this::findBackground);
   private final long recordedFrom;
   private final long since;
 
@@ -88,23 +64,21 @@ public final class Losses {
     this.scope = scope;
     this.ancestry = ancestry;
     this.incidents = incidents;
-    lookBack = new LookBack(scope);
     counts = scope.counts();
     until = span.until();
-    sort(span);
-    spells = new SpellOrder(scope, ancestry, span, lasting, unused);
-    faults = spells.inOrder();
-
+    passing = new PassingLoss(scope, ancestry, incidents, span);
+    outages = new Outages(scope, ancestry, span, passing);
+    choice = Choice.among(outages, scope, span);
+    subject = choice.subject().isEmpty() ? null : outages.spell(choice.subject());
     // A fault that is open is the answer whatever the counts say, so it waits for none of them.
-    countedUntil =
-        !faults.isEmpty() && faults.getLast().isOpen() ? PairCounts.closedBy(until) : until;
+    countedUntil = subject != null && subject.isOpen() ? PairCounts.closedBy(until) : until;
     unexplained = new UnexplainedLoss(scope.history(), counts, span.since(), countedUntil);
     runs = new ArrayList<>(unexplained.runs());
 
     // Loss that may have ended before the window began is left out of it, and the window says so.
     boolean cut =
         runs.size() == 1
-            && faults.isEmpty()
+            && subject == null
             && runs.getFirst().lastBegan() < span.since()
             && runs.getFirst().lastSeen() < until;
     // Tables that have expired might have shown where that loss ended.
@@ -130,94 +104,41 @@ public final class Losses {
     }
     long start = lit;
     boolean leavesOut =
-        faults.stream().anyMatch(fault -> fault.ended() <= start)
+        outages.faults().stream().anyMatch(fault -> fault.to() <= start)
             || runs.stream().anyMatch(run -> run.lastSeen() <= start);
     return leavesOut ? span.since() : start;
   }
 
-  private void sort(Scope.Span span) {
-    Transients rerouting = new Transients(scope.history(), ancestry, incidents::isOnlyFailures);
-    StartUp first =
-        new StartUp(
-            scope.history(),
-            ancestry,
-            leak -> counts.lostTo(List.of(leak), until) > 0,
-            incidents::hasCause);
-    Recoveries recoveries = new Recoveries(ancestry);
-    List<Leak> latePorts = new ArrayList<>();
-    for (Leak whole : scope.paths().leaks()) {
-      if (!whole.overlaps(span.since(), until) || recoveries.isOnlyClocks(whole)) {
-        continue;
-      }
-      Leak leak = whole.within(span.since(), until);
-      if (recoveries.mayBeClocks(whole)) {
-        (counts.lostTo(List.of(whole), until) == 0 ? latePorts : lasting).add(leak);
-      } else {
-        doubts.add(new Doubt(leak, recoveries.undecided(whole).stream().toList()));
-        Known<Boolean> starting = first.includes(whole, until);
-        Known<Boolean> passing =
-            starting.value() ? Known.fully(false) : rerouting.include(whole, span.since(), until);
-        (starting.value() ? startUp : passing.value() ? transients : lasting).add(leak);
-        doubts.add(new Doubt(leak, starting.lacks()));
-        doubts.add(new Doubt(leak, passing.lacks()));
-      }
-    }
-    List<Leak> repeated = new ArrayList<>(Transients.addingUp(transients, until));
-    repeated.addAll(Transients.addingUp(latePorts, until));
-    transients.addAll(latePorts);
-    transients.removeAll(new HashSet<>(repeated));
-    lasting.addAll(repeated);
-    lasting.sort(Comparator.comparingLong(Leak::from));
-    for (Spell spell : Spell.of(lasting)) {
-      if (HeardOrder.mayExplain(scope.history(), ancestry, spell)
-          && counts.lostTo(spell.leaks(), until) == 0) {
-        lasting.removeAll(spell.leaks());
-        transients.addAll(spell.leaks());
-      }
-    }
-    transients.sort(Comparator.comparingLong(Leak::from));
-    Set<Site> idle =
-        scope.namesPort()
-            ? Set.of()
-            : UnusedPorts.among(lasting, counts, span.since(), PairCounts.closedBy(until));
-    lasting.stream().filter(leak -> idle.contains(leak.site())).forEach(unused::add);
-    lasting.removeIf(leak -> idle.contains(leak.site()));
-  }
-
   public Latest latest() {
-    if (!runs.isEmpty() && (faults.isEmpty() || isLater(runs.getLast(), faults.getLast()))) {
+    if (!runs.isEmpty() && (subject == null || isLater(runs.getLast(), subject))) {
       return new Latest.Unexplained(runs.getLast());
     }
-    return faults.isEmpty() ? new Latest.None() : new Latest.Fault(faults.getLast());
+    return subject == null ? new Latest.None() : new Latest.Fault(subject);
   }
 
   /** Counted loss that goes on beside an open fault, and beyond what that accounts for. */
   public Optional<Run> beside() {
     return runs.reversed().stream()
         .findFirst()
-        .filter(run -> !faults.isEmpty() && faults.getLast().isOpen())
-        .filter(run -> !run.isOver() && run.lastBegan() >= faults.getLast().began());
+        .filter(
+            run ->
+                subject != null
+                    && subject.isOpen()
+                    && !run.isOver()
+                    && run.lastBegan() >= subject.began());
   }
 
   private boolean isLater(Run run, Spell fault) {
     return fault.isOpen()
-        ? run.isOver() && isBackground.get()
+        ? run.isOver() && isBackground(fault)
         : unexplained.outlasts(run, fault.ended());
   }
 
-  /**
-   * Whether the only fault has shut the same headers from the start, and so must hide no outage.
-   */
-  private boolean findBackground() {
-    Spell fault = faults.getLast();
-    if (faults.size() > 1
-        || !scope.isWholePair()
-        || fault.failingAt(until).stream()
-            .anyMatch(branch -> branch.outcome() != Outcome.ACL_DENY)) {
-      return false;
-    }
-    Onset onset = lookBack.onset(fault, _ -> Set.of());
-    return onset.fromTheStart() && Growth.of(ancestry, fault, until, onset.time()).isEmpty();
+  /** Whether filters have shut the same headers from the start, and so must hide no outage. */
+  private boolean isBackground(Spell fault) {
+    return scope.isWholePair()
+        && outages.faults().stream().allMatch(Outage::neverWorked)
+        && fault.failingAt(until).stream().allMatch(branch -> branch.outcome() == Outcome.ACL_DENY);
   }
 
   /** What could hide a later loss, or change the latest. What came before it cannot. */
@@ -245,7 +166,7 @@ public final class Losses {
       }
       case Latest.Fault(Spell spell) -> {
         List<Lack> lacks = lacksFrom(spell.moment(until));
-        lacks.addAll(spells.doubts());
+        lacks.addAll(choice.doubts());
         if (lacks.isEmpty()
             && !spell.isOpen()
             && !runs.isEmpty()
@@ -261,7 +182,7 @@ public final class Losses {
 
   /** What leaves open whether the last of the faults is the one that loses the packets. */
   public List<Lack> doubtsOfLast() {
-    return spells.doubts();
+    return choice.doubts();
   }
 
   /** What is lacking to know all the loss from a moment on. */
@@ -279,20 +200,11 @@ public final class Losses {
           .forEach(margin -> lacks.add(margin.lack()));
     }
     lacks.addAll(doubtsOfStart);
-    doubts.stream()
-        .filter(doubt -> doubt.leak().to() > from)
-        .forEach(doubt -> lacks.addAll(doubt.lacks()));
+    lacks.addAll(passing.lacksAfter(from));
     // Probes come and go, and are needed only to say that nothing was lost.
     if (!counts.areProbes() || !(latest() instanceof Latest.Fault)) {
       lacks.addAll(counts.lacks(from, countedUntil));
       lacks.addAll(unexplained.lacks(from));
-    }
-    for (Leak leak : lasting) {
-      if (leak.covers(from)
-          && !scope.namesPort()
-          && UnusedPorts.mayBeUnused(leak, counts, PairCounts.closedBy(until))) {
-        lacks.addAll(counts.lacks(leak.from(), PairCounts.closedBy(until)));
-      }
     }
     if (lacks.isEmpty()
         && latest() instanceof Latest.Unexplained(Run run)
@@ -306,7 +218,7 @@ public final class Losses {
 
   /** Where a switch's death loses the packets anyway, its margins only blur the spell's edges. */
   private boolean isPartOfASpell(PathHistory.Margin margin) {
-    return lasting.stream()
+    return passing.lasting().stream()
         .filter(leak -> Leak.mayBeRerouting(leak.site().outcome()))
         .anyMatch(
             leak -> leak.overlaps(margin.span().lowerEndpoint(), margin.span().upperEndpoint()));
@@ -351,32 +263,16 @@ public final class Losses {
   /**
    * @param time when a fault began, also if that was before the window; null if it is not known
    * @param followsDelivery whether its packets are known to have been delivered before
-   * @param unused the shut ports that nobody used, then or since
+   * @param unused the denies of headers that nobody used, then or since
    */
-  public record Beginning(@Nullable Long time, boolean followsDelivery, Set<Site> unused) {}
+  public record Beginning(@Nullable Long time, boolean followsDelivery, Harmless unused) {}
 
-  public Known<Beginning> beginning(Spell spell) {
-    Set<Site> idle = unused.stream().map(Leak::site).collect(Collectors.toCollection(HashSet::new));
-    Leak first = spell.leaks().getFirst();
-    List<Lack> lacks = new ArrayList<>();
-    Set<Site> own = Sets.union(spell.sitesAt(spell.began()), spell.sitesAt(spell.moment(until)));
-    Onset onset =
-        lookBack.onset(
-            spell,
-            earlier -> {
-              Known<Set<Site>> found =
-                  first.from() > since
-                      ? Known.fully(Set.of())
-                      : lookBack.unusedBefore(earlier, own, since);
-              lacks.addAll(found.lacks());
-              idle.addAll(found.value());
-              return idle;
-            });
-    boolean again =
-        first.path().during(first.from(), spell.moment(until)).stream()
-            .anyMatch(phase -> Onset.mayHaveBegunAgain(scope.history(), first.path(), phase));
-    return new Known<>(
-        new Beginning(again ? null : onset.time(), onset.followsDelivery(), idle), lacks);
+  public Beginning beginning(Spell spell) {
+    Outage first = Collections.min(spell.outages(), Comparator.comparingLong(Outage::from));
+    return new Beginning(
+        Outage.beginning(spell.outages()),
+        spell.outages().stream().anyMatch(it -> it.from() == first.from() && it.onceWorked()),
+        outages.harmless(choice.passedOver()));
   }
 
   /**
@@ -388,44 +284,27 @@ public final class Losses {
     if (before >= since) {
       return new Among(this, spell);
     }
-    Long began = beginning(spell).value().time();
+    Long began = Outage.beginning(spell.outages());
     Scope wider =
         scope.over(new Scope.Span(began == null ? before : Math.max(before, began), until));
     Losses theirs = new Losses(wider, ancestry, incidents.over(wider), wider.span());
-    return theirs.faults.reversed().stream()
-        .filter(same -> same.ended() == spell.ended())
-        .findFirst()
-        .map(same -> new Among(theirs, same))
-        .orElse(new Among(this, spell));
-  }
-
-  /** When one of a spell's {@link Surges} began, whatever was lost before it. */
-  public @Nullable Long beginningOfSurge(Spell surge) {
-    return lookBack
-        .earliestOnset(
-            surge,
-            path -> {
-              PathHistory.Phase after = path.at(surge.ended());
-              return _ -> phase -> phase.losesMoreThan(after);
-            })
-        .time();
+    List<Outage> ended =
+        theirs.outages.faults().stream().filter(it -> it.to() <= spell.ended()).toList();
+    if (ended.isEmpty() || ended.getLast().to() != spell.ended()) {
+      return new Among(this, spell);
+    }
+    boolean chosen = theirs.subject != null && theirs.subject.ended() == spell.ended();
+    return new Among(
+        theirs,
+        theirs.outages.spell(chosen ? theirs.choice.subject() : theirs.outages.last(ended)));
   }
 
   /** The flow classes that share the pair's packets at a moment. One that is starting has none. */
   public List<PathHistory> inServiceAt(long time) {
     return scope.paths().paths().stream()
         .filter(path -> !path.during(time, time).isEmpty())
-        .filter(path -> !path.at(time).passing().isEmpty() || !losesOnlyToStartUp(path, time))
+        .filter(path -> !path.at(time).passing().isEmpty() || !passing.isStarting(path, time))
         .toList();
-  }
-
-  private boolean losesOnlyToStartUp(PathHistory path, long time) {
-    Set<Site> starting =
-        startUp.stream()
-            .filter(leak -> leak.path().equals(path) && leak.covers(time))
-            .map(Leak::site)
-            .collect(Collectors.toSet());
-    return path.at(time).failing().stream().map(Branch::site).allMatch(starting::contains);
   }
 
   public Scope scope() {
@@ -445,30 +324,30 @@ public final class Losses {
     return countedUntil;
   }
 
-  /** In order, as are the other lists. */
+  public Outages outages() {
+    return outages;
+  }
+
+  /** The last few spells other than the {@link #latest}, in order of their ends. */
+  public List<Spell> earlier(int most) {
+    List<Outage> some = latest() instanceof Latest.Fault ? choice.others() : outages.faults();
+    return outages.byEnd(some, most).reversed().stream().map(outages::spell).toList();
+  }
+
+  /** Every outage in one spell each, with the chosen one last. */
   public List<Spell> faults() {
-    return faults;
+    List<Spell> all = new ArrayList<>();
+    outages
+        .byEnd(choice.others(), Integer.MAX_VALUE)
+        .reversed()
+        .forEach(some -> all.add(outages.spell(some)));
+    Optional.ofNullable(subject).ifPresent(all::add);
+    return all;
   }
 
-  /**
-   * A fault on the way takes a standing loss's packets with all the others. Those are its leaks.
-   */
-  public List<Leak> ownLeaks(Spell spell) {
-    return spell.leaks().stream()
-        .filter(
-            leak ->
-                !(spell.part() instanceof Part.Only)
-                    || faults.stream()
-                        .noneMatch(other -> other.takesFirst(leak.site(), leak.from())))
-        .toList();
-  }
-
+  /** In order, as are the runs. */
   public List<Leak> transients() {
-    return transients;
-  }
-
-  public List<Spell> unused() {
-    return spells.unused();
+    return passing.transients();
   }
 
   public List<Run> runs() {

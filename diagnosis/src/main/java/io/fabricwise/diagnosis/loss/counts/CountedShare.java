@@ -12,7 +12,10 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
-/** The part of the counted packets that a loss took, since the tables last changed that loss. */
+/**
+ * The part of the counted packets that a partial loss took, since the tables last changed that
+ * loss.
+ */
 final class CountedShare {
   /** Fewer packets than this give no share in percent. */
   private static final long FEWEST_PACKETS = 100;
@@ -42,7 +45,7 @@ final class CountedShare {
     // It may have had its counters to itself for a time, or its packets may be known for the last.
     NavigableSet<Long> cuts = new TreeSet<>(List.of(0L, Long.MAX_VALUE));
     drops.fedBy(owner, from, to).forEach(stretch -> cuts.add(stretch.from()));
-    long left = RecordedDrops.AT_ONCE;
+    long left = RecordedDrops.Effort.SHARE.packets;
     for (Interval interval : steady.reversed()) {
       left -= RecordedDrops.cost(interval);
       if (left < 0) {
@@ -117,13 +120,35 @@ final class CountedShare {
     DropBounds lost =
         sent < FEWEST_PACKETS
             ? DropBounds.NONE
-            : drops.of(owner, intervals.getFirst().from, intervals.getLast().to);
+            : drops.of(
+                owner,
+                intervals.getFirst().from,
+                intervals.getLast().to,
+                RecordedDrops.Effort.SHARE);
     if (lost.most() == 0) {
       return Optional.empty();
     }
+    // The tables deliver some packets, though all that were sent may have been of a few flows.
+    double cap =
+        sent >= Ledger.ENOUGH_PACKETS && takesServices(intervals.getLast()) ? 1 : sent / (sent + 1);
     Loss.Bounds bounds =
-        new Loss.Bounds(Math.min(1, lost.least() / sent), Math.min(1, lost.most() / sent));
+        new Loss.Bounds(Math.min(cap, lost.least() / sent), Math.min(cap, lost.most() / sent));
     return Optional.of(
         new Loss.Share(bounds.most(), Loss.Evidence.OBSERVED, lost.isExact() ? null : bounds));
+  }
+
+  /** Whether it takes some ports on every path. Those may well be all that the pair uses. */
+  private boolean takesServices(Interval interval) {
+    Map<Way, HeaderSet> own = own(drops.ledger.met(interval).iterator().next());
+    return own.values().stream()
+        .flatMap(headers -> headers.parts().stream())
+        .allMatch(
+            part ->
+                !part.isEveryService()
+                    && own.entrySet().stream()
+                            .filter(way -> way.getValue().parts().stream().anyMatch(part::overlaps))
+                            .mapToDouble(way -> way.getKey().part())
+                            .sum()
+                        > 0.999);
   }
 }

@@ -3,14 +3,19 @@ package io.fabricwise.diagnosis.loss.counts;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
+import io.fabricwise.diagnosis.loss.counts.RecordedDrops.Effort;
 import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.rules.forwarding.HeaderSet;
 import io.fabricwise.rules.forwarding.HeaderSpace;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Whose a ledger's drops are. One is a loss's own if nothing else can have fed its counter, or if
@@ -49,23 +54,77 @@ final class Drops {
         .toList();
   }
 
-  DropBounds of(Owner owner, long from, long to) {
+  DropBounds of(Owner owner, long from, long to, Effort effort) {
     return fedBy(owner, from, to).stream()
-        .map(stretch -> of(owner, stretch, from, to))
+        .map(stretch -> of(owner, stretch, from, to, effort))
         .reduce(DropBounds.NONE, DropBounds::plus);
   }
 
-  DropBounds of(Owner owner, Stretch stretch, long from, long to) {
-    List<Interval> dropping = stretch.dropping(from, to);
+  DropBounds of(Owner owner, Stretch stretch, long from, long to, Effort effort) {
+    return divide(
+        stretch, stretch.dropping(from, to), owner.own(stretch), owner.rivals(stretch), effort);
+  }
+
+  /**
+   * The drops of all these, with the counters that leave more open than the intervals in which the
+   * tables changed. Counts never say where in one of those a packet went.
+   */
+  Claimed of(List<Claim> claims) {
+    DropBounds sum = DropBounds.NONE;
+    long edges = 0;
+    Set<Counter> shared = new LinkedHashSet<>();
+    Map<Site, List<Claim>> bySite = claims.stream().collect(Collectors.groupingBy(Claim::site));
+    for (Stretch stretch : ledger.stretches()) {
+      List<Claim> here =
+          stretch.feeders.keySet().stream()
+              .flatMap(site -> bySite.getOrDefault(site, List.of()).stream())
+              .filter(claim -> claim.meets(stretch.from(), stretch.to()))
+              .toList();
+      Map<List<Claim>, List<Interval>> alike = new LinkedHashMap<>();
+      for (Interval each : stretch.dropping(0, here.isEmpty() ? 0 : Long.MAX_VALUE)) {
+        List<Claim> then = here.stream().filter(claim -> claim.meets(each.from, each.to)).toList();
+        alike.computeIfAbsent(then, _ -> new ArrayList<>()).add(each);
+      }
+      alike.remove(List.<Claim>of());
+      for (Map.Entry<List<Claim>, List<Interval>> part : alike.entrySet()) {
+        DropBounds bounds = divide(stretch, part.getValue(), part.getKey());
+        sum = sum.plus(bounds);
+        if (part.getValue().stream().allMatch(each -> ledger.met(each).size() > 1)) {
+          edges += bounds.most() - bounds.least();
+        } else if (bounds.least() < bounds.most()) {
+          shared.add(stretch.counter);
+        }
+      }
+    }
+    boolean exact = new DropBounds(sum.least() + edges, sum.most()).isExact();
+    return new Claimed(sum, exact ? Set.of() : shared);
+  }
+
+  record Claimed(DropBounds bounds, Set<Counter> shared) {}
+
+  private DropBounds divide(Stretch stretch, List<Interval> dropping, List<Claim> claims) {
+    HeaderSet own = HeaderSet.NONE;
+    HeaderSet rivals = HeaderSet.NONE;
+    for (Map.Entry<Site, HeaderSet> feeder : stretch.feeders.entrySet()) {
+      HeaderSet left = feeder.getValue();
+      for (Claim claim : claims) {
+        left = claim.site().equals(feeder.getKey()) ? left.minus(claim.headers()) : left;
+      }
+      own = own.union(feeder.getValue().minus(left));
+      rivals = rivals.union(left);
+    }
+    return divide(stretch, dropping, own, rivals, Effort.TOTAL);
+  }
+
+  private DropBounds divide(
+      Stretch stretch, List<Interval> dropping, HeaderSet own, HeaderSet rivals, Effort effort) {
     long all = dropping.stream().mapToLong(stretch.counter::in).sum();
-    HeaderSet rivals = owner.rivals(stretch);
     if (all == 0 || rivals.isEmpty()) {
       return DropBounds.exactly(all);
     }
-    HeaderSet own = owner.own(stretch);
     Tally whole = new Tally();
     Tally rest = new Tally();
-    Map<Interval, RecordedDrops.Seen> seen = recorded.in(stretch.counter, dropping);
+    Map<Interval, RecordedDrops.Seen> seen = recorded.in(stretch.counter, dropping, effort);
     seen.forEach(
         (interval, packets) -> {
           (packets.whole() ? whole : rest).seen.addAll(packets.headers());
@@ -84,12 +143,28 @@ final class Drops {
 
   /** Whether the records show that it lost a packet in {@code [from, to)}. */
   boolean show(Owner owner, long from, long to) {
+    return show(owner, from, to, Effort.GLANCE)
+        || (of(owner, from, to, Effort.GLANCE).most() > 0 && show(owner, from, to, Effort.USE));
+  }
+
+  /** What the packets leave of its drops, for as little reading as settles that it has none. */
+  DropBounds ifAny(Owner owner, Stretch stretch, long from, long to) {
+    DropBounds bounds = of(owner, stretch, from, to, Effort.GLANCE);
+    return bounds.most() == 0 ? bounds : of(owner, stretch, from, to, Effort.USE);
+  }
+
+  boolean mayHaveAny(Owner owner, long from, long to) {
+    return fedBy(owner, from, to).stream()
+        .anyMatch(each -> ifAny(owner, each, from, to).most() > 0);
+  }
+
+  private boolean show(Owner owner, long from, long to, Effort effort) {
     List<Stretch> open = new ArrayList<>();
     for (Stretch stretch : fedBy(owner, from, to).reversed()) {
-      DropBounds bounds = of(owner, stretch, from, to);
+      DropBounds bounds = of(owner, stretch, from, to, effort);
       if (bounds.least() > 0) {
         return true;
-      } else if (bounds.most() > 0) {
+      } else if (bounds.most() > 0 && !hasPackets(stretch)) {
         open.add(stretch);
       }
     }
@@ -97,6 +172,16 @@ final class Drops {
         && suspects.get().steps().stream()
             .filter(step -> open.contains(step.higher()))
             .anyMatch(step -> !owner.rivals(step.higher()).overlaps(step.headers()));
+  }
+
+  /** Packets that were recorded at its edges leave nothing for a step to suggest. */
+  private boolean hasPackets(Stretch stretch) {
+    return recorded
+            .in(stretch.counter, stretch.dropping(0, Long.MAX_VALUE), Effort.GLANCE)
+            .values()
+            .stream()
+            .allMatch(RecordedDrops.Seen::whole)
+        && !stretch.counter.device().isEmpty();
   }
 
   /** Some of a counter's drops, and the packets that were recorded of them. */

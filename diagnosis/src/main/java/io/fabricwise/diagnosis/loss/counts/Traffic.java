@@ -18,10 +18,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a pair's traffic shows of the loss in its tables: who uses some headers, and how many
  * packets a loss took. Spans are {@code [from, to)}, and those of the loss, not of the window. It
- * reads as far before the window as a question needs, up to a day.
+ * reads as far before the window as a question needs: up to an hour, and where a loss began.
  */
 public final class Traffic {
-  private static final long LONGEST_LOOK = Times.DAY;
+  /** A pair with one old, unused deny pays for this with every question, also in a list. */
+  private static final long LONGEST_LOOK = Times.HOUR;
+
+  /** Of a loss that is older than that, this much of its beginning is looked at too. */
+  private static final long BEGINNING = 15 * Times.MINUTE;
 
   /** Clients that were sending when their packets began to be lost show within this long. */
   private static final long FIRST_TRIES = Times.MINUTE;
@@ -42,7 +46,9 @@ public final class Traffic {
     }
 
     @Nullable Look longer() {
-      if (longer == null && until - since() < LONGEST_LOOK && counts.getFirst().areKept()) {
+      if (longer == null
+          && window.since() - since() < LONGEST_LOOK
+          && counts.getFirst().areKept()) {
         longer =
             counts
                 .getFirst()
@@ -83,7 +89,7 @@ public final class Traffic {
    * Whether the pair uses some headers that were lost all through a span. Clients give up, so only
    * a silence that reaches back to its beginning shows that none does.
    *
-   * @param from 0 if it is not known
+   * @param from the soonest that the loss can have begun
    * @return with no lacks if it is unknown for want of traffic, or of any counts but the probes'
    */
   public Known<Use> use(HeaderSet headers, long from, long to) {
@@ -101,8 +107,10 @@ public final class Traffic {
       }
     }
     List<Look> seen = new ArrayList<>(List.of(last));
-    if (from > 0 && !last.covers(owner, from)) {
-      seen.add(new Look(List.of(counts.over(from - FIRST_TRIES, from + Times.HOUR))));
+    if (!last.covers(owner, from)) {
+      FirstDenied.before(counts.history(), last.counts.getFirst().paths(), headers, last.since())
+          .map(began -> counts.over(began - FIRST_TRIES, Math.min(until, began + BEGINNING)))
+          .ifPresent(then -> seen.add(new Look(List.of(then))));
     }
     List<Lack> lacks = new ArrayList<>();
     for (Look look : seen) {
@@ -132,7 +140,7 @@ public final class Traffic {
   }
 
   private static boolean isSilent(Drops drops, Drops.Owner owner, long from, long to) {
-    if (drops.of(owner, from, to).most() > 0) {
+    if (drops.mayHaveAny(owner, from, to)) {
       return false;
     }
     Silences silences = new Silences();
@@ -147,38 +155,28 @@ public final class Traffic {
   /** The switches with drops that may or may not be a loss's. */
   private List<Lack> sharedCounters(Drops drops, Drops.Owner owner, long from, long to) {
     return drops.fedBy(owner, from, to).stream()
-        .filter(stretch -> !drops.of(owner, stretch, from, to).isExact())
-        .map(stretch -> stretch.counter.device())
-        .map(device -> device.isEmpty() ? counts.source() : device)
+        .filter(stretch -> drops.ifAny(owner, stretch, from, to).most() > 0)
+        .map(stretch -> Lack.of(device(stretch.counter), Reason.UNRECORDED))
         .distinct()
-        .map(device -> Lack.of(device, Reason.UNRECORDED))
         .toList();
   }
 
-  /** How many packets with some headers ended at some sites, in the intervals that a span meets. */
-  public DropBounds drops(HeaderSet headers, Predicate<Site> at, long from, long to) {
-    return bounds(headers, at, from, to).value();
+  private String device(Counter counter) {
+    return counter.device().isEmpty() ? counts.source() : counter.device();
   }
 
-  /** The same, with the switches whose counters keep the bounds apart. */
-  public Known<DropBounds> bounds(HeaderSet headers, Predicate<Site> at, long from, long to) {
-    Drops.Owner owner = new Drops.Owner(headers, at);
-    Drops drops = telling(owner, from, to);
-    DropBounds bounds = drops.of(owner, from, to);
-    return new Known<>(
-        bounds, bounds.isExact() ? List.of() : sharedCounters(drops, owner, from, to));
-  }
-
-  /** The shortest look that leaves no doubt about a span's drops, or else the longest. */
-  private Drops telling(Drops.Owner owner, long from, long to) {
-    Drops drops = window.drops;
-    for (Look look : looks()) {
-      drops = look.drops;
-      if (look.covers(owner, from) && drops.of(owner, from, to).isExact()) {
-        break;
-      }
+  /** How many of the window's packets some claims took, and whose counters leave that open. */
+  public Known<DropBounds> drops(List<Claim> claims) {
+    Drops.Claimed found = window.drops.of(claims);
+    for (Look look = window; look != null && !found.shared().isEmpty(); ) {
+      look = look.longer();
+      found = look == null ? found : look.drops.of(claims);
     }
-    return drops;
+    return new Known<>(
+        found.bounds(),
+        found.shared().stream()
+            .map(counter -> Lack.of(device(counter), recorded.shortfall(counter)))
+            .toList());
   }
 
   /**
@@ -195,21 +193,26 @@ public final class Traffic {
       double predicted,
       boolean wholePair) {
     Drops.Owner owner = new Drops.Owner(headers, at);
+    boolean countable = wholePair && (predicted < 1 || !isEverything(headers, to - 1));
     Loss.Share share = new Loss.Share(predicted, Loss.Evidence.PREDICTED, null);
     for (Look look : looks()) {
       if (look.drops.show(owner, from, to)) {
         Optional<Loss.Share> counted =
-            wholePair && predicted < 1
-                ? CountedShare.of(look.drops, owner, from, to)
-                : Optional.empty();
+            countable ? CountedShare.of(look.drops, owner, from, to) : Optional.empty();
         share = counted.orElse(new Loss.Share(predicted, Loss.Evidence.OBSERVED, null));
-        if (share.bounds() == null) {
+        if (counted.isPresent() ? share.bounds() == null : !countable || look.covers(owner, from)) {
           break;
         }
-      } else if (look.covers(owner, from) && look.drops.of(owner, from, to).most() == 0) {
+      } else if (look.covers(owner, from) && !look.drops.mayHaveAny(owner, from, to)) {
         break;
       }
     }
     return share;
+  }
+
+  private boolean isEverything(HeaderSet headers, long time) {
+    return counts.paths().paths().stream()
+        .filter(path -> !path.during(time, time).isEmpty())
+        .allMatch(path -> headers.contains(new HeaderSet(List.of(path.flow().headers()))));
   }
 }

@@ -1,0 +1,152 @@
+package io.fabricwise.diagnosis.loss;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import io.fabricwise.diagnosis.loss.counts.Use;
+import io.fabricwise.diagnosis.read.Known;
+import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.timeline.Outage;
+import io.fabricwise.diagnosis.trace.Branch;
+import io.fabricwise.diagnosis.trace.Site;
+import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.packet.Outcome;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Which outages an answer is about: the last to end, without those that were there before the
+ * window and before the newest of them. What never worked, or is not shown to lose packets, comes
+ * after what did.
+ *
+ * @param subject empty if the window has no outage
+ * @param others in order of their ends
+ * @param passedOver those of the others that are newer, but may lose no packet
+ * @param doubts what leaves open whether newer outages than the subject lose packets, or it does
+ */
+record Choice(
+    List<Outage> subject, List<Outage> others, List<Outage> passedOver, List<Lack> doubts) {
+  /** So many doubtful beginnings are passed over, in search of one that the counts bear out. */
+  private static final int MOST_PASSED_OVER = 10;
+
+  static Choice among(Outages outages, Scope scope, Scope.Span span) {
+    return outages.faults().isEmpty()
+        ? new Choice(List.of(), List.of(), List.of(), List.of())
+        : new Chooser(outages, scope, span.since(), span.until()).choose();
+  }
+
+  private record Chooser(Outages outages, Scope scope, long since, long until) {
+    Choice choose() {
+      List<Outage> among = new ArrayList<>(outages.faults());
+      Set<Outage> superseded = new HashSet<>();
+      List<Outage> first = latest(among, superseded);
+      List<Lack> doubts = new ArrayList<>();
+      List<Outage> passedOver = new ArrayList<>();
+      List<Outage> subject = first;
+      for (int passed = 0; passed < MOST_PASSED_OVER; passed++) {
+        List<List<Outage>> groups = outages.byBeginning(subject);
+        List<Outage> doubtful =
+            groups.reversed().stream()
+                .filter(group -> !use(group).lacks().isEmpty())
+                .findFirst()
+                .orElse(null);
+        if (doubtful == null) {
+          boolean shown =
+              passed == 0 || groups.stream().anyMatch(it -> use(it).value() == Use.IN_USE);
+          if (shown) {
+            return choice(subject, superseded, passedOver, doubts);
+          }
+          break;
+        }
+        boolean followed =
+            groups.stream()
+                .dropWhile(it -> !it.equals(doubtful))
+                .anyMatch(it -> use(it).value() == Use.IN_USE);
+        if (!followed) {
+          doubts.addAll(use(doubtful).lacks());
+          passedOver.addAll(doubtful);
+        }
+        among.removeAll(new HashSet<>(doubtful));
+        if (among.isEmpty()) {
+          break;
+        }
+        subject = latest(among, superseded);
+      }
+      outages.byBeginning(first).forEach(group -> doubts.addAll(use(group).lacks()));
+      return choice(first, superseded, List.of(), doubts);
+    }
+
+    private Choice choice(
+        List<Outage> subject, Set<Outage> superseded, List<Outage> passedOver, List<Lack> doubts) {
+      Set<Outage> gone = Sets.union(new HashSet<>(subject), superseded);
+      doubts.addAll(outages.doubtsOfUse(subject));
+      return new Choice(
+          subject,
+          outages.faults().stream().filter(it -> !gone.contains(it)).toList(),
+          passedOver,
+          doubts);
+    }
+
+    /** A switch counts all its denies together, so its drops may be none of these outages'. */
+    private Known<Use> use(List<Outage> group) {
+      long moment = Math.min(until, Collections.max(group, Outage.BY_END).to() - 1);
+      List<Branch> lost = outages.branches(group, outages.unhidden(group, moment));
+      if (scope.namesPort()) {
+        return Known.fully(Use.UNKNOWN);
+      }
+      Known<Use> use = outages.use(group, Branch.sent(lost));
+      return new Known<>(
+          use.value(),
+          use.lacks().stream()
+              .filter(lack -> lack.missing().reason() == Reason.UNRECORDED)
+              .filter(_ -> lost.stream().allMatch(branch -> branch.outcome() == Outcome.ACL_DENY))
+              .toList());
+    }
+
+    private List<Outage> latest(List<Outage> among, Set<Outage> superseded) {
+      List<Outage> last = outages.last(among);
+      List<Outage> broke = among.stream().filter(Outage::onceWorked).toList();
+      if (!broke.isEmpty() && last.stream().allMatch(it -> isBackground(it, since, until))) {
+        last = outages.last(broke);
+      }
+      List<List<Outage>> groups = outages.byBeginning(last);
+      long moment = Math.min(until, last.getFirst().to() - 1);
+      int old = groups.size() - 1;
+      while (old > 0 && !wereThereAlready(groups.subList(0, old), groups.get(old), moment)) {
+        old--;
+      }
+      List<Outage> newer = groups.stream().skip(old).flatMap(List::stream).toList();
+      // The window shows nothing of a fault that has gone, if a newer one had all its packets.
+      Set<Site> theirs = Outages.sitesAt(newer, moment);
+      for (Outage outage : Iterables.concat(groups.subList(0, old))) {
+        if (theirs.containsAll(Outages.sitesAt(List.of(outage), since))
+            && theirs.containsAll(Outages.sitesAt(List.of(outage), moment))
+            && outage.covers(since)
+            && !Outages.stillStands(outage, newer.getFirst().from() - 1, moment)) {
+          superseded.add(outage);
+        }
+      }
+      return newer.stream().sorted(Outage.BY_END).toList();
+    }
+
+    /** Whether they took all their packets all through the window, and before the next began. */
+    private boolean wereThereAlready(List<List<Outage>> older, List<Outage> next, long moment) {
+      long before = Math.min(since, next.getFirst().from() - 1);
+      return older.reversed().stream()
+          .flatMap(List::stream)
+          .allMatch(
+              it ->
+                  (it.from() <= since || it.neverWorked())
+                      && it.headerClass().isAllLost(Math.max(it.from(), before), moment));
+    }
+  }
+
+  /** Whether it has taken all its class's packets since the records began. */
+  static boolean isBackground(Outage outage, long since, long until) {
+    return outage.isOpen()
+        && outage.neverWorked()
+        && outage.headerClass().isAllLost(Math.max(since, outage.from()), until);
+  }
+}

@@ -8,7 +8,7 @@ public enum Overload {
   REFUSED_BULK_READS("bulk reads refused"),
   SHED_COUNTS("blocks of counts shed by agents"),
   SHED_PACKETS("blocks of packets shed by agents"),
-  SKIPPED_REPLICAS("times a slow replica was left to catch up");
+  SKIPPED_REPLICAS("s of leaving a slow replica to catch up");
 
   private final String description;
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import io.fabricwise.model.Overload;
+import io.fabricwise.model.Times;
 import io.fabricwise.recorder.store.StreamStore.Lane;
 import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.Overloads;
@@ -34,6 +35,7 @@ public final class Credit {
     final ArrayDeque<Proposal> unanswered = new ArrayDeque<>();
     long sentAt;
     long outAt = Long.MIN_VALUE;
+    long countAt;
   }
 
   private final Host host;
@@ -83,14 +85,23 @@ public final class Credit {
       boolean behind =
           lag(account) > Timeouts.MOST_LAG && host.now() - account.sentAt < Timeouts.PROBE_EVERY;
       if (behind || (cell.getColumnKey() == Lane.PACKETS && isBehindOnState(node))) {
-        overloads.add(Overload.SKIPPED_REPLICAS, wasLatelyOut(account) ? 0 : 1);
-        account.outAt = host.now();
+        noteOut(account);
         withheld.computeIfAbsent(cell.getColumnKey(), _ -> new HashSet<>()).add(node);
       }
     }
     out = withheld;
     greatestLag =
         accounts.column(Lane.STATE).values().stream().mapToLong(this::lag).max().orElse(0);
+  }
+
+  /** Counts each second of it but the first, which a pause at either end may explain. */
+  private void noteOut(Account account) {
+    boolean due = wasLatelyOut(account) && host.now() >= account.countAt;
+    if (due || !wasLatelyOut(account)) {
+      account.countAt = host.now() + Times.SECOND;
+    }
+    overloads.add(Overload.SKIPPED_REPLICAS, due ? 1 : 0);
+    account.outAt = host.now();
   }
 
   private boolean isBehindOnState(String node) {

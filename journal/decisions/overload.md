@@ -1,0 +1,84 @@
+# Overload may cost packets or refuse a question, but never stalls the cluster
+
+## The problem, and how we knew
+
+In six runs of `tallgrass.yaml` on 32 saturated cores, acknowledgements climbed to 77 to 112 s at p99 once a recorder was killed. A small
+copy of it (344 switches, five recorders on four cores) with counters showed four mechanisms:
+
+1. Two votes hid the third replica's holes, until a kill made it necessary. They stayed open for 25 and 31 s.
+2. Fixed timeouts took slowness for loss. A minute had about 100 deaths (eight real), 10,000 expired ballots, and 10 million entries compared again.
+3. Three questions were begun for each answer, and none was refused or cancelled.
+4. Nothing had priority. The protocol's thread waited for a core four to eight times as long as it ran.
+
+## What each first fix gained
+
+On that copy, two runs each, 529 questions. Only these trials were measured one at a time on real nodes.
+
+| Trial | Worst 5 s p99, s | Answers within 2 s |
+|---|--:|--:|
+| None | 45, 24 | 5, 9 |
+| Questions admitted by the round time | 13, 6.8 | 122, 220 |
+| Timeouts that grow with the rounds | 31, 24 | 4, 15 |
+| Needed holes first, in large fetches | 21, 10 | 3, 7 |
+| Packets dropped at 400 ms of delay | 51, 42 | 3, 16 |
+| Fewer, larger frames | 28, 13 | 4, 5 |
+| The first four | 2.7, 3.6 | 306, 199 |
+
+Larger frames added nothing clear, and broke slow links. `nice` on the questions' threads cut answers from 277 to 73. Longer timeouts alone let
+links overflow. Dropping alone lost half the packets for nothing.
+
+## The design
+
+One measure drives everything: the delay of changes, beyond their quickest. `Priority` says what gives way at which delay.
+
+| Choice | Why, and what else was considered |
+|---|---|
+| Packets wait in the agent, and are shed only after 10 s | The trial dropped at once. A cold cluster has delays of seconds, and would lose packets at every start. Waiting for memory to fill keeps the newest packets minutes behind |
+| The agent's delay is the slowest replica's, up to three times the median | The slowest alone lets one bad disk cost packets. The median alone lets the third replica fall behind for good |
+| A replica that owes a vote for 1 s is sent no more | The 16 MiB queue bounded its lag in bytes, which is many seconds of changes |
+| A flood is told from a burst by a count, and then refused by time | Time alone refuses a person's question on a cold node. A count alone is the old queue |
+| Questions keep a quarter of the cores before counts and packets, and beyond that take idle ones | Strict priority would let one script make gaps in the counts, and so make every answer incomplete |
+
+## The throttle, step by step
+
+The real nodes hid these at first. They showed within seconds once the simulated machines had a cost for each task and byte (`OverloadTest`:
+twice the packets that fit). Each row adds to the last. The first two are on a machine four times as slow, with a quarter of the packets, so the third row changes the setting too.
+
+| Step | Changes' p99 | What was seen |
+|---|--:|---|
+| The window is a function of the delay | 10.6 s, and rising | Each lull let the whole backlog go. Rounds timed out, and all nodes took each other for dead |
+| It grows only with acknowledgements; a node counts its own queue as delay; fetches may be small | 1.7 s | Stable, but one node is always behind |
+| The window stays near what is used; no packets to a node that is behind on changes | 1.29 s | |
+| The slowest node counts, not the median; copying speeds up slowly | 1.20 s | Agents avoid the slow node, and so do not see it |
+| Replies carry the slowest replica's lag | 1.17 s | The two quick replicas still free the window, and set the pace |
+| A link rests after each frame | Under 1 s | Holes stay closed. Packets get about 70% of the machine, where they had all of it |
+
+With one node at half the needed speed and then a kill, p99 went from over 60 s to 1.7 s. It is still above 1 s.
+
+## How many questions at once
+
+Three recorders on two cores, first compiler only, 200 questions a second, one run each. Acknowledgements took 30 to 120 ms at p99 before.
+
+| Sign that the cores are full | Answers a second | Acknowledgements, p99 |
+|---|--:|--:|
+| A timer wakes late | 26 to 34 | 540 to 1,280 ms |
+| A yielded core is taken | 11 to 18 | 84 to 112 ms |
+
+The first was a wrong guess: the scheduler lets a sleeper go first, so only a quarter of the wakes were late on a saturated machine. The
+second held questions to one at a time. It was kept, but now acts only while changes are delayed by over 20 ms.
+
+## At scale
+
+32 AMD EPYC cores, three runs each, with only the throttle's first step. `checks/overload/measure.py` runs them.
+
+| | Acknowledgements, p99 | Worst 5 s | Questions |
+|---|---|---|---|
+| `tallgrass.yaml` before | 105, 108, 112 s | | Waits of 10 to 35 s at the median; 270 to 376 incomplete |
+| `tallgrass.yaml` | 0.92, 0.91, 0.93 s | 1.6, 1.2, 1.2 s | 55, 48 and 47% refused; none wrong or incomplete |
+| Held to 4 of 8.8, 3 of 6.4 and 5 of 10.1 cores | 2.7, 4.0, 1.7 s | 5.1, 8.4, 2.6 s | None wrong. Waits were normal within 10 s after |
+
+With the finished throttle, three recorders held to one of two cores had 0.60 s (one run; 1.35 s before it). Four on one core, with more load, had about 1 to 3.5 s, and 11 s when the kill came 6 s after the pause.
+There little was left to give way, but we did not find what the 11 s were spent on.
+
+One of the three held runs broke `no_silent_loss`, and its text was not kept. It was the only one in which the returned node was still catching up during the checks.
+Two small runs with shedding, expiry, a pause and a kill checked about 770 more packets, some on the node that was catching up. Each was listed, expired or in a gap. The cause is not known.

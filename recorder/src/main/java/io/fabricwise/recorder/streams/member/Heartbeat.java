@@ -234,7 +234,10 @@ final class Heartbeat {
       }
       clock.onPong(from, pong);
       peers.answered(from, host.now() - pong.getPing().getSentAt());
-      stopClaim.onPong(from, pong);
+      if (clock.now() != 0 && pong.getClusterTime() != 0) {
+        peers.heardClock(from, clock.now() - pong.getClusterTime());
+      }
+stopClaim.onPong(from, pong);
       clockCheck.onPong(pong.getPing().getSentAt(), pong.getClusterTime());
       rota.answered(from, pong.getPing().getSentAt());
       readiness.onRoundTrip(host.now() - pong.getPing().getSentAt());

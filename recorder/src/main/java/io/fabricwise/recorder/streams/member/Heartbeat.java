@@ -237,7 +237,7 @@ final class Heartbeat {
       if (clock.now() != 0 && pong.getClusterTime() != 0) {
         peers.heardClock(from, clock.now() - pong.getClusterTime());
       }
-stopClaim.onPong(from, pong);
+      stopClaim.onPong(from, pong);
       clockCheck.onPong(pong.getPing().getSentAt(), pong.getClusterTime());
       rota.answered(from, pong.getPing().getSentAt());
       readiness.onRoundTrip(host.now() - pong.getPing().getSentAt());

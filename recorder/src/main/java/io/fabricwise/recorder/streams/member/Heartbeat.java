@@ -171,16 +171,11 @@ final class Heartbeat {
                     .send(peer, Link.PINGS, PeerMessage.newBuilder().setPing(ping).build()));
   }
 
-  ClockCheck clockCheck() {
-    return clockCheck;
-  }
-
   /** Safe on any thread. */
   CompletableFuture<Boolean> wasThePresent(long time) {
     CompletableFuture<Boolean> was = new CompletableFuture<>();
     long takenAt = host.now();
-    host.loop()
-        .execute(() -> clockCheck.start(time + ClockCheck.MOST_BEHIND, takenAt, was::complete));
+    host.loop().execute(() -> clockCheck.start(time, takenAt, was::complete));
     return was;
   }
 

@@ -9,14 +9,13 @@ import java.util.function.Consumer;
 
 /**
  * Asks a peer whether a time that this node took for the present was that. A node whose machine was
- * frozen cannot tell by itself. It would answer a question about now as of the freeze, and take the
- * stamps of an agent that was frozen with it for right.
+ * frozen cannot tell by itself, and would answer a question about now as of the freeze.
  */
 public final class ClockCheck {
-  /** How far behind a question's "now" may be. */
-  public static final long MOST_BEHIND = SECOND;
+  private static final long MOST_BEHIND = SECOND;
 
-  private record Waiter(long latest, long takenAt, Consumer<Boolean> done) {}
+  /** {@code time} was cluster time by this node at the monotonic time {@code takenAt}. */
+  private record Waiter(long time, long takenAt, Consumer<Boolean> done) {}
 
   private final Host host;
   private final Peers peers;
@@ -30,12 +29,9 @@ public final class ClockCheck {
     this.ping = ping;
   }
 
-  /**
-   * Tells {@code done} false if cluster time was past {@code latest} at the monotonic time {@code
-   * takenAt}, and true also if no peer is there to ask.
-   */
-  public void start(long latest, long takenAt, Consumer<Boolean> done) {
-    waiting.add(new Waiter(latest, takenAt, done));
+  /** Tells {@code done} false if the time was behind, and true also if no peer is there to ask. */
+  public void start(long time, long takenAt, Consumer<Boolean> done) {
+    waiting.add(new Waiter(time, takenAt, done));
     tick();
     // Those that come meanwhile share the next ping.
     if (waiting.size() == 1) {
@@ -47,7 +43,7 @@ public final class ClockCheck {
     boolean answered = false;
     while (peerTime != 0 && !waiting.isEmpty() && waiting.element().takenAt() <= pingSentAt) {
       Waiter first = waiting.remove();
-      first.done().accept(peerTime - first.latest() <= host.now() - first.takenAt());
+      first.done().accept(peerTime - first.time() <= host.now() - first.takenAt() + MOST_BEHIND);
       answered = true;
     }
     if (answered && !waiting.isEmpty()) {

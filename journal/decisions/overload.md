@@ -82,3 +82,12 @@ There little was left to give way, but we did not find what the 11 s were spent 
 
 One of the three held runs broke `no_silent_loss`, and its text was not kept. It was the only one in which the returned node was still catching up during the checks.
 Two small runs with shedding, expiry, a pause and a kill checked about 770 more packets, some on the node that was catching up. Each was listed, expired or in a gap. The cause is not known.
+
+## Found at the end, and open
+
+Checking each frame's time with a peer, for W110, made changes wait for a ping through the slow node: 2.2 to 4.8 s in `OverloadTest`. It was taken out again.
+
+With that check in, at commit 43d432ca, seed 35 of `clonedWritersBreakNoPromise` failed. Taking it out only reshuffles the seeds, so **this is not mended**. All nodes
+lost power 0.3 s after the founding, and four times more. One node's intact disk was then never vouched for, so it abstained on a cloned device as if its disk had been lost, and
+the device awaited an operator. Nothing was lost or shown wrongly. We believe that its generation never left 0, and did not confirm it. A first guess, that clock offsets
+had lengthened the timeouts, was a real flaw but not the cause.

@@ -41,7 +41,8 @@ Their replay is all guess, and `RulelessDoubts` says where that matters. Each ro
 | Two of those replaced by rules: any version since, and a failed undo of what began the loss | 300 | 3 | 13.4% |
 | A tuple that a standing change set off, and that only loses an input's value | 500 | 2 | 14.9% |
 
-The last three rows had one patch that was later taken out. Patching seed by seed bought nothing here either. I also called W203 fixed when a test of my own passed and its script did not: the test had the wrong mechanism.
+The last three rows had a patch that was later taken out. The last two doubted every version, which made harmless deploys incomplete and was narrowed again to those that show a bug.
+So a bug that nothing shows (61001115) is still only in `context.untried`. Patching seed by seed bought nothing here either. I also called W203 fixed when a test of my own passed and its script did not: the test had the wrong mechanism.
 
 ## Still open
 

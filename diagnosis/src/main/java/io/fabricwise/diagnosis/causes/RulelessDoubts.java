@@ -96,7 +96,7 @@ final class RulelessDoubts {
                   || isSumOfOthers(each, proof)
                   || hasChangedInput(each, proof)
                   || wasSetOffAnyway(each, proof)
-                  || predatesADeploy(each, proof)
+                  || predatesABug(each, proof)
                   || news.get().stream().anyMatch(other -> mayAlter(other, each, premises, proof));
       reads
           .complete(() -> reads.filter(all, isDoubtful))
@@ -286,14 +286,17 @@ final class RulelessDoubts {
                 .isEmpty());
   }
 
-  /** A version that came while a tuple was away has never shown that it would make it. */
-  private boolean predatesADeploy(Moved moved, Trial proof) {
+  /** A version that is seen to treat the same inputs otherwise need not make the old tuple. */
+  private boolean predatesABug(Moved moved, Trial proof) {
     return moved.putBack()
         && past.rulebook().makers(moved.version()).stream()
             .flatMap(app -> app.deploys().stream())
+            .filter(deploy -> deploy.time() > moved.since())
+            .filter(deploy -> !proof.world().undone().contains(deploy))
             .anyMatch(
                 deploy ->
-                    deploy.time() > moved.since() && !proof.world().undone().contains(deploy));
+                    trials.candidates(root).changes().stream()
+                        .anyMatch(candidate -> candidate.change().equals(deploy)));
   }
 
   /**

@@ -13,7 +13,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Random edits of filters and routes, judged by brute force. */
 class RandomFiltersTest {
   static LongStream seeds() {
-    return LongStream.range(0, 100);
+    // The others each showed a mistake in the causes or shares of overlapping outages.
+    return LongStream.concat(
+        LongStream.range(0, 100),
+        LongStream.of(319, 635, 959, 1359, 1381, 1670, 2339, 4484, 5788, 6767));
   }
 
   @ParameterizedTest

@@ -38,6 +38,7 @@ final class ClassRetracer {
   private final HeaderSet inUse;
   private final HeaderSet lostAnyway;
   private final Set<Site> shared;
+  private final boolean anyFilter;
   private final Set<RecordId> untried = new HashSet<>();
   private final Map<List<Entry>, Known<Boolean>> judged = new HashMap<>();
   private final Set<String> reached = new HashSet<>();
@@ -65,8 +66,10 @@ final class ClassRetracer {
             .filter(each -> !Leak.isDeadMember(each) && each.sent().overlaps(spell.others()))
             .toList();
     lostAnyway = Branch.sent(foreign);
+    anyFilter = harmless.anyFilter();
     shared = new HashSet<>(harmless.sites());
-    foreign.stream()
+    // Undoing an edit of an allow-list also shuts the ports that it opened.
+    whole.failing().stream()
         .filter(each -> each.outcome() == Outcome.ACL_DENY)
         .forEach(each -> shared.add(each.site()));
     others = new HashSet<>(harmless.sites());
@@ -166,7 +169,9 @@ final class ClassRetracer {
 
   /** A filter whose own ports go unused is not harmless to those that an undo first brings it. */
   private boolean counts(Branch branch) {
-    if (!others.contains(branch.site())) {
+    if (anyFilter && branch.outcome() == Outcome.ACL_DENY) {
+      return false;
+    } else if (!others.contains(branch.site())) {
       return true;
     } else if (branch.outcome() != Outcome.ACL_DENY) {
       return false;

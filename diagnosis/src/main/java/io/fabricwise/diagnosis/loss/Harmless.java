@@ -10,8 +10,19 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Sites that a replay may end at, and the headers that nobody misses there. */
-public record Harmless(Set<Site> sites, HeaderSet headers) {
+/**
+ * What a replay may lose, and still end a loss.
+ *
+ * @param sites where it may end
+ * @param headers those that nobody misses there
+ * @param anyFilter whether it may end at any deny too
+ */
+public record Harmless(Set<Site> sites, HeaderSet headers, boolean anyFilter) {
+  /** For one leak by itself. A deny that an undo uncovers is another loss. */
+  static Harmless beside(Set<Site> others) {
+    return new Harmless(others, HeaderSet.NONE, true);
+  }
+
   /**
    * A port that no host uses is taken to be unused also by one whose packets a fault keeps from the
    * deny.
@@ -19,7 +30,8 @@ public record Harmless(Set<Site> sites, HeaderSet headers) {
   static Harmless of(List<Branch> unused, List<Branch> used) {
     return new Harmless(
         unused.stream().map(Branch::site).collect(Collectors.toSet()),
-        forAllHosts(unused).minus(forAllHosts(used)).union(Branch.sent(unused)));
+        forAllHosts(unused).minus(forAllHosts(used)).union(Branch.sent(unused)),
+        false);
   }
 
   private static HeaderSet forAllHosts(List<Branch> denies) {

@@ -14,7 +14,6 @@ import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.diagnosis.timeline.Forwarding;
 import io.fabricwise.diagnosis.timeline.HeaderClass;
 import io.fabricwise.diagnosis.timeline.Outage;
-import io.fabricwise.diagnosis.timeline.Segment;
 import io.fabricwise.diagnosis.timeline.Timeline;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Site;
@@ -124,19 +123,22 @@ public final class Outages {
 
   /** The denies by which a filter first shut a class's service, or left it off an allow-list. */
   public List<Branch> shutting(HeaderClass some) {
+    return denials(some).findFirst().orElse(List.of());
+  }
+
+  /** The same for each time that the denies changed. */
+  private static Stream<List<Branch>> denials(HeaderClass some) {
     Timeline timeline = some.timeline();
-    for (Segment segment : some.segments()) {
-      List<Branch> denies =
-          segment.fate().sites().isEmpty()
-              ? List.of()
-              : lost(some, segment.from()).stream()
-                  .filter(it -> isSelective(it, timeline, segment.from()))
-                  .toList();
-      if (!denies.isEmpty()) {
-        return Spell.without(timeline.headersBut(Set.of(some)), denies);
-      }
-    }
-    return List.of();
+    HeaderSet others = timeline.headersBut(Set.of(some));
+    return some.segments().stream()
+        .filter(segment -> !segment.fate().sites().isEmpty())
+        .map(
+            segment ->
+                lost(some, segment.from()).stream()
+                    .filter(it -> isSelective(it, timeline, segment.from()))
+                    .toList())
+        .filter(denies -> !denies.isEmpty())
+        .map(denies -> Spell.without(others, denies));
   }
 
   /**
@@ -167,7 +169,12 @@ public final class Outages {
 
   /** The filters of unused headers, and those of some outages that are taken to be of such. */
   Harmless harmless(List<Outage> supposed) {
-    List<Branch> idle = shutting(Stream.concat(unused.stream(), supposed.stream()));
+    List<Branch> idle =
+        Stream.concat(unused.stream(), supposed.stream())
+            .map(Outage::headerClass)
+            .distinct()
+            .flatMap(some -> denials(some).flatMap(List::stream))
+            .toList();
     // That a class is in use does not say on which of its ports.
     List<Branch> used =
         shutting(faults.stream().filter(it -> use(it.headerClass()).value() == Use.IN_USE)).stream()

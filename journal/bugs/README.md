@@ -6,6 +6,8 @@
 
 - [Clocks order what citations should (W186, W187, W188)](clocks-order-what-citations-should.md)
 - [The model is narrower than the network](model-narrower-than-the-network.md)
+- [One drop counter, divided by statistics: W184, W189, W190, W192, W193](one-drop-counter.md)
+- [One spell for the whole pair (W171, W182, W183, W185, W189, W191, W194, C65)](one-spell-for-the-whole-pair.md)
 - [The build's version, and hardened hosts (C68, C69)](packaging.md)
 - [Records: vouching for, or deleting, what was not seen](records-unseen.md)
 - [Secrets stored in the clear (N96)](secrets-by-their-place.md)

@@ -25,6 +25,12 @@ class RandomFiltersTest {
     assertThat(FilterSurvey.ask(seed)).flatExtracting(FilterSurvey.Ruling::faults).isEmpty();
   }
 
+  @Test
+  @ExpectedToFail(value = "W210", withExceptions = AssertionError.class)
+  void aDenyThatWasLiftedAsItsPortsPermitWentIsNoCause() {
+    completeAnswersAreTrue(8_801_832);
+  }
+
   /** {@code -Dhistories=N -Dfirst=SEED} prints the rates of wrong and of incomplete answers. */
   @Test
   @Timeout(value = 1, unit = TimeUnit.DAYS)

@@ -59,7 +59,8 @@ final class PairImpact {
   Known<Map<NamedChange, List<LossList.Drop>>> find() {
     for (Spell spell : wanted.isEmpty() ? List.<Spell>of() : losses.faults().reversed()) {
       for (Spell part : parts(spell)) {
-        attributeLostPermits(part, attribute(part, wanted));
+        attribute(part, wanted);
+        attributeLostPermits(part, wanted);
       }
     }
     Map<NamedChange, List<LossList.Drop>> found = new LinkedHashMap<>();
@@ -115,8 +116,7 @@ final class PairImpact {
             .toList();
   }
 
-  /** Returns the changes that are never among its causes. */
-  private List<NamedChange> attribute(Spell spell, List<NamedChange> changes) {
+  private void attribute(Spell spell, List<NamedChange> changes) {
     Stages stages = new Stages(spell, ancestry, until);
     Map<NamedChange, ChangeLoss> found = new LinkedHashMap<>();
     NavigableSet<Long> moments = stages.moments();
@@ -155,7 +155,6 @@ final class PairImpact {
     if (!rest.isEmpty()) {
       attributeTriggers(stages, searched, rest);
     }
-    return rest;
   }
 
   /** Permits that went in one instant make one class of headers, and each is needed for a part. */

@@ -4,6 +4,7 @@ import io.fabricwise.diagnosis.loss.Incidents.Explained;
 import io.fabricwise.diagnosis.loss.tables.Spell;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Known;
+import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.diagnosis.trace.Findings;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Times;
@@ -101,7 +102,7 @@ record BeforeRepairs(
     Findings findings = last.value().findings();
     boolean slow = findings.causes().stream().anyMatch(this::isSlowness);
     if (!slow && !isInFlight(last)) {
-      return last;
+      return withoutRiders(last);
     }
     long before =
         Repairs.made(history, ancestry, findings, until)
@@ -117,6 +118,32 @@ record BeforeRepairs(
             && Set.copyOf(earlier.value().findings().causes())
                 .equals(Set.copyOf(findings.causes()));
     return slow || agrees ? earlier : last;
+  }
+
+  /**
+   * While a repair is on its way, undoing an idle change may seem to end the loss, only because the
+   * replay then writes the repaired entry sooner. No record says whether it would have come sooner.
+   */
+  private Known<Explained> withoutRiders(Known<Explained> last) {
+    Findings findings = last.value().findings();
+    long before = repair.time() - 1;
+    if (findings.relation() != CauseRelation.JOINT
+        || findings.moment() <= before
+        || spell.steadySince(findings.moment()) > before
+        || findings.causes().stream()
+            .noneMatch(cause -> undoing(cause).equals(Optional.of(repair)))) {
+      return last;
+    }
+    Known<Explained> earlier = explainer.apply(before);
+    List<RootCause> then = earlier.value().findings().causes();
+    if (then.isEmpty()
+        || !earlier.lacks().isEmpty()
+        || !findings.causes().containsAll(then)
+        || then.containsAll(findings.causes())) {
+      return last;
+    }
+    String device = last.value().incident().trace().failing().getFirst().last().device();
+    return new Known<>(earlier.value(), List.of(Lack.of(device, Reason.IN_FLIGHT)));
   }
 
   /** An entry that nobody made, and that came after the repair, shows only that it was slow. */

@@ -6,6 +6,7 @@ import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.diagnosis.trace.Findings;
+import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.CauseRelation;
@@ -127,7 +128,9 @@ record BeforeRepairs(
   private Known<Explained> withoutRiders(Known<Explained> last) {
     Findings findings = last.value().findings();
     long before = repair.time() - 1;
-    if (findings.relation() != CauseRelation.JOINT
+    // A link or switch that is back carries packets without any write.
+    if (repair.source() instanceof Source.Event
+        || findings.relation() != CauseRelation.JOINT
         || findings.moment() <= before
         || spell.steadySince(findings.moment()) > before
         || findings.causes().stream()

@@ -41,6 +41,8 @@ states of a real FRR fabric of three tiers with a rack on two leaves. Protocols,
 | `vrf` of `Default` or 0 was another VRF | It is the default |
 | By accident, and in the release too: a static route that is deployed a second after it is saved had a second cause, the end of the adapter's `route_missing` | A tuple of no origin that came and went while the change was on its way is no cause |
 
+On data that the release's `demo`, `lab ovs` and `lab frr` had stored, 15 of 15 questions got the same verdict, causes, gaps, share and beginning from both versions.
+
 An unknown field on an entry for another port also makes an answer incomplete. That looked needless and is not: the field may be the end of a range.
 
 ## Left

@@ -11,3 +11,20 @@ three failures of the simulator's tests were first seen when the whole build was
 
 `verify` starts no cluster in its first minutes, which is when most of the other steps run. They use a copy of the checkout, since `verify` replaces the jars.
 On fewer than 8 cores everything runs in turn.
+
+## More test JVMs
+
+On 12 cores `verify` took 1,158 s, with three test JVMs for each module. The classes' times add up to 2,960 s, and the modules run in a chain: diagnosis, recorder, simulator, cli.
+Recorder's tests mostly wait, and left the cores under a tenth busy for a minute at a time. The cli's keep 9 of 12 busy.
+
+| Module | JVMs | Before, s | After, s |
+|---|--:|--:|--:|
+| diagnosis | 6 | 142 | 161 |
+| recorder | 6 | 366 | 265 |
+| simulator | 6 | 159 | 157 |
+| cli, with its longest classes first | 4 | 424 | 335 |
+| All of `verify` | | 1,158 | 985 |
+
+These are single runs, the second beside heavy work on the other cores. The guess that diagnosis and the simulator would gain too was wrong: each waits for one long class.
+The aim of 12 minutes needs those classes split (`WorkLimitsTest`, `KeepersTest`, `RealFrrTest`), or modules' tests that do not wait for each other. The chain has a second cost:
+a red test in recorder hides those of simulator and cli, so that merging eight branches took several runs to show all of their failures.

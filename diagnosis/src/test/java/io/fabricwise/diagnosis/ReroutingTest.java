@@ -84,16 +84,18 @@ class ReroutingTest {
     fabric.at(5.01 + later).underive("agg-1-1", member(2, "tor-2"), second);
     fabric.at(5.05 + later).underive("tor-0", route("main", rack(2), "group", "to-2"), second);
 
+    // The app declares no rules, so nothing says what it would have made of the second alone.
+    List<Missing> itsRules = List.of(new Missing("app", Reason.UNRECORDED));
     for (double now = 5.1 + later; now < 14; now += 0.02) {
       Answer answer = askAt(now);
-      if (answer.complete() && answer.window().until().isAfter(instant(5))) {
+      if (itsRules.containsAll(answer.missing()) && answer.window().until().isAfter(instant(5))) {
         assertThat(answer.causes())
             .as("asked at %s, about %s", now, answer.window())
             .extracting(RootCause::vertex)
             .containsExactly(first, second);
       }
     }
-    assertThat(askAt(14).complete()).isTrue();
+    assertThat(askAt(14).missing()).isEqualTo(itsRules);
     assertThat(askUntil(5.02).causes()).extracting(RootCause::vertex).containsExactly(first);
     assertThat(askUntil(5.02).complete()).isTrue();
   }

@@ -82,3 +82,12 @@ The last belongs with a stored format in which kept records live outside their s
 - **L74's script.** Its set-up needs a node to say `expired` of packets that two running peers hold, which is the bug itself, so no right fix passes it. The changed wait is as strict: 8018822 gave 4 `expired` in 144 replies, and the fix none.
 - **L67 and L70 are open.** The two histories above show that today's export cannot settle the citation, but its source can, so a user still loses an answer. The same goes for a gap that 64 incarnations follow. Their expected failures are back.
 - **L72** was read and its script run. No second case was tried.
+
+## Shed packets that a list passed over (L81)
+
+A run with the recorders short of cores broke `no_silent_loss` once, and its text was not kept. Some 770 more checks of single packets found nothing. A model that wrote none of it then
+read `PacketSearch`: it asked every switch that could hold the pair's packets, but heeded a switch's gap only while the tables put it on the way. So a packet that was shed 50 ms after
+its path was cut, or that ended off the way, was missing from a complete list. 8018822 has the fault too, but seldom sheds.
+
+A gap that a running device stated now counts on every device that is asked (`ShedPacketsTest`). The time between two incarnations still counts only on the way, or each dead switch would spoil every
+list. That this was the run's violation is likely, and not shown: the simulator also counts a refused request for packets as one.

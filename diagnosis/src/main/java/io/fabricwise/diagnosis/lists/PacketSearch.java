@@ -171,6 +171,23 @@ public final class PacketSearch {
     return found;
   }
 
+  /**
+   * Whether a running device gave up packets. Unlike a dead one, it may have ended some of the
+   * pair's wherever the tables put their way.
+   */
+  private static Optional<Reason> shed(Coverage coverage, long from, long until) {
+    return coverage.holes().stream()
+        .filter(hole -> hole.reason() == Reason.GAP && hole.from() <= until && from < hole.to())
+        .filter(
+            hole ->
+                coverage.lives().stream()
+                    .anyMatch(
+                        life ->
+                            life.began() <= hole.from() && hole.from() <= life.completeThrough()))
+        .findFirst()
+        .map(Coverage.Hole::reason);
+  }
+
   private static Known<PacketList> list(
       Scope scope, List<String> devices, Scope.Span span, int limit) {
     // A packet can end some time after the tables chose its way.
@@ -204,7 +221,9 @@ public final class PacketSearch {
               : coverage
                   .unknownDuring(from, span.until())
                   .filter(_ -> !coverage.reachable() || !each.packets().isEmpty());
-      unknown.ifPresent(reason -> lacks.add(Lack.of(device, reason, coverage.completeThrough())));
+      unknown
+          .or(() -> shed(coverage, from, span.until()))
+          .ifPresent(reason -> lacks.add(Lack.of(device, reason, coverage.completeThrough())));
     }
     List<Missing> missing = Lack.missing(lacks);
     return new Known<>(

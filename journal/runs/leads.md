@@ -82,3 +82,19 @@ allow-lists, restarts, secrets and the kernel's listing. That gave L64, L66, W13
 | Secrets | `--no-secrets-in` keeps `API_KEY_PROD=` and pairs of `name` and `value`. The default keeps a top-level `DEV=secret` and `enable: 20270104` |
 | Retention | C63 was not tried on a node that is over its budget |
 | Clocks | With a switch 1.5 s slow, a deny that was added again was blamed on its first version |
+
+## Wrong answers that had no test
+
+Each was asked again at 24acddab, and judged by `docs/answers.md`.
+
+**An old deny and a removed permit as `each_sufficient`.** Real: W270. `Findings.withPart` always gives that relation. `MixedFiltersTest.norDoesOneThatDropsStraysHideIt` pins the wrong answer, and `FilterJudge` demands the permit, so a fix must first decide whether the definition lets the permit be named beside the deny.
+
+**`restores` beside a standing deny (generated seed 55100035).** Real: W271, shown on a small fabric. `restores` is a copy of `loss.share`, which counts a packet where it is first lost. With the deny before the dead hop both are 0.25, and right. With the deny behind it both are 0.5, and only the share is right. It needs a replay with the older outages left in, and for an observed share no counter says what the deny would have taken.
+
+**Random programs without rules, seeds 61003282 and 61000507.** Both real, and cut down to W272 and W273. In the first, the answer is right while the outage is open, and gains the edit once the filter is removed. In the second, the records cannot say which of two announcements would win, but the third line is innocent either way.
+
+**The same, seed 61001115.** A stated limit. A bug is deployed while both spines are dead, and leaves no record. The oracle knows the hidden rule, and so rejects three answers. Each is unconfirmed and has that version in `context.untried`, as `docs/causes.md` promises.
+
+**A standby leaf's uplink on FRR: half lost while all pings arrive.** Not run again. It follows from the equal shares that an `attachment` means. `docs/forwarding.md` gave that rule, and now gives this consequence too.
+
+**Filter seed 5462.** The judge is wrong. A permit of port 80 is edited to another port, and then removed. `why` names both changes as `each_sufficient`. Without the edit the removal still comes, so both must be undone. `FilterHistory.linesAt` instead gives the line its earlier content for good, which also undoes the removal, and so finds the removal innocent. The judge is unchanged, and the seed is not among those that the tests run.

@@ -8,6 +8,7 @@ import static io.fabricwise.model.answer.CauseRelation.SINGLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.fabricwise.model.Op;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Tuple;
@@ -24,6 +25,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Filters on either leaf and discard routes, whose losses overlap in time or on one switch. */
 class MixedFiltersTest extends FilterCase {
@@ -123,6 +125,36 @@ class MixedFiltersTest extends FilterCase {
     drop(FAR, 60, 105, 500);
 
     assertConfirmed(whySince(5), EACH_SUFFICIENT, deny, removal);
+  }
+
+  @Test
+  @ExpectedToFail(value = "W270", withExceptions = AssertionError.class)
+  void aDenyWhoseLiftingEndsTheLossIsNotOneOfSeveralToUndo() {
+    RecordId deny = allow(20, FAR, 443, 22);
+    app.remove(60, open(FAR, 443));
+    drop(FAR, 0, 20, 0);
+    drop(FAR, 20, 60, 10);
+    drop(FAR, 60, 105, 500);
+
+    Answer answer = whySince(5);
+
+    assertThat(answer.causes())
+        .isNotEmpty()
+        .noneMatch(cause -> answer.relation() == EACH_SUFFICIENT && cause.vertex().equals(deny));
+  }
+
+  @Test
+  @ExpectedToFail(value = "W271", withExceptions = AssertionError.class)
+  void mendingADeadHopRestoresNothingThatADenyBehindItTakes() {
+    app.put(0, deny(FAR, 22));
+    RecordId failure = fabric.at(30).link(Op.INSERT, NEAR, "agg-0-1");
+    fabric.settle(NEAR, FAR, "agg-0-0", "agg-0-1");
+
+    Answer answer = whySince(20);
+
+    assertConfirmed(answer, SINGLE, failure);
+    // Half of the paths, and of the headers only the half that is not port 22.
+    assertThat(answer.restores()).isEqualTo(0.25);
   }
 
   @Test

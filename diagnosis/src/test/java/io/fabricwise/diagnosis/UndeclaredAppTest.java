@@ -21,6 +21,7 @@ import io.fabricwise.model.history.Reason;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A controller that reports its derivations and declares no rules. Rack 0 sends to rack 2. */
 class UndeclaredAppTest {
@@ -78,6 +79,73 @@ class UndeclaredAppTest {
 
   private static Tuple pin(Tuple route) {
     return Tuple.of("pin", Map.of("name", "s"), Map.of("dst", route.get("dst")));
+  }
+
+  @Test
+  @ExpectedToFail(value = "W272", withExceptions = AssertionError.class)
+  void anEditWhoseUndoBringsBackAnOlderDenyIsNoJointCause() {
+    Prefix narrow = Prefix.parse("10.0.2.192/26");
+    RecordId old = write(5, Op.INSERT, 7, setMember("old", narrow));
+    RecordId filter = write(10, Op.INSERT, 9, filterOf("old"));
+    fabric.derive("tor-2", deny(narrow, 0), fabric.derive("app", guard(narrow), filter, old));
+    RecordId edit = write(20, Op.INSERT, 9, filterOf("new"));
+    fabric.underive("tor-2", deny(narrow, 0), fabric.underive("app", guard(narrow), edit));
+    RecordId member = write(30, Op.INSERT, 10, setMember("new", rack(2)));
+    fabric.derive("tor-2", deny(rack(2), 0), fabric.derive("app", guard(rack(2)), member, edit));
+    RecordId removal = write(40, Op.DELETE, 9, filterOf("new"));
+    RecordId lifted = fabric.at(40.002).underive("app", guard(rack(2)), removal);
+    fabric.at(40.005).underive("tor-2", deny(rack(2), 0), lifted);
+
+    assertThat(why().causes()).extracting(RootCause::vertex).containsExactly(member);
+  }
+
+  @Test
+  @ExpectedToFail(value = "W273", withExceptions = AssertionError.class)
+  void aLineThatCameAndWentDuringAnOutageIsNoCause() {
+    RecordId home = write(-1, Op.INSERT, 2, announce("home", "tor-2"));
+    fabric.derive("tor-0", ROUTE, fabric.derive("app", site("tor-2"), home));
+    RecordId removal = write(10, Op.DELETE, 2, announce("home", "tor-2"));
+    fabric.underive("tor-0", ROUTE, fabric.underive("app", site("tor-2"), removal));
+    Tuple local = route("main", rack(2), "local", "");
+    RecordId passing = write(20, Op.INSERT, 7, announce("x", "tor-0"));
+    fabric.derive("tor-0", local, fabric.derive("app", site("tor-0"), passing));
+    RecordId gone = write(30, Op.DELETE, 7, announce("x", "tor-0"));
+    fabric.underive("tor-0", local, fabric.underive("app", site("tor-0"), gone));
+    RecordId last = write(40, Op.INSERT, 8, announce("y", "tor-0"));
+    fabric.derive("tor-0", local, fabric.derive("app", site("tor-0"), last));
+
+    Answer answer = why();
+
+    assertThat(answer.causes())
+        .extracting(RootCause::vertex)
+        .contains(removal)
+        .noneMatch(cause -> answer.complete() && List.of(passing, gone).contains(cause));
+  }
+
+  private RecordId write(double at, Op op, int number, Tuple line) {
+    return fabric
+        .at(at)
+        .add("config", op, line, new Source.Line("app.conf", number, "r" + at, "ops", ""));
+  }
+
+  private static Tuple setMember(String set, Prefix prefix) {
+    return Tuple.of("set_member", Map.of("set", set, "prefix", prefix), Map.of());
+  }
+
+  private static Tuple filterOf(String set) {
+    return Tuple.of("filter", Map.of("name", "block"), Map.of("set", set));
+  }
+
+  private static Tuple guard(Prefix dst) {
+    return Tuple.of("guard", Map.of("name", "block", "dst", dst), Map.of());
+  }
+
+  private static Tuple announce(String name, String leaf) {
+    return Tuple.of("announce", Map.of("name", name), Map.of("prefix", rack(2), "leaf", leaf));
+  }
+
+  private static Tuple site(String leaf) {
+    return Tuple.of("site", Map.of("prefix", rack(2)), Map.of("leaf", leaf));
   }
 
   @Test

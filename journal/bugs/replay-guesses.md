@@ -54,3 +54,6 @@ So a bug that nothing shows (61001115) is still only in `context.untried`. Patch
 
 **Tests.** `HardMomentsTest`, `HardSeedsTest`, `HiddenReasonsTest`, `CausesAcrossRestartsTest.soIsOneThatADeclaredRuleStillGives` and
 `AllowListTest.everyRemovedPermitIsNamedAndNoneIsEnoughAlone`.
+
+The last row's doubt first held for any standing change. A link that came back up then made 3 of the example controller's 100 incidents needlessly incomplete, so it now holds only for a line.
+The rates above were not measured again after that.

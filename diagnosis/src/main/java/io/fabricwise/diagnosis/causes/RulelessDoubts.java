@@ -17,6 +17,7 @@ import io.fabricwise.model.Cause;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
+import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.Value;
@@ -267,8 +268,8 @@ final class RulelessDoubts {
   }
 
   /**
-   * Whether a change that stands set a tuple off, and the replay takes it back only since some
-   * input differs. Citations do not say what the app makes of that change with the other input.
+   * Whether a line that stands set a tuple off, and the replay takes it back only since some input
+   * differs. Citations do not say what the app makes of that line with the other input.
    */
   private boolean wasSetOffAnyway(Moved moved, Trial proof) {
     Counterfactual world = proof.world();
@@ -276,6 +277,7 @@ final class RulelessDoubts {
     return made != null
         && made.op().adds()
         && world.descends(made)
+        && past.triggers(made).getLast().source() instanceof Source.Line
         && !world.descends(past.triggers(made).getLast())
         && world.undone().stream().noneMatch(Change.Deploy.class::isInstance)
         && (moved.putBack()

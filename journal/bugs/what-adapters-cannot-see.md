@@ -12,6 +12,11 @@
 | N69, N71 | Only a port that the inventory names | Otherwise the listing is byte for byte that of a healthy switch. `no_fault` states each as assumed |
 | N70 | No | The chance is stated, and may be 1 in 1,000 at most |
 
+## Second cases (N111)
+
+A model that wrote none of it made ten further faults on FRR 10.3, seven of them on 8.4 too, and three on Open vSwitch. One answer was complete and wrong, and is now case 99: BFD ran at one end of a sound link, and later
+a rack's port was shut. Both were named, since the probes that the second lost were taken as proof of the first. Lost probes now prove one end's guess only until another leak joins it.
+
 ## N73
 
 | Option | Result |

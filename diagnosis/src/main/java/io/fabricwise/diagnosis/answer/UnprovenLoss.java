@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.loss.Losses;
 import io.fabricwise.diagnosis.loss.Scope;
+import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.tables.Leak;
 import io.fabricwise.diagnosis.loss.tables.Spell;
 import io.fabricwise.diagnosis.read.Ancestry;
@@ -40,7 +41,7 @@ final class UnprovenLoss {
                 "the loss itself, since the probes that could meet it all arrive",
                 "if no probe is hashed to that path, give the probes more addresses"));
       } else if (isOneEndsGuess(scope, leak, moment)
-          && scope.counts().lostTo(List.of(leak), losses.countedUntil()) == 0) {
+          && !lostByItself(scope.counts(), leak, spell.at(moment), losses.countedUntil())) {
         doubts.add(
             new Answer.Unseen(
                 device,
@@ -67,6 +68,18 @@ final class UnprovenLoss {
     boolean observed = scope.counts().lostTo(spell.at(moment), losses.countedUntil()) > 0;
     doubts.addAll(unevenShares(scope, spell.at(moment), moment, observed));
     return doubts.stream().distinct().toList();
+  }
+
+  /** Probes do not say where they were lost, so they prove a leak only until another joins it. */
+  private static boolean lostByItself(PairCounts counts, Leak leak, List<Leak> all, long until) {
+    long alone =
+        all.stream()
+            .filter(other -> counts.areProbes() && !other.site().equals(leak.site()))
+            .mapToLong(other -> PairCounts.closedBy(other.from()))
+            .reduce(until, Math::min);
+    return alone > leak.from()
+        && counts.lostTo(List.of(leak), alone) > 0
+        && !counts.probesPass(leak, alone);
   }
 
   /** A trace gives each member of a group the same share, which matters if only some lose. */

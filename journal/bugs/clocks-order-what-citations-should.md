@@ -41,9 +41,29 @@ I expected the cut to replace `Spell.undisturbed`, which steps back from a repai
 that repair's line along. `BugDetector.isAheadOfItsCause` is needed by none of the 72, and stays because replays also look at earlier moments, which are not cut. `HeardOrder` and `Recoveries` decide whether
 a loss happened at all, which comes before any search.
 
+## Checked by a model that wrote none of it
+
+It tried every order of four edits among absent, permit and deny, 0.3 to 2 s apart, at five skews, above and below a floor (`QuickEditsTest`), and a real node with an age of 3 s.
+
+| Found | Rule now |
+|---|---|
+| True clocks: an idle later edit was blamed, complete, because its `retries: 500` was the entry's priority. 8018822 was right | Only a field that both versions have, with different values, decides. A number or flag counts only under the same name |
+| True clocks: a line that was removed and put back within 3 s left the answer incomplete, in 12 of 16 orders. With effects 1.5 s late it was wrong | A removal and the next addition count as two effects if the key too went and came back |
+| Near a gap or below the floor, the clocks decided in silence. On the real node, `why` went from line 4 to line 3 at the first sweep, complete both times | There order may raise a doubt, but settles nothing. Values still decide |
+| The sweep kept only the version that was current by the clocks, unless it was a config line | It keeps that of 3 s later too |
+
+The first fix took an older, kept version for one that had been swept, since only a read of one instant shows that. `CitationsDuringSweepsTest` caught it by never ending.
+It also kept every version of those 3 s, which is 3,000 for each citation of that test's key.
+Keeping the citing entry's neighbouring versions as well would let order decide after a sweep. It was rejected on paper: each kept version would keep its own neighbours, so an entry that flaps would never expire.
+
+**Cost that stays.** With true clocks, an edit that has no effect and comes within 3 s after one that had leaves the answer incomplete, where 8018822 was right. A slow clock and a first edit without effect leave the same records.
+
 ## Limits
 
 - By key, a skew over 3 s is not noticed. By id, any is, if the search follows the citation.
+- An edit that lies wholly in a gap, or that an older release swept, raises no doubt.
+- Of several edits just after a citation a sweep keeps the last, which is then named if it has the entry's value.
+- A sweep may take the later effects which showed that an entry lagged two edits behind. The later edit is then named.
 - An effect that a fast clock dates late looks like a slow network. Two edits within that lag are `in_flight`.
 
 Tests: `SkewedClocksTest`, `UnsureTimesTest`.

@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -205,7 +206,9 @@ public final class Ancestry {
 
   private void read(List<Citation> unread) {
     WorkingMemory.check();
-    List<Citation> foreign = unread.stream().filter(each -> !each.own()).toList();
+    List<Integer> places =
+        IntStream.range(0, unread.size()).filter(i -> !unread.get(i).own()).boxed().toList();
+    List<Citation> foreign = places.stream().map(unread::get).toList();
     List<Result<StateRecord>> results =
         history.read(
             Stream.concat(
@@ -214,7 +217,7 @@ public final class Ancestry {
                 .toList());
     for (int i = 0; i < foreign.size(); i++) {
       Citation citation = foreign.get(i);
-      NearbyEdits.of(citation, results.get(unread.size() + i))
+      NearbyEdits.of(citation, results.get(places.get(i)), results.get(unread.size() + i))
           .ifPresent(edits -> nearEdits.put(citation, edits));
     }
     List<Doubtful> doubtful = new ArrayList<>();

@@ -3,29 +3,31 @@ package io.fabricwise.diagnosis.read;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.model.Value;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Result;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The versions that a citation of another device's key may mean, since two clocks may differ.
  *
  * <p>Order settles it first: each change that the key set off in the citing entry needs an edit of
- * its own. Then a value that the entry shares with one version alone. What is left is ambiguous.
+ * its own. Then a field in which they differ, and one alone has the entry's value. What is left is
+ * ambiguous. Where edits may be missing, order settles nothing.
  */
 public final class NearbyEdits {
   private static final long SKEW = Durations.CLOCK_SKEW;
 
   /**
-   * @param rivals later versions that the citation may mean just as well
+   * @param rivals other versions that the citation may mean just as well
    */
   public record Choice(StateRecord version, List<StateRecord> rivals) {}
 
@@ -53,20 +55,35 @@ public final class NearbyEdits {
     return citation.through(time + 2 * SKEW).during(time - SKEW, time + 2 * SKEW);
   }
 
-  /** Empty if no edit but the one before the citation is near, or if some may be missing. */
-  public static Optional<NearbyEdits> of(Citation citation, Result<StateRecord> around) {
+  /**
+   * What a sweep must keep: without a later edit, the citation would pass for a clear one. One is
+   * enough for that, and a busy key has thousands.
+   */
+  public static List<Read.Select> toKeep(Citation citation) {
+    Read.Select instant = citation.withinTheInstant();
+    long last = citation.time() + SKEW - 1;
+    return citation.own() ? List.of(instant) : List.of(instant, instant.during(last, last));
+  }
+
+  /**
+   * Empty if no edit but the one before the citation is near.
+   *
+   * @param current the version at the citation's time. Only that read shows whether it was swept
+   */
+  public static Optional<NearbyEdits> of(
+      Citation citation, Result<StateRecord> current, Result<StateRecord> around) {
     long time = citation.time();
     NearbyEdits nearby = new NearbyEdits(citation, around);
     List<StateRecord> near =
         nearby.edits.stream().filter(edit -> Math.abs(edit.time() - time) < SKEW).toList();
     boolean crowded = near.size() > 1 || (near.size() == 1 && near.getFirst().time() > time);
-    boolean whole =
-        around.coverage().holes().stream()
-            .noneMatch(hole -> hole.from() <= time + SKEW && time - SKEW < hole.to());
-    // A sweep takes an old removal, and the key's next edit would then pass for its first.
-    boolean beginsRightly =
-        around.coverage().expiredBefore() == 0 || nearby.current(nearby.edits).isPresent();
-    return crowded && whole && beginsRightly ? Optional.of(nearby) : Optional.empty();
+    return crowded && !nearby.mayLackCurrent(current) ? Optional.of(nearby) : Optional.empty();
+  }
+
+  private boolean mayLackEdits() {
+    long time = citation.time();
+    return coverage.holes().stream()
+        .anyMatch(hole -> hole.from() <= time + SKEW && time - SKEW < hole.to());
   }
 
   /** Reads what became of the citing entry at about that time. */
@@ -82,16 +99,21 @@ public final class NearbyEdits {
    * @param entry what {@link #effects} found
    */
   public Optional<Choice> choose(StateRecord citing, Result<StateRecord> entry) {
-    List<StateRecord> candidates = inOrder(citing, changes(entry, citing.tuple().key()));
+    List<StateRecord> ordered = inOrder(citing, changes(entry, citing.tuple().key()));
+    List<StateRecord> candidates = mayLackEdits() ? inOrder(citing, List.of()) : ordered;
     if (candidates.isEmpty()) {
       return Optional.empty();
     }
     StateRecord nearest = current(candidates).orElse(candidates.getFirst());
     List<StateRecord> open =
         new ArrayList<>(candidates.subList(candidates.indexOf(nearest), candidates.size()));
-    // An entry that comes just after its key did is not put down to that key's going again.
-    if (citing.op().adds() && nearest.op().adds() && nearest.time() > citing.time() - SKEW) {
-      open.removeIf(each -> each.op().removes());
+    // An entry that comes or goes just after its key did is not put down to the opposite.
+    boolean adds = citing.op().adds();
+    if (nearest.op().adds() == adds && nearest.time() > citing.time() - SKEW) {
+      open.removeIf(each -> each.op().adds() != adds);
+    }
+    if (mayLackEdits() && !ordered.isEmpty() && ordered.getLast().time() < nearest.time()) {
+      open.add(ordered.getLast());
     }
     List<StateRecord> fitting = open.stream().filter(each -> fits(citing, each, open)).toList();
     Choice choice =
@@ -107,6 +129,18 @@ public final class NearbyEdits {
         .map(latest -> new Choice(latest, choice.rivals()));
   }
 
+  /** Whether even the version that was current by the clocks may be missing. */
+  private boolean mayLackCurrent(Result<StateRecord> current) {
+    long floor = coverage.expiredBefore();
+    boolean found = !changes(current, citation.cause().key()).isEmpty();
+    // A sweep takes an old removal, and the key's next edit would then pass for its first.
+    return (floor > 0 && !(found && current(edits).isPresent()))
+        || (mayLackEdits() && coverage.unknownToCitation(citation.time(), found).isPresent())
+        || (citation.mayHaveBeenSwept(coverage)
+            && versions.stream()
+                .anyMatch(each -> citation.time() < each.time() && each.time() <= floor));
+  }
+
   private Optional<StateRecord> current(List<StateRecord> among) {
     return among.stream()
         .filter(each -> each.time() <= citation.time())
@@ -118,10 +152,14 @@ public final class NearbyEdits {
     long time = citation.time();
     int upToIt = hasHadItsEffect(entry) ? 1 : 0;
     int after = 0;
+    boolean cameBack =
+        IntStream.range(0, edits.size() - 1)
+            .mapToObj(edits::get)
+            .anyMatch(edit -> edit.op().removes() && edit.time() > time - 2 * SKEW);
     StateRecord before = null;
     for (StateRecord version : entry) {
-      // An entry that is removed and written again may be following one edit.
-      boolean again = before != null && before.op().removes() && isEffect(before);
+      // An entry that is removed and written again may be following one edit, unless its key was.
+      boolean again = !cameBack && before != null && before.op().removes() && isEffect(before);
       if (isEffect(version) && !again) {
         if (version.id().compareTo(citing.id()) <= 0) {
           upToIt++;
@@ -156,24 +194,31 @@ public final class NearbyEdits {
         && made - old.time() < Math.min(SKEW, entry.get(1).time() - made);
   }
 
-  /** Whether the entry has a value that this version has, and none of the others. */
+  /** Whether a field of this version has the entry's value, and another in all the others. */
   private static boolean fits(StateRecord citing, StateRecord version, List<StateRecord> all) {
-    Set<String> shared = values(version);
-    all.stream()
-        .filter(other -> !other.equals(version))
-        .forEach(other -> shared.removeAll(values(other)));
-    Set<String> own = values(citing);
-    citing.tuple().keyFields().values().forEach(value -> own.add(value.toString()));
-    shared.retainAll(own);
-    return citing.op().adds() && !shared.isEmpty();
+    List<Map<String, Value>> others =
+        all.stream()
+            .filter(other -> other.op().adds() && !other.equals(version))
+            .map(other -> other.tuple().valueFields())
+            .toList();
+    return citing.op().adds()
+        && version.op().adds()
+        && version.tuple().valueFields().entrySet().stream()
+            .filter(field -> has(citing.tuple(), field.getKey(), field.getValue()))
+            .anyMatch(
+                field ->
+                    others.stream()
+                        .map(other -> other.get(field.getKey()))
+                        .allMatch(value -> value != null && !value.equals(field.getValue())));
   }
 
-  private static Set<String> values(StateRecord record) {
-    Set<String> values = new HashSet<>();
-    if (record.op().adds()) {
-      record.tuple().valueFields().values().forEach(value -> values.add(value.toString()));
-    }
-    return values;
+  /** Unrelated fields share a number or a flag too often, so those count only by their name. */
+  private static boolean has(Tuple entry, String name, Value value) {
+    boolean byName = value instanceof Value.Int || value instanceof Value.Bool;
+    return Stream.of(entry.keyFields(), entry.valueFields())
+        .flatMap(fields -> fields.entrySet().stream())
+        .filter(field -> !byName || field.getKey().equals(name))
+        .anyMatch(field -> field.getValue().toString().equals(value.toString()));
   }
 
   /** A key's versions, without those that only say the same again. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.diagnosis.read.Citation;
+import io.fabricwise.diagnosis.read.NearbyEdits;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
@@ -160,27 +162,30 @@ final class Marker {
   RecordSet causes(Call.Causes call) throws IOException {
     RecordSet cited = new RecordSet();
     List<Read.Select> byKey = new ArrayList<>();
-    StateScan.Visitor reader =
-        (_, row) -> {
-          for (Cause cause : row.causes()) {
-            Call.Causes.Risk risk = call.atRisk().get(cause.device());
-            if (risk == null) {
-              continue;
-            }
-            if (cause instanceof RecordId id
-                && id.seq() <= risk.lastSeqs().getOrDefault(id.incarnation(), 0L)) {
-              cited.add(id);
-            } else if (cause instanceof Cause.ByKey key
-                && (row.time() < risk.cutoff() || mayBeForgotten(key, call.destinations()))) {
-              byKey.add(new Citation(key, row.time(), false).withinTheInstant());
-            }
-          }
-          if (byKey.size() >= SELECTS_AT_ONCE) {
-            resolve(byKey, cited);
-          }
-        };
+    Function<String, StateScan.Visitor> readerOf =
+        device ->
+            (_, row) -> {
+              for (Cause cause : row.causes()) {
+                Call.Causes.Risk risk = call.atRisk().get(cause.device());
+                if (risk == null) {
+                  continue;
+                }
+                if (cause instanceof RecordId id
+                    && id.seq() <= risk.lastSeqs().getOrDefault(id.incarnation(), 0L)) {
+                  cited.add(id);
+                } else if (cause instanceof Cause.ByKey key
+                    && (row.time() < risk.cutoff() || mayBeForgotten(key, call.destinations()))) {
+                  byKey.addAll(
+                      NearbyEdits.toKeep(
+                          new Citation(key, row.time(), key.device().equals(device))));
+                }
+              }
+              if (byKey.size() >= SELECTS_AT_ONCE) {
+                resolve(byKey, cited);
+              }
+            };
     for (Map.Entry<StreamId, Roaring64NavigableMap> stream : call.of().streams().entrySet()) {
-      expiry.scan(stream.getKey(), stream.getValue(), reader);
+      expiry.scan(stream.getKey(), stream.getValue(), readerOf.apply(stream.getKey().device()));
     }
     resolve(byKey, cited);
     return cited;

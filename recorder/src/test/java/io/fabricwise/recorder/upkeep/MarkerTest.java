@@ -96,6 +96,25 @@ class MarkerTest {
   }
 
   @Test
+  void anEditThatFollowsACitationByKeyWithinTheClocksSkewIsKept() throws IOException {
+    write("app", 1, 100 * SECOND, 200 * SECOND, 1);
+    write("app", 2, 301 * SECOND, 310 * SECOND, 1);
+    write("app", 3, 500 * SECOND, NOW, 1);
+    write("tor", 1, 300 * SECOND, NOW, 1, new Cause.ByKey("app", POLICY.key()));
+    RecordSet citing = new RecordSet();
+    citing.add(new RecordId("tor", 1, 1));
+    Call.Causes.Risk all = new Call.Causes.Risk(CUTOFF, Map.of(1L, 1L, 2L, 1L, 3L, 1L));
+
+    RecordSet cited =
+        marker(EnumSet.allOf(StreamKind.class))
+            .causes(new Call.Causes(citing, Map.of("app", all), Destinations.ANY));
+
+    assertThat(cited.streams().keySet())
+        .extracting(StreamId::incarnation)
+        .containsExactlyInAnyOrder(1L, 2L);
+  }
+
+  @Test
   void moreCanBeCitedByKeyThanFitsInMemory() throws IOException {
     List<Tuple> large =
         IntStream.range(0, 50)

@@ -51,4 +51,19 @@ those as complete, and now pin the cause, the trigger and the exact `missing`. R
 `sim generate --seed 62000000 --count 30` gave 136 incomplete and 2 wrong answers of 1,200, with the rules for triggers and clocks and at 8018822 alike. No trigger added a doubt. The judge does not check triggers, so I read those that
 were no cause in 16 incidents. One was an inventory record from the start of recording, of packets that had never arrived; that is now null. Most were a failure at which an outage began that another fault then carried on.
 
+## Checked by a model that wrote none of it
+
+| Found | Rule now |
+|---|---|
+| Where a transient dated the loss, the trigger was its last growth: a shutdown 3.5 s after the line that began it (seed 61000454) | The step is the first at which loss that lasts was added |
+| A pin was removed in a gap, or before a sweep, and packets met an old discard route. The discard was given as the trigger, complete: a removal leaves no entry on the path to be newer than it | The cause must have taken effect since the last delivery, and the records with which the loss first shows count as on the path |
+| With `began` null, a complete answer could have no trigger | It has one, or is incomplete, unless the packets never arrived |
+| `impact` of a drain that was lifted in a gap was a complete "0 pairs" | It is incomplete if the loss first shows with that change's record |
+
+On real FRR, a spine whose sessions came up onto an old discard route gave the right trigger and `impact`. After a cost change, `impact` is empty and incomplete.
+
+The three tests in `FabricTest` that became incomplete have, record for record, the histories of N72's and N87's tests, so no rule can part them.
+
+Left as it is: `impact` does not list a change that only sends more packets to a place that was losing some already, or one whose loss began unseen before the window and first shows with another's record.
+
 Tests: `TriggerTest`, and `FabricTest` for N72 and N87.

@@ -1,6 +1,8 @@
 package io.fabricwise.diagnosis;
 
+import static io.fabricwise.diagnosis.TinyFabric.PAIR;
 import static io.fabricwise.diagnosis.TinyFabric.deny;
+import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static io.fabricwise.diagnosis.TinyFabric.member;
 import static io.fabricwise.diagnosis.TinyFabric.micros;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
@@ -17,7 +19,9 @@ import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.CauseRelation;
+import io.fabricwise.model.answer.LossList;
 import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.answer.Verdict;
 import io.fabricwise.model.history.Reason;
@@ -277,6 +281,78 @@ class TriggerTest extends FilterCase {
     Answer answer = whySince(70);
     assertThat(answer.trigger()).isNull();
     assertThat(answer.missing()).containsExactly(new Missing("tor-0", Reason.GAP));
+  }
+
+  @Test
+  void anOldDiscardIsNotTheTriggerIfAGapHidesWhatSentThePacketsItsWay() {
+    RecordId detour = fabric.at(2).addLine(10);
+    Tuple pin = route("pinned", rack(2), "next", "agg-0-0");
+    fabric.derive("tor-0", pin, detour);
+    fabric.derive("agg-0-1", DISCARD, fabric.at(10).addLine(20));
+    RecordId lifted = fabric.at(50).removeLine(10);
+    fabric
+        .at(52)
+        .add("tor-0", Op.GAP, Gaps.gap(StreamKind.STATE, micros(49), micros(52), "x"), null);
+    fabric.underive("tor-0", pin, lifted);
+    fabric.at(53).add("tor-0", Op.RESTATED, Gaps.RESTATED, null);
+
+    Answer answer = whySince(70);
+    assertThat(answer.trigger()).isNull();
+    assertThat(answer.missing()).containsExactly(new Missing("tor-0", Reason.GAP));
+  }
+
+  @Test
+  void norIsItIfASweepDoes() {
+    Tuple pin = route("pinned", rack(2), "next", "agg-0-0");
+    fabric.derive("tor-0", pin, fabric.at(2).addLine(10));
+    fabric.derive("agg-0-1", DISCARD, fabric.at(10).addLine(20));
+    fabric.underive("tor-0", pin, fabric.at(50).removeLine(10));
+    // Of an entry that came and went, a sweep leaves no sign of how often.
+    Tuple permit = Tuple.of("acl", deny(rack(2), 0).keyFields(), Map.of("action", "permit"));
+    fabric.derive("tor-0", permit, fabric.at(55).addLine(30));
+    fabric.underive("tor-0", permit, fabric.at(56).removeLine(30));
+
+    Answer answer =
+        new Diagnoser()
+            .why(
+                new SweptHistory(fabric.through(110), "tor-0"::equals, micros(60)),
+                Question.of("0", "2").during(instant(70), instant(100)));
+    assertThat(answer.trigger()).isNull();
+    assertThat(answer.missing()).containsExactly(new Missing("tor-0", Reason.EXPIRED));
+  }
+
+  @Test
+  void aLaterChangeThatAddsToTheLossIsNotTheTriggerThoughATransientDatesIt() {
+    RecordId down = fabric.at(50).link(Op.INSERT, "agg-0-1", "spine-1-0");
+    RecordId first = fabric.at(50.1).addLine(20);
+    fabric.derive("tor-0", deny(rack(2).withLength(25), 0), first);
+    fabric.at(50.2).underive("agg-0-1", member(2, "spine-1-0"), down);
+    fabric.derive("tor-0", deny(rack(2), 0), fabric.at(60).addLine(21));
+
+    assertThat(whySince(20).trigger().vertex()).isEqualTo(first);
+  }
+
+  @Test
+  void theImpactOfALiftedDrainHasThePair() {
+    hideADiscard();
+    RecordId lifted = fabric.at(50).removeLine(10);
+    fabric.at(50.1).derive("tor-0", PLANE_1, lifted);
+
+    assertThat(impact(lifted, 20).pairs()).extracting(LossList.Pair::racks).contains(PAIR);
+    assertThat(impact(lifted, 70).pairs()).extracting(LossList.Pair::racks).contains(PAIR);
+  }
+
+  @Test
+  void norIsItKnownToBeEmptyIfAGapHidesItsEffect() {
+    hideADiscard();
+    RecordId lifted = fabric.at(50).removeLine(10);
+    fabric
+        .at(52)
+        .add("tor-0", Op.GAP, Gaps.gap(StreamKind.STATE, micros(49), micros(52), "x"), null);
+    fabric.derive("tor-0", PLANE_1, lifted);
+    fabric.at(53).add("tor-0", Op.RESTATED, Gaps.RESTATED, null);
+
+    assertThat(impact(lifted, 70).missing()).contains(new Missing("tor-0", Reason.GAP));
   }
 
   @Test

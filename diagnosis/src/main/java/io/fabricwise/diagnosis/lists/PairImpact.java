@@ -191,6 +191,18 @@ final class PairImpact {
   private void attributeTriggers(
       Stages stages, List<Incidents.Explained> searched, List<NamedChange> changes) {
     Triggers triggers = new Triggers(losses.scope().history(), ancestry);
+    for (Outage outage : stages.spell().outages()) {
+      // A change with which a loss first shows after a gap may have begun it.
+      if (!outage.isDated()
+          && !outage.neverWorked()
+          && Origins.of(ancestry, outage.headerClass().timeline().changesAt(outage.from()))
+              .value()
+              .stream()
+              .anyMatch(origin -> changes.stream().anyMatch(change -> change.is(origin)))) {
+        lacks.addAll(
+            triggers.hiding(searched.getFirst().incident(), outage.earliest(), outage.from()));
+      }
+    }
     Map<Long, List<Outage>> byBeginning =
         stages.spell().outages().stream()
             .filter(each -> each.isDated() && !each.neverWorked() && opensASite(each))
@@ -203,7 +215,7 @@ final class PairImpact {
                   .findFirst()
                   .orElse(searched.getFirst());
           Known<Optional<Trigger>> trigger =
-              triggers.of(first.incident().since(began), first.findings().causes(), null);
+              triggers.of(first.incident().since(began), first.findings(), outages);
           lacks.addAll(trigger.lacks());
           for (NamedChange change : trigger.lacks().isEmpty() ? changes : List.<NamedChange>of()) {
             if (trigger.value().map(Trigger::change).filter(change::is).isPresent()) {

@@ -11,14 +11,20 @@ import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.diagnosis.read.Marks;
+import io.fabricwise.diagnosis.timeline.Fate;
+import io.fabricwise.diagnosis.timeline.Outage;
+import io.fabricwise.diagnosis.timeline.Segment;
+import io.fabricwise.diagnosis.trace.Findings;
 import io.fabricwise.diagnosis.trace.Incident;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Times;
+import io.fabricwise.model.answer.CauseRelation;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.RootCause;
+import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Reason;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -30,9 +36,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the triggers of one question's losses. */
 public final class Triggers {
@@ -48,31 +52,35 @@ public final class Triggers {
   }
 
   /**
-   * For a loss of packets that may have arrived before. Empty if the records do not hold it.
+   * For a loss of packets that may have arrived before. Empty only with a lack, or if they never
+   * did.
    *
-   * @param grew when the loss last grew. That counts if what began earlier is another loss
+   * @param outages those that make up the loss. If it is as old as the records, the first one that
+   *     was added to it counts
    */
-  public Known<Optional<Trigger>> of(
-      Incident incident, List<RootCause> causes, @Nullable Long grew) {
-    List<Long> times =
+  public Known<Optional<Trigger>> of(Incident incident, Findings findings, List<Outage> outages) {
+    List<RootCause> causes = findings.sure().stream().sorted(RootCause.ORDER).toList();
+    List<TableStep> steps =
         Stream.concat(
-                Stream.of(incident.began(), grew).flatMap(Stream::ofNullable),
-                arrivalsBefore(grew, incident))
+                outages.stream()
+                    .filter(each -> each.isDated() && each.from() > incident.recordingBegan())
+                    .map(Triggers::lastingFrom)
+                    .sorted()
+                    .limit(1),
+                Stream.ofNullable(incident.began()))
             .filter(time -> time > incident.recordingBegan())
             .distinct()
-            .sorted()
+            .map(time -> new TableStep(incident.retracer(), time))
             .toList();
-    Supplier<Stream<TableStep>> steps =
-        () -> times.stream().map(time -> new TableStep(incident.retracer(), time));
-    // A loss that begins as a failure's is not yet more than a transient.
     Optional<Turn> found =
-        Stream.concat(steps.get().filter(TableStep::addsLoss), steps.get())
+        Stream.concat(steps.stream().filter(TableStep::addsLoss), steps.stream())
             .map(this::turnIn)
             .flatMap(Optional::stream)
             .findFirst();
     if (found.isEmpty()) {
-      boolean fromTheStart = Objects.equals(incident.began(), incident.recordingBegan());
-      return fromTheStart ? Known.fully(Optional.empty()) : undated(incident, causes);
+      return Objects.equals(incident.began(), incident.recordingBegan())
+          ? Known.fully(Optional.empty())
+          : undated(incident, findings, outages);
     }
     Turn turn = found.get();
     return switch (turn.origin()) {
@@ -83,50 +91,76 @@ public final class Triggers {
     };
   }
 
-  /** A loss that a transient dates may have begun with any entry that came before it last grew. */
-  private Stream<Long> arrivalsBefore(@Nullable Long grew, Incident incident) {
-    Long began = incident.began();
-    if (began == null || grew == null) {
-      return Stream.empty();
-    }
-    List<RecordId> entries =
-        incident.trace().failing().stream().flatMap(branch -> branch.records().stream()).toList();
-    return Ancestry.found(ancestry.records(entries)).stream()
-        .map(StateRecord::time)
-        .filter(time -> began < time && time < Math.min(grew, began + Durations.TRANSIENT));
+  /** An outage is dated by the transient that ran into it, if one did. This is its own start. */
+  private static long lastingFrom(Outage outage) {
+    double before = lasting(outage.headerClass().at(outage.from() - 1));
+    return outage.headerClass().segments().stream()
+        .filter(segment -> outage.covers(segment.from()) && lasting(segment.fate()) > before)
+        .mapToLong(Segment::from)
+        .findFirst()
+        .orElse(outage.from());
+  }
+
+  private static double lasting(Fate fate) {
+    return fate instanceof Fate.Lost lost ? lost.part() : 0;
   }
 
   /**
-   * The tables do not show the turn. If nothing on the packets' way goes back to a newer change
-   * than the causes, those began the loss. Any newer one may have begun it unseen.
+   * For a loss whose turn the tables do not show. Its newest cause began it, if all are needed,
+   * that one took effect after the packets were last seen to arrive, and nothing on their way goes
+   * back to a newer change. Otherwise some other change may have begun it unseen.
    */
-  private Known<Optional<Trigger>> undated(Incident incident, List<RootCause> causes) {
-    RootCause newest = causes.stream().max(RootCause.ORDER).orElse(null);
-    if (newest == null) {
+  public Known<Optional<Trigger>> undated(
+      Incident incident, Findings findings, List<Outage> outages) {
+    RootCause newest = findings.sure().stream().max(RootCause.ORDER).orElse(null);
+    if (newest == null || outages.stream().allMatch(Outage::neverWorked)) {
       return Known.fully(Optional.empty());
     }
-    List<StateRecord> entries =
-        Ancestry.found(
-            ancestry.records(
-                incident.trace().failing().stream()
-                    .flatMap(branch -> branch.records().stream())
-                    .toList()));
-    Map<RecordId, Link> origins = Origins.byRecord(ancestry, entries);
+    long earliest = outages.stream().mapToLong(Outage::earliest).min().orElseThrow();
+    long shown = outages.stream().mapToLong(Outage::from).min().orElseThrow();
+    List<StateRecord> records =
+        new ArrayList<>(
+            Ancestry.found(
+                ancestry.records(
+                    incident.trace().failing().stream()
+                        .flatMap(branch -> branch.records().stream())
+                        .toList())));
+    outages.forEach(each -> records.addAll(each.headerClass().timeline().changesAt(shown)));
+    Map<RecordId, Link> origins = Origins.byRecord(ancestry, records);
     long made = Times.of(newest.time());
-    List<Lack> lacks = new ArrayList<>();
+    boolean inTime = made >= earliest;
     boolean overtaken = false;
-    for (StateRecord entry : entries) {
-      if (origins.get(entry.id()) instanceof Link.To(StateRecord origin)
-          && origin.time() > made
-          && firstStated(origin).time() > made) {
-        overtaken = true;
-        requireNonNull(history.including(List.of(entry.device()), made).get(entry.device()))
-            .unknownDuring(Math.min(origin.time(), entry.time()), entry.time())
-            .ifPresent(reason -> lacks.add(Lack.of(entry.device(), reason)));
+    for (StateRecord record : records) {
+      if (origins.get(record.id()) instanceof Link.To(StateRecord origin)) {
+        overtaken |= origin.time() > made && firstStated(origin).time() > made;
+        inTime |= origin.id().equals(newest.vertex()) && firstStated(record).time() >= earliest;
       }
     }
-    return new Known<>(
-        overtaken || causes.size() > 1 ? Optional.empty() : Optional.of(Trigger.of(newest)), lacks);
+    boolean needed = findings.sure().size() == 1 || findings.relation() == CauseRelation.JOINT;
+    return needed && inTime && !overtaken
+        ? Known.fully(Optional.of(Trigger.of(newest)))
+        : new Known<>(Optional.empty(), hiding(incident, earliest, shown));
+  }
+
+  /** What hides a beginning that lies between two times. */
+  public List<Lack> hiding(Incident incident, long earliest, long shown) {
+    Set<String> switches = new TreeSet<>(incident.trace().switches());
+    Map<String, Coverage> coverage = history.including(switches, incident.moment());
+    for (long to : List.of(shown, incident.moment())) {
+      for (long from : List.of(Math.max(earliest, shown - 1), earliest)) {
+        for (String device : switches) {
+          Optional<Reason> reason =
+              requireNonNull(coverage.get(device))
+                  .unknownDuring(from, to)
+                  .filter(each -> each != Reason.LAGGING);
+          if (reason.isPresent()) {
+            return List.of(Lack.of(device, reason.get()));
+          }
+        }
+      }
+    }
+    return List.of(
+        Lack.of(incident.trace().failing().getFirst().last().device(), Reason.UNRECORDED));
   }
 
   private StateRecord firstStated(StateRecord origin) {

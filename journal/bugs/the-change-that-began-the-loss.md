@@ -64,6 +64,6 @@ On real FRR, a spine whose sessions came up onto an old discard route gave the r
 
 The three tests in `FabricTest` that became incomplete have, record for record, the histories of N72's and N87's tests, so no rule can part them.
 
-Left as it is: `impact` does not list a change that only sends more packets to a place that was losing some already, or one whose loss began unseen before the window and first shows with another's record.
+Left as it is: `impact` does not list a change that only sends more packets to a place that was losing some already.
 
 Tests: `TriggerTest`, and `FabricTest` for N72 and N87.

@@ -301,16 +301,23 @@ class TriggerTest extends FilterCase {
     assertThat(answer.missing()).containsExactly(new Missing("tor-0", Reason.GAP));
   }
 
-  @Test
-  void norIsItIfASweepDoes() {
+  /** Returns the line whose removal sent the packets to a discard route. */
+  private RecordId unpinBeforeChurn() {
     Tuple pin = route("pinned", rack(2), "next", "agg-0-0");
     fabric.derive("tor-0", pin, fabric.at(2).addLine(10));
     fabric.derive("agg-0-1", DISCARD, fabric.at(10).addLine(20));
-    fabric.underive("tor-0", pin, fabric.at(50).removeLine(10));
+    RecordId lifted = fabric.at(50).removeLine(10);
+    fabric.underive("tor-0", pin, lifted);
     // Of an entry that came and went, a sweep leaves no sign of how often.
     Tuple permit = Tuple.of("acl", deny(rack(2), 0).keyFields(), Map.of("action", "permit"));
     fabric.derive("tor-0", permit, fabric.at(55).addLine(30));
     fabric.underive("tor-0", permit, fabric.at(56).removeLine(30));
+    return lifted;
+  }
+
+  @Test
+  void norIsItIfASweepDoes() {
+    unpinBeforeChurn();
 
     Answer answer =
         new Diagnoser()
@@ -319,6 +326,18 @@ class TriggerTest extends FilterCase {
                 Question.of("0", "2").during(instant(70), instant(100)));
     assertThat(answer.trigger()).isNull();
     assertThat(answer.missing()).containsExactly(new Missing("tor-0", Reason.EXPIRED));
+  }
+
+  @Test
+  void theImpactOfATriggerThatASweepHidesIsNotKnownToBeEmpty() {
+    RecordId lifted = unpinBeforeChurn();
+    SweptHistory swept = new SweptHistory(fabric.through(110), "tor-0"::equals, micros(60));
+
+    LossList impact =
+        new Diagnoser()
+            .lossSearch(swept, fabric.history.devices())
+            .impact(lifted.toString(), instant(70), instant(100), 100);
+    assertThat(impact.pairs().isEmpty() && impact.missing().isEmpty()).isFalse();
   }
 
   @Test

@@ -9,17 +9,27 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Random edits of filters and routes, judged by brute force. */
 class RandomFiltersTest {
   static LongStream seeds() {
-    return LongStream.range(0, 100);
+    // The others each showed a mistake in the causes or shares of overlapping outages.
+    return LongStream.concat(
+        LongStream.range(0, 100),
+        LongStream.of(319, 635, 959, 1359, 1381, 1670, 2339, 4484, 5788, 6767));
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void completeAnswersAreTrue(long seed) {
     assertThat(FilterSurvey.ask(seed)).flatExtracting(FilterSurvey.Ruling::faults).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "W210", withExceptions = AssertionError.class)
+  void aDenyThatWasLiftedAsItsPortsPermitWentIsNoCause() {
+    completeAnswersAreTrue(8_801_832);
   }
 
   /** {@code -Dhistories=N -Dfirst=SEED} prints the rates of wrong and of incomplete answers. */

@@ -65,6 +65,7 @@ class Api:
         self.call("/v1/impact", change=cause["vertex"], since="10s")
         assert self.call("/v1/export", device="tor-17")["lines"]
         first: dict[str, Any] = {"from": 1, "to": 1}
+        self.call("/v1/backup/restores")
         self.call("/v1/backup/streams", device=device)
         self.call("/v1/backup/page", device=device, incarnation=1, kind="state", **first)
         for path in ["/v1/status", "/v1/nodes", "/v1/map", "/metrics"]:

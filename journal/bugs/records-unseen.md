@@ -1,6 +1,6 @@
 # Records: vouching for, or deleting, what was not seen
 
-L71, L72, L73, L74, L67 and L70. L23, L30 and L65 are in [disks that go back](../decisions/disks-that-go-back.md). Models found and fixed all of them.
+L71, L72, L73, L74, L80, L67 and L70. L23, L30 and L65 are in [disks that go back](../decisions/disks-that-go-back.md). Models found and fixed all of them.
 
 **The rule.** Nothing vouches for, or deletes, what it has not seen. In each bug, one party's partial view was taken for the whole.
 
@@ -21,7 +21,26 @@ So a device that the backup lacks has a gap before its first incarnation, up to 
 |---|---|
 | At 0, for every such device | Each switch that is added later would spoil lists about the time before the backup, which are promised to repeat |
 | At the backup, for every such device | Misses history that was loaded late, which is L71 itself |
-| Chosen: at the backup for an agent's number, since agents record only the present, and at 0 for a writer's own | A JSON writer that is new since the backup, and does not begin with 1, spoils those lists. The gap is not stored, so an export or a backup of the restored cluster lacks it (L80) |
+| Chosen: at the backup for an agent's number, since agents record only the present, and at 0 for a writer's own | A JSON writer that is new since the backup, and does not begin with 1, spoils those lists. No record holds the gap, so copies must pass it on (L80) |
+
+## L80: copies of a restored cluster
+
+That gap is worked out from `restored.json`, which neither a backup nor an export copied.
+
+| For a backup | Verdict |
+|---|---|
+| A gap for each device | The first idea. It misses a device that is silent until after the *second* restore: it is in neither backup, and its gap would reach back only to the second |
+| The time of the oldest backup | Covers that device, but also spoils the time between the restores, about which lists are promised to repeat |
+| Chosen: every restore, with the devices that its backup had | One rule runs over all of them. It costs a list of names for each restore. Only such backups have the field, so the checksums of old ones hold, and other new ones still open in 8018822 |
+
+The list has a route of its own, because 8018822's `backup` refuses a further field in `backup/streams`.
+
+| For an export | Verdict |
+|---|---|
+| Exit 3, with a note | The copy still gives the wrong answer |
+| A `gap` record, or an `expired` line | Takes an id that a lost record may have, and would clash with it if it were found |
+| A new field | 8018822 refuses the line, and the copy has nowhere to store it |
+| Chosen: a progress line for the incarnation before the first, where the gap begins | The space between incarnations is already a gap, in every release. It lasts until the device began, which can be after the restore: too long, but never wrong. A restored cluster refuses that line, as it does any that opens an unknown incarnation, and says to leave it out |
 
 ## L73, beside it
 
@@ -77,7 +96,7 @@ The last belongs with a stored format in which kept records live outside their s
 
 - **L71 was left for the writer that the API's page shows.** It numbers its incarnations by the clock, which is above the least number of a restored cluster, so it counted as an agent. `why` gave the same complete `no_fault`.
   An agent is given exactly that number, so only that one counts now.
-- **L80.** A backup of the restored cluster, restored in turn, gives that `no_fault` again. The backup would have to carry the gap, which changes its format. It is open.
+- **L80.** A backup of the restored cluster, restored in turn, gives that `no_fault` again. It is mended above.
 - **L73 held.** 2,000 lists were asked of 40 random histories, with silent, announced and interrupted restarts. None was wrong, and none was incomplete while no tuple was owed.
 - **L74's script.** Its set-up needs a node to say `expired` of packets that two running peers hold, which is the bug itself, so no right fix passes it. The changed wait is as strict: 8018822 gave 4 `expired` in 144 replies, and the fix none.
 - **L67 and L70 are open.** The two histories above show that today's export cannot settle the citation, but its source can, so a user still loses an answer. The same goes for a gap that 64 incarnations follow. Their expected failures are back.

@@ -13,6 +13,7 @@ import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.api.Status;
 import io.fabricwise.model.codec.Json;
+import io.fabricwise.recorder.store.Origin;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -110,6 +111,7 @@ public final class Backup {
   public Summary take() throws IOException, InterruptedException {
     require(isVacant(folder), "%s is not an empty folder: give each backup its own", folder);
     Status status = completeStatus();
+    List<Origin.Break> restores = restores(status);
     PrivateFiles.createFolders(folder);
     List<String> names = status.devices().stream().map(Status.Device::device).toList();
     List<List<Head>> heads = forEachDevice(names.size(), number -> heads(names.get(number)));
@@ -125,7 +127,8 @@ public final class Backup {
             status.time(),
             forEachDevice(
                 names.size(),
-                number -> copy(names.get(number), number, heads.get(number), entries)));
+                number -> copy(names.get(number), number, heads.get(number), entries)),
+            restores);
     manifest.write(folder);
     return manifest.summary();
   }
@@ -144,6 +147,21 @@ public final class Backup {
           "too few nodes are up and have caught up to list every device: see `fabricwise status`");
     }
     return status;
+  }
+
+  private List<Origin.Break> restores(Status status) throws IOException, InterruptedException {
+    try {
+      byte[] reply = ClusterApi.await(anyNode.get("backup/restores", Map.of()));
+      return Json.read(reply, BackupApi.Restores.class).restores();
+    } catch (IOException downOrOlder) {
+      if (status.leastIncarnation() == null) {
+        return List.of();
+      }
+      throw new IOException(
+          "this cluster was restored, and no node says what that left unknown. If the nodes run an earlier release, use its `fabricwise backup`: "
+              + downOrOlder.getMessage(),
+          downOrOlder);
+    }
   }
 
   static boolean isVacant(Path folder) throws IOException {

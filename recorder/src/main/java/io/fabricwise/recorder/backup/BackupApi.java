@@ -15,6 +15,7 @@ import io.fabricwise.recorder.api.Routes;
 import io.fabricwise.recorder.api.Routes.NotNowException;
 import io.fabricwise.recorder.api.admission.Admissions;
 import io.fabricwise.recorder.api.admission.Work;
+import io.fabricwise.recorder.store.Origin;
 import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.store.StreamLog;
 import io.fabricwise.recorder.store.SweptCopies;
@@ -36,12 +37,22 @@ public final class BackupApi {
 
   record Heads(List<Head> streams) {}
 
+  record Restores(List<Origin.Break> restores) {}
+
   public BackupApi(ServerBuilder server, Streams streams, Admissions admissions, Store store) {
     this.streams = streams;
     this.store = store;
     Routes routes = new Routes(server, streams, admissions, Work.BACKUPS).heavy();
     routes.get("backup/streams", Set.of("device"), given -> heads(given.device()));
+    routes.get("backup/restores", Set.of(), _ -> restores());
     routes.serve("backup/page", Set.of("device", "incarnation", "kind", "from", "to"), this::page);
+  }
+
+  private Restores restores() {
+    if (!streams.originSettled().isDone()) {
+      throw new NotNowException("this node has yet to learn whether the cluster was restored");
+    }
+    return new Restores(streams.origin().map(Origin::breaks).orElse(List.of()));
   }
 
   private Heads heads(String device) {

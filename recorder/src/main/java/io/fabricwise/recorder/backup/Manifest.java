@@ -2,6 +2,7 @@ package io.fabricwise.recorder.backup;
 
 import static io.fabricwise.model.Checks.require;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
@@ -21,6 +22,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -28,18 +30,30 @@ import java.util.TreeMap;
  *
  * @param cluster the id of the cluster that it came from
  * @param takenAt all that was acknowledged before this cluster time is in the backup
+ * @param restores those that the cluster went back to, oldest first
  */
-record Manifest(String cluster, Instant takenAt, List<Device> devices) {
+record Manifest(
+    String cluster,
+    Instant takenAt,
+    List<Device> devices,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Origin.Break> restores) {
   static final String FILE = "backup.json";
   private static final HashFunction CHECKSUM = Hashing.sha256();
 
   /** The folder's layout, and the entries' encoding. */
   private static final String FORMAT = "1." + RecordCodec.VERSION;
 
+  /** With restores. A release that would drop their gaps then says why it refuses the backup. */
+  private static final String FORMAT_WITH_RESTORES = "2." + RecordCodec.VERSION;
+
   private static final long MOST_RESTARTS = 1 << 20;
 
   /** Higher numbers are some writer's own, and would leave agents no room. */
   private static final long HIGHEST_COUNTED = 1L << 52;
+
+  Manifest {
+    restores = Objects.requireNonNullElse(restores, List.of());
+  }
 
   /** Its file holds its pages in the order of its streams, each after four bytes of length. */
   record Device(String name, int number, long bytes, String sha256, List<Head> streams) {
@@ -75,7 +89,9 @@ record Manifest(String cluster, Instant takenAt, List<Device> devices) {
   }
 
   static Manifest parse(byte[] json) {
-    Saved saved = Json.readStored(json, "format", FORMAT, Saved.class);
+    String format =
+        Json.tree(json).path("contents").has("restores") ? FORMAT_WITH_RESTORES : FORMAT;
+    Saved saved = Json.readStored(json, "format", format, Saved.class);
     require(
         saved.contents() != null && saved.contents().checksum().equals(saved.sha256()),
         "it is damaged");
@@ -83,7 +99,8 @@ record Manifest(String cluster, Instant takenAt, List<Device> devices) {
   }
 
   String text() {
-    return Json.write(new Saved(FORMAT, checksum(), this)) + "\n";
+    String format = restores.isEmpty() ? FORMAT : FORMAT_WITH_RESTORES;
+    return Json.write(new Saved(format, checksum(), this)) + "\n";
   }
 
   void write(Path folder) throws IOException {
@@ -112,7 +129,8 @@ record Manifest(String cluster, Instant takenAt, List<Device> devices) {
         }
       }
     }
-    return new Origin(checksum(), Times.of(takenAt), now, leastIncarnation, lengths, marks, false);
+    return new Origin(
+        checksum(), Times.of(takenAt), now, leastIncarnation, lengths, marks, restores, false);
   }
 
   private String checksum() {

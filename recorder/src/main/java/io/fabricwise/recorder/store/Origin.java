@@ -1,5 +1,9 @@
 package io.fabricwise.recorder.store;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.fabricwise.client.access.PrivateFiles;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.StateRecord;
@@ -10,9 +14,13 @@ import io.fabricwise.model.history.Reason;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param leastIncarnation above every number that the source can have given to an agent
  * @param lengths for each device and incarnation, how many state records it holds
  * @param marks the same for the time through which it holds them
+ * @param earlier the restores that the source itself went back to, oldest first
  * @param agreed the nodes have seen that they have one backup between them, and all of it. Until
  *     then this one takes no writes and gives no answers
  */
@@ -34,12 +43,22 @@ public record Origin(
     long leastIncarnation,
     Map<String, Map<Long, Long>> lengths,
     Map<String, Map<Long, Long>> marks,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Break> earlier,
     boolean agreed) {
   private static final String FILE = "restored.json";
+
+  /**
+   * One restore, as far as it bears on the devices that its backup lacked.
+   *
+   * @param held the devices that the backup had
+   */
+  public record Break(
+      long takenAt, long restoredAt, long leastIncarnation, SortedSet<String> held) {}
 
   public Origin {
     // The first files had none.
     marks = Objects.requireNonNullElse(marks, Map.of());
+    earlier = Objects.requireNonNullElse(earlier, List.of());
   }
 
   /** Null unless the folder is of a restored cluster. */
@@ -61,7 +80,15 @@ public record Origin(
   }
 
   public Origin asAgreed() {
-    return new Origin(backup, takenAt, restoredAt, leastIncarnation, lengths, marks, true);
+    return new Origin(backup, takenAt, restoredAt, leastIncarnation, lengths, marks, earlier, true);
+  }
+
+  /** The earlier restores and this one, which a backup of this cluster must pass on. */
+  public List<Break> breaks() {
+    SortedSet<String> held = new TreeSet<>(lengths.keySet());
+    return Stream.concat(
+            earlier.stream(), Stream.of(new Break(takenAt, restoredAt, leastIncarnation, held)))
+        .toList();
   }
 
   /** -1 if the backup lacks the stream. */
@@ -70,17 +97,33 @@ public record Origin(
   }
 
   /**
-   * The time in which a device that the backup lacks may have had incarnations that are lost. For
-   * any other device, the space between two incarnations shows that.
+   * The times, in order, in which a device that a backup lacked may have had incarnations that are
+   * lost. For any other device, the space between two incarnations shows that.
    */
-  Optional<Coverage.Hole> unknownBefore(String device, Coverage.Life first) {
-    // An agent is given this very number, and records only the present. A writer that numbers its
-    // own, as by the clock, may have loaded any past.
-    long from = first.incarnation() == leastIncarnation ? takenAt : 0;
-    long to = Math.min(first.began(), restoredAt);
-    return lengths.containsKey(device) || first.incarnation() == 1 || from >= to
-        ? Optional.empty()
-        : Optional.of(new Coverage.Hole(from, to, Reason.GAP));
+  public List<Coverage.Hole> unknownBefore(String device, Coverage.Life first) {
+    if (first.incarnation() == 1) {
+      return List.of();
+    }
+    // An agent is given one of these very numbers, and records only the present. A writer that
+    // numbers its own, as by the clock, may have loaded any past.
+    boolean agent =
+        first.incarnation() == leastIncarnation
+            || earlier.stream().anyMatch(each -> first.incarnation() == each.leastIncarnation);
+    RangeSet<Long> unknown = TreeRangeSet.create();
+    BiConsumer<Long, Long> add =
+        (taken, restored) -> {
+          long from = agent ? taken : 0;
+          unknown.add(Range.closedOpen(from, Math.max(from, Math.min(first.began(), restored))));
+        };
+    earlier.stream()
+        .filter(each -> !each.held.contains(device))
+        .forEach(each -> add.accept(each.takenAt, each.restoredAt));
+    if (!lengths.containsKey(device)) {
+      add.accept(takenAt, restoredAt);
+    }
+    return unknown.asRanges().stream()
+        .map(gap -> new Coverage.Hole(gap.lowerEndpoint(), gap.upperEndpoint(), Reason.GAP))
+        .toList();
   }
 
   /**

@@ -5,9 +5,11 @@ import io.fabricwise.fuzz.FuzzSuite;
 import io.fabricwise.fuzz.Target;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.recorder.store.Mark;
+import io.fabricwise.recorder.store.Origin;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
+import java.util.TreeSet;
 
 /** A backup's two formats. */
 class BackupFuzzTest extends FuzzSuite {
@@ -19,7 +21,8 @@ class BackupFuzzTest extends FuzzSuite {
         new Manifest(
             "cluster",
             Instant.ofEpochSecond(1_800_000_000),
-            List.of(new Manifest.Device("tor-1", 0, 40, "ab", List.of(head))));
+            List.of(new Manifest.Device("tor-1", 0, 40, "ab", List.of(head))),
+            List.of(new Origin.Break(1_000, 2_000, 3, new TreeSet<>(List.of("tor-1")))));
     return List.of(
         Target.of("backup-page", Page::decode, () -> List.of(page.encode())),
         Target.of(

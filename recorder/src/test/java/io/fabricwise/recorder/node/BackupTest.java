@@ -18,6 +18,7 @@ import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.model.api.ExportPage;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.codec.RecordJson;
 import io.fabricwise.model.history.Coverage;
@@ -44,13 +45,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One backup, taken with a node down, and all that can go wrong in restoring it. */
 class BackupTest {
@@ -376,7 +377,6 @@ class BackupTest {
   }
 
   @Test
-  @ExpectedToFail(value = "L80", withExceptions = AssertionError.class)
   void norOnceTheRestoredClusterIsBackedUpAndRestoredInTurn() throws Exception {
     ClusterFolder first = LocalCluster.create(directory.resolve("first"), 1);
     restore(shared.resolve("all"), first);
@@ -398,6 +398,96 @@ class BackupTest {
       assertThat(history.coverage("lost", StreamKind.STATE).unknownDuring(lost, lost))
           .contains(Reason.GAP);
     }
+  }
+
+  @Test
+  void eachRestoreKeepsItsOwnGapForADeviceThatReturnsOnlyAfterTheLast() throws Exception {
+    ClusterFolder first = LocalCluster.create(directory.resolve("first"), 1);
+    restore(shared.resolve("all"), first);
+    long lost = takenAt(shared.resolve("all"));
+    long between;
+    try (SupervisedCluster cluster = new SupervisedCluster(first)) {
+      between = cluster.streams(A).now();
+      begin(cluster, "early", cluster.status(A).leastIncarnation());
+      new Backup(first, directory.resolve("backup"), Set.of(StreamKind.STATE), (_, _) -> {}).take();
+    }
+    ClusterFolder second = LocalCluster.create(directory.resolve("second"), 1);
+    restore(directory.resolve("backup"), second);
+    long lostAgain = takenAt(directory.resolve("backup"));
+
+    try (SupervisedCluster cluster = new SupervisedCluster(second)) {
+      begin(cluster, "late", cluster.status(A).leastIncarnation());
+
+      for (String agent : List.of("early", "late")) {
+        assertThat(unknown(cluster, agent, lost - 1)).isEmpty();
+        assertThat(unknown(cluster, agent, lost)).contains(Reason.GAP);
+        assertThat(unknown(cluster, agent, between)).isEmpty();
+      }
+      assertThat(unknown(cluster, "late", lostAgain)).contains(Reason.GAP);
+    }
+    // Earlier releases read the first format, and must not restore the second without its gaps.
+    assertThat(Files.readString(shared.resolve("all/backup.json")))
+        .contains("\"format\":\"1.")
+        .doesNotContain("restores");
+    assertThat(Files.readString(directory.resolve("backup/backup.json")))
+        .contains("\"format\":\"2.");
+  }
+
+  @Test
+  void anExportOfTheRestoredClusterKeepsThoseGapsToo() throws Exception {
+    ClusterFolder first = LocalCluster.create(directory.resolve("first"), 1);
+    restore(shared.resolve("all"), first);
+    long lost = takenAt(shared.resolve("all"));
+    Map<String, String> exports = new TreeMap<>();
+    long back;
+    try (SupervisedCluster cluster = new SupervisedCluster(first)) {
+      begin(cluster, "agent", cluster.status(A).leastIncarnation());
+      begin(cluster, "new", 1);
+      back = begin(cluster, "writer", 2);
+      List.of("agent", "new", "writer").forEach(each -> exports.put(each, export(cluster, each)));
+    }
+
+    try (SupervisedCluster copy =
+        new SupervisedCluster(LocalCluster.create(directory.resolve("copy"), 1))) {
+      exports.values().forEach(lines -> copy.record(A, lines));
+      exports.values().forEach(lines -> copy.record(A, lines));
+
+      assertThat(unknown(copy, "writer", lost - Times.HOUR)).contains(Reason.GAP);
+      assertThat(unknown(copy, "writer", back)).isEmpty();
+      assertThat(unknown(copy, "agent", lost)).contains(Reason.GAP);
+      assertThat(unknown(copy, "agent", lost - 1)).isEmpty();
+      assertThat(unknown(copy, "new", lost)).isEmpty();
+      exports.forEach((device, lines) -> assertThat(export(copy, device)).isEqualTo(lines));
+    }
+  }
+
+  private static long takenAt(Path backup) throws IOException {
+    return Times.of(new Restore(backup, (_, _) -> {}).summary().takenAt());
+  }
+
+  /** Returns the time of the incarnation's one record, and of its mark. */
+  private static long begin(SupervisedCluster cluster, String device, long incarnation) {
+    long now = cluster.streams(A).now();
+    String line = "{\"device\":\"%s\",\"incarnation\":%d,\"time\":\"%s\",\"op\":%s}\n";
+    cluster.record(
+        A,
+        line.formatted(device, incarnation, Times.instant(now), "\"restated\",\"seq\":1")
+            + line.formatted(device, incarnation, Times.instant(now), "\"progress\""));
+    return now;
+  }
+
+  private static Optional<Reason> unknown(SupervisedCluster cluster, String device, long time) {
+    return cluster
+        .store(A)
+        .history(() -> 0)
+        .coverage(device, StreamKind.STATE)
+        .unknownDuring(time, time);
+  }
+
+  private static String export(SupervisedCluster cluster, String device) {
+    byte[] page = cluster.ask(A).get("export", Map.of("device", device)).join();
+    return String.join(
+        "\n", Json.read(page, ExportPage.class).lines().stream().map(Json::write).toList());
   }
 
   @Test

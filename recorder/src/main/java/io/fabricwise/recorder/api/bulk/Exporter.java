@@ -97,6 +97,9 @@ public final class Exporter {
           previous > 0
               && firstAbsent < life.incarnation()
               && life.began() <= extent.coverage().expiredBefore();
+      if (previous == 0 && from.incarnation() < life.incarnation() && lacking == null) {
+        addLostPast(from.device(), life);
+      }
       previous = life.incarnation();
       if (life.incarnation() < from.incarnation()) {
         continue;
@@ -126,6 +129,24 @@ public final class Exporter {
       }
     }
     return null;
+  }
+
+  /**
+   * A gap record would need an id, which a lost record may have. So the incarnation before ends
+   * where the gap begins, and the space between the two is the gap.
+   */
+  private void addLostPast(String device, Coverage.Life first) {
+    if (!history.knowsItsOrigin()) {
+      lacking = Reason.UNREACHABLE;
+      return;
+    }
+    history.lostBefore(device, first).stream()
+        .findFirst()
+        .map(
+            gap ->
+                new RecordJson.Progress(
+                    device, first.incarnation() - 1, Math.max(1, gap.from() - 1)))
+        .ifPresent(end -> lines.add(RecordJson.toJson(end)));
   }
 
   private boolean mayHideARemoval(List<Lookup<StateRecord>> some) {

@@ -16,7 +16,7 @@ class PartialRestoreTest {
   private final List<Machine> others = cluster.machines.subList(1, 4);
 
   PartialRestoreTest() {
-    restored.origin = new Origin("monday", 1, 2, 3, Map.of(), Map.of(), false);
+    restored.origin = new Origin("monday", 1, 2, 3, Map.of(), Map.of(), List.of(), false);
   }
 
   @Test

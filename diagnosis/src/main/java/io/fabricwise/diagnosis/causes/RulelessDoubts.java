@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.control.App;
 import io.fabricwise.diagnosis.control.BatchedReads;
+import io.fabricwise.diagnosis.control.Change;
 import io.fabricwise.diagnosis.control.ControlHistory;
 import io.fabricwise.diagnosis.control.DeviceKey;
 import io.fabricwise.diagnosis.control.DeviceLog;
 import io.fabricwise.diagnosis.control.Fact;
 import io.fabricwise.diagnosis.control.Query;
+import io.fabricwise.diagnosis.control.SwitchRelations;
 import io.fabricwise.diagnosis.loss.tables.Origins;
+import io.fabricwise.diagnosis.replay.Counterfactual;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
@@ -18,6 +21,7 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.Value;
 import io.fabricwise.model.history.KeyFilter;
+import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.Decision;
 import io.fabricwise.rules.forwarding.Entry;
 import java.util.ArrayList;
@@ -46,6 +50,7 @@ final class RulelessDoubts {
   private final ControlHistory past;
   private final BatchedReads reads;
   private final Trials trials;
+  private final LossOnset onset;
   private final Trial root;
   private final List<App> ruleless;
 
@@ -53,7 +58,8 @@ final class RulelessDoubts {
   private record Moved(
       StateRecord version, boolean putBack, long since, List<StateRecord> inputs) {}
 
-  RulelessDoubts(ControlHistory past, Trials trials) {
+  RulelessDoubts(ControlHistory past, Trials trials, LossOnset onset) {
+    this.onset = onset;
     this.trials = trials;
     this.past = past;
     this.reads = past.reads();
@@ -89,10 +95,24 @@ final class RulelessDoubts {
               news.isEmpty()
                   || isSumOfOthers(each, proof)
                   || hasChangedInput(each, proof)
+                  || wasSetOffAnyway(each, proof)
+                  || predatesADeploy(each, proof)
                   || news.get().stream().anyMatch(other -> mayAlter(other, each, premises, proof));
       reads
           .complete(() -> reads.filter(all, isDoubtful))
           .forEach(each -> apps.add(maker(each.version())));
+    }
+    List<Moved> byProofs = proofs.stream().map(moved::get).flatMap(List::stream).toList();
+    for (Trial failed : trials.failed(1)) {
+      if (failsOnAGuess(failed, solution)) {
+        reads
+            .complete(
+                () ->
+                    reads.filter(
+                        Stream.concat(byProofs.stream(), moved(failed).stream()).toList(),
+                        each -> isAReaction(each, failed)))
+            .forEach(each -> apps.add(maker(each.version())));
+      }
     }
     reads.<Trial>completeEach(
         trials.traced(solution.size()), failed -> apps.addAll(outranksItsOlderEntry(failed)));
@@ -168,7 +188,10 @@ final class RulelessDoubts {
             }
             List<StateRecord> causes = reads.causes(version);
             level.addAll(takenAway ? reads.filter(causes, proof.world()::descends) : causes);
-            if (next != null && proof.world().descends(next)) {
+            if (takenAway) {
+              Optional.ofNullable(past.recordOf(proof.world().at(DeviceKey.of(version))))
+                  .ifPresent(level::add);
+            } else if (next != null && proof.world().descends(next)) {
               level.add(next);
             }
             if (version.op().adds()) {
@@ -225,7 +248,7 @@ final class RulelessDoubts {
 
   /**
    * Whether something that a tuple was made of has since taken another value, which the replay
-   * leaves in place. That value may keep the tuple away, or make it again.
+   * leaves in place. That value may keep the tuple away, and a line's may make it again.
    */
   private boolean hasChangedInput(Moved moved, Trial proof) {
     return !reads
@@ -235,11 +258,69 @@ final class RulelessDoubts {
               StateRecord last = past.lastVersion(DeviceKey.of(input));
               return last != null
                   && last.op().adds()
+                  && (moved.putBack() || last.op().isBase())
                   && last.time() > moved.since()
                   && !last.tuple().equals(input.tuple())
                   && !proof.world().descends(last);
             })
         .isEmpty();
+  }
+
+  /**
+   * Whether a change that stands set a tuple off, and the replay takes it back only since some
+   * input differs. Citations do not say what the app makes of that change with the other input.
+   */
+  private boolean wasSetOffAnyway(Moved moved, Trial proof) {
+    Counterfactual world = proof.world();
+    StateRecord made = moved.putBack() ? successor(moved.version()) : moved.version();
+    return made != null
+        && made.op().adds()
+        && world.descends(made)
+        && !world.descends(past.triggers(made).getLast())
+        && world.undone().stream().noneMatch(Change.Deploy.class::isInstance)
+        && (moved.putBack()
+            || !reads
+                .filter(
+                    moved.inputs(),
+                    input -> world.descends(input) && world.at(DeviceKey.of(input)) != null)
+                .isEmpty());
+  }
+
+  /** A version that came while a tuple was away has never shown that it would make it. */
+  private boolean predatesADeploy(Moved moved, Trial proof) {
+    return moved.putBack()
+        && past.rulebook().makers(moved.version()).stream()
+            .flatMap(app -> app.deploys().stream())
+            .anyMatch(
+                deploy ->
+                    deploy.time() > moved.since() && !proof.world().undone().contains(deploy));
+  }
+
+  /**
+   * If undoing what began the loss is not enough, later changes are in the way, and the app has
+   * never had those without it. Only an entry that drops, or the same line's later text, shows that
+   * they are.
+   */
+  private boolean failsOnAGuess(Trial failed, Solution solution) {
+    Trial.Undo undo = failed.last();
+    Outcome outcome = failed.trace().failing().getFirst().outcome();
+    return undo.change().time() <= onset.time()
+        && onset.includes(undo.change(), undo.branch())
+        && (solution.size() > 1
+            || solution.changes().stream().allMatch(cause -> cause.time() < undo.change().time()))
+        && outcome != Outcome.ACL_DENY
+        && outcome != Outcome.DISCARD
+        && solution.changes().stream()
+            .map(cause -> DeviceKey.of(cause.record()))
+            .anyMatch(line -> !line.equals(DeviceKey.of(undo.change().record())));
+  }
+
+  /** Whether an app, and not a switch by itself, moved the tuple for a replay's undone change. */
+  private boolean isAReaction(Moved moved, Trial trial) {
+    StateRecord made = moved.putBack() ? successor(moved.version()) : moved.version();
+    return made != null
+        && !SwitchRelations.REPORTED.contains(made.tuple().relation())
+        && trial.world().descends(made);
   }
 
   /** What the control plane has gained since a time and still holds, if no tuple is made of it. */

@@ -171,16 +171,11 @@ final class Heartbeat {
                     .send(peer, Link.PINGS, PeerMessage.newBuilder().setPing(ping).build()));
   }
 
-  ClockCheck clockCheck() {
-    return clockCheck;
-  }
-
   /** Safe on any thread. */
   CompletableFuture<Boolean> wasThePresent(long time) {
     CompletableFuture<Boolean> was = new CompletableFuture<>();
     long takenAt = host.now();
-    host.loop()
-        .execute(() -> clockCheck.start(time + ClockCheck.MOST_BEHIND, takenAt, was::complete));
+    host.loop().execute(() -> clockCheck.start(time, takenAt, was::complete));
     return was;
   }
 
@@ -234,6 +229,9 @@ final class Heartbeat {
       }
       clock.onPong(from, pong);
       peers.answered(from, host.now() - pong.getPing().getSentAt());
+      if (clock.now() != 0 && pong.getClusterTime() != 0) {
+        peers.heardClock(from, clock.now() - pong.getClusterTime());
+      }
       stopClaim.onPong(from, pong);
       clockCheck.onPong(pong.getPing().getSentAt(), pong.getClusterTime());
       rota.answered(from, pong.getPing().getSentAt());

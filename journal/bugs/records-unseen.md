@@ -40,7 +40,7 @@ The list has a route of its own, because 8018822's `backup` refuses a further fi
 | Exit 3, with a note | The copy still gives the wrong answer |
 | A `gap` record, or an `expired` line | Takes an id that a lost record may have, and would clash with it if it were found |
 | A new field | 8018822 refuses the line, and the copy has nowhere to store it |
-| Chosen: a progress line for the incarnation before the first, where the gap begins | The space between incarnations is already a gap, in every release. It lasts until the device began, which can be after the restore: too long, but never wrong. A restored cluster refuses that line, as it does any that opens an unknown incarnation, and says to leave it out |
+| Chosen: a progress line for the incarnation before the first, where the gap begins | The space between incarnations is already a gap, in every release. It lasts until the device began, which can be after the restore: too long, but never wrong. A restored cluster may refuse that line, as it may any that opens an unknown incarnation, and says to leave it out |
 
 ## L73, beside it
 

@@ -28,6 +28,7 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.Decision;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -336,7 +337,12 @@ final class UndoResults {
     }
     Set<String> failed = new HashSet<>();
     long recent = past.time() - Durations.TRANSIENT;
-    for (StateRecord change : reads.complete(() -> pending.madeSince(recent, trial))) {
+    // An app's statement settles a failure, but says nothing of a switch that was dead.
+    Collection<StateRecord> unsettled =
+        trial.revives()
+            ? reads.complete(() -> pending.madeSince(recent, trial))
+            : pending.of(trial).stream().map(each -> each.change().record()).toList();
+    for (StateRecord change : unsettled) {
       if (change.source() instanceof Source.Event event
           && change.op().adds()
           && change.time() > recent

@@ -91,3 +91,7 @@ With that check in, at commit 43d432ca, seed 35 of `clonedWritersBreakNoPromise`
 lost power 0.3 s after the founding, and four times more. One node's intact disk was then never vouched for, so it abstained on a cloned device as if its disk had been lost, and
 the device awaited an operator. Nothing was lost or shown wrongly. We believe that its generation never left 0, and did not confirm it. A first guess, that clock offsets
 had lengthened the timeouts, was a real flaw but not the cause.
+
+That was confirmed afterwards, and is C70. The node had voted, but lost power before that vote and its first generation were synced, and the others went on. `FoundingPowerLossTest` tells
+the story without a seed, and fails on 8018822 too. It was not mended: a disk at generation 0 looks like one that was emptied just after its first vote, before a ping had told anyone of
+its generation, and there abstaining is right. A cure would have the founders serve only once each has synced a generation, or have a first vote carry its generation.

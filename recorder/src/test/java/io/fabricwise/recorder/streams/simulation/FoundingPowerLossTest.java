@@ -1,0 +1,53 @@
+package io.fabricwise.recorder.streams.simulation;
+
+import static io.fabricwise.model.Times.HOUR;
+import static io.fabricwise.model.Times.SECOND;
+import static io.fabricwise.recorder.streams.simulation.Batches.batch;
+import static io.fabricwise.recorder.streams.simulation.Batches.record;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.wire.Batch;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A founder loses power, and two clones split the other replicas while it is away. */
+class FoundingPowerLossTest extends Story {
+  private final Batch.Builder original = entries(1, 1).setClaimed(true);
+
+  @Test
+  void onItsReturnItDecidesBetweenThem() {
+    foundAnewWithSyncsOfC(c.syncTime);
+
+    assertThat(isDecidedOnceCIsBack()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "C70", withExceptions = AssertionError.class)
+  void likewiseIfItsDiskHadYetToSyncAnything() {
+    foundAnewWithSyncsOfC(HOUR);
+
+    assertThat(isDecidedOnceCIsBack()).isTrue();
+  }
+
+  private void foundAnewWithSyncsOfC(long syncTime) {
+    long usual = c.syncTime;
+    cluster.machines.forEach(Machine::wipe);
+    c.syncTime = syncTime;
+    cluster.machines.forEach(Machine::start);
+    time.runFor(2 * SECOND);
+    save(a, batch(DEVICE, 1).setBegan(T));
+    c.cutPower();
+    c.syncTime = usual;
+    time.runFor(SECOND);
+  }
+
+  private boolean isDecidedOnceCIsBack() {
+    cluster.network.filter = (_, _, message) -> carriesEntries(message) ? null : message;
+    attempt(a, original);
+    attempt(b, batch(DEVICE, 1, record(T + SECOND, "clone")).setClaimed(true));
+    cluster.network.filter = (_, _, message) -> message;
+    c.start();
+    time.runFor(10 * SECOND);
+    return !isBusy(insist(a, original)) && c.node().gauges().disputed().isEmpty();
+  }
+}

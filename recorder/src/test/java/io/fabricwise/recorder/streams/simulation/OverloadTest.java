@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Forty devices of a real agent each make ten changes a second, on machines that run short of time.
@@ -133,5 +134,21 @@ class OverloadTest extends Story {
     time.runFor(3 * SECOND);
 
     assertThat(waitOver(5 * SECOND)).isLessThan(Timeouts.ROUND);
+  }
+
+  @Test
+  @ExpectedToFail(value = "C71", withExceptions = AssertionError.class)
+  void likewiseWheneverTheDeathComes() {
+    for (int seconds = 5; seconds <= 20; seconds++) {
+      OverloadTest story = new OverloadTest();
+      story.packetsATurn = 1200;
+      story.c.slowBy(100, MILLISECOND);
+      story.time.runFor(seconds * SECOND);
+
+      story.a.kill();
+      story.time.runFor(3 * SECOND);
+
+      assertThat(story.waitOver(5 * SECOND)).as("at %d s", seconds).isLessThan(Timeouts.ROUND);
+    }
   }
 }

@@ -51,6 +51,8 @@ It tried every order of four edits among absent, permit and deny, 0.3 to 2 s apa
 | True clocks: a line that was removed and put back within 3 s left the answer incomplete, in 12 of 16 orders. With effects 1.5 s late it was wrong | A removal and the next addition count as two effects if the key too went and came back |
 | Near a gap or below the floor, the clocks decided in silence. On the real node, `why` went from line 4 to line 3 at the first sweep, complete both times | There order may raise a doubt, but settles nothing. Values still decide |
 | The sweep kept only the version that was current by the clocks, unless it was a config line | It keeps that of 3 s later too |
+| True clocks (W280, found by the check of promises): an entry changed again because of another cause, and its earlier version was put down to a replaced edit, complete. 8018822 was right | A change counts only if the key alone explains it: no other cause came, went or is cited by key |
+| The same records come from a late effect and from a rule that also runs on a timer. Never going back failed `ofTwoEditsWithinTheSkewEachHasItsOwnEffect` | Order goes back past the clocks' version only if values bear it out: a shared field, or key and entry both return to what they held. Otherwise the clocks' version stays, incomplete |
 
 The first fix took an older, kept version for one that had been swept, since only a read of one instant shows that. `CitationsDuringSweepsTest` caught it by never ending.
 It also kept every version of those 3 s, which is 3,000 for each citation of that test's key.

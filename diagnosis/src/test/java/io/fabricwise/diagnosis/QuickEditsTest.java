@@ -94,6 +94,65 @@ class QuickEditsTest extends CauseCase {
         .containsExactlyInAnyOrder(edit, entry);
   }
 
+  private static Tuple note(String name, int number) {
+    return Tuple.of("note", Map.of("name", name), Map.of(name, number));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"new", "by key", "dropped"})
+  void aLaterChangeThatAnotherCauseExplainsDoesNotMoveTheCitationBack(String other) {
+    Cause byKey = new Cause.ByKey("monitor", note("z", 0).key());
+    fabric.at(5).insert("monitor", note("z", 1), Source.INVENTORY);
+    RecordId superseded = write(8, Map.of("action", "permit"));
+    RecordId current = write(9, Map.of("action", "deny"));
+    Cause[] both = {BY_KEY, byKey};
+    Cause[] alone = {BY_KEY};
+    RecordId first =
+        fabric.at(10).derive("tor-2", note("y", 30), other.equals("new") ? alone : both);
+    RecordId changed = fabric.at(10.3).insert("monitor", note("z", 7), Source.INVENTORY);
+    Cause[] later =
+        switch (other) {
+          case "new" -> new Cause[] {BY_KEY, changed};
+          case "by key" -> both;
+          default -> alone;
+        };
+    fabric.at(10.4).derive("tor-2", note("y", 40), later);
+
+    for (double now : List.of(11.0, 20.0)) {
+      Explanation found = explain(fabric.through(now), first);
+      assertThat(found.vertices())
+          .extracting(Vertex::id)
+          .contains(current)
+          .doesNotContain(superseded);
+      // The other key is itself edited just after it is cited, which is a doubt of its own.
+      assertThat(found.complete()).isEqualTo(other.equals("new"));
+    }
+  }
+
+  @Test
+  void aChangeThatAnotherCauseExplainsIsNotPutDownToALaterEdit() {
+    RecordId current = write(9, Map.of("action", "deny"));
+    fabric.at(9.01).derive("tor-2", note("y", 30), BY_KEY);
+    RecordId other = fabric.at(9.9).insert("monitor", note("z", 7), Source.INVENTORY);
+    RecordId second = fabric.at(10).derive("tor-2", note("y", 40), BY_KEY, other);
+    write(11, Map.of("action", "permit"));
+
+    assertThat(shows(explain(fabric.through(20), second), current)).isTrue();
+  }
+
+  /** Effects that lag by two seconds leave the same records as a rule that also runs on a timer. */
+  @Test
+  void orderAloneCastsDoubtOnTheCurrentVersionButDoesNotReplaceIt() {
+    write(8, Map.of("action", "permit"));
+    RecordId current = write(9, Map.of("action", "deny"));
+    RecordId first = fabric.at(10).derive("tor-2", note("y", 30), BY_KEY);
+    fabric.at(10.4).derive("tor-2", note("y", 40), BY_KEY);
+
+    Explanation found = explain(fabric.through(20), first);
+    assertThat(shows(found, current)).isTrue();
+    assertThat(found.complete()).isFalse();
+  }
+
   /** Every order of four edits. A line says "permit" as its entry does, or in words of its own. */
   @ParameterizedTest
   @ValueSource(doubles = {0, 0.05, 1.5, -0.05, -1.5})

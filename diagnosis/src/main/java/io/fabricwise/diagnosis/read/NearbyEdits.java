@@ -8,10 +8,12 @@ import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Result;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +21,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The versions that a citation of another device's key may mean, since two clocks may differ.
  *
- * <p>Order settles it first: each change that the key set off in the citing entry needs an edit of
- * its own. Then a field in which they differ, and one alone has the entry's value. What is left is
- * ambiguous. Where edits may be missing, order settles nothing.
+ * <p>Order settles it first: each change of the citing entry that only the key explains needs an
+ * edit of its own. Then a field in which they differ, and one alone has the entry's value. What is
+ * left is ambiguous. Order only raises a doubt where edits may be missing, or where it points to a
+ * version that the clocks say was already replaced and the values do not bear it out.
  */
 public final class NearbyEdits {
   private static final long SKEW = Durations.CLOCK_SKEW;
@@ -99,8 +102,15 @@ public final class NearbyEdits {
    * @param entry what {@link #effects} found
    */
   public Optional<Choice> choose(StateRecord citing, Result<StateRecord> entry) {
-    List<StateRecord> ordered = inOrder(citing, changes(entry, citing.tuple().key()));
-    List<StateRecord> candidates = mayLackEdits() ? inOrder(citing, List.of()) : ordered;
+    List<StateRecord> changes = changes(entry, citing.tuple().key());
+    List<StateRecord> ordered = inOrder(citing, changes);
+    boolean pointsBack =
+        !ordered.isEmpty()
+            && current(edits).filter(now -> ordered.getLast().time() < now.time()).isPresent();
+    List<StateRecord> candidates =
+        mayLackEdits() || (pointsBack && !wentBackTogether(citing, changes))
+            ? inOrder(citing, List.of())
+            : ordered;
     if (candidates.isEmpty()) {
       return Optional.empty();
     }
@@ -112,7 +122,7 @@ public final class NearbyEdits {
     if (nearest.op().adds() == adds && nearest.time() > citing.time() - SKEW) {
       open.removeIf(each -> each.op().adds() != adds);
     }
-    if (mayLackEdits() && !ordered.isEmpty() && ordered.getLast().time() < nearest.time()) {
+    if (!ordered.isEmpty() && ordered.getLast().time() < nearest.time()) {
       open.add(ordered.getLast());
     }
     List<StateRecord> fitting = open.stream().filter(each -> fits(citing, each, open)).toList();
@@ -127,6 +137,22 @@ public final class NearbyEdits {
     return current(versions.stream().filter(each -> !Citation.comesAfter(each, citing)).toList())
         .filter(_ -> !choice.rivals().isEmpty())
         .map(latest -> new Choice(latest, choice.rivals()));
+  }
+
+  /**
+   * Whether the clocks' version restores what the key said before, and the entry's next change
+   * restores what it held before. That change is then the version's effect, and the citing one is
+   * not.
+   */
+  private boolean wentBackTogether(StateRecord citing, List<StateRecord> entry) {
+    return restores(edits, current(edits).map(edits::indexOf).orElse(-1))
+        && restores(entry, entry.indexOf(citing) + 1);
+  }
+
+  private static boolean restores(List<StateRecord> changes, int place) {
+    return 2 <= place
+        && place < changes.size()
+        && Objects.equals(held(changes.get(place)), held(changes.get(place - 2)));
   }
 
   /** Whether even the version that was current by the clocks may be missing. */
@@ -157,10 +183,12 @@ public final class NearbyEdits {
             .mapToObj(edits::get)
             .anyMatch(edit -> edit.op().removes() && edit.time() > time - 2 * SKEW);
     StateRecord before = null;
+    boolean removedByKey = false;
     for (StateRecord version : entry) {
       // An entry that is removed and written again may be following one edit, unless its key was.
-      boolean again = !cameBack && before != null && before.op().removes() && isEffect(before);
-      if (isEffect(version) && !again) {
+      boolean again = !cameBack && removedByKey;
+      boolean effect = isEffect(version, before);
+      if (effect && !again) {
         if (version.id().compareTo(citing.id()) <= 0) {
           upToIt++;
         } else if (version.time() + SKEW <= coverage.completeThrough()) {
@@ -168,6 +196,7 @@ public final class NearbyEdits {
         }
       }
       before = version;
+      removedByKey = effect && version.op().removes();
     }
     return IntStream.range(Math.max(0, upToIt - 1), edits.size() - after)
         .mapToObj(edits::get)
@@ -175,10 +204,25 @@ public final class NearbyEdits {
         .toList();
   }
 
-  /** Whether a version of the entry is near the citing one, and was set off by the key. */
-  private boolean isEffect(StateRecord version) {
-    return version.time() > citation.time() - SKEW
-        && version.causes().indexOf(citation.cause()) == 0;
+  /** Whether a version of the entry is near the citing one, and only the key explains it. */
+  private boolean isEffect(StateRecord version, @Nullable StateRecord before) {
+    if (version.time() <= citation.time() - SKEW
+        || version.causes().indexOf(citation.cause()) != 0) {
+      return false;
+    }
+    Set<Cause> others = otherCauses(version);
+    if (before == null || before.op().removes() || version.op().removes()) {
+      return others.isEmpty();
+    }
+    // A cause that came or went explains it too, and so may an edit of any other key.
+    return others.equals(otherCauses(before))
+        && others.stream().noneMatch(Cause.ByKey.class::isInstance);
+  }
+
+  private Set<Cause> otherCauses(StateRecord version) {
+    Set<Cause> others = new HashSet<>(version.causes());
+    others.remove(citation.cause());
+    return others;
   }
 
   /** Whether the key's version from before all these is the one that the entry then rested on. */

@@ -16,11 +16,11 @@
 **Cost.** A question about a shared counter reads packets. Where those are gone, an impact that used to claim the whole counter is now incomplete, with bounds.
 
 **Checked** by a model that wrote none of it, on a real recorder fed through the agent: 23 written histories, and 40 random ones with 160 answers to `why`.
-Every observed share without bounds in a complete random answer was within 0.01 of the packets dropped. The written ones found four second cases, all wrong on 8018822 too. Their tests are in `HeadersInUseTest`.
+Every observed share without bounds in a complete random answer was within 0.01 of the packets dropped. The written ones found four second cases, all wrong on 8018822 too. W260 and W261 are fixed. The tests are in `HeadersInUseTest`.
 
 | Id | How it showed | Cause |
 |---|---|---|
-| W260 | `no_fault`, after the clients gave up during a gap | Gaps are looked for in the minute after the soonest that the outage can have begun, which is time 0 if it was not followed back |
-| W261 | `no_fault`, hours after the clients gave up and the deny moved | `FirstDenied` tried only the edits of the switch that denies now |
+| W260 | `no_fault`, after the clients gave up during a gap | Gaps were looked for in the minute after the soonest that the outage can have begun, which is time 0 if it was not followed back. Now it is where the tables first lose the headers, and the answer is incomplete |
+| W261 | `no_fault`, hours after the clients gave up and the deny moved | `FirstDenied` tried only the edits of the switch that denies now. Now it follows the deny back |
 | W262 | An idle quarantine is named beside a deny of a port | Their overlap is lost by both. Use is judged by class, and the search must restore all of a class that is in use |
 | W263 | `never_worked` under a host allow-list for half a rack | Only a deny of the whole rack is taken for an allow-list's |

@@ -11,9 +11,11 @@ import io.fabricwise.model.Prefix;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.answer.Verdict;
+import io.fabricwise.model.history.Reason;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -41,7 +43,6 @@ class HeadersInUseTest extends FilterCase {
   }
 
   @Test
-  @ExpectedToFail(value = "W260", withExceptions = AssertionError.class)
   void aPortWhoseClientsGaveUpInAGapIsNotCalledUnused() {
     app.put(10, denyHttps("tor-2"));
     List<StateRecord> held = fabric.history.export("tor-2");
@@ -57,9 +58,7 @@ class HeadersInUseTest extends FilterCase {
     }
     drop("tor-2", 31, 105, 0);
 
-    Answer answer = whySince(70);
-
-    assertThat(answer.complete() && answer.verdict() == Verdict.NO_FAULT).isFalse();
+    assertThat(whySince(70).missing()).contains(new Missing("tor-2", Reason.GAP));
   }
 
   private Answer hoursAfterItsClientsGaveUp() {
@@ -80,7 +79,6 @@ class HeadersInUseTest extends FilterCase {
   }
 
   @Test
-  @ExpectedToFail(value = "W261", withExceptions = AssertionError.class)
   void alsoIfItHasSinceMovedToAnotherSwitch() {
     app.put(10, denyHttps("tor-2"));
     app.put(1_500, denyHttps("tor-0"));

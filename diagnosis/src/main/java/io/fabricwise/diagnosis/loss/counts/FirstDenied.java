@@ -16,7 +16,7 @@ import java.util.Optional;
 
 /**
  * When a filter that has stood for long began to deny some headers. Tracing all that time would
- * cost every question about a pair with one old deny, so only the filter's own edits are tried.
+ * cost every question about a pair with one old deny, so only the filters' own edits are tried.
  */
 final class FirstDenied {
   private static final int MOST_EDITS = 32;
@@ -30,7 +30,7 @@ final class FirstDenied {
         Optional<Long> found =
             denies(phase.failing(), headers).stream()
                 .findFirst()
-                .flatMap(deny -> before(history, path.flow(), deny, headers, time));
+                .flatMap(deny -> before(history, path.flow(), deny, headers, time, MOST_EDITS));
         if (found.isPresent()) {
           return found;
         }
@@ -40,7 +40,7 @@ final class FirstDenied {
   }
 
   private static Optional<Long> before(
-      History history, FlowClass flow, Branch deny, HeaderSet headers, long time) {
+      History history, FlowClass flow, Branch deny, HeaderSet headers, long time, int most) {
     Read.Select edits =
         new Read.Select(
             deny.last().device(),
@@ -51,15 +51,24 @@ final class FirstDenied {
             flow.from(),
             time);
     History tables = new QuietKeys(history);
-    return history.read(new Read.Latest(edits, MOST_EDITS)).items().reversed().stream()
-        .map(StateRecord::time)
-        .distinct()
-        .filter(
-            edited ->
-                edited <= flow.from()
-                    || !Branch.sent(denies(flow.traceAt(tables, edited - 1).failing(), headers))
-                        .contains(headers.intersection(deny.sent())))
-        .findFirst();
+    List<StateRecord> latest = history.read(new Read.Latest(edits, most)).items().reversed();
+    int left = most;
+    for (long edited : latest.stream().map(StateRecord::time).distinct().toList()) {
+      if (edited <= flow.from()) {
+        return Optional.of(edited);
+      }
+      List<Branch> then = denies(flow.traceAt(tables, edited - 1).failing(), headers);
+      if (!Branch.sent(then).contains(headers.intersection(deny.sent()))) {
+        return Optional.of(edited);
+      }
+      // The deny may have moved here from another switch, whose edits then say when it began.
+      if (--left > 0
+          && !then.isEmpty()
+          && then.stream().noneMatch(it -> it.last().device().equals(deny.last().device()))) {
+        return before(history, flow, then.getFirst(), headers, edited - 1, left);
+      }
+    }
+    return Optional.empty();
   }
 
   private static List<Branch> denies(List<Branch> failing, HeaderSet headers) {

@@ -59,6 +59,19 @@ public final class Traffic {
       return longer;
     }
 
+    /** The last instant before its tables first lose some headers, if they do not at its start. */
+    long firstLost(Drops.Owner owner, long from) {
+      return drops.ledger.tables().entrySet().stream()
+          .filter(
+              state ->
+                  state.getValue().all().stream()
+                      .anyMatch(feeder -> feeder.headers().overlaps(owner.headers())))
+          .findFirst()
+          .map(state -> state.getKey() - 1)
+          .filter(time -> time >= since() && from < since())
+          .orElse(from);
+    }
+
     /** Whether it reaches back to where a loss began. */
     boolean covers(Drops.Owner owner, long from) {
       return since() <= from
@@ -121,7 +134,7 @@ public final class Traffic {
         return Known.fully(Use.IN_USE);
       }
       lacks.addAll(shared);
-      lacks.addAll(lacksAtFirst(look, from, to));
+      lacks.addAll(lacksAtFirst(look, look.firstLost(owner, from), to));
     }
     if (lacks.isEmpty() && isSilent(last.drops, owner, from, to)) {
       return Known.fully(Use.UNUSED);
@@ -134,7 +147,12 @@ public final class Traffic {
   private List<Lack> lacksAtFirst(Look look, long from, long to) {
     long end = Math.min(from + FIRST_TRIES, Math.min(to, until));
     return look.counts.stream()
-        .flatMap(some -> some.lacks(Math.max(from, some.since()), end).stream())
+        .flatMap(
+            some ->
+                Stream.concat(
+                    some.lacks(Math.max(from, some.since()), end).stream(),
+                    // A deny that first shows as a gap ends may have dropped packets in it.
+                    some.since() <= from ? some.paths().lacks(from, from).stream() : Stream.of()))
         .filter(lack -> lack.missing().reason() == Reason.GAP)
         .toList();
   }

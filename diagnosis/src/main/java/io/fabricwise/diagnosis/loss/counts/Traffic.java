@@ -59,7 +59,7 @@ public final class Traffic {
       return longer;
     }
 
-    /** The last instant before its tables first lose some headers, if they do not at its start. */
+    /** The last instant before its tables first lose some headers, if packets came before that. */
     long firstLost(Drops.Owner owner, long from) {
       return drops.ledger.tables().entrySet().stream()
           .filter(
@@ -68,16 +68,24 @@ public final class Traffic {
                       .anyMatch(feeder -> feeder.headers().overlaps(owner.headers())))
           .findFirst()
           .map(state -> state.getKey() - 1)
-          .filter(time -> time >= since() && from < since())
+          .filter(time -> from < since())
+          .filter(time -> drops.ledger.intervals().stream().anyMatch(each -> each.to <= time + 1))
           .orElse(from);
     }
 
     /** Whether it reaches back to where a loss began. */
     boolean covers(Drops.Owner owner, long from) {
       return since() <= from
-          || drops.ledger.tables().headMap(since(), true).values().stream()
-              .flatMap(state -> state.all().stream())
-              .noneMatch(feeder -> feeder.headers().overlaps(owner.headers()));
+          || (drops.ledger.tables().headMap(since(), true).values().stream()
+                  .flatMap(state -> state.all().stream())
+                  .noneMatch(feeder -> feeder.headers().overlaps(owner.headers()))
+              && !beginsInAGap());
+    }
+
+    /** Tables that are not known lose nothing, which does not show that a loss began later. */
+    private boolean beginsInAGap() {
+      return counts.getFirst().paths().lacks(since(), since()).stream()
+          .anyMatch(lack -> lack.missing().reason() == Reason.GAP);
     }
   }
 

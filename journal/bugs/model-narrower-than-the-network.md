@@ -47,7 +47,20 @@ An unknown field on an entry for another port also makes an answer incomplete. T
 
 ## Left
 
-- W251: an `attachment` with its rack in its value. Finding it means reading every attachment for every question.
 - An unknown field is seen only on an entry that a trace reads, which it finds by `src` and `dst`. A field that negates those is missed.
 - A failed cable between a rack and one of its FRR switches is in no table, so that switch keeps its share. A partial loss is then incomplete.
 - Packets are taken to enter in equal shares. A host that uses one switch as a standby does not do that, and only counts show it.
+
+## An attachment with its rack in its value (W251)
+
+It was never found, as attachments were selected by key. Now each question reads all the attachments once, and one of its own racks' that is
+miswritten makes it incomplete (`DualHomingTest`). The search for a working flow still selects by key.
+
+| Option | Outcome |
+|---|---|
+| Refuse it on the way in, as `TableKeys` does for entries | Not built. It costs questions nothing, but release 0.1.0 accepted such a tuple, so a backup or spool that holds one would be refused |
+| Index the attachments that lack the key field | Not built. It changes the stored index |
+| **Read them all** | A fabric with no attachments makes fewer selects. With 10,000, the median `why` on one node went from 66, 35 and 28 ms to 115, 80 and 49 ms |
+
+Those are three rounds of 100 questions on a warming JVM, one run of each version, on two shared cores. So a large fabric with every rack on two
+switches pays about 20 ms a question. The index is the way to win that back, when the stored format next changes.

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rack 0 also hangs off tor-1, and rack 2 off tor-3. */
 class DualHomingTest {
@@ -291,14 +290,25 @@ class DualHomingTest {
   }
 
   @Test
-  @ExpectedToFail(value = "W251", withExceptions = AssertionError.class)
   void soIsOneThatHasItsRackInItsValue() {
     plug(0, "tor-1");
     Tuple bySwitch = Tuple.of("attachment", Map.of("switch", "tor-1"), Map.of("rack", 0));
     fabric.insert("inventory", bySwitch, Source.INVENTORY);
     denyAt(10, "tor-1", 12);
 
-    assertThat(ask(0, 30).verdict()).isNotEqualTo(Verdict.NO_FAULT);
+    Answer answer = ask(0, 30);
+
+    assertThat(answer.verdict()).isNotEqualTo(Verdict.NO_FAULT);
+    assertThat(answer.missing()).containsExactly(new Missing("inventory", Reason.UNMODELLED));
+    assertThat(answer.context().unmodelled().toString()).contains("'rack' is not in its key");
+  }
+
+  @Test
+  void anotherRacksMiswrittenAttachmentCastsNoDoubt() {
+    Tuple bySwitch = Tuple.of("attachment", Map.of("switch", "tor-0"), Map.of("rack", 1));
+    fabric.insert("inventory", bySwitch, Source.INVENTORY);
+
+    assertThat(ask(0, 30).verdict()).isEqualTo(Verdict.NO_FAULT);
   }
 
   @Test

@@ -50,13 +50,17 @@ final class RackListings {
   private final ListMultimap<Tuple.Key, StateRecord> versions;
   private final ListMultimap<String, Listed> attachments;
 
-  /** Takes the results of selects of {@code rack} over a span, with their filters. */
+  /**
+   * Takes the results of selects of {@code rack} over a span, with their filters. With {@code
+   * searchAll}, it also finds the attachments that are miswritten, which costs a read of them all.
+   */
   RackListings(
       History history,
       long since,
       long until,
       List<KeyFilter> wanted,
-      List<Result<StateRecord>> results) {
+      List<Result<StateRecord>> results,
+      boolean searchAll) {
     this.history = history;
     this.since = since;
     this.until = until;
@@ -71,10 +75,8 @@ final class RackListings {
     filters(rack -> KeyFilter.ALL.overlaps("prefix", prefix(rack)))
         .forEach(filter -> reads.add(Inventory.select(Relations.RACK, filter, earliest, until)));
     int rackReads = reads.size();
-    Stream.concat(
-            filters(RackListings::byNumber).stream(),
-            filters(rack -> KeyFilter.ALL.where("rack", Value.of(number(rack)))).stream())
-        .distinct()
+    // Only a read of them all finds one whose key lacks the rack.
+    filters(searchAll ? _ -> KeyFilter.ALL : RackListings::byNumber)
         .forEach(
             filter -> reads.add(Inventory.select(Relations.ATTACHMENT, filter, earliest, until)));
     List<Result<StateRecord>> more = reads.isEmpty() ? List.of() : history.read(reads);
@@ -211,6 +213,8 @@ final class RackListings {
       return Optional.empty();
     } else if (!part.contains(addresses)) {
       return Optional.of("it is for a part of %s. List the parts as prefixes".formatted(addresses));
+    } else if (!attachment.keyFields().containsKey("rack")) {
+      return Optional.of("its field 'rack' is not in its key");
     } else if (attachment.get("rack") instanceof Value.Text) {
       return Optional.of("its field 'rack' is no number");
     }

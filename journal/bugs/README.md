@@ -16,6 +16,7 @@
 - [Times read otherwise than they were meant (W199)](typed-times.md)
 - [Authors and dates that the repository did not give (N97, N101)](what-a-repository-cannot-say.md)
 - [What adapters cannot see (N69, N70, N71, N73, N85, N99, N100)](what-adapters-cannot-see.md)
+- [Work that waits without limit, and a run that judges by the clock](work-that-waits-without-limit.md)
 
 ## Lost records and wrong reads
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.fabricwise.diagnosis.read.Ancestry;
+import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.Prefix;
@@ -154,6 +155,8 @@ class SweptCopiesTest {
       Cause byKey = new Cause.ByKey("app", policy(0).key());
       RecordId kept = lines.derive("app", policy(1));
       RecordId lasting = lines.derive(TOR, Tuple.of("entry", Map.of(), Map.of()), byKey);
+      // An edit within the clocks' skew would make the citation ambiguous, swept or not.
+      lines.time += Durations.CLOCK_SKEW;
       RecordId swept = lines.derive("app", policy(2));
       long whileSweptWasCurrent = lines.time;
       lines.derive("app", policy(3));

@@ -32,6 +32,12 @@ class RandomFiltersTest {
     completeAnswersAreTrue(8_801_832);
   }
 
+  @Test
+  @ExpectedToFail(value = "W295", withExceptions = AssertionError.class)
+  void aPortThatFallsFromItsOwnDenyToTheDefaultIsStillListed() {
+    completeAnswersAreTrue(9_910_946);
+  }
+
   /** {@code -Dhistories=N -Dfirst=SEED} prints the rates of wrong and of incomplete answers. */
   @Test
   @Timeout(value = 1, unit = TimeUnit.DAYS)

@@ -247,7 +247,7 @@ if the node's clock is up to 0.4 s short of it, as a healthy node's may be.
 
 ## The full trials on idle machines
 
-The check was run, unchanged and once each, by a model that wrote neither it nor the product. [The results](../../docs/promises.md#results) have the figures.
+The check was run, unchanged and once each, by a model that wrote neither it nor the product. [The results](../runs/outside-check-22d5a76.md) have the figures.
 
 | Run | Commit | Records acknowledged | `why` answers | Outcome |
 |---|---|---|---|---|

@@ -45,6 +45,25 @@ if the packet lay in a recorded gap of a switch that was not on the tables' way 
 Whether that run met this is not known: the simulator also counts a listing that is refused as busy against `no_silent_loss`. No phase here broke it.
 
 **Refused questions.** During the flood of `overload`, 37 of the askers' 87 questions were refused, and 69 of the simulator's 176 in the whole phase. P15 allows that. The flood was of loads and of `losses`, under the same credential as the questions.
+At 8018822 the same phase refused none of 60 and none of 176, and broke no promise, though a question waited up to 5.0 s in the flood, against 2.7 s now.
+
+**Too many writes make questions fail, which breaks `available`.** So the outside check's trial of that was run too, once at each commit, on the same 8 busy cores: `python3 -m checks.promises local overload`.
+Every other checker held at both.
+
+| | 4f75f642 | 8018822 |
+|---|---|---|
+| Questions that failed in the overload | **308 of 519**; the first was refused with "try again in 11 s" | 10 of 567; the first was incomplete, as `in_flight` |
+| The simulator's questions that failed | **236 of 540** | 0 of 540 |
+| Longest question with one slow disk | 4.4 s | 0.9 s |
+| Longest write in the overload | 10.0 s | 13.0 s |
+| With no fault | 14 questions incomplete, as `in_flight`; the longest took 3.4 s | 14, and 2.1 s |
+
+The overload adds no askers. Their questions take longer, so they pile up, and the node then treats their credential as a flood.
+
+## Afterwards
+
+At a7a8fd48 the same short programs show L81 and W280 mended. The answer that changes with the floor, and the edited deny, are as they were.
+`retention` was run there with the same seed, which the totals leave out. It lost none of 29,100 records, P10 held, and P20 was broken twice, first by a repeat about the same pair.
 
 ## Promises that the list lacks
 

@@ -18,8 +18,9 @@ import java.util.stream.Stream;
  * @param through later than {@code time}, since a version lasts until it is replaced
  * @param forgot which of the device's entries may have gone along with their removals, as stubs say
  *     it; mostly empty
+ * @param lasted of the versions between the previous expired record and the first of these
  */
-public record Expired(RecordId first, long lastSeq, long time, long through, String forgot) {
+public record Expired(RecordId first, long lastSeq, long time, long through, String forgot, List<Lifetime> lasted) {
   public static final String OP = "expired";
 
   /** Each is stored as a record, so a short line must not stand for any number of them. */
@@ -28,6 +29,7 @@ public record Expired(RecordId first, long lastSeq, long time, long through, Str
   public static final int MOST_FORGOT_CHARS = 512;
 
   private static final String FORGOT = "forgot";
+  private static final String LASTED = "lasted";
   private static final String AFTER = "after";
   private static final String MARKER = "stands_in";
 
@@ -38,6 +40,29 @@ public record Expired(RecordId first, long lastSeq, long time, long through, Str
         MOST_RECORDS);
     require(through >= time, "an expired line's through must not be before its time");
     require(forgot.length() <= MOST_FORGOT_CHARS, "an expired line's forgot is too long");
+    lasted = List.copyOf(lasted);
+    require(
+        lasted.stream().allMatch(each -> each.lastSeq() < first.seq()),
+        "an expired line's lasted speaks only of earlier records");
+  }
+
+  public Expired(RecordId first, long lastSeq, long time, long through, String forgot) {
+    this(first, lastSeq, time, through, forgot, List.of());
+  }
+
+  public Expired with(List<Lifetime> lifetimes) {
+    return new Expired(first, lastSeq, time, through, forgot, lifetimes);
+  }
+
+  /** What a line said, if this is the first of its {@link #records}. */
+  public static List<Lifetime> lasted(StateRecord standIn) {
+    try {
+      return standIn.tuple().find(LASTED) instanceof Value.Text
+          ? Lifetime.parse(standIn.tuple().text(LASTED))
+          : List.of();
+    } catch (BadInputException writtenAsAPlainGap) {
+      return List.of();
+    }
   }
 
   /** The run of one record that {@linkplain #standsIn stands in} for an expired one. */
@@ -97,9 +122,13 @@ public record Expired(RecordId first, long lastSeq, long time, long through, Str
       values.put(AFTER, after);
     }
     Tuple gap = Tuple.of("gap", Map.of(), values);
+    if (!lasted.isEmpty()) {
+      values.put(LASTED, Lifetime.format(lasted));
+    }
+    Tuple opening = Tuple.of("gap", Map.of(), values);
     return LongStream.rangeClosed(first.seq(), lastSeq)
         .mapToObj(
-            seq -> new StateRecord(first.withSeq(seq), time, Op.GAP, gap, "", List.of(), null))
+            seq -> new StateRecord(first.withSeq(seq), time, Op.GAP, seq == first.seq() ? opening : gap, "", List.of(), null))
         .toList();
   }
 
@@ -111,7 +140,7 @@ public record Expired(RecordId first, long lastSeq, long time, long through, Str
     require(
         line.size()
                 == 6
-                    + Stream.of("through", FORGOT)
+                    + Stream.of("through", FORGOT, LASTED)
                         .filter(name -> line.path(name).isTextual())
                         .count()
             && Stream.of("incarnation", "first_seq", "last_seq")
@@ -123,7 +152,7 @@ public record Expired(RecordId first, long lastSeq, long time, long through, Str
                             && number.longValue() > 0)
             && line.path("device").isTextual()
             && line.path("time").isTextual(),
-        "an expired line has a device, incarnation, first_seq, last_seq and time, and may have through and forgot");
+        "an expired line has a device, incarnation, first_seq, last_seq and time, and may have through, forgot and lasted");
     return new Expired(
         new RecordId(
             StreamId.checkDeviceName(line.get("device").asText()),
@@ -132,7 +161,8 @@ public record Expired(RecordId first, long lastSeq, long time, long through, Str
         line.get("last_seq").longValue(),
         Times.parse(line.get("time").asText()),
         Times.parse(line.get(line.has("through") ? "through" : "time").asText()),
-        line.path(FORGOT).asText());
+        line.path(FORGOT).asText(),
+Lifetime.parse(line.path(LASTED).asText()));
   }
 
   public JsonNode toJson() {
@@ -146,6 +176,9 @@ public record Expired(RecordId first, long lastSeq, long time, long through, Str
             .put("through", Times.format(through))
             .put("time", Times.format(time))
             .put("op", OP);
+    if (!lasted.isEmpty()) {
+      line.put(LASTED, Lifetime.format(lasted));
+    }
     return forgot.isEmpty() ? line : line.put(FORGOT, forgot);
   }
 }

@@ -2,6 +2,7 @@ package io.fabricwise.diagnosis.read;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.LinkedHashMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
@@ -243,13 +244,26 @@ public final class Ancestry {
             doubtful.stream()
                 .map(each -> each.citation().through(each.coverage().expiredBefore()))
                 .toList());
+    Map<Doubtful, Link> open = new LinkedHashMap<>();
     for (int i = 0; i < doubtful.size(); i++) {
       Doubtful each = doubtful.get(i);
       each.citation()
           .doubt(each.found(), each.coverage(), results.get(i))
           .map(reason -> new Link.Broken(new Missing(each.found().device(), reason)))
-          .ifPresent(broken -> byKey.put(each.citation(), broken));
+          .ifPresent(broken -> open.put(each, broken));
     }
+    if (open.isEmpty()) {
+      return;
+    }
+    List<Read.Select> reads =
+        open.keySet().stream().map(each -> each.citation().lifetimeOf(each.found())).toList();
+    Iterator<Result<StateRecord>> lifetimes = history.<StateRecord>read(reads).iterator();
+    open.forEach(
+        (each, broken) -> {
+          if (!each.citation().isWithin(lifetimes.next())) {
+            byKey.put(each.citation(), broken);
+          }
+        });
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.read;
 
+import io.fabricwise.model.history.LifetimeReads;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
@@ -75,6 +76,16 @@ public record Citation(Cause.ByKey cause, long time, boolean own) {
   public Read.Select through(long until) {
     return new Read.Select(
         cause.device(), cause.key().relation(), KeyFilter.exactly(cause.key()), time, until, true);
+  }
+
+  /** Reads how long the version found is known to have lasted. */
+  public Read.Select lifetimeOf(StateRecord found) {
+    return LifetimeReads.of(found.id(), time);
+  }
+
+  /** Whether that dispels a {@link #doubt}. */
+  public boolean isWithin(Result<StateRecord> lifetime) {
+    return LifetimeReads.in(lifetime).stream().anyMatch(each -> time <= each.through());
   }
 
   /**

@@ -5,6 +5,15 @@ import static io.fabricwise.model.Times.SECOND;
 import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fabricwise.model.StreamKind;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.stream.IntStream;
+import java.util.LinkedHashMap;
+import java.util.SplittableRandom;
+import java.util.Random;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.Config;
@@ -105,7 +114,6 @@ class LaterExportsTest {
 
   /** The source knows that no swept record had replaced the first version by then. */
   @Test
-  @ExpectedToFail(value = "L70", withExceptions = AssertionError.class)
   void aKeptCitationByKeyResolvesInTheCopyAsInItsSource() throws Exception {
     RecordId citing = new RecordId("tor", 1, 1);
     Cause cause = new Cause.ByKey("app", Tuple.of("policy", Map.of(), Map.of()).key());
@@ -139,11 +147,12 @@ class LaterExportsTest {
 
   /**
    * Each device keeps the first versions of two keys, which swept records replaced at 12 and 20 s,
-   * but in the other order. So one export fits a history in which the first version of "a" was
-   * current at 15 s, and one in which it was not.
+   * but in the other order. So the first version of "a" was current at 15 s on only one of them,
+   * and only {@code lasted}, which older exports lack, tells them apart.
    */
-  @Test
-  void aCitationByKeyThatAnExportCannotSettleHasExpiredInTheCopy() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCitationByKeyThatAnExportCannotSettleHasExpiredInTheCopy(boolean withLasted) throws Exception {
     String history = versionsOf("app", "a", "b", "b", "a") + versionsOf("twin", "a", "b", "a", "b");
     List<Cause> kept = new ArrayList<>();
     for (String device : List.of("app", "twin")) {
@@ -169,16 +178,117 @@ class LaterExportsTest {
               () ->
                   Stream.of("app", "twin")
                       .allMatch(device -> exportOf(source, device).contains("\"last_seq\":4")));
-      assertThat(exportOf(source, "twin").replace("twin", "app"))
-          .isEqualTo(exportOf(source, "app"));
-      copy.record(A, cites + citesLate + exportOf(source, "app") + exportOf(source, "twin"));
+      assertThat(withoutLasted(exportOf(source, "twin")).replace("twin", "app"))
+          .isEqualTo(withoutLasted(exportOf(source, "app")));
+      String exports = exportOf(source, "app") + exportOf(source, "twin");
+      copy.record(A, cites + citesLate + (withLasted ? exports : withoutLasted(exports)));
 
       assertThat(source.explain(A, ofApp).missing()).isEmpty();
       assertThat(copy.explain(A, ofApp).missing())
-          .containsExactly(new Missing("app", Reason.EXPIRED));
+          .isEqualTo(withLasted ? List.of() : List.of(new Missing("app", Reason.EXPIRED)));
       assertThat(copy.explain(A, ofTwin).missing())
           .containsExactly(new Missing("twin", Reason.EXPIRED));
     }
+  }
+
+  private static String withoutLasted(String export) {
+    return export.replaceAll(",\"lasted\":\"[^\"]*\"", "");
+  }
+
+  /**
+   * A fifth of the citations keep their versions, and the rest come after the sweep. One copy also
+   * holds the first records from before it, so it stores no line that speaks for them. It may say
+   * "expired" more often, but never names another version.
+   */
+  @Test
+  void copiesOfRandomHistoriesResolveCitationsAsTheirSourceDoes() throws Exception {
+    Random random = new Random(70);
+    List<String> devices = IntStream.range(0, 4).mapToObj(i -> "app-" + i).toList();
+    StringBuilder history = new StringBuilder();
+    StringBuilder early = new StringBuilder();
+    Map<RecordId, RecordId> meant = new LinkedHashMap<>();
+    ListMultimap<String, String> cites = ArrayListMultimap.create();
+    for (int second = 1; second <= 60; second++) {
+      for (String device : devices) {
+        RecordId id = new RecordId(device, (second + 29) / 30, (second - 1) % 30 + 1);
+        Tuple tuple = Tuple.of("policy", keyOf(id), Map.of("version", second));
+        String version =
+            line(
+                RecordJson.toJson(
+                    new StateRecord(id, at(10 * second), Op.INSERT, tuple, "", List.of(), null)));
+        history.append(version);
+        early.append(second <= 12 ? version : "");
+        if (id.seq() == 30) {
+          history.append(
+              line(
+                  RecordJson.toJson(
+                      new RecordJson.Progress(device, id.incarnation(), at(10 * second + 9)))));
+        }
+        Map<String, Integer> key = keyOf(id.withSeq(1 + random.nextLong(id.seq())));
+        RecordId current = id;
+        while (!keyOf(current).equals(key)) {
+          current = current.withSeq(current.seq() - 1);
+        }
+        String by = random.nextInt(5) == 0 ? "tor" : "late";
+        RecordId citing = new RecordId(by, 1, cites.get(by).size() + 1);
+        Cause cause = new Cause.ByKey(device, Tuple.Key.of("policy", key));
+        cites.put(by, citing(citing, List.of(cause), 10 * second + 5));
+        meant.put(citing, current);
+      }
+    }
+    String kept = String.join("", cites.get("tor"));
+    String late = String.join("", cites.get("late"));
+    ClusterFolder folder = LocalCluster.create(directory.resolve("source"), 1);
+    Config.DEFAULTS
+        .overlaid("min_stay = 1s\npackets.age = 1h\ncounts.age = 1h\nchanges.age = 1h")
+        .write(folder.path());
+    try (SupervisedCluster source = new SupervisedCluster(folder);
+        SupervisedCluster copy = lone("copy");
+        SupervisedCluster copyOfCopy = lone("copy-of-copy");
+        SupervisedCluster fuller = lone("fuller")) {
+      source.record(A, kept + history);
+      eventually()
+          .until(
+              () ->
+                  devices.stream()
+                      .map(each -> source.store(A).history(() -> 0).coverage(each, StreamKind.STATE))
+                      .allMatch(coverage -> coverage.expiredBefore() > at(600)));
+      source.record(A, late);
+      copy.record(A, kept + late);
+      copyOfCopy.record(A, kept + late);
+      fuller.record(A, kept + late + early);
+      for (String device : devices) {
+        copy.record(A, exportOf(source, device));
+        copyOfCopy.record(A, exportOf(copy, device));
+        fuller.record(A, exportOf(source, device));
+      }
+
+      List<Boolean> resolved = new ArrayList<>();
+      meant.forEach(
+          (citing, version) -> {
+            List<RecordId> inSource = causesIn(source, citing);
+            resolved.add(!inSource.isEmpty());
+            assertThat(causesIn(copy, citing)).as("%s", citing).isEqualTo(inSource);
+            assertThat(causesIn(copyOfCopy, citing)).as("%s", citing).isEqualTo(inSource);
+            assertThat(causesIn(fuller, citing)).isSubsetOf(version);
+          });
+      assertThat(resolved).contains(true, false);
+    }
+  }
+
+  private static Map<String, Integer> keyOf(RecordId id) {
+    return Map.of("name", new SplittableRandom(id.toString().hashCode()).nextInt(5));
+  }
+
+  private SupervisedCluster lone(String name) throws Exception {
+    return new SupervisedCluster(LocalCluster.create(directory.resolve(name), 1));
+  }
+
+  private static List<RecordId> causesIn(SupervisedCluster cluster, RecordId citing) {
+    return cluster.explain(A, citing).vertices().stream()
+        .filter(vertex -> vertex.id().equals(citing))
+        .flatMap(vertex -> vertex.causes().stream())
+        .toList();
   }
 
   /** Four versions of these keys, at 10, 11, 12 and 20 s, and then two more of each. */
@@ -198,9 +308,13 @@ class LaterExportsTest {
   }
 
   private String citing(RecordId id, List<Cause> causes) {
+    return citing(id, causes, 15);
+  }
+
+  private String citing(RecordId id, List<Cause> causes, int second) {
     Tuple entry = Tuple.of("entry", Map.of("n", id.seq()), Map.of());
     return line(
-        RecordJson.toJson(new StateRecord(id, at(15), Op.DERIVE, entry, "r", causes, null)));
+        RecordJson.toJson(new StateRecord(id, at(second), Op.DERIVE, entry, "r", causes, null)));
   }
 
   private static String exportOf(SupervisedCluster cluster, String device) {

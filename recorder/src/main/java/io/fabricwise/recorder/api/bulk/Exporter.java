@@ -2,6 +2,12 @@ package io.fabricwise.recorder.api.bulk;
 
 import static io.fabricwise.model.Checks.require;
 
+import io.fabricwise.model.history.Result;
+import io.fabricwise.model.history.Read;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import io.fabricwise.model.history.LifetimeReads;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import com.fasterxml.jackson.databind.util.RawValue;
@@ -42,6 +48,7 @@ public final class Exporter {
   private final boolean namesExpired;
   private final long began;
   private final List<JsonNode> lines = new ArrayList<>();
+  private final Map<Integer, Expired> runs = new LinkedHashMap<>();
   private int readRecords = READ_RECORDS;
   private long records;
   private long bytes;
@@ -71,6 +78,7 @@ public final class Exporter {
       RecordId next = exporter.fill(from);
       if (!exporter.overtaken || earlier != null || attempt == MOST_ATTEMPTS) {
         exporter.endRun();
+        exporter.addLifetimes();
         return new ExportPage(
             exporter.lines,
             next,
@@ -223,8 +231,18 @@ public final class Exporter {
 
   private void endRun() {
     if (run != null && namesExpired) {
+      runs.put(lines.size(), run);
       lines.add(run.toJson());
     }
     run = null;
+  }
+
+  /** Without them a copy could not tell which version an old citation by key means. */
+  private void addLifetimes() {
+    List<Read.Select> reads =
+        runs.values().stream().map(each -> LifetimeReads.of(each.first(), each.time())).toList();
+    Iterator<Result<StateRecord>> results = history.<StateRecord>read(reads).iterator();
+    runs.forEach(
+        (place, each) -> lines.set(place, each.with(LifetimeReads.in(results.next())).toJson()));
   }
 }

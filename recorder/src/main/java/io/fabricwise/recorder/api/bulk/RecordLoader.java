@@ -120,11 +120,14 @@ public final class RecordLoader {
         numbered.add(run.first().stream());
         LineBatch batch =
             batch(run.first().stream(), run.first().seq(), open -> open.takes(records.getFirst()));
-        // They differ only in their ids, which are not stored.
-        byte[] entry = RecordCodec.encode(records.getFirst());
+        // After the first they differ only in their ids, which are not stored.
+        byte[] entry = RecordCodec.encode(records.getLast());
         Mark mark = marks.getOrDefault(batch.stream(), Mark.NONE);
-        byte[] afterMark = RecordCodec.encode(run.recordsAfter(mark.time()).getFirst());
-        records.forEach(
+        List<StateRecord> marked = run.recordsAfter(mark.time());
+        byte[] afterMark = RecordCodec.encode(marked.getLast());
+        StateRecord opening = (run.first().seq() > mark.seq() ? marked : records).getFirst();
+        batch.add(number, run.time(), RecordCodec.encode(opening));
+        records.stream().skip(1).forEach(
             each ->
                 batch.add(number, run.time(), each.id().seq() > mark.seq() ? afterMark : entry));
         nextSeqs.put(batch.stream(), batch.nextSeq());

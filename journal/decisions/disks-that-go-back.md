@@ -71,3 +71,12 @@ the price is a step in every installation. Neither price is paid, so an acknowle
 
 They were put off for as long as the third node was away, even on a device that began afterwards, and after the writer had repeated its last record. But whatever a rolled-back disk lacks is older than the node's start.
 So the refusal now ends as L65's does, once the stream has a record or a mark from after that. A writer that only ever retries its bare line still waits for the third node, or its replacement.
+
+## The choice
+
+No protocol can tell either pair of histories apart, as the checker agrees, so what is left is which to serve. We keep recording.
+
+- L30's harmless twin is a restart beside one dead machine. The promises require that to work with no operator. The harmful one needs three faults at once: a dead node, a second out of touch, and a disk rolled back beneath its file system.
+- L23's twin is every first installation. A founding command would break each script that follows the released manual, and would not help whoever repeats that script, which is how the founders come to be set up again.
+
+Both stay limits, stated in the manual's page on replication with what to do instead. Their tests stay too, as expected failures, so that the limit is shown and not only described.

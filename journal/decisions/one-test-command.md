@@ -28,3 +28,16 @@ Recorder's tests mostly wait, and left the cores under a tenth busy for a minute
 These are single runs, the second beside heavy work on the other cores. The guess that diagnosis and the simulator would gain too was wrong: each waits for one long class.
 The aim of 12 minutes needs those classes split (`WorkLimitsTest`, `KeepersTest`, `RealFrrTest`), or modules' tests that do not wait for each other. The chain has a second cost:
 a red test in recorder hides those of simulator and cli, so that merging eight branches took several runs to show all of their failures.
+
+## Modules' tests that do not wait for each other
+
+The README's command is now `scripts/test`: one checked build, and then three modules' tests at a time, each with a JVM for every four cores. Every module's failures show in one run.
+
+| Option | Outcome |
+|---|---|
+| The turbo builder, a Maven extension that does this inside `verify` | It could not be downloaded, and was not tried |
+| `verify` with failures ignored, and a check of the reports | It shows all failures, but keeps the chain. Not built |
+| **A script over a repository under `target/`** | All of CI in 836 s on 12 cores, against 1,045. One run each |
+
+We expected 620 s, from the sum of the classes' times. That was wrong: the cores were then 97% busy throughout, and CI used 118 minutes of CPU, which is 590 s on 12 cores however it is arranged.
+What is left to gain is CPU, and not order.

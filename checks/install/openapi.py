@@ -55,6 +55,7 @@ class Api:
         device = cause["vertex"].split("/")[0]
         self.call("/v1/explain", id=self.call("/v1/packets", **pair)["packets"][0]["id"])
         self.call("/v1/evidence", **pair)
+        assert self.call("/v1/trace", **pair)["forward"][0]["outcome"] == answer["loss"]["symptom"]
         assert self.call("/v1/traffic", **pair)["spans"]
         assert self.call("/v1/tuples", device="tor-17", relation="route")["records"]
         assert self.call("/v1/lines", device=device, file=cause["file"], line=cause["line"])[

@@ -9,6 +9,7 @@ import { address, go, submitting } from "./place";
 import { Proof } from "./proof";
 import type { Answer } from "./replies";
 import { Timeline } from "./timeline";
+import { Ways } from "./trace";
 import { Verdict } from "./verdict";
 import { When } from "./when";
 
@@ -88,6 +89,9 @@ function Answered({ question, answer }: { question: Parameters; answer: Answer }
       <Verdict answer={answer} link={link} />
       <div class="pair">
         {answer.paths && <Path answer={answer} paths={answer.paths} />}
+        {answer.verdict === "no_fault" && (
+          <Ways question={{ ...question, at: answer.window.until }} />
+        )}
         <Timeline answer={answer} question={pinned} />
       </div>
       {answer.vertices.length > 0 && <Proof answer={answer} />}

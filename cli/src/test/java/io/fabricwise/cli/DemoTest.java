@@ -39,6 +39,16 @@ class DemoTest {
 
       String evidence = folder.resolve("evidence").toString();
       assertRepeats(shell, answer, "--save", evidence);
+      JsonNode trace = shell.run("trace", "17", "903", "--json").exits(0).json();
+      assertThat(trace.at("/forward/0/outcome")).isEqualTo(answer.at("/loss/symptom"));
+      assertThat(trace.at("/forward/0/path/0").asText()).isEqualTo("tor-17");
+      assertThat(
+              shell
+                  .run("trace", "17", "903", "--at", trace.get("at").asText(), "--json")
+                  .exits(0)
+                  .json()
+                  .get("forward"))
+          .isEqualTo(trace.get("forward"));
       JsonNode packet =
           shell
               .run("packets", "17", "903", "--limit", "1", "--json")

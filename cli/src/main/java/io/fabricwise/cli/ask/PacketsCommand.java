@@ -17,6 +17,7 @@ import picocli.CommandLine.Option;
     footer = "%nExample: fabricwise packets 17 903 --since 30s")
 public final class PacketsCommand implements Callable<Integer> {
   @Mixin PairOptions pair = new PairOptions();
+  @Mixin WindowOptions window = new WindowOptions();
   @Mixin Target target = new Target();
   @Mixin Output output = new Output();
 
@@ -25,6 +26,7 @@ public final class PacketsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    window.parameters.forEach(pair::put);
     pair.put("limit", limit);
     PacketList packets = target.get("packets", pair.checked(), PacketList.class);
     output.print(packets, () -> Listings.of(packets));

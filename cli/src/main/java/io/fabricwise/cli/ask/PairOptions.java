@@ -7,15 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Two racks, a window, and optionally a part of their traffic. The node asked reads the values. */
+/** Two racks, and optionally a part of their traffic. The node asked reads the values. */
 final class PairOptions {
   private final Map<String, String> parameters = new TreeMap<>();
-
-  @Mixin WindowOptions window = new WindowOptions();
 
   @Parameters(
       arity = "0..*",
@@ -61,7 +58,7 @@ final class PairOptions {
 
   /** Whether anything but the racks was given. */
   boolean hasOptions() {
-    return !parameters.isEmpty() || !window.parameters.isEmpty();
+    return !parameters.isEmpty();
   }
 
   /** The words may also read "from rack 17 to rack 903". */
@@ -73,7 +70,6 @@ final class PairOptions {
     List<String> racks = racks();
     require(racks.size() == 2, "name the source and destination racks, such as: 17 903");
     Map<String, String> all = new TreeMap<>(parameters);
-    all.putAll(window.parameters);
     all.put("src", racks.getFirst());
     all.put("dst", racks.getLast());
     return all;

@@ -5,17 +5,23 @@ import static io.fabricwise.model.Checks.require;
 import io.fabricwise.cli.common.Output;
 import io.fabricwise.cli.common.Target;
 import io.fabricwise.cli.text.AnswerText;
+import io.fabricwise.cli.text.TraceText;
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.access.PrivateFiles;
 import io.fabricwise.diagnosis.Evidence;
+import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.PairTrace;
 import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.answer.Verdict;
 import io.fabricwise.model.api.QuestionParameters;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +35,7 @@ import picocli.CommandLine.Option;
     footer = "%nExample: fabricwise why 17 903 --since 10m")
 public final class WhyCommand implements Callable<Integer> {
   @Mixin PairOptions pair = new PairOptions();
+  @Mixin WindowOptions window = new WindowOptions();
   @Mixin Target target = new Target();
   @Mixin Output output = new Output();
 
@@ -64,6 +71,7 @@ public final class WhyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    window.parameters.forEach(pair::put);
     if (!working.isEmpty()) {
       pair.put("working_src", working.get(0));
       pair.put("working_dst", working.get(1));
@@ -79,7 +87,32 @@ public final class WhyCommand implements Callable<Integer> {
       PrivateFiles.write(save, evidence);
       return output.answer(diagnose(evidence), proof);
     }
-    return output.answer(target.get("why", pair.checked(), Answer.class), proof);
+    Map<String, String> question = pair.checked();
+    return target.talk(
+        api -> {
+          Answer answer = Target.get(api, "why", question, Answer.class);
+          int status = output.answer(answer, proof);
+          if (!output.json && answer.verdict() == Verdict.NO_FAULT) {
+            showWays(api, question, answer.window().until());
+          }
+          return status;
+        });
+  }
+
+  /** An answer with no fault has no paths of its own. It stands without them. */
+  private static void showWays(ClusterApi api, Map<String, String> question, Instant end)
+      throws IOException, InterruptedException {
+    question.keySet().retainAll(QuestionParameters.OF_TRACE);
+    question.put("at", end.toString());
+    PairTrace trace;
+    try {
+      trace = Target.get(api, "trace", question, PairTrace.class);
+    } catch (IOException | BadInputException e) {
+      Output.note("The ways were not traced: " + e.getMessage());
+      return;
+    }
+    Output.lines(List.of(""));
+    Output.lines(TraceText.of(trace));
   }
 
   private static boolean areAbout(List<String> racks, Question question) {

@@ -55,11 +55,14 @@ public final class Target {
 
   public <T> T get(String path, Map<String, String> parameters, Class<T> type)
       throws IOException, InterruptedException {
-    return talk(
-        api -> {
-          Future<byte[]> reply = api.get(path, parameters);
-          Json.prepare(type);
-          return Json.readReply(ClusterApi.await(reply), type);
-        });
+    return talk(api -> get(api, path, parameters, type));
+  }
+
+  public static <T> T get(
+      ClusterApi api, String path, Map<String, String> parameters, Class<T> type)
+      throws IOException, InterruptedException {
+    Future<byte[]> reply = api.get(path, parameters);
+    Json.prepare(type);
+    return Json.readReply(ClusterApi.await(reply), type);
   }
 }

@@ -11,9 +11,7 @@ import io.fabricwise.diagnosis.loss.tables.Spell;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.diagnosis.timeline.Outage;
-import io.fabricwise.model.Relations;
 import io.fabricwise.model.answer.Missing;
-import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.packet.Outcome;
 import java.util.ArrayList;
@@ -189,11 +187,7 @@ public final class Losses {
   public List<Lack> lacksFrom(long time) {
     long from = Math.max(time, recordedFrom);
     List<Lack> lacks = new ArrayList<>(scope.paths().lacks(from, until));
-    Coverage listed = scope.inventory().coverage();
-    listed
-        .unknownDuring(from, until)
-        .map(reason -> Lack.of(Relations.INVENTORY_DEVICE, reason, listed.completeThrough()))
-        .ifPresent(lacks::add);
+    scope.inventory().lackDuring(from, until).ifPresent(lacks::add);
     for (PathHistory path : scope.paths().paths()) {
       path.margins(from, until).stream()
           .filter(margin -> !isPartOfASpell(margin) && !unexplained.showsNone(margin.time()))

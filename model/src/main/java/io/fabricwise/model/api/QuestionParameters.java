@@ -33,6 +33,9 @@ public final class QuestionParameters {
           "working_dst",
           "working_at");
 
+  public static final Set<String> OF_TRACE =
+      Set.of("src", "dst", "at", "port", "protocol", "src_host", "dst_host");
+
   private static final Pattern NUMBERED_RACK = Pattern.compile("(?i)rack[-_\\h]*#?(\\d{1,9})");
 
   private QuestionParameters() {}

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
  * of its uptime lies between them than passed here from the first frame to the second reply. Slow
  * replies, a stepped clock and a restarted recorder cannot have that effect.
  *
- * <p>Until a reply has <em>vouched</em> for a stamp, a mark passes it only under a {@link
+ * <p>Until replies have <em>vouched</em> for a stamp, a mark passes it only under a {@link
  * io.fabricwise.wire.Proviso}. So no question sees a misdated change as complete before its gap.
  *
  * <p>Confined to the state lane, except for {@link #misdatedSince}.
@@ -29,10 +29,13 @@ final class Suspensions {
 
   private record Exchange(long sentAt, long stampAtSending, long uptime) {}
 
+  private record Witness(long vouched, long heardAt) {}
+
   private final ClusterClock clock;
   private final Runnable onChange;
   private final Consumer<Span> onEnd;
   private final Map<String, Exchange> latest = new HashMap<>();
+  private final Map<String, Witness> witnesses = new HashMap<>();
   private volatile OptionalLong misdatedSince = OptionalLong.empty();
   private long vouchedThrough;
 
@@ -64,20 +67,17 @@ final class Suspensions {
   void onExchange(String node, Link.Flight flight, Link.Reply reply) {
     FrameReply message = reply.message();
     boolean behind = clock.isBehind(message.getClusterTime(), reply.ticks());
-    if (!behind) {
-      vouchedThrough = Math.max(vouchedThrough, flight.stampAtSending - 1);
-    }
-    if (message.getUptime() == 0) {
-      return;
-    }
     Exchange before =
-        latest.put(node, new Exchange(flight.sentAt, flight.stampAtSending, message.getUptime()));
-    if (before == null) {
-      return;
-    }
-    long here = reply.ticks() - before.sentAt();
-    boolean stoodStill = message.getUptime() - before.uptime() > here + here / DRIFT_DIVISOR;
-    if (stoodStill && behind) {
+        message.getUptime() == 0
+            ? null
+            : latest.put(
+                node, new Exchange(flight.sentAt, flight.stampAtSending, message.getUptime()));
+    long here = before == null ? 0 : reply.ticks() - before.sentAt();
+    boolean stoodStill =
+        before != null && message.getUptime() - before.uptime() > here + here / DRIFT_DIVISOR;
+    boolean vouches = !behind || (before != null && !stoodStill && misdatedSince.isEmpty());
+    heard(node, vouches ? flight.stampAtSending - 1 : 0, reply.ticks());
+    if (before != null && stoodStill && behind) {
       clusterTime = message.getClusterTime();
       receivedAt = reply.ticks();
       if (before.stampAtSending() < misdatedSince.orElse(Long.MAX_VALUE)) {
@@ -85,6 +85,17 @@ final class Suspensions {
         onChange.run();
       }
     }
+  }
+
+  /** One recorder may share the machine, and its old time. So it takes two, if two answer. */
+  private void heard(String node, long vouched, long ticks) {
+    witnesses.merge(
+        node,
+        new Witness(vouched, ticks),
+        (old, fresh) -> new Witness(Math.max(old.vouched(), vouched), ticks));
+    witnesses.values().removeIf(each -> ticks - each.heardAt() > PATIENCE);
+    long[] stamps = witnesses.values().stream().mapToLong(Witness::vouched).sorted().toArray();
+    vouchedThrough = Math.max(vouchedThrough, stamps[Math.max(0, stamps.length - 2)]);
   }
 
   /** Ends a suspension's aftermath, if the clock has been put right. */

@@ -28,7 +28,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An agent's machine stands still with all its clocks, and a device changes as soon as it wakes.
@@ -148,7 +147,6 @@ class SuspendedAgentTest extends Story {
   }
 
   @Test
-  @ExpectedToFail(value = "W110", withExceptions = AssertionError.class)
   void likewiseWhenARecorderOnTheSameMachineIsSuspendedToo() {
     for (Machine neighbour : cluster.machines) {
       neighbour.freeze();

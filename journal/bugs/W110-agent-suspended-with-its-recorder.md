@@ -1,4 +1,4 @@
-# W110: an agent that is suspended with its recorder shows a misdated change before its gap (open)
+# W110: an agent that is suspended with its recorder shows a misdated change before its gap
 
 **Found by** a model reading the docs, which only advised separate machines.
 
@@ -25,7 +25,7 @@ It was reverted, because the ping went through slow nodes: changes waited 2.2 to
 
 ## Second: the voters judge it
 
-[The patch](../../experiments/voters-judge-provisos/change.patch) has it. It adds no round trip.
+This one was kept. It adds no round trip.
 
 - A proposal carries the proviso. A replica that finds it late by its own clock lowers the marks, and says so with its votes.
 - The first node writes its own copy only after a peer's votes, since others would copy a mark from there. With a peer down or slow, that puts two syncs in a row.
@@ -34,7 +34,7 @@ It was reverted, because the ping went through slow nodes: changes waited 2.2 to
 
 My first version sent the node's own copy without the proviso. After a punctual vote and then a late one, it confirmed a mark that one disk had synced. The simulation's checkers caught that at once.
 
-Of the 451 tests of `streams`, the seeded simulations among them, one failed: that same story, at 3.1 s. So it was left out.
+Of the 451 tests of `streams`, the seeded simulations among them, one failed: that same story, at 3.1 s. So it was left out until [C71](C71-repairs-of-packets-hold-up-changes.md) was mended.
 
 ## That test passes by its seed
 
@@ -49,13 +49,11 @@ The same story with the seeds 41 to 56. Each figure is the changes' p99, in simu
 
 So these runs show no cost of the second fix, and the first may have been blamed wrongly too: it was not run on other seeds. The limit is not kept today, which is C71. Changing the fix until seed 41 passed would have proved nothing.
 
-In three traced runs, each lull let 400 to 900 KiB of packet proposals reach the slow node at once, and changes stood still behind them and the copies that followed. We believe that the packets' window opens too soon, and did not confirm it.
-
-**What is left.** Mend C71, apply the patch, and measure its cost on real nodes, which has not been done.
+In three traced runs, each lull let 400 to 900 KiB of packet proposals reach the slow node at once, and changes stood still behind them and the copies that followed. We believed that the packets' window opens too soon, which was a small part of it.
 
 | Not built | Trouble |
 |---|---|
 | Wait for any message from a peer | Unsound: it may have lain in a socket since before the suspension |
 | Avoid, or check only, the recorder on the agent's own machine | Containers and virtual machines hide which that is, and it may be the only one that answers |
 
-**Test.** `SuspendedAgentTest.likewiseWhenARecorderOnTheSameMachineIsSuspendedToo`, which is expected to fail.
+**Test.** `SuspendedAgentTest.likewiseWhenARecorderOnTheSameMachineIsSuspendedToo`.

@@ -228,6 +228,11 @@ final class FakeStore implements StreamStore {
       }
       // Short reads make copies of small streams come in several pieces, as large ones do.
       long last = Math.min(toSeq, first + time.between(0, Math.min(maxBytes / 64, 40)));
+      long bytes = 0;
+      for (int seq = first; seq < last && log.entries.get(seq - 1) != null; seq++) {
+        bytes += log.entries.get(seq - 1).size();
+        last = bytes >= maxBytes ? seq : last;
+      }
       List<ByteString> entries =
           first > last
               ? List.of()

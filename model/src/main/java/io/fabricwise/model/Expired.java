@@ -20,7 +20,8 @@ import java.util.stream.Stream;
  *     it; mostly empty
  * @param lasted of the versions between the previous expired record and the first of these
  */
-public record Expired(RecordId first, long lastSeq, long time, long through, String forgot, List<Lifetime> lasted) {
+public record Expired(
+    RecordId first, long lastSeq, long time, long through, String forgot, List<Lifetime> lasted) {
   public static final String OP = "expired";
 
   /** Each is stored as a record, so a short line must not stand for any number of them. */
@@ -128,7 +129,15 @@ public record Expired(RecordId first, long lastSeq, long time, long through, Str
     Tuple opening = Tuple.of("gap", Map.of(), values);
     return LongStream.rangeClosed(first.seq(), lastSeq)
         .mapToObj(
-            seq -> new StateRecord(first.withSeq(seq), time, Op.GAP, seq == first.seq() ? opening : gap, "", List.of(), null))
+            seq ->
+                new StateRecord(
+                    first.withSeq(seq),
+                    time,
+                    Op.GAP,
+                    seq == first.seq() ? opening : gap,
+                    "",
+                    List.of(),
+                    null))
         .toList();
   }
 
@@ -162,7 +171,7 @@ public record Expired(RecordId first, long lastSeq, long time, long through, Str
         Times.parse(line.get("time").asText()),
         Times.parse(line.get(line.has("through") ? "through" : "time").asText()),
         line.path(FORGOT).asText(),
-Lifetime.parse(line.path(LASTED).asText()));
+        Lifetime.parse(line.path(LASTED).asText()));
   }
 
   public JsonNode toJson() {

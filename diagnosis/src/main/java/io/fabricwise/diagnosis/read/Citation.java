@@ -1,11 +1,11 @@
 package io.fabricwise.diagnosis.read;
 
-import io.fabricwise.model.history.LifetimeReads;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.KeyFilter;
+import io.fabricwise.model.history.LifetimeReads;
 import io.fabricwise.model.history.Lookup;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;

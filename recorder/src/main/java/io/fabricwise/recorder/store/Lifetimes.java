@@ -14,8 +14,8 @@ import java.util.Optional;
 
 /**
  * How long versions below the floor are known to have lasted. This cluster's stubs say which kept
- * version they replaced. Of what an export had lost, only its first line after the version can tell.
- * For one thread.
+ * version they replaced. Of what an export had lost, only its first line after the version can
+ * tell. For one thread.
  */
 final class Lifetimes {
   /** How many records may lie between a version and the line that speaks for it. */

@@ -5,16 +5,9 @@ import static io.fabricwise.model.Times.SECOND;
 import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fabricwise.model.StreamKind;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import java.util.stream.IntStream;
-import java.util.LinkedHashMap;
-import java.util.SplittableRandom;
-import java.util.Random;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.fasterxml.jackson.databind.JsonNode;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.Config;
 import io.fabricwise.client.local.LocalCluster;
@@ -25,6 +18,7 @@ import io.fabricwise.model.Expired;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Lagging;
@@ -38,14 +32,19 @@ import io.fabricwise.model.history.Reason;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A copy takes one export after another, and its source has swept records in between. */
 class LaterExportsTest {
@@ -152,7 +151,8 @@ class LaterExportsTest {
    */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aCitationByKeyThatAnExportCannotSettleHasExpiredInTheCopy(boolean withLasted) throws Exception {
+  void aCitationByKeyThatAnExportCannotSettleHasExpiredInTheCopy(boolean withLasted)
+      throws Exception {
     String history = versionsOf("app", "a", "b", "b", "a") + versionsOf("twin", "a", "b", "a", "b");
     List<Cause> kept = new ArrayList<>();
     for (String device : List.of("app", "twin")) {
@@ -251,7 +251,8 @@ class LaterExportsTest {
           .until(
               () ->
                   devices.stream()
-                      .map(each -> source.store(A).history(() -> 0).coverage(each, StreamKind.STATE))
+                      .map(
+                          each -> source.store(A).history(() -> 0).coverage(each, StreamKind.STATE))
                       .allMatch(coverage -> coverage.expiredBefore() > at(600)));
       source.record(A, late);
       copy.record(A, kept + late);

@@ -2,12 +2,6 @@ package io.fabricwise.recorder.api.bulk;
 
 import static io.fabricwise.model.Checks.require;
 
-import io.fabricwise.model.history.Result;
-import io.fabricwise.model.history.Read;
-import java.util.Iterator;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import io.fabricwise.model.history.LifetimeReads;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import com.fasterxml.jackson.databind.util.RawValue;
@@ -21,14 +15,20 @@ import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.codec.RecordJson;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Forgotten;
+import io.fabricwise.model.history.LifetimeReads;
 import io.fabricwise.model.history.Lookup;
+import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.history.Result;
 import io.fabricwise.recorder.query.ClusterHistory;
 import io.fabricwise.recorder.store.Allowance;
 import io.fabricwise.recorder.store.Stub;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -127,9 +127,12 @@ public final class RecordLoader {
         byte[] afterMark = RecordCodec.encode(marked.getLast());
         StateRecord opening = (run.first().seq() > mark.seq() ? marked : records).getFirst();
         batch.add(number, run.time(), RecordCodec.encode(opening));
-        records.stream().skip(1).forEach(
-            each ->
-                batch.add(number, run.time(), each.id().seq() > mark.seq() ? afterMark : entry));
+        records.stream()
+            .skip(1)
+            .forEach(
+                each ->
+                    batch.add(
+                        number, run.time(), each.id().seq() > mark.seq() ? afterMark : entry));
         nextSeqs.put(batch.stream(), batch.nextSeq());
         bytes += afterMark.length * records.size();
       }

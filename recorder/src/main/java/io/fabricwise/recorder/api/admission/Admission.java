@@ -25,7 +25,17 @@ import java.util.function.LongSupplier;
 final class Admission {
   private record Waiting(Request request, long askedAt, CompletableFuture<Turn> turn) {}
 
-  private record Running(Caller caller, long beganAt) {}
+  private static final class Running {
+    final Caller caller;
+    final long beganAt;
+    boolean paused;
+    long pausedMicros;
+
+    Running(Caller caller, long beganAt) {
+      this.caller = caller;
+      this.beganAt = beganAt;
+    }
+  }
 
   private static final class Caller {
     final ArrayDeque<Waiting> queue = new ArrayDeque<>();
@@ -44,6 +54,7 @@ final class Admission {
   private final List<Running> running = new ArrayList<>();
   private int waiting;
   private long usualMicros;
+  private long usualMicrosOnACore;
 
   /** Turns are given with no lock held, since they start work and send replies. */
   private final Queue<Runnable> decided = new ConcurrentLinkedQueue<>();
@@ -120,7 +131,7 @@ final class Admission {
     for (Caller each : callers.values()) {
       ahead += Math.min(each.queue.size(), caller.queue.size() + 1);
     }
-    return ahead * usualMicros / atOnce.getAsInt();
+    return ahead * Math.max(usualMicrosOnACore / atOnce.getAsInt(), usualMicros / work.threads);
   }
 
   private boolean floods(Caller caller) {
@@ -165,8 +176,9 @@ final class Admission {
   private boolean hasRoom(int extra) {
     int limit = atOnce.getAsInt();
     long longAgo = ticker.getAsLong() - Work.LONG_RUNNING;
-    long old = running.stream().filter(each -> each.beganAt() <= longAgo).count();
-    return running.size() < Math.min(work.threads, limit + Math.min(old, limit) + extra);
+    long old = running.stream().filter(each -> !each.paused && each.beganAt <= longAgo).count();
+    long onCores = running.stream().filter(each -> !each.paused).count();
+    return running.size() < work.threads && onCores < limit + Math.min(old, limit) + extra;
   }
 
   private void begin(Caller caller, Waiting one) {
@@ -174,15 +186,29 @@ final class Admission {
     running.add(begun);
     caller.running++;
     callers.putLast(one.request().credential(), caller);
-    tell(one, new Turn.Begin(() -> decide(() -> end(begun))));
+    tell(one, new Turn.Begin(() -> decide(() -> end(begun)), () -> pause(begun)));
+  }
+
+  /** Rounds are slow just when few may run, and waiting for one takes nothing from recording. */
+  private Runnable pause(Running one) {
+    long since = ticker.getAsLong();
+    decide(() -> one.paused = true);
+    return () ->
+        decide(
+            () -> {
+              one.paused = false;
+              one.pausedMicros += ticker.getAsLong() - since;
+            });
   }
 
   private void end(Running over) {
     running.remove(over);
-    over.caller().running--;
+    over.caller.running--;
     // One request of a minute must not have the next hundred refused.
-    long took = Math.min(ticker.getAsLong() - over.beganAt(), Work.LONG_RUNNING);
-    usualMicros += (took - usualMicros) / 8;
+    long took = ticker.getAsLong() - over.beganAt;
+    usualMicros += (Math.min(took, Work.LONG_RUNNING) - usualMicros) / 8;
+    usualMicrosOnACore +=
+        (Math.min(took - over.pausedMicros, Work.LONG_RUNNING) - usualMicrosOnACore) / 8;
   }
 
   private void refuse(Caller caller, Waiting one) {

@@ -60,7 +60,7 @@ class AdmissionTest {
       now += STEP;
       for (Question each : asked) {
         if (!each.ended
-            && each.turn instanceof Turn.Begin(Runnable over)
+            && each.turn instanceof Turn.Begin(Runnable over, var _)
             && now >= each.toldAt + each.takes) {
           each.ended = true;
           over.run();
@@ -89,6 +89,24 @@ class AdmissionTest {
         .hasSizeGreaterThan(800);
     assertThat(overloads.total(Overload.REFUSED_QUESTIONS))
         .isEqualTo(asked.stream().filter(each -> !each.began()).count());
+  }
+
+  @Test
+  void aQuestionThatWaitsForARoundLendsItsCore() {
+    Question first = ask("person", SECOND);
+    ask("person", SECOND);
+    Question third = ask("person", STEP);
+    Question fourth = ask("person", SECOND);
+    assertThat(third.began()).isFalse();
+
+    Runnable resume = ((Turn.Begin) first.turn).pause().get();
+    assertThat(third.began()).isTrue();
+    assertThat(fourth.began()).isFalse();
+
+    resume.run();
+    run(2 * STEP);
+    assertThat(third.ended).isTrue();
+    assertThat(fourth.began()).as("the first has its core back").isFalse();
   }
 
   @Test

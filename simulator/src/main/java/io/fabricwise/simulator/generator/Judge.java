@@ -1,5 +1,7 @@
 package io.fabricwise.simulator.generator;
 
+import io.fabricwise.simulator.run.check.CountedShares;
+import io.fabricwise.simulator.run.check.Happenings;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -8,7 +10,6 @@ import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Loss;
 import io.fabricwise.model.codec.Json;
-import io.fabricwise.simulator.run.RunClock;
 import io.fabricwise.simulator.run.check.Proofs;
 import io.fabricwise.simulator.scenario.Question;
 import io.fabricwise.simulator.scenario.Scenario;
@@ -76,12 +77,12 @@ public final class Judge {
 
   private final Scenario scenario;
   private final Oracle oracle;
-  private final RunClock clock;
+  private final Happenings run;
 
-  public Judge(Scenario scenario, Oracle oracle, RunClock clock) {
+  public Judge(Scenario scenario, Oracle oracle, Happenings run) {
     this.scenario = scenario;
     this.oracle = oracle;
-    this.clock = clock;
+    this.run = run;
   }
 
   public Ruling rule(Question asked, Answer answer) {
@@ -117,7 +118,7 @@ public final class Judge {
     // Loss that was there already is a spell of its own, which the answer lists as going on.
     return oracle
         .besideStandingLoss(window)
-        .map(others -> new Judge(scenario, others, clock).byAnyReading(window, answer))
+        .map(others -> new Judge(scenario, others, run).byAnyReading(window, answer))
         .orElse(ruling);
   }
 
@@ -159,7 +160,7 @@ public final class Judge {
   }
 
   double seconds(Instant time) {
-    return (double) (Times.of(time) - clock.time(0)) / Times.SECOND;
+    return (double) (Times.of(time) - run.time(0)) / Times.SECOND;
   }
 
   /** Whether a record of this time was written by a step. */
@@ -172,8 +173,12 @@ public final class Judge {
     return !scenario.recorderFaults().isEmpty();
   }
 
+  CountedShares countedShares() {
+ return oracle.countedIn(run);
+}
+
   double recordedFrom() {
-    return seconds(Times.instant(clock.time(Seconds.INITIAL)));
+    return seconds(Times.instant(run.time(Seconds.INITIAL)));
   }
 
   /** An edge that falls on a step may count as before it or after it. */

@@ -1,5 +1,7 @@
 package io.fabricwise.simulator.generator;
 
+import io.fabricwise.simulator.run.check.CountedShares;
+import io.fabricwise.simulator.run.check.Happenings;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import io.fabricwise.simulator.control.Blame;
@@ -80,6 +82,10 @@ public final class Oracle {
   Reruns reruns() {
     return reruns;
   }
+
+  CountedShares countedIn(Happenings run) {
+ return new CountedShares(run, src, dst);
+}
 
   Timeline timeline() {
     return timeline;

@@ -1,5 +1,8 @@
 package io.fabricwise.simulator.generator;
 
+import io.fabricwise.simulator.run.check.CountedShares;
+import io.fabricwise.simulator.traffic.TrueCounts.Drop;
+import io.fabricwise.simulator.run.check.CountedShares.Count;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.model.answer.Answer;
@@ -8,7 +11,6 @@ import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.answer.Verdict;
 import io.fabricwise.simulator.generator.Timeline.Stage;
 import io.fabricwise.simulator.generator.Walk.Way;
-import io.fabricwise.simulator.run.check.Scorer;
 import io.fabricwise.simulator.run.check.SilentLoss;
 import io.fabricwise.simulator.scenario.Change;
 import io.fabricwise.simulator.scenario.Scenario;
@@ -31,8 +33,8 @@ final class SpellCheck {
   /** The tables cannot tell that one host is a fortieth of a rack. */
   private static final double SHARE_TOLERANCE = 0.03;
 
-  /** The counts place an edge of silent loss within this, once enough packets have been sent. */
-  private static final double COUNTED_SECONDS = 2;
+  /** An agent hands over an interval's counts this long after its end. */
+  private static final double COUNTS_LAG_SECONDS = 1;
 
   private final Oracle oracle;
   private final Scenario scenario;
@@ -121,7 +123,7 @@ final class SpellCheck {
     }
     double perSecond = Way.share(lost) * scenario.traffic().askedPairPps();
     double interval = moment < 0 ? scenario.traffic().historyStepSeconds() : 0;
-    return COUNTED_SECONDS + interval + SilentLoss.EVIDENT_PACKETS / perSecond;
+    return interval + SilentLoss.edgeSeconds(perSecond);
   }
 
   /**
@@ -173,24 +175,76 @@ final class SpellCheck {
         return Optional.of("is at " + loss.at() + ", not " + Way.places(sure));
       }
     }
-    double least = Way.share(sure);
-    double most = Way.share(all);
-    // What was counted of a partial loss depends on how the flows were hashed.
-    boolean counted = loss.evidence() == Loss.Evidence.OBSERVED && least < 1;
-    double tolerance =
-        SHARE_TOLERANCE
-            + (counted || needsCounts(all) ? samplingError(timeline.steady(moment)) : 0);
-    // Left out, a transient may uncover a loss that depends on the port.
-    double alone = samplingError(timeline.steady(moment, counts.and(this::isSameSort)));
-    double below =
-        Math.max(
-            tolerance,
-            (counted || needsCounts(sure)) && Double.isFinite(alone) ? SHARE_TOLERANCE + alone : 0);
-    boolean fits =
-        least - below <= loss.share()
-            && loss.share() <= most + tolerance
-            && (loss.share() < 1 || most >= 1);
-    return complain(!fits, "share is %s, not %s", loss.share(), least);
+    return wrongShare(loss, moment, sure, all);
+  }
+
+  /** An observed share is that of the run's own packets, and any other is the tables'. */
+  private Optional<String> wrongShare(Loss loss, double moment, List<Way> sure, List<Way> all) {
+    double share = loss.share();
+    boolean isTheTables =
+        PortWeights.of(scenario)
+            .anyMatch(
+                ports ->
+                    ports.share(sure) - SHARE_TOLERANCE <= share
+                        && share <= ports.share(all) + SHARE_TOLERANCE);
+    boolean wronglyTotal = share >= 1 && Way.share(all) < 1;
+    if (wronglyTotal || loss.evidence() != Loss.Evidence.OBSERVED || (Way.share(sure) >= 1 && isTheTables)) {
+      return complain(wronglyTotal || !isTheTables, "share is %s, not %s", share, Way.share(sure));
+    }
+    List<Count> counted =
+        Stream.concat(counted(moment, counts.and(this::isSameSort)), counted(moment, _ -> true)).distinct().toList();
+    Loss.Bounds bounds = loss.shareBounds();
+    Predicate<Count> fits;
+    if (bounds != null) {
+      fits = count -> count.isWithin(bounds.least(), bounds.most()) && share == bounds.most();
+    } else if (finding.cures().isEmpty()) {
+      fits = count -> count.isCorrectedTo(share, Way.share(sure) - SHARE_TOLERANCE, Way.share(all) + SHARE_TOLERANCE);
+    } else {
+      fits = count -> count.givesShare() ? count.is(share) : isTheTables;
+    }
+    return counted.stream().anyMatch(fits)
+        ? Optional.empty()
+        : Optional.of("share is " + Draft.text(share) + ", where the run lost " + counted);
+  }
+
+  /** What some leaks took of the run's packets, since they last changed before a moment. */
+  private Stream<Count> counted(double moment, Predicate<Leak> among) {
+    List<Way> ways = takenAt(moment, among);
+    double slack = slackSeconds(moment);
+    double to = Math.min(timeline.end(moment), window.to());
+    var ends = new Span(Math.min(to, window.to() - COUNTS_LAG_SECONDS) - slack, to + slack);
+    CountedShares shares = judge.countedShares();
+    return lastChanges(moment, among).stream()
+        // The counts from before the window need not be read.
+        .map(from -> new Span(from - slack, Math.max(from, window.from()) + slack))
+        .flatMap(begins -> shares.between(begins, ends, drop -> ways.stream().anyMatch(way -> takes(way, drop))).stream());
+  }
+
+  /**
+   * When these leaks last changed, and when others came or went since: those may have been a part of
+   * the same outage.
+   */
+  private List<Double> lastChanges(double moment, Predicate<Leak> among) {
+    Predicate<Leak> own = among.and(timeline.leaksAt(moment)::contains);
+    List<Double> changes = new ArrayList<>();
+    double at = moment;
+    do {
+      changes.add(timeline.steady(at).from());
+      at = Math.nextDown(changes.getLast());
+    } while (at > Seconds.INITIAL && shares(at, own).equals(shares(moment, own)));
+    return changes;
+  }
+
+  private Map<Leak.Site, Map<Walk.Headers, Double>> shares(double moment, Predicate<Leak> among) {
+    return timeline.lostAt(moment, among).stream()
+        .collect(Collectors.groupingBy(Leak.Site::of, Collectors.groupingBy(Way::headers, Collectors.collectingAndThen(Collectors.toList(), Way::share))));
+  }
+
+  private static boolean takes(Way way, Drop drop) {
+    int dstHost = drop.dstHost() == Walk.VIP_HOST ? Walk.VIP_HOST : (drop.dstHost() & 128) + 1;
+    return way.outcome().equals(drop.outcome().word())
+        && way.headers().equals(new Walk.Headers(drop.fromUpperHalf() ? 129 : 1, dstHost, drop.port()))
+        && way.places().contains(drop.at());
   }
 
   /**
@@ -209,28 +263,6 @@ final class SpellCheck {
                     (older.contains(site) ? timeline : whole).at(moment).lost().get(site))
                     .stream())
         .toList();
-  }
-
-  /** Only the counts show how much vanishes, or how much goes to each port. */
-  private static boolean needsCounts(List<Way> lost) {
-    return lost.stream().anyMatch(Way::isSilent)
-        || Walk.PORTS.stream()
-                .map(port -> Way.share(lost.stream().filter(way -> way.port() == port).toList()))
-                .collect(Collectors.toSet())
-                .size()
-            > 1;
-  }
-
-  /** Four deviations, over the whole intervals for which the loss stayed the same. */
-  private double samplingError(Span steady) {
-    double from = Math.ceil(Math.max(0, Math.max(steady.from(), window.from())));
-    double to = Math.floor(Math.min(steady.to(), window.to()));
-    for (Change change : scenario.changes()) {
-      to = change.action() instanceof Change.TrafficStop ? Math.min(to, change.at()) : to;
-    }
-    double samples =
-        Math.max(0, to - from) * scenario.traffic().askedPairPps() / Scorer.PACKETS_PER_SAMPLE;
-    return 2 / Math.sqrt(samples);
   }
 
   /**

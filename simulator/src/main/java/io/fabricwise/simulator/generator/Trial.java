@@ -44,7 +44,7 @@ final class Trial {
     this.moments = moments;
     this.why = why;
     run = start(incident.scenario());
-    judge = new Judge(incident.scenario(), incident.oracle(), run.clock());
+    judge = new Judge(incident.scenario(), incident.oracle(), run.happenings());
   }
 
   private static VirtualRun start(Scenario scenario) {
@@ -138,7 +138,7 @@ final class Trial {
       VirtualRun twin = start(scenario);
       play(twin, _ -> {});
       var oracle = new Oracle(scenario, pair.src(), pair.dst());
-      played.add(new Twin(twin, new Judge(scenario, oracle, twin.clock())));
+      played.add(new Twin(twin, new Judge(scenario, oracle, twin.happenings())));
     }
     return played;
   }

@@ -28,6 +28,7 @@ final class PastTraffic {
 
   private final DataPlane network;
   private final Mishaps mishaps;
+  private final TrueCounts trueCounts;
   private final SplittableRandom random;
   private final Journey journey;
   private final Crossings crossings;
@@ -43,12 +44,14 @@ final class PastTraffic {
       DataPlane network,
       Crossings crossings,
       Mishaps mishaps,
+      TrueCounts trueCounts,
       SplittableRandom random,
       long from,
       long to,
       double seconds) {
     this.network = network;
     this.mishaps = mishaps;
+    this.trueCounts = trueCounts;
     this.random = random;
     this.journey = new Journey(network);
     this.crossings = crossings;
@@ -88,14 +91,19 @@ final class PastTraffic {
   private void count(RackPair pair, boolean ends, long packets) {
     int bucket = Counts.bucketOf(pair.src(), pair.dst());
     long left = packets;
+    TrueCounts.Counter truth = trueCounts.counter(pair, from, to);
     for (int hop = journey.firstHop(); hop < journey.hops() && left > 0; hop++) {
       Rows rows = bySwitch.computeIfAbsent(journey.switchAt(hop), _ -> new Rows());
       if (hop == 0) {
         add(rows, new RowKey(pair, null), packets, null);
       }
+      long received = left;
       rows.received[bucket] += left;
       left -= TrainShape.lost(left, mishaps.lossAt(journey, hop, seconds), random);
       rows.handled[bucket] += left;
+      if (truth != null) {
+ truth.onHop(journey, hop, received, left);
+}
       if (ends && left > 0 && hop == journey.hops() - 1) {
         add(
             rows,
@@ -104,6 +112,9 @@ final class PastTraffic {
             new Counts.Witness((from + to) / 2, journey.toFlow()));
       }
     }
+if (truth != null) {
+ truth.onEnd(journey, left);
+}
     if (left > 0 && journey.goesOn()) {
       departures.add(journey, from, left);
       departed++;

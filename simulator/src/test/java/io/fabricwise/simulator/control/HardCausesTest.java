@@ -72,7 +72,7 @@ class HardCausesTest {
         new Diagnoser().why(run.history(), run.question(asked.src(), asked.dst(), asked.about()));
 
     assertThat(
-            new Judge(incident.scenario(), incident.oracle(), run.clock())
+            new Judge(incident.scenario(), incident.oracle(), run.happenings())
                 .rule(asked, answer)
                 .grade())
         .isEqualTo(Grade.RIGHT);

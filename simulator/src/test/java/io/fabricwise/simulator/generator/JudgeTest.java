@@ -44,7 +44,7 @@ class JudgeTest {
         Json.MAPPER.valueToTree(
             GeneratorTest.why(run.history(), run.question(0, 1, asked.about())));
     spoil.accept(answer);
-    return new Judge(PINNED_AND_CUT_TWICE, new Oracle(PINNED_AND_CUT_TWICE, 0, 1), run.clock())
+    return new Judge(PINNED_AND_CUT_TWICE, new Oracle(PINNED_AND_CUT_TWICE, 0, 1), run.happenings())
         .rule(asked, Json.MAPPER.treeToValue(answer, Answer.class));
   }
 
@@ -68,6 +68,8 @@ class JudgeTest {
           /loss/ended    | "2026-06-01T12:00:08.999Z" | loss: ended at 8.999, not 9
           /loss/ended    | null                       | loss: goes on
           /loss/share    | 1                          | loss: share is 1, not 0.5
+          /loss/share    | 0.45                       | loss: share is 0.45, where the run lost
+          /loss/share    | 0.5                        | loss: share is 0.5, where the run lost
           /loss/at       | ["agg-0-0"]                | loss: is at [agg-0-0]
           /loss/symptom  | "no_route"                 | loss: symptom is no_route
           /trigger       | null                       | trigger: none is named

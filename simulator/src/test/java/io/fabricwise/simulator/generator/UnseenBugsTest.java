@@ -50,7 +50,7 @@ class UnseenBugsTest {
 
     Answer answer = why(run, asked);
     assertThat(answer).isEqualTo(why(twinRun, asked));
-    assertThat(new Judge(twin, twinOracle, run.clock()).rule(asked, answer).grade())
+    assertThat(new Judge(twin, twinOracle, run.happenings()).rule(asked, answer).grade())
         .isEqualTo(Grade.RIGHT);
     assertThat(answer.context().untried())
         .map(each -> each.app() + " " + each.version())

@@ -102,7 +102,7 @@ class WithheldRecordsTest {
     }
 
     private Ruling rule(Scenario scenario, Answer answer) {
-      return new Judge(scenario, incident.oracle(), run.clock()).rule(asked, answer);
+      return new Judge(scenario, incident.oracle(), run.happenings()).rule(asked, answer);
     }
 
     List<Trial> trials() {

@@ -1,5 +1,6 @@
 package io.fabricwise.simulator.run.check;
 
+import io.fabricwise.simulator.traffic.TrueCounts;
 import io.fabricwise.simulator.control.Arrival;
 import io.fabricwise.simulator.control.Blame;
 import java.util.List;
@@ -11,6 +12,9 @@ public interface Happenings {
 
   /** The steps of a change that have begun so far, in order. */
   List<Arrival> arrivals(String changeId);
+
+  /** What has become of a scripted pair's packets so far. Each share gives its own intervals. */
+  List<TrueCounts.Interval> counts(int src, int dst);
 
   /** The cluster time of a second of the scenario. For {@code initial}, when recording began. */
   long time(double seconds);

@@ -36,8 +36,8 @@ public final class Promises {
   private static final int EXAMPLES_KEPT = 1000;
 
   private final ClusterApi anyNode;
-  private final Map<Promise, List<String>> examples = new EnumMap<>(Promise.class);
-  private final Map<Promise, Integer> broken = new EnumMap<>(Promise.class);
+  private final Examples broken = new Examples();
+  private final Examples unanswered = new Examples();
   private final Map<Promise, Integer> checks = new EnumMap<>(Promise.class);
   private volatile List<ClusterFolder.Node> nodes;
 
@@ -83,13 +83,12 @@ public final class Promises {
   /** The same on every node. */
   public void checkEverywhere(Written written) throws InterruptedException {
     for (ClusterFolder.Node node : everyNode()) {
-      String why;
       try {
-        why = whyNotVisible(anyNode.only(node), written);
+        String why = whyNotVisible(anyNode.only(node), written);
+        note(Promise.DURABLE, why.isEmpty() ? why : why + " on " + node.name());
       } catch (BusyException e) {
-        why = written.id() + " cannot be checked: " + e.getMessage();
+        noteUnanswered(Promise.DURABLE, written.id() + " on " + node.name(), e);
       }
-      note(Promise.DURABLE, why.isEmpty() ? why : why + " on " + node.name());
     }
   }
 
@@ -192,7 +191,7 @@ public final class Promises {
               : which + " is gone, with no gap, in a list through " + list.window().until());
       return listed;
     } catch (IOException | BadInputException e) {
-      note(Promise.NO_SILENT_LOSS, which + " cannot be listed: " + e.getMessage());
+      noteUnanswered(Promise.NO_SILENT_LOSS, which, e);
       return Optional.empty();
     }
   }
@@ -216,14 +215,14 @@ public final class Promises {
                 Instant.parse(first.at("/window/since").asText()),
                 Instant.parse(first.at("/window/until").asText()));
     for (ClusterFolder.Node node : everyNode()) {
-      String which = "question " + planned.id() + ", asked again on " + node.name() + ", ";
+      String which = "question " + planned.id() + ", asked again on " + node.name();
       try {
         JsonNode second =
             Json.read(ClusterApi.await(anyNode.only(node).why(again)), JsonNode.class);
         String difference = Proofs.difference(first, second);
-        note(Promise.DETERMINISTIC, difference.isEmpty() ? "" : which + "has " + difference);
+        note(Promise.DETERMINISTIC, difference.isEmpty() ? "" : which + ", has " + difference);
       } catch (IOException | BadInputException e) {
-        note(Promise.DETERMINISTIC, which + "failed: " + e.getMessage());
+        noteUnanswered(Promise.DETERMINISTIC, which, e);
       }
     }
   }
@@ -231,9 +230,13 @@ public final class Promises {
   /** Counts one check, which passed if there is no complaint. */
   public synchronized void note(Promise promise, String complaint) {
     checks.merge(promise, 1, Integer::sum);
-    if (!complaint.isEmpty() && broken.merge(promise, 1, Integer::sum) <= EXAMPLES_KEPT) {
-      examples.computeIfAbsent(promise, _ -> new ArrayList<>()).add(complaint);
+    if (!complaint.isEmpty()) {
+      broken.add(promise, complaint);
     }
+  }
+
+  private synchronized void noteUnanswered(Promise promise, String about, Exception why) {
+    unanswered.add(promise, "the cluster gave no answer about " + about + ": " + why.getMessage());
   }
 
   public synchronized int checks(Promise promise) {
@@ -242,11 +245,34 @@ public final class Promises {
 
   /** The first few ways in which the promise was broken, and how many more there were. */
   public synchronized List<String> complaints(Promise promise) {
-    List<String> complaints = new ArrayList<>(examples.getOrDefault(promise, List.of()));
-    int more = broken.getOrDefault(promise, 0) - complaints.size();
-    if (more > 0) {
-      complaints.add("and " + more + " more");
+    return broken.of(promise);
+  }
+
+  /**
+   * Likewise the checks whose request was refused or failed. They show no break, and leave the
+   * promise unproven.
+   */
+  public synchronized List<String> unanswered(Promise promise) {
+    return unanswered.of(promise);
+  }
+
+  private static final class Examples {
+    private final Map<Promise, List<String>> kept = new EnumMap<>(Promise.class);
+    private final Map<Promise, Integer> counts = new EnumMap<>(Promise.class);
+
+    void add(Promise promise, String example) {
+      if (counts.merge(promise, 1, Integer::sum) <= EXAMPLES_KEPT) {
+        kept.computeIfAbsent(promise, _ -> new ArrayList<>()).add(example);
+      }
     }
-    return complaints;
+
+    List<String> of(Promise promise) {
+      List<String> examples = new ArrayList<>(kept.getOrDefault(promise, List.of()));
+      int more = counts.getOrDefault(promise, 0) - examples.size();
+      if (more > 0) {
+        examples.add("and " + more + " more");
+      }
+      return examples;
+    }
   }
 }

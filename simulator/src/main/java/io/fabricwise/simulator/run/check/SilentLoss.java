@@ -12,6 +12,11 @@ public final class SilentLoss {
 
   private SilentLoss() {}
 
+  /** The counts place an edge of such loss within this. */
+  public static double edgeSeconds(double lostPerSecond) {
+    return EVIDENT_SECONDS + EVIDENT_PACKETS / lostPerSecond;
+  }
+
   public static boolean isEvident(double seconds, double packets) {
     return packets >= (seconds >= EVIDENT_SECONDS ? FEWEST_PACKETS : EVIDENT_PACKETS);
   }

@@ -55,7 +55,7 @@ public final class Tally {
   public Tally(Plan plan, Happenings run) {
     scenario = plan.scenario();
     truths = new Truths(plan, run);
-    scorer = new Scorer(scenario, run::blame, truths::undoneAt);
+    scorer = new Scorer(scenario, run, truths);
     windows = new Windows(scenario, run);
     excuses = new Excuses(plan);
   }

@@ -73,6 +73,11 @@ final class Truths {
         .anyMatch(step -> step.began() - off <= seconds && seconds <= step.applied() + off);
   }
 
+  /** For each step of these changes that has begun, from its making until its arrival. */
+  Stream<Span> arriving(List<Change> some) {
+    return steps(some).filter(step -> step.began() < Double.POSITIVE_INFINITY).map(step -> new Span(step.began(), step.applied()));
+  }
+
   /** An answer is right if it meets any of these. */
   List<Expected> of(Asking asking, Span window) {
     Question question = asking.question();

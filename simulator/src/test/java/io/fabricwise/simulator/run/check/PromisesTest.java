@@ -39,6 +39,7 @@ class PromisesTest {
   private HttpsServer recorder;
   private Promises promises;
   private volatile String reply;
+  private volatile int httpStatus = 200;
 
   @BeforeEach
   void start(@TempDir Path folder) throws IOException {
@@ -51,7 +52,7 @@ class PromisesTest {
         "/",
         exchange -> {
           exchange.getResponseHeaders().add("content-type", "application/json");
-          exchange.sendResponseHeaders(200, 0);
+          exchange.sendResponseHeaders(httpStatus, 0);
           exchange.getResponseBody().write(reply.replace('\'', '"').getBytes(UTF_8));
           exchange.close();
         });
@@ -108,6 +109,18 @@ class PromisesTest {
         .singleElement()
         .asString()
         .contains("is gone, with no gap");
+  }
+
+  @Test
+  void aRefusedListShowsNoLossAndLeavesThePromiseUnproven() throws InterruptedException {
+    httpStatus = 503;
+    reply = "{'error': 'catching up'}";
+
+    promises.checkPacket(new Sender.Sample(new RackPair(1, 2), Times.parse(NOON), 7));
+
+    assertThat(promises.complaints(Promise.NO_SILENT_LOSS)).isEmpty();
+    assertThat(promises.checks(Promise.NO_SILENT_LOSS)).isZero();
+    assertThat(promises.unanswered(Promise.NO_SILENT_LOSS)).singleElement().asString().contains("catching up");
   }
 
   @Test

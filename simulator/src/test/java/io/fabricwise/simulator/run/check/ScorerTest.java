@@ -1,5 +1,13 @@
 package io.fabricwise.simulator.run.check;
 
+import java.util.stream.IntStream;
+import java.util.concurrent.CompletableFuture;
+import io.fabricwise.simulator.run.plan.Plan;
+import io.fabricwise.model.packet.Outcome;
+import io.fabricwise.simulator.control.Arrival;
+import io.fabricwise.simulator.traffic.TrueCounts.Interval;
+import io.fabricwise.simulator.traffic.TrueCounts.Lost;
+import io.fabricwise.simulator.traffic.TrueCounts.Drop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -35,6 +43,39 @@ class ScorerTest {
   private static final String INCOMPLETE =
       "{'verdict': 'unknown', 'complete': false, 'missing': [{'device': 'app-te-1', 'reason': 'expired'}]}";
 
+  /** Every step is on time. From second 2 to 5, the pair loses 40, 42 and 44 of 100 packets, and 30 more silently. */
+  private static final class Run implements Happenings {
+    @Override
+    public List<Blame> blame(String changeId) {
+      return BLAME.get(changeId);
+    }
+
+    @Override
+    public List<Arrival> arrivals(String changeId) {
+      int at = changeId.equals("pin") ? 1 : 2;
+      return List.of(new Arrival(Arrival.Part.MAKING, at, time(at), CompletableFuture.completedFuture(time(at))));
+    }
+
+    @Override
+    public List<Interval> counts(int src, int dst) {
+      var silent = new Drop(Outcome.SILENT, "tor-1", false, 1, 443);
+      var drop = new Drop(Outcome.DEAD_NEXT_HOP, "tor-1", false, 1, 443);
+      return IntStream.range(0, 9)
+          .mapToObj(at -> new Interval(time(at), time(at + 1), 100, at < 2 || at >= 5 ? List.of() : List.of(new Lost(drop, 36 + 2L * at), new Lost(silent, 30))))
+          .toList();
+    }
+
+    @Override
+    public long time(double seconds) {
+      return Math.round(seconds * 1e6);
+    }
+
+    @Override
+    public double seconds(long time) {
+      return time / 1e6;
+    }
+  }
+
   private static JsonNode json(String text) {
     return Json.parse(text.replace('\'', '"'));
   }
@@ -50,11 +91,13 @@ class ScorerTest {
               - {id: pin, at: 1, until: 7, kind: config, file: te.conf, line: 58, stmt: {type: route, devices: tor-1, dst: 2, via: agg-0-0}}
               - {id: cut, at: 2, until: 5, kind: link_down, links: [tor-1, agg-0-0]}
               - {id: bug, at: 2, kind: app_deploy, app: te, version: 1.1}
+              - {id: gray, at: 2, until: 5, kind: silent_drop, device: tor-1, src: 1, dst: 2, share: 0.25}
               questions: [{at: 9, src: 1, dst: 2, about: [0, 9], truth: {%s}}]
             """
                 .formatted(truth));
     Question question = scenario.questions().getFirst();
-    return new Scorer(scenario, BLAME::get)
+    var run = new Run();
+    return new Scorer(scenario, run, new Truths(Plan.of(scenario), run))
         .score(question, question.leeway(), json(answer))
         .grade();
   }
@@ -117,15 +160,22 @@ class ScorerTest {
   }
 
   @Test
-  void aShareThatOnlyCountsShowMayBeOffByTheirSamplingErrorAlone() {
-    String answer = "{'verdict': 'unexplained', 'complete': true, 'loss': {'share': %s}}";
+  void aSilentShareMayBeOffByNoMoreThanTheRunsOwnCounts() {
+    String answer = "{'verdict': 'unexplained', 'complete': true, 'loss': {'share': %s, 'evidence': 'observed'}}";
 
     assertThat(grade("verdict: unexplained, loss: 0.25", answer.formatted(0.3)))
         .isEqualTo(Grade.RIGHT);
     assertThat(grade("verdict: unexplained, loss: 0.25", answer.formatted(0.5)))
         .isEqualTo(Grade.WRONG);
+    assertThat(grade("verdict: unexplained, loss: 0.25", answer.formatted(0.2))).isEqualTo(Grade.WRONG);
     assertThat(grade("verdict: unexplained, loss: 1", answer.formatted(0.94)))
         .isEqualTo(Grade.WRONG);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.42, observed, RIGHT", "0.42, predicted, WRONG", "0.425, observed, WRONG", "0.58, observed, WRONG"})
+  void aShareThatIsNotTheScenariosMustBeTheRunsOwn(String share, String evidence, Grade grade) {
+    assertThat(grade(TRUTH, RIGHT.replace("0.5", share + ", 'evidence': '" + evidence + "'"))).isEqualTo(grade);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.fabricwise.simulator.run.check;
 
+import io.fabricwise.simulator.traffic.TrueCounts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -63,6 +64,11 @@ class TallyTest implements Happenings {
   public List<Arrival> arrivals(String changeId) {
     return changeId.equals("deny") ? deny : cut;
   }
+
+  @Override
+  public List<TrueCounts.Interval> counts(int src, int dst) {
+ return List.of();
+}
 
   @Override
   public long time(double seconds) {

@@ -1,7 +1,5 @@
 package io.fabricwise.simulator.generator;
 
-import io.fabricwise.simulator.run.check.CountedShares;
-import io.fabricwise.simulator.run.check.Happenings;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -10,6 +8,8 @@ import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Loss;
 import io.fabricwise.model.codec.Json;
+import io.fabricwise.simulator.run.check.CountedShares;
+import io.fabricwise.simulator.run.check.Happenings;
 import io.fabricwise.simulator.run.check.Proofs;
 import io.fabricwise.simulator.scenario.Question;
 import io.fabricwise.simulator.scenario.Scenario;
@@ -174,8 +174,8 @@ public final class Judge {
   }
 
   CountedShares countedShares() {
- return oracle.countedIn(run);
-}
+    return oracle.countedIn(run);
+  }
 
   double recordedFrom() {
     return seconds(Times.instant(run.time(Seconds.INITIAL)));

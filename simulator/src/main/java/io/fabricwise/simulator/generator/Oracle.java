@@ -1,7 +1,5 @@
 package io.fabricwise.simulator.generator;
 
-import io.fabricwise.simulator.run.check.CountedShares;
-import io.fabricwise.simulator.run.check.Happenings;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import io.fabricwise.simulator.control.Blame;
@@ -9,6 +7,8 @@ import io.fabricwise.simulator.control.Controllers;
 import io.fabricwise.simulator.generator.Rescheduled.Pace;
 import io.fabricwise.simulator.generator.Walk.Headers;
 import io.fabricwise.simulator.generator.Walk.Way;
+import io.fabricwise.simulator.run.check.CountedShares;
+import io.fabricwise.simulator.run.check.Happenings;
 import io.fabricwise.simulator.run.check.SilentLoss;
 import io.fabricwise.simulator.scenario.Change;
 import io.fabricwise.simulator.scenario.Scenario;
@@ -84,8 +84,8 @@ public final class Oracle {
   }
 
   CountedShares countedIn(Happenings run) {
- return new CountedShares(run, src, dst);
-}
+    return new CountedShares(run, src, dst);
+  }
 
   Timeline timeline() {
     return timeline;

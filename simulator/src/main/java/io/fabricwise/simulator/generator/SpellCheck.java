@@ -1,26 +1,29 @@
 package io.fabricwise.simulator.generator;
 
-import io.fabricwise.simulator.run.check.CountedShares;
-import io.fabricwise.simulator.traffic.TrueCounts.Drop;
-import io.fabricwise.simulator.run.check.CountedShares.Count;
 import static java.util.Objects.requireNonNull;
 
+import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Loss;
 import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.answer.Verdict;
+import io.fabricwise.model.packet.Counts;
 import io.fabricwise.simulator.generator.Timeline.Stage;
 import io.fabricwise.simulator.generator.Walk.Way;
+import io.fabricwise.simulator.run.check.CountedShares;
+import io.fabricwise.simulator.run.check.CountedShares.Count;
 import io.fabricwise.simulator.run.check.SilentLoss;
 import io.fabricwise.simulator.scenario.Change;
 import io.fabricwise.simulator.scenario.Scenario;
 import io.fabricwise.simulator.scenario.Seconds;
 import io.fabricwise.simulator.scenario.Span;
+import io.fabricwise.simulator.traffic.TrueCounts.Drop;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -35,6 +38,9 @@ final class SpellCheck {
 
   /** An agent hands over an interval's counts this long after its end. */
   private static final double COUNTS_LAG_SECONDS = 1;
+
+  /** The packets of an interval that is this close to a change may have met either table. */
+  private static final double IN_FLIGHT_SECONDS = (double) Counts.GRACE_MICROS / Times.SECOND;
 
   private final Oracle oracle;
   private final Scenario scenario;
@@ -188,17 +194,24 @@ final class SpellCheck {
                     ports.share(sure) - SHARE_TOLERANCE <= share
                         && share <= ports.share(all) + SHARE_TOLERANCE);
     boolean wronglyTotal = share >= 1 && Way.share(all) < 1;
-    if (wronglyTotal || loss.evidence() != Loss.Evidence.OBSERVED || (Way.share(sure) >= 1 && isTheTables)) {
+    if (wronglyTotal
+        || loss.evidence() != Loss.Evidence.OBSERVED
+        || (Way.share(sure) >= 1 && isTheTables)) {
       return complain(wronglyTotal || !isTheTables, "share is %s, not %s", share, Way.share(sure));
     }
     List<Count> counted =
-        Stream.concat(counted(moment, counts.and(this::isSameSort)), counted(moment, _ -> true)).distinct().toList();
+        Stream.concat(counted(moment, counts.and(this::isSameSort)), counted(moment, _ -> true))
+            .distinct()
+            .toList();
     Loss.Bounds bounds = loss.shareBounds();
     Predicate<Count> fits;
     if (bounds != null) {
       fits = count -> count.isWithin(bounds.least(), bounds.most()) && share == bounds.most();
     } else if (finding.cures().isEmpty()) {
-      fits = count -> count.isCorrectedTo(share, Way.share(sure) - SHARE_TOLERANCE, Way.share(all) + SHARE_TOLERANCE);
+      fits =
+          count ->
+              count.isCorrectedTo(
+                  share, Way.share(sure) - SHARE_TOLERANCE, Way.share(all) + SHARE_TOLERANCE);
     } else {
       fits = count -> count.givesShare() ? count.is(share) : isTheTables;
     }
@@ -212,17 +225,25 @@ final class SpellCheck {
     List<Way> ways = takenAt(moment, among);
     double slack = slackSeconds(moment);
     double to = Math.min(timeline.end(moment), window.to());
-    var ends = new Span(Math.min(to, window.to() - COUNTS_LAG_SECONDS) - slack, to + slack);
+    var ends =
+        new Span(
+            Math.min(to - IN_FLIGHT_SECONDS, window.to() - COUNTS_LAG_SECONDS) - slack, to + slack);
     CountedShares shares = judge.countedShares();
     return lastChanges(moment, among).stream()
         // The counts from before the window need not be read.
-        .map(from -> new Span(from - slack, Math.max(from, window.from()) + slack))
-        .flatMap(begins -> shares.between(begins, ends, drop -> ways.stream().anyMatch(way -> takes(way, drop))).stream());
+        .map(
+            from ->
+                new Span(from - slack, Math.max(from + IN_FLIGHT_SECONDS, window.from()) + slack))
+        .flatMap(
+            begins ->
+                shares
+                    .between(begins, ends, drop -> ways.stream().anyMatch(way -> takes(way, drop)))
+                    .stream());
   }
 
   /**
-   * When these leaks last changed, and when others came or went since: those may have been a part of
-   * the same outage.
+   * When these leaks last changed, and when others came or went since: those may have been a part
+   * of the same outage.
    */
   private List<Double> lastChanges(double moment, Predicate<Leak> among) {
     Predicate<Leak> own = among.and(timeline.leaksAt(moment)::contains);
@@ -237,13 +258,18 @@ final class SpellCheck {
 
   private Map<Leak.Site, Map<Walk.Headers, Double>> shares(double moment, Predicate<Leak> among) {
     return timeline.lostAt(moment, among).stream()
-        .collect(Collectors.groupingBy(Leak.Site::of, Collectors.groupingBy(Way::headers, Collectors.collectingAndThen(Collectors.toList(), Way::share))));
+        .collect(
+            Collectors.groupingBy(
+                Leak.Site::of,
+                Collectors.groupingBy(
+                    Way::headers, Collectors.collectingAndThen(Collectors.toList(), Way::share))));
   }
 
   private static boolean takes(Way way, Drop drop) {
     int dstHost = drop.dstHost() == Walk.VIP_HOST ? Walk.VIP_HOST : (drop.dstHost() & 128) + 1;
     return way.outcome().equals(drop.outcome().word())
-        && way.headers().equals(new Walk.Headers(drop.fromUpperHalf() ? 129 : 1, dstHost, drop.port()))
+        && way.headers()
+            .equals(new Walk.Headers(drop.fromUpperHalf() ? 129 : 1, dstHost, drop.port()))
         && way.places().contains(drop.at());
   }
 

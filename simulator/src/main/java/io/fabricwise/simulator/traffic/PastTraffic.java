@@ -102,8 +102,8 @@ final class PastTraffic {
       left -= TrainShape.lost(left, mishaps.lossAt(journey, hop, seconds), random);
       rows.handled[bucket] += left;
       if (truth != null) {
- truth.onHop(journey, hop, received, left);
-}
+        truth.onHop(journey, hop, received, left);
+      }
       if (ends && left > 0 && hop == journey.hops() - 1) {
         add(
             rows,
@@ -112,9 +112,9 @@ final class PastTraffic {
             new Counts.Witness((from + to) / 2, journey.toFlow()));
       }
     }
-if (truth != null) {
- truth.onEnd(journey, left);
-}
+    if (truth != null) {
+      truth.onEnd(journey, left);
+    }
     if (left > 0 && journey.goesOn()) {
       departures.add(journey, from, left);
       departed++;

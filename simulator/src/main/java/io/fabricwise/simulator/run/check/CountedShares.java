@@ -40,8 +40,8 @@ public final class CountedShares {
 
     /**
      * Whether a share lies between this count and the true rate, which is from {@code least} to
-     * {@code most}. One large flow can fill a second, so an answer may correct its count of a silent
-     * loss by the tables, but only for the better.
+     * {@code most}. One large flow can fill a second, so an answer may correct its count of a
+     * silent loss by the tables, but only for the better.
      */
     public boolean isCorrectedTo(double share, double least, double most) {
       return lost > 0

@@ -1,8 +1,8 @@
 package io.fabricwise.simulator.run.check;
 
-import io.fabricwise.simulator.traffic.TrueCounts;
 import io.fabricwise.simulator.control.Arrival;
 import io.fabricwise.simulator.control.Blame;
+import io.fabricwise.simulator.traffic.TrueCounts;
 import java.util.List;
 
 /** What a run really did, and when. */

@@ -75,7 +75,9 @@ final class Truths {
 
   /** For each step of these changes that has begun, from its making until its arrival. */
   Stream<Span> arriving(List<Change> some) {
-    return steps(some).filter(step -> step.began() < Double.POSITIVE_INFINITY).map(step -> new Span(step.began(), step.applied()));
+    return steps(some)
+        .filter(step -> step.began() < Double.POSITIVE_INFINITY)
+        .map(step -> new Span(step.began(), step.applied()));
   }
 
   /** An answer is right if it meets any of these. */

@@ -120,7 +120,10 @@ class PromisesTest {
 
     assertThat(promises.complaints(Promise.NO_SILENT_LOSS)).isEmpty();
     assertThat(promises.checks(Promise.NO_SILENT_LOSS)).isZero();
-    assertThat(promises.unanswered(Promise.NO_SILENT_LOSS)).singleElement().asString().contains("catching up");
+    assertThat(promises.unanswered(Promise.NO_SILENT_LOSS))
+        .singleElement()
+        .asString()
+        .contains("catching up");
   }
 
   @Test

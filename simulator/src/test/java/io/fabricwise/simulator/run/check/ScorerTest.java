@@ -1,24 +1,24 @@
 package io.fabricwise.simulator.run.check;
 
-import java.util.stream.IntStream;
-import java.util.concurrent.CompletableFuture;
-import io.fabricwise.simulator.run.plan.Plan;
-import io.fabricwise.model.packet.Outcome;
-import io.fabricwise.simulator.control.Arrival;
-import io.fabricwise.simulator.traffic.TrueCounts.Interval;
-import io.fabricwise.simulator.traffic.TrueCounts.Lost;
-import io.fabricwise.simulator.traffic.TrueCounts.Drop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fabricwise.model.codec.Json;
+import io.fabricwise.model.packet.Outcome;
+import io.fabricwise.simulator.control.Arrival;
 import io.fabricwise.simulator.control.Blame;
 import io.fabricwise.simulator.run.check.Score.Grade;
+import io.fabricwise.simulator.run.plan.Plan;
 import io.fabricwise.simulator.scenario.Question;
 import io.fabricwise.simulator.scenario.Scenario;
 import io.fabricwise.simulator.scenario.ScenarioReader;
+import io.fabricwise.simulator.traffic.TrueCounts.Drop;
+import io.fabricwise.simulator.traffic.TrueCounts.Interval;
+import io.fabricwise.simulator.traffic.TrueCounts.Lost;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,7 +43,10 @@ class ScorerTest {
   private static final String INCOMPLETE =
       "{'verdict': 'unknown', 'complete': false, 'missing': [{'device': 'app-te-1', 'reason': 'expired'}]}";
 
-  /** Every step is on time. From second 2 to 5, the pair loses 40, 42 and 44 of 100 packets, and 30 more silently. */
+  /**
+   * Every step is on time. From second 2 to 5, the pair loses 40, 42 and 44 of 100 packets, and 30
+   * more silently.
+   */
   private static final class Run implements Happenings {
     @Override
     public List<Blame> blame(String changeId) {
@@ -53,7 +56,9 @@ class ScorerTest {
     @Override
     public List<Arrival> arrivals(String changeId) {
       int at = changeId.equals("pin") ? 1 : 2;
-      return List.of(new Arrival(Arrival.Part.MAKING, at, time(at), CompletableFuture.completedFuture(time(at))));
+      return List.of(
+          new Arrival(
+              Arrival.Part.MAKING, at, time(at), CompletableFuture.completedFuture(time(at))));
     }
 
     @Override
@@ -61,7 +66,15 @@ class ScorerTest {
       var silent = new Drop(Outcome.SILENT, "tor-1", false, 1, 443);
       var drop = new Drop(Outcome.DEAD_NEXT_HOP, "tor-1", false, 1, 443);
       return IntStream.range(0, 9)
-          .mapToObj(at -> new Interval(time(at), time(at + 1), 100, at < 2 || at >= 5 ? List.of() : List.of(new Lost(drop, 36 + 2L * at), new Lost(silent, 30))))
+          .mapToObj(
+              at ->
+                  new Interval(
+                      time(at),
+                      time(at + 1),
+                      100,
+                      at < 2 || at >= 5
+                          ? List.of()
+                          : List.of(new Lost(drop, 36 + 2L * at), new Lost(silent, 30))))
           .toList();
     }
 
@@ -161,21 +174,29 @@ class ScorerTest {
 
   @Test
   void aSilentShareMayBeOffByNoMoreThanTheRunsOwnCounts() {
-    String answer = "{'verdict': 'unexplained', 'complete': true, 'loss': {'share': %s, 'evidence': 'observed'}}";
+    String answer =
+        "{'verdict': 'unexplained', 'complete': true, 'loss': {'share': %s, 'evidence': 'observed'}}";
 
     assertThat(grade("verdict: unexplained, loss: 0.25", answer.formatted(0.3)))
         .isEqualTo(Grade.RIGHT);
     assertThat(grade("verdict: unexplained, loss: 0.25", answer.formatted(0.5)))
         .isEqualTo(Grade.WRONG);
-    assertThat(grade("verdict: unexplained, loss: 0.25", answer.formatted(0.2))).isEqualTo(Grade.WRONG);
+    assertThat(grade("verdict: unexplained, loss: 0.25", answer.formatted(0.2)))
+        .isEqualTo(Grade.WRONG);
     assertThat(grade("verdict: unexplained, loss: 1", answer.formatted(0.94)))
         .isEqualTo(Grade.WRONG);
   }
 
   @ParameterizedTest
-  @CsvSource({"0.42, observed, RIGHT", "0.42, predicted, WRONG", "0.425, observed, WRONG", "0.58, observed, WRONG"})
+  @CsvSource({
+    "0.42, observed, RIGHT",
+    "0.42, predicted, WRONG",
+    "0.425, observed, WRONG",
+    "0.58, observed, WRONG"
+  })
   void aShareThatIsNotTheScenariosMustBeTheRunsOwn(String share, String evidence, Grade grade) {
-    assertThat(grade(TRUTH, RIGHT.replace("0.5", share + ", 'evidence': '" + evidence + "'"))).isEqualTo(grade);
+    assertThat(grade(TRUTH, RIGHT.replace("0.5", share + ", 'evidence': '" + evidence + "'")))
+        .isEqualTo(grade);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.fabricwise.simulator.run.check;
 
-import io.fabricwise.simulator.traffic.TrueCounts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,6 +16,7 @@ import io.fabricwise.simulator.scenario.Question;
 import io.fabricwise.simulator.scenario.Question.Truth;
 import io.fabricwise.simulator.scenario.ScenarioReader;
 import io.fabricwise.simulator.scenario.Span;
+import io.fabricwise.simulator.traffic.TrueCounts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -67,8 +67,8 @@ class TallyTest implements Happenings {
 
   @Override
   public List<TrueCounts.Interval> counts(int src, int dst) {
- return List.of();
-}
+    return List.of();
+  }
 
   @Override
   public long time(double seconds) {

@@ -23,6 +23,7 @@ What stays loose:
 
 - Silent loss has no recorded edge, and diagnosis corrects a small count by the tables. Its share must lie between the true rate
   and a count whose edges are within 2 s and 200 lost packets of the true ones.
+- Where a device has a gap, the count may lack a run of intervals that begins there.
 - `Scorer` has no timeline of the loss. It accepts the scenario's share within 0.02, as it always did, or an exact count from
   any step since the causes. That count must still be within the sampling error of the scenario's share.
 

@@ -12,6 +12,7 @@ import io.fabricwise.simulator.run.check.CountedShares;
 import io.fabricwise.simulator.run.check.Happenings;
 import io.fabricwise.simulator.run.check.Proofs;
 import io.fabricwise.simulator.scenario.Question;
+import io.fabricwise.simulator.scenario.RecorderFault;
 import io.fabricwise.simulator.scenario.Scenario;
 import io.fabricwise.simulator.scenario.Seconds;
 import io.fabricwise.simulator.scenario.Span;
@@ -22,6 +23,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Holds an answer to the truth of the window that it states. */
@@ -79,7 +81,15 @@ public final class Judge {
   private final Oracle oracle;
   private final Happenings run;
 
+  /** The seconds at which some device's counts were lost. */
+  private final List<Double> gaps;
+
   public Judge(Scenario scenario, Oracle oracle, Happenings run) {
+    this(scenario, oracle, run, scenario.recorderFaults().stream().map(RecorderFault::at).toList());
+  }
+
+  Judge(Scenario scenario, Oracle oracle, Happenings run, List<Double> gaps) {
+    this.gaps = gaps;
     this.scenario = scenario;
     this.oracle = oracle;
     this.run = run;
@@ -118,7 +128,7 @@ public final class Judge {
     // Loss that was there already is a spell of its own, which the answer lists as going on.
     return oracle
         .besideStandingLoss(window)
-        .map(others -> new Judge(scenario, others, run).byAnyReading(window, answer))
+        .map(others -> new Judge(scenario, others, run, gaps).byAnyReading(window, answer))
         .orElse(ruling);
   }
 
@@ -173,8 +183,10 @@ public final class Judge {
     return !scenario.recorderFaults().isEmpty();
   }
 
-  CountedShares countedShares() {
-    return oracle.countedIn(run);
+  /** All the run's counts, and then what may have been recorded of them. */
+  Stream<CountedShares> countedShares() {
+    CountedShares all = oracle.countedIn(run);
+    return Stream.concat(Stream.of(all), gaps.stream().flatMap(all::besideAGapFrom));
   }
 
   double recordedFrom() {

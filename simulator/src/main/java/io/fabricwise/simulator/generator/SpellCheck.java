@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
@@ -199,10 +200,11 @@ final class SpellCheck {
         || (Way.share(sure) >= 1 && isTheTables)) {
       return complain(wronglyTotal || !isTheTables, "share is %s, not %s", share, Way.share(sure));
     }
-    List<Count> counted =
-        Stream.concat(counted(moment, counts.and(this::isSameSort)), counted(moment, _ -> true))
-            .distinct()
-            .toList();
+    Function<CountedShares, Stream<Count>> counted =
+        shares ->
+            Stream.concat(
+                counted(shares, moment, counts.and(this::isSameSort)),
+                counted(shares, moment, _ -> true));
     Loss.Bounds bounds = loss.shareBounds();
     Predicate<Count> fits;
     if (bounds != null) {
@@ -215,20 +217,22 @@ final class SpellCheck {
     } else {
       fits = count -> count.givesShare() ? count.is(share) : isTheTables;
     }
-    return counted.stream().anyMatch(fits)
-        ? Optional.empty()
-        : Optional.of("share is " + Draft.text(share) + ", where the run lost " + counted);
+    if (judge.countedShares().flatMap(counted).anyMatch(fits)) {
+      return Optional.empty();
+    }
+    List<Count> truth =
+        judge.countedShares().limit(1).flatMap(counted).distinct().limit(4).toList();
+    return Optional.of("share is " + Draft.text(share) + ", where the run lost " + truth);
   }
 
   /** What some leaks took of the run's packets, since they last changed before a moment. */
-  private Stream<Count> counted(double moment, Predicate<Leak> among) {
+  private Stream<Count> counted(CountedShares shares, double moment, Predicate<Leak> among) {
     List<Way> ways = takenAt(moment, among);
     double slack = slackSeconds(moment);
     double to = Math.min(timeline.end(moment), window.to());
     var ends =
         new Span(
             Math.min(to - IN_FLIGHT_SECONDS, window.to() - COUNTS_LAG_SECONDS) - slack, to + slack);
-    CountedShares shares = judge.countedShares();
     return lastChanges(moment, among).stream()
         // The counts from before the window need not be read.
         .map(

@@ -101,13 +101,13 @@ class WithheldRecordsTest {
       return GeneratorTest.why(history, run.question(asked.src(), asked.dst(), asked.about()));
     }
 
-    private Ruling rule(Scenario scenario, Answer answer) {
-      return new Judge(scenario, incident.oracle(), run.happenings()).rule(asked, answer);
+    private Judge judgeWith(List<Double> gaps) {
+      return new Judge(incident.scenario(), incident.oracle(), run.happenings(), gaps);
     }
 
     List<Trial> trials() {
       Answer whole = why(run.history());
-      Ruling ruling = rule(incident.scenario(), whole);
+      Ruling ruling = judgeWith(List.of()).rule(asked, whole);
       if (ruling.grade() != Grade.RIGHT) {
         return List.of(new Trial("nothing", false, "seed " + incident.seed() + ": " + ruling));
       }
@@ -136,8 +136,10 @@ class WithheldRecordsTest {
       }
       try {
         Answer answer = why(new Withholding(run.history(), withheld));
+        List<Double> gaps =
+            withheld.values().stream().map(each -> run.happenings().seconds(each.from())).toList();
         return judge(
-            how.toString(), withheld.toString(), withheld.keySet(), incident.scenario(), answer);
+            how.toString(), withheld.toString(), withheld.keySet(), judgeWith(gaps), answer);
       } catch (BadInputException e) {
         // With no inventory at all, the racks' names mean nothing.
         boolean fair = how == How.ABSENT && withheld.containsKey(Relations.INVENTORY_DEVICE);
@@ -153,7 +155,9 @@ class WithheldRecordsTest {
           "recorder_faults: [{kind: agent_crash, target: %s, at: %s, until: %s}]"
               .formatted(device, at, at + 2);
       Scenario crashed = ScenarioReader.parse("crash", incident.text() + fault);
-      return judge("CRASH", fault, Set.of(device), crashed, why(play(crashed).history()));
+      VirtualRun played = play(crashed);
+      var judge = new Judge(crashed, incident.oracle(), played.happenings());
+      return judge("CRASH", fault, Set.of(device), judge, why(played.history()));
     }
 
     /** A dead switch withholds its own records, and only its monitor's can excuse that. */
@@ -163,9 +167,8 @@ class WithheldRecordsTest {
               c -> c.action() instanceof Change.SwitchDown(Names down) && down.matches(device));
     }
 
-    private Trial judge(
-        String how, String what, Set<String> withheld, Scenario played, Answer answer) {
-      Ruling ruling = rule(played, answer);
+    private Trial judge(String how, String what, Set<String> withheld, Judge judge, Answer answer) {
+      Ruling ruling = judge.rule(asked, answer);
       List<String> named = answer.missing().stream().map(Missing::device).toList();
       boolean passes =
           ruling.grade() == Grade.INCOMPLETE

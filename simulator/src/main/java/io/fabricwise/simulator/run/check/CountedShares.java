@@ -1,5 +1,6 @@
 package io.fabricwise.simulator.run.check;
 
+import io.fabricwise.simulator.scenario.Seconds;
 import io.fabricwise.simulator.scenario.Span;
 import io.fabricwise.simulator.traffic.TrueCounts.Drop;
 import io.fabricwise.simulator.traffic.TrueCounts.Interval;
@@ -9,11 +10,15 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The part of one pair's packets that a run really lost, which an observed share must equal. */
 public final class CountedShares {
   /** With fewer, an answer gives the tables' share (docs/answers.md). */
   private static final long FEWEST_PACKETS = 100;
+
+  /** Counts and packets are handed over up to this long after their time. */
+  static final double HANDED_OVER_SECONDS = 2;
 
   private static final double ROUNDING = 1e-6;
 
@@ -59,8 +64,23 @@ public final class CountedShares {
   private final List<Interval> intervals;
 
   public CountedShares(Happenings run, int src, int dst) {
+    this(run, run.counts(src, dst));
+  }
+
+  private CountedShares(Happenings run, List<Interval> intervals) {
     this.run = run;
-    intervals = run.counts(src, dst);
+    this.intervals = intervals;
+  }
+
+  /** What may be left of the counts beside a gap, which takes those not yet handed over too. */
+  public Stream<CountedShares> besideAGapFrom(double seconds) {
+    return edges(new Span(seconds - HANDED_OVER_SECONDS, seconds + 1)).stream()
+        .flatMap(
+            from -> edges(new Span(from, Seconds.NEVER)).stream().map(to -> new Span(from, to)))
+        .map(
+            gap ->
+                intervals.stream().filter(each -> !gap.contains(run.seconds(each.from()))).toList())
+        .map(left -> new CountedShares(run, left));
   }
 
   /**

@@ -78,8 +78,7 @@ public final class Tally {
   /** Notes that the agent of some devices dropped what they gave it. */
   public void dropped(Span span, Predicate<String> devices) {
     excuses.behind(span, devices);
-    // Counts and packets are handed over up to two seconds after their time.
-    excuses.lost(new Span(span.from() - 2, span.to()), devices);
+    excuses.lost(new Span(span.from() - CountedShares.HANDED_OVER_SECONDS, span.to()), devices);
   }
 
   public void answered(Asking asking, double waitMillis, JsonNode answer) {

@@ -70,6 +70,10 @@ Gaps now go only from incarnations that 64 others follow, since each lengthens t
 Not built: carrying the gaps in the stubs, which every stub repeats and which needs the same bound; and moving kept records out of their streams, which ends C05 too and needs a new stored format.
 The cost is up to 64 streams for each device. It was not measured.
 
+**Later, the 64 went.** It was a tuned number, and it bounded nothing: an incarnation that holds a config line already stays for good. One rule is left. A gap that is past the age limit stays while the node has room for its stream.
+A node that is short of streams still frees it, since the other choice is to stop recording, and the answer then says `expired`, which is true. `LoneNodeTest.howeverManyIncarnationsFollowIt` failed before.
+The two tests that needed gaps to be freed now crowd their node with other devices, and assert the same.
+
 ## L70: an export cannot decide it
 
 A copy that was made from exports says `expired` of an old citation by key. With today's lines that is the true answer. Take two devices:

@@ -21,11 +21,8 @@ import org.jspecify.annotations.Nullable;
  * room. Every restart records one, and each stream takes heap and lengthens its device's reads.
  */
 public final class SpentStreams {
-  /** Those of a device that keep their gaps, counted from its last. */
-  static final int INCARNATIONS_WITH_GAPS = 64;
-
   /** A node with more streams than this keeps none for its gaps. */
-  static final long STREAMS_WITH_ROOM = StoreOptions.MAX_STREAMS / 4;
+  public static final long STREAMS_WITH_ROOM = StoreOptions.MAX_STREAMS / 4;
 
   private final Registry registry;
   private final Housekeeper housekeeper;
@@ -85,10 +82,9 @@ public final class SpentStreams {
                 || (!view.stream().id().equals(witness.id())
                     && (kind != StreamKind.STATE
                         || (ended <= floorOf(witness) && leavesATrace(view, witness))));
-        boolean losesGaps = crowded || streams.size() - i > INCARNATIONS_WITH_GAPS;
         Predicate<Op> mayGo =
             op ->
-                (op == Op.RESTATED || (op == Op.GAP && losesGaps))
+                (op == Op.RESTATED || (op == Op.GAP && crowded))
                     && uncited.test(view.stream().id());
         if (ended < endedBefore
             && isCovered

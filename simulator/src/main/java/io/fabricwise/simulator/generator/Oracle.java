@@ -7,6 +7,8 @@ import io.fabricwise.simulator.control.Controllers;
 import io.fabricwise.simulator.generator.Rescheduled.Pace;
 import io.fabricwise.simulator.generator.Walk.Headers;
 import io.fabricwise.simulator.generator.Walk.Way;
+import io.fabricwise.simulator.run.check.CountedShares;
+import io.fabricwise.simulator.run.check.Happenings;
 import io.fabricwise.simulator.run.check.SilentLoss;
 import io.fabricwise.simulator.scenario.Change;
 import io.fabricwise.simulator.scenario.Scenario;
@@ -79,6 +81,10 @@ public final class Oracle {
 
   Reruns reruns() {
     return reruns;
+  }
+
+  CountedShares countedIn(Happenings run) {
+    return new CountedShares(run, src, dst);
   }
 
   Timeline timeline() {

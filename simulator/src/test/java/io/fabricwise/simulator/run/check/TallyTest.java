@@ -16,6 +16,7 @@ import io.fabricwise.simulator.scenario.Question;
 import io.fabricwise.simulator.scenario.Question.Truth;
 import io.fabricwise.simulator.scenario.ScenarioReader;
 import io.fabricwise.simulator.scenario.Span;
+import io.fabricwise.simulator.traffic.TrueCounts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -62,6 +63,11 @@ class TallyTest implements Happenings {
   @Override
   public List<Arrival> arrivals(String changeId) {
     return changeId.equals("deny") ? deny : cut;
+  }
+
+  @Override
+  public List<TrueCounts.Interval> counts(int src, int dst) {
+    return List.of();
   }
 
   @Override

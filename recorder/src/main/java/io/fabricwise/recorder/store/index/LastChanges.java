@@ -64,6 +64,17 @@ public final class LastChanges {
     return of(both, relation -> size(relation) + other.size(relation));
   }
 
+  /** The same, with one more change. */
+  public LastChanges with(String relation, long time) {
+    int at = Arrays.binarySearch(relations, Terms.relationOf(relation));
+    if (at < 0) {
+      return with(new LastChanges(new int[] {Terms.relationOf(relation)}, new long[] {time}, new int[] {MANY}));
+    }
+    long[] later = times.clone();
+    later[at] = Math.max(time, later[at]);
+    return new LastChanges(relations, later, sizes);
+  }
+
   void addTo(Int2LongMap timeOfRelation) {
     for (int i = 0; i < relations.length; i++) {
       timeOfRelation.mergeLong(relations[i], times[i], Math::max);

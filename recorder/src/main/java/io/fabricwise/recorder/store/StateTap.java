@@ -1,0 +1,96 @@
+package io.fabricwise.recorder.store;
+
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.recorder.store.StreamLog.Confirmed;
+import io.fabricwise.recorder.store.block.Rows;
+import java.util.List;
+
+/**
+ * Watches one device's confirmed state from outside the recording loop, which does nothing for it.
+ * For one thread.
+ */
+public final class StateTap {
+  /** What has happened since the last look. */
+  public enum Change {
+    NONE,
+    /** The last incarnation has more records, or a later mark. */
+    GREW,
+    /** An incarnation has come or gone, an earlier one has grown, or a sweep has begun. */
+    OTHER
+  }
+
+  private final Registry registry;
+  private final String device;
+  private List<StoredStream> listed = List.of();
+  private StoredStream[] streams = {};
+  private Confirmed[] confirmed = {};
+  private SweptFloor.Level[] swept = {};
+
+  StateTap(Registry registry, String device) {
+    this.registry = registry;
+    this.device = device;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Each of these is replaced when it changes.
+  public Change look() {
+    List<StoredStream> all = registry.of(device);
+    boolean other = all != listed;
+    if (other) {
+      listed = all;
+      streams =
+          all.stream()
+              .filter(stream -> stream.id().kind() == StreamKind.STATE)
+              .toArray(StoredStream[]::new);
+      confirmed = new Confirmed[streams.length];
+      swept = new SweptFloor.Level[streams.length];
+    }
+    boolean grew = false;
+    for (int i = 0; i < streams.length; i++) {
+      Confirmed now = streams[i].confirmed();
+      SweptFloor.Level level = streams[i].swept().level();
+      grew = now != confirmed[i];
+      other =
+          other
+              || level != swept[i]
+              || (grew && (i < streams.length - 1 || !follows(now, confirmed[i])));
+      confirmed[i] = now;
+      swept[i] = level;
+    }
+    return other ? Change.OTHER : grew ? Change.GREW : Change.NONE;
+  }
+
+  private static boolean follows(Confirmed later, Confirmed earlier) {
+    return !earlier.isNothing()
+        && later.length() >= earlier.length()
+        && later.mark().time() >= earlier.mark().time();
+  }
+
+  /** Of the last incarnation, at a look that found it to have grown. */
+  public Confirmed end() {
+    return confirmed[confirmed.length - 1];
+  }
+
+  /** Visits confirmed records. False if they cannot all be read. */
+  public boolean visit(long incarnation, long firstSeq, long lastSeq, Rows.Visitor visitor) {
+    for (StoredStream stream : streams) {
+      if (stream.id().incarnation() == incarnation) {
+        return visit(stream, firstSeq, lastSeq, visitor);
+      }
+    }
+    return false;
+  }
+
+  private static boolean visit(StoredStream stream, long first, long last, Rows.Visitor visitor) {
+    for (long next = first; next <= last && !stream.visitTail(next, last, visitor); ) {
+      Catalog sealed = stream.catalog();
+      if (sealed.length() < next) {
+        return false;
+      }
+      // A view of the real tail would keep the sealer from reusing its arrays.
+      new StreamView(stream, sealed, new Tail(sealed.length() + 1, 0), stream.confirmed(), 0)
+          .forEach(next, Math.min(last, sealed.length()), visitor);
+      next = sealed.length() + 1;
+    }
+    return true;
+  }
+}

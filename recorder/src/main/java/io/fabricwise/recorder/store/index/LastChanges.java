@@ -68,7 +68,9 @@ public final class LastChanges {
   public LastChanges with(String relation, long time) {
     int at = Arrays.binarySearch(relations, Terms.relationOf(relation));
     if (at < 0) {
-      return with(new LastChanges(new int[] {Terms.relationOf(relation)}, new long[] {time}, new int[] {MANY}));
+      return with(
+          new LastChanges(
+              new int[] {Terms.relationOf(relation)}, new long[] {time}, new int[] {MANY}));
     }
     long[] later = times.clone();
     later[at] = Math.max(time, later[at]);

@@ -100,7 +100,15 @@ class HeadersInUseTest extends FilterCase {
   }
 
   @Test
-  @ExpectedToFail(value = "W263", withExceptions = AssertionError.class)
+  void aQuarantineAboveADenyOfPartOfARackMakesNoAllowList() {
+    app.put(0, entry("tor-2", 600, rack(2).host(9), 0, "deny"));
+    app.put(0, entry("tor-2", 1, Prefix.parse("10.0.2.0/25"), 0, "deny"));
+    drop("tor-2", 0, 105, 0);
+
+    assertThat(whySince(5).context().unused()).isEmpty();
+  }
+
+  @Test
   void anAllowListOfHostsMayCoverPartOfARack() {
     app.put(0, entry("tor-2", 600, rack(2).host(9), 0, "permit"));
     app.put(0, entry("tor-2", 1, Prefix.parse("10.0.2.0/25"), 0, "deny"));

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -144,7 +145,6 @@ class MixedFiltersTest extends FilterCase {
   }
 
   @Test
-  @ExpectedToFail(value = "W271", withExceptions = AssertionError.class)
   void mendingADeadHopRestoresNothingThatADenyBehindItTakes() {
     app.put(0, deny(FAR, 22));
     RecordId failure = fabric.at(30).link(Op.INSERT, NEAR, "agg-0-1");
@@ -155,6 +155,28 @@ class MixedFiltersTest extends FilterCase {
     assertConfirmed(answer, SINGLE, failure);
     // Half of the paths, and of the headers only the half that is not port 22.
     assertThat(answer.restores()).isEqualTo(0.25);
+  }
+
+  @Test
+  void norDoesLiftingABlackholeOverAnOldDeny() {
+    app.put(0, deny(FAR, 22));
+    RecordId hole = app.put(30, hole(NEAR));
+
+    assertConfirmed(whySince(20), SINGLE, hole);
+    assertThat(whySince(20).loss().share()).isEqualTo(1);
+    assertThat(whySince(20).restores()).isEqualTo(0.5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "300,"})
+  void aCountedShareIsRestoredOnlyIfTheOldDenyTookNone(long denied, Double restores) {
+    app.put(0, deny(FAR, 22));
+    RecordId hole = app.put(30, hole(NEAR));
+    drop(FAR, 0, 30, denied);
+    discard(NEAR, 30, 105, 1_000);
+
+    assertConfirmed(whySince(20), SINGLE, hole);
+    assertThat(whySince(20).restores()).isEqualTo(restores);
   }
 
   @Test

@@ -110,7 +110,7 @@ final class Repairs {
     return versions.stream()
         .dropWhile(each -> !each.equals(edit))
         .takeWhile(each -> each.op().adds())
-        .anyMatch(each -> each.tuple().equals(fault.tuple()));
+        .anyMatch(each -> each.tuple().equals(Fact.heldAfter(fault)));
   }
 
   private static List<StateRecord> versions(

@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Which outages an answer is about: the last to end, without those that were there before the
@@ -118,9 +119,15 @@ record Choice(
         old--;
       }
       List<Outage> newer = groups.stream().skip(old).flatMap(List::stream).toList();
-      // The window shows nothing of a fault that has gone, if a newer one had all its packets.
-      Set<Site> theirs = Outages.sitesAt(newer, moment);
+      // The window shows nothing of a fault that has gone, if a newer one is charged with all its
+      // packets. It is not with those that fall to an entry which was there before it.
+      List<Branch> charged = old == 0 ? List.of() : outages.branches(newer, moment);
       for (Outage outage : Iterables.concat(groups.subList(0, old))) {
+        Set<Site> theirs =
+            charged.stream()
+                .filter(branch -> branch.sent().overlaps(outage.headerClass().headers()))
+                .map(Branch::site)
+                .collect(Collectors.toSet());
         if (theirs.containsAll(Outages.sitesAt(List.of(outage), since))
             && theirs.containsAll(Outages.sitesAt(List.of(outage), moment))
             && outage.covers(since)

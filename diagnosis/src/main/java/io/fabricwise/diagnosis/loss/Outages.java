@@ -22,7 +22,6 @@ import io.fabricwise.model.Tuple;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.HeaderSet;
-import io.fabricwise.rules.forwarding.HeaderSpace;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -93,7 +92,8 @@ public final class Outages {
     return faults.stream().filter(outage -> outage.covers(time)).toList();
   }
 
-  private List<Outage> at(long time) {
+  /** With those of unused headers. */
+  public List<Outage> at(long time) {
     return all.stream().filter(outage -> outage.covers(time)).toList();
   }
 
@@ -142,23 +142,29 @@ public final class Outages {
   }
 
   /**
-   * A deny that singles out hosts is meant for somebody, and so is one that comes to take all. One
-   * that is left with all, as its last permit goes, is still an allow-list's.
+   * A deny is an allow-list's if its switch lets through some of the pair's headers between its
+   * prefixes, or did until its last permit went. One that takes them all is meant for somebody.
    */
   private static boolean isSelective(Branch branch, Timeline timeline, long time) {
-    if (branch.outcome() != Outcome.ACL_DENY) {
-      return false;
-    }
-    HeaderSpace all = timeline.headers();
-    Tuple entry = branch.last().matched().getLast().tuple();
-    return !branch.headers().isEveryService()
-        || (entry.prefix("src").contains(all.src())
-            && entry.prefix("dst").contains(all.dst())
-            && Stream.concat(Stream.of(branch), timeline.lostAt(time - 1).stream())
-                .anyMatch(
-                    it ->
-                        it.site().equals(branch.site())
-                            && !it.sent().contains(new HeaderSet(List.of(all)))));
+    return branch.outcome() == Outcome.ACL_DENY
+        && (!branch.headers().isEveryService()
+            || sparesSome(branch, timeline, time)
+            || sparesSome(branch, timeline, time - 1));
+  }
+
+  private static boolean sparesSome(Branch deny, Timeline timeline, long time) {
+    Tuple entry = deny.last().matched().getLast().tuple();
+    HeaderSet covered =
+        new HeaderSet(List.of(timeline.headers()))
+            .intersection(
+                new HeaderSet(
+                    List.of(timeline.headers().between(entry.prefix("src"), entry.prefix("dst")))));
+    List<Branch> denied =
+        timeline.lostAt(time).stream()
+            .filter(it -> it.outcome() == Outcome.ACL_DENY && it.at().equals(deny.at()))
+            .toList();
+    return denied.stream().anyMatch(it -> it.site().equals(deny.site()))
+        && !Branch.sent(denied).contains(covered);
   }
 
   static List<Branch> lost(HeaderClass some, long time) {

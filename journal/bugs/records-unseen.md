@@ -67,12 +67,14 @@ in the node's `status`, 8018822 gave 1 `expired` in 59 replies, and the fix none
 Every restart records a gap, and a gap keeps its stream, so keeping all of them brings back [C05](C05-streams-are-never-freed.md). The earlier verdict, that both cannot be had, overlooked that streams are seldom short.
 Gaps now go only from incarnations that 64 others follow, since each lengthens the device's reads, or on a node that holds a quarter of its limit of streams. Beyond that, their time reads as `expired`, as before.
 
-Not built: carrying the gaps in the stubs, which every stub repeats and which needs the same bound; and moving kept records out of their streams, which ends C05 too and needs a new stored format.
-The cost is up to 64 streams for each device. It was not measured.
+To keep gaps on such a node too, these were worked through against the code, and not built:
 
-**Later, the 64 went.** It was a tuned number, and it bounded nothing: an incarnation that holds a config line already stays for good. One rule is left. A gap that is past the age limit stays while the node has room for its stream.
-A node that is short of streams still frees it, since the other choice is to stop recording, and the answer then says `expired`, which is true. `LoneNodeTest.howeverManyIncarnationsFollowIt` failed before.
-The two tests that needed gaps to be freed now crowd their node with other devices, and assert the same.
+| Way | Trouble |
+|---|---|
+| Gaps in the stubs' `forgot`, beside the list of freed incarnations | Each run of stubs repeats it, and so does every read's coverage. At about 20 bytes a gap, 1,000 restarts make each 20 KB. So it needs a bound, which is the bug. 8018822 also refuses an unknown word there |
+| One stub that carries them | A stub that changes after it was copied reaches no replica, a mended block loses it, and its own stream may be freed |
+| As records of a device that the cluster owns | Copies and backups come free. But the gaps lose their ids, and two clusters' exports clash |
+| Ended incarnations on disk, outside the table of streams | Sound, and ends C05 too. It is a new stored format, and refills, moves, backups, exports and the mark must each learn to read it |
 
 ## L70: an export cannot decide it
 

@@ -2,12 +2,12 @@
 """Runs a scenario, and says where its recorders' CPU went in some windows of time.
 
 Usage: profile.py libasyncProfiler.so FROM-TO[,FROM-TO...] ARGUMENTS_OF_SIM_RUN...
-Times are seconds since the first recorder started. The youngest recorder is profiled.
+Times are seconds of the scenario. The youngest recorder is profiled.
 """
-import collections, glob, os, re, subprocess, sys, tempfile, time
+import collections, glob, os, re, subprocess, sys, tempfile, threading, time
 
 library, windows, *arguments = sys.argv[1:]
-run = subprocess.Popen(["./fabricwise", "sim", "run", *arguments])
+run = subprocess.Popen(["./fabricwise", "sim", "run", *arguments], stderr=subprocess.PIPE, text=True)
 
 
 def stats(pattern):
@@ -46,8 +46,11 @@ def show(title, counts, seconds, most):
     print(f"{title} {sum(counts.values()) / seconds:.0f}: {top}", flush=True)
 
 
-while not recorders() and run.poll() is None:
-    time.sleep(0.5)
+for line in run.stderr:
+    print(line, end="", flush=True)
+    if line.startswith("running for"):
+        break
+threading.Thread(target=lambda: [print(line, end="", flush=True) for line in run.stderr]).start()
 began = time.time()
 for window in windows.split(","):
     start, end = map(int, window.split("-"))

@@ -84,7 +84,7 @@ public final class Racks {
 
   private static Optional<Match> destination(Statement statement) {
     return switch (statement) {
-      case Statement.Acl acl -> Optional.of(acl.dst());
+      case Statement.Acl acl -> Optional.of(acl.dst()).filter(_ -> acl.meetsTraffic());
       case Statement.Route route -> Optional.of(route.dst());
       case Statement.Qos qos -> Optional.of(qos.dst());
       case Statement.Mirror mirror -> Optional.of(mirror.dst());

@@ -1,0 +1,1161 @@
+name: oncall-hard
+purpose: >-
+  What oncall.yaml lacks. Every rack switch has standing filters, and a thousand have one of their own by source. Addresses are
+  rewritten, links and spines fail, and a question with no window finds a full 15 minutes of history.
+seed: 41871
+duration_s: 240
+history_s: 900
+recorders: {count: 5, cores_each: 3, one_machine: true, packet_budget_gib: 2}
+fabric:
+  pod_groups: [{pods: 112, tors_per_pod: 48, planes: [0, 1, 2, 3]}]
+  spines_per_plane: [44, 44, 44, 44]
+  converge_ms: 200
+  propagation_ms: {app: [5, 50], switch: [10, 400]}
+  totals: {tors: 5376, aggs: 448, spines: 176, cores: 0, switches: 6000}
+tables:
+  computed_routes: per_rack
+  routes: {tor: 5800, agg: 7000, spine: 5800}
+  acl_entries: {tor: 300, agg: 100}
+  config_lines_per_app: 50000
+change_rate:
+  phases:
+  - {from: 0, to: 20, per_s: 20000}
+  - {from: 20, to: 230, per_s: 400000}
+  - {from: 230, to: 240, per_s: 20000}
+  bursts:
+  - {at: 40, rules: 50000, over_s: 2, devices: '*'}
+  - {at: 109, rules: 50000, over_s: 2, devices: spine-2-*}
+  hot:
+  - {devices: spine-3-*, share: 0.1}
+  - {devices: app-routing, share: 0.4}
+  in_use_share: 0.2
+  reroute_share: 0.02
+  history: {per_s: 20000}
+traffic: {packets_per_s: 40000000, active_pairs: 1000000, zipf: 0.9, pairs_replaced_per_min: 0.1, asked_pair_pps: 20000,
+  history: {active_pairs: 100000, counts_every_s: 15}}
+clocks: {skew_ms: 100, drift_ppm: 50}
+incidents:
+- id: discard
+  story: A discard route for half a rack is rolled out in the middle of other work.
+  changes:
+  - {id: sink, at: 41, rollout_s: 4, kind: config, file: mitigation.conf, line: 20417, stmt: {type: route, devices: agg-0-*, dst: 'rack:903/hi', via: discard}}
+  decoys:
+  - {id: near, at: 41.01, kind: config, file: qos.conf, line: 88, stmt: {type: qos, devices: agg-0-*, dst: 'rack:903'}}
+  - {id: deploy-te, at: 40.9, kind: app_deploy, app: te, version: '1.1'}
+  questions:
+  - {id: discard, at: 50, src: 17, dst: 903, about: [0, 50],
+     truth: {verdict: cause, symptom: discard, where: [agg-0-0, agg-0-1, agg-0-2, agg-0-3], loss: 0.5, ended: null, causes: [sink], relation: single}}
+- id: wall
+  story: A filter shuts a whole pod, and is later taken back one switch at a time.
+  changes:
+  - {id: wall, at: 68, until: 160, rollout_s: 6, kind: config, file: acl.conf, line: 7310, stmt: {type: acl, devices: agg-30-*, priority: 500, action: deny, src: any, dst: 'pod:30'}}
+  decoys:
+  - {id: deploy-acl, at: 60, kind: app_deploy, app: acl, version: '1.1'}
+  questions:
+  - {id: wall, at: 78, src: 4711, dst: 1450, about: [50, 78],
+     truth: {verdict: cause, symptom: acl_deny, where: [agg-30-0, agg-30-1, agg-30-2, agg-30-3], loss: 1.0, ended: null, causes: [wall], relation: single}}
+  - {id: wall-being-repaired, at: 175, src: 4711, dst: 1450, about: [150, 163], truth: {verdict: cause, symptom: acl_deny, causes: [wall], relation: single}}
+- id: one-plane
+  story: A new routing version leaves one rack out on every spine of a plane.
+  changes:
+  - {id: deploy, at: 110, kind: app_deploy, app: routing, version: '1.1', bug: {type: omits_route, rule: rack_routes, devices: spine-2-*, dst: 'rack:2604'}}
+  decoys:
+  - {id: flap, at: 109.9, until: 112, kind: link_down, links: [[agg-54-1, spine-1-6]]}
+  questions:
+  - {id: one-plane, at: 117, src: 4100, dst: 2604, about: [60, 117],
+     truth: {verdict: cause, symptom: no_route, loss: 0.25, ended: null, causes: [deploy], relation: single}}
+- id: pinned
+  story: A link fails under a route that was pinned to it long before.
+  changes:
+  - {id: pin, at: 10, kind: config, file: te.conf, line: 5120, stmt: {type: route, devices: tor-3000, dst: 'rack:4200', via: agg-62-1}}
+  - {id: cut, at: 170, kind: link_down, links: [[tor-3000, agg-62-1]]}
+  questions:
+  - {id: pinned, at: 180, src: 3000, dst: 4200, about: [120, 180],
+     truth: {verdict: cause, symptom: dead_next_hop, where: [tor-3000], loss: 1.0, ended: null, causes: [pin, cut], relation: joint}}
+- id: withdrawn
+  story: A rack's announcement is deleted.
+  changes:
+  - {id: gone, at: 195, kind: config, file: routing.conf, line: 33018, stmt: {type: announce, rack: 777, home: none}}
+  questions:
+  - {id: withdrawn, at: 201, src: 5000, dst: 777, about: [150, 201], truth: {verdict: cause, symptom: no_route, loss: 1.0, ended: null, causes: [gone], relation: single}}
+- id: standing
+  story: Filters and rewrites that were always there. No traffic uses ports 23, 445 or 3306.
+  decoys:
+  - {id: no-telnet, at: initial, kind: config, file: acl.conf, line: 101, stmt: {type: acl, devices: tor-*, priority: 300, action: deny, src: any, dst: any, port: 23}}
+  - {id: no-smb, at: initial, kind: config, file: acl.conf, line: 102, stmt: {type: acl, devices: tor-*, priority: 300, action: deny, src: any, dst: any, port: 445}}
+  - {id: dns, at: initial, kind: config, file: acl.conf, line: 103, stmt: {type: acl, devices: tor-*, priority: 100, action: permit, src: any, dst: any, port: 53}}
+  - {id: vip-0, at: initial, kind: config, file: loadbalancer.conf, line: 200, stmt: {type: vip, devices: tor-*, address: 10.20.39.7, backend: 10.8.95.9}}
+  - {id: vip-1, at: initial, kind: config, file: loadbalancer.conf, line: 201, stmt: {type: vip, devices: tor-*, address: 10.11.173.7, backend: 10.17.45.9}}
+  - {id: vip-2, at: initial, kind: config, file: loadbalancer.conf, line: 202, stmt: {type: vip, devices: tor-*, address: 10.0.238.7, backend: 10.15.27.9}}
+  - {id: vip-3, at: initial, kind: config, file: loadbalancer.conf, line: 203, stmt: {type: vip, devices: tor-*, address: 10.8.43.7, backend: 10.1.169.9}}
+  - {id: vip-4, at: initial, kind: config, file: loadbalancer.conf, line: 204, stmt: {type: vip, devices: tor-*, address: 10.5.7.7, backend: 10.3.162.9}}
+  - {id: vip-5, at: initial, kind: config, file: loadbalancer.conf, line: 205, stmt: {type: vip, devices: tor-*, address: 10.12.26.7, backend: 10.15.55.9}}
+  - {id: vip-6, at: initial, kind: config, file: loadbalancer.conf, line: 206, stmt: {type: vip, devices: tor-*, address: 10.8.22.7, backend: 10.12.100.9}}
+  - {id: vip-7, at: initial, kind: config, file: loadbalancer.conf, line: 207, stmt: {type: vip, devices: tor-*, address: 10.17.157.7, backend: 10.3.69.9}}
+  - {id: nat-0, at: initial, kind: config, file: nat.conf, line: 200, stmt: {type: nat, devices: agg-66-*, dst: 10.18.149.128/25, to: 10.8.45.9}}
+  - {id: nat-1, at: initial, kind: config, file: nat.conf, line: 201, stmt: {type: nat, devices: agg-81-*, dst: 10.0.108.128/25, to: 10.7.34.9}}
+  - {id: nat-2, at: initial, kind: config, file: nat.conf, line: 202, stmt: {type: nat, devices: agg-82-*, dst: 10.13.68.128/25, to: 10.9.36.9}}
+  - {id: nat-3, at: initial, kind: config, file: nat.conf, line: 203, stmt: {type: nat, devices: agg-67-*, dst: 10.6.6.128/25, to: 10.12.171.9}}
+  - {id: nat-4, at: initial, kind: config, file: nat.conf, line: 204, stmt: {type: nat, devices: agg-79-*, dst: 10.5.30.128/25, to: 10.2.78.9}}
+  - {id: nat-5, at: initial, kind: config, file: nat.conf, line: 205, stmt: {type: nat, devices: agg-67-*, dst: 10.4.115.128/25, to: 10.19.255.9}}
+  - {id: nat-6, at: initial, kind: config, file: nat.conf, line: 206, stmt: {type: nat, devices: agg-83-*, dst: 10.19.251.128/25, to: 10.14.113.9}}
+  - {id: nat-7, at: initial, kind: config, file: nat.conf, line: 207, stmt: {type: nat, devices: agg-64-*, dst: 10.4.16.128/25, to: 10.4.62.9}}
+  - {id: own-6, at: initial, kind: config, file: acl.conf, line: 10000, stmt: {type: acl, devices: tor-6, priority: 200, action: deny, src: 'rack:3644', dst: 'rack:6'}}
+  - {id: own-14, at: initial, kind: config, file: acl.conf, line: 10001, stmt: {type: acl, devices: tor-14, priority: 200, action: deny, src: 'rack:14', dst: any, port: 3306}}
+  - {id: own-20, at: initial, kind: config, file: acl.conf, line: 10002, stmt: {type: acl, devices: tor-20, priority: 200, action: deny, src: 'rack:20', dst: any, port: 3306}}
+  - {id: own-26, at: initial, kind: config, file: acl.conf, line: 10003, stmt: {type: acl, devices: tor-26, priority: 200, action: deny, src: 'rack:26', dst: any, port: 3306}}
+  - {id: own-31, at: initial, kind: config, file: acl.conf, line: 10004, stmt: {type: acl, devices: tor-31, priority: 200, action: deny, src: 'rack:4393', dst: 'rack:31'}}
+  - {id: own-33, at: initial, kind: config, file: acl.conf, line: 10005, stmt: {type: acl, devices: tor-33, priority: 200, action: deny, src: 'rack:33', dst: any, port: 3306}}
+  - {id: own-42, at: initial, kind: config, file: acl.conf, line: 10006, stmt: {type: acl, devices: tor-42, priority: 200, action: deny, src: 'rack:42', dst: any, port: 3306}}
+  - {id: own-43, at: initial, kind: config, file: acl.conf, line: 10007, stmt: {type: acl, devices: tor-43, priority: 200, action: deny, src: 'rack:43', dst: any, port: 3306}}
+  - {id: own-44, at: initial, kind: config, file: acl.conf, line: 10008, stmt: {type: acl, devices: tor-44, priority: 200, action: deny, src: 'rack:1106', dst: 'rack:44'}}
+  - {id: own-46, at: initial, kind: config, file: acl.conf, line: 10009, stmt: {type: acl, devices: tor-46, priority: 200, action: deny, src: 'rack:46', dst: any, port: 3306}}
+  - {id: own-52, at: initial, kind: config, file: acl.conf, line: 10010, stmt: {type: acl, devices: tor-52, priority: 200, action: deny, src: 'rack:52', dst: any, port: 3306}}
+  - {id: own-54, at: initial, kind: config, file: acl.conf, line: 10011, stmt: {type: acl, devices: tor-54, priority: 200, action: deny, src: 'rack:54', dst: any, port: 3306}}
+  - {id: own-58, at: initial, kind: config, file: acl.conf, line: 10012, stmt: {type: acl, devices: tor-58, priority: 200, action: deny, src: 'rack:120', dst: 'rack:58'}}
+  - {id: own-62, at: initial, kind: config, file: acl.conf, line: 10013, stmt: {type: acl, devices: tor-62, priority: 200, action: deny, src: 'rack:62', dst: any, port: 3306}}
+  - {id: own-70, at: initial, kind: config, file: acl.conf, line: 10014, stmt: {type: acl, devices: tor-70, priority: 200, action: deny, src: 'rack:70', dst: any, port: 3306}}
+  - {id: own-85, at: initial, kind: config, file: acl.conf, line: 10015, stmt: {type: acl, devices: tor-85, priority: 200, action: deny, src: 'rack:85', dst: any, port: 3306}}
+  - {id: own-90, at: initial, kind: config, file: acl.conf, line: 10016, stmt: {type: acl, devices: tor-90, priority: 200, action: deny, src: 'rack:3100', dst: 'rack:90'}}
+  - {id: own-94, at: initial, kind: config, file: acl.conf, line: 10017, stmt: {type: acl, devices: tor-94, priority: 200, action: deny, src: 'rack:94', dst: any, port: 3306}}
+  - {id: own-99, at: initial, kind: config, file: acl.conf, line: 10018, stmt: {type: acl, devices: tor-99, priority: 200, action: deny, src: 'rack:99', dst: any, port: 3306}}
+  - {id: own-113, at: initial, kind: config, file: acl.conf, line: 10019, stmt: {type: acl, devices: tor-113, priority: 200, action: deny, src: 'rack:113', dst: any, port: 3306}}
+  - {id: own-116, at: initial, kind: config, file: acl.conf, line: 10020, stmt: {type: acl, devices: tor-116, priority: 200, action: deny, src: 'rack:5073', dst: 'rack:116'}}
+  - {id: own-119, at: initial, kind: config, file: acl.conf, line: 10021, stmt: {type: acl, devices: tor-119, priority: 200, action: deny, src: 'rack:119', dst: any, port: 3306}}
+  - {id: own-120, at: initial, kind: config, file: acl.conf, line: 10022, stmt: {type: acl, devices: tor-120, priority: 200, action: deny, src: 'rack:120', dst: any, port: 3306}}
+  - {id: own-129, at: initial, kind: config, file: acl.conf, line: 10023, stmt: {type: acl, devices: tor-129, priority: 200, action: deny, src: 'rack:129', dst: any, port: 3306}}
+  - {id: own-138, at: initial, kind: config, file: acl.conf, line: 10024, stmt: {type: acl, devices: tor-138, priority: 200, action: deny, src: 'rack:3431', dst: 'rack:138'}}
+  - {id: own-141, at: initial, kind: config, file: acl.conf, line: 10025, stmt: {type: acl, devices: tor-141, priority: 200, action: deny, src: 'rack:141', dst: any, port: 3306}}
+  - {id: own-145, at: initial, kind: config, file: acl.conf, line: 10026, stmt: {type: acl, devices: tor-145, priority: 200, action: deny, src: 'rack:145', dst: any, port: 3306}}
+  - {id: own-155, at: initial, kind: config, file: acl.conf, line: 10027, stmt: {type: acl, devices: tor-155, priority: 200, action: deny, src: 'rack:155', dst: any, port: 3306}}
+  - {id: own-156, at: initial, kind: config, file: acl.conf, line: 10028, stmt: {type: acl, devices: tor-156, priority: 200, action: deny, src: 'rack:4811', dst: 'rack:156'}}
+  - {id: own-161, at: initial, kind: config, file: acl.conf, line: 10029, stmt: {type: acl, devices: tor-161, priority: 200, action: deny, src: 'rack:161', dst: any, port: 3306}}
+  - {id: own-168, at: initial, kind: config, file: acl.conf, line: 10030, stmt: {type: acl, devices: tor-168, priority: 200, action: deny, src: 'rack:168', dst: any, port: 3306}}
+  - {id: own-169, at: initial, kind: config, file: acl.conf, line: 10031, stmt: {type: acl, devices: tor-169, priority: 200, action: deny, src: 'rack:169', dst: any, port: 3306}}
+  - {id: own-175, at: initial, kind: config, file: acl.conf, line: 10032, stmt: {type: acl, devices: tor-175, priority: 200, action: deny, src: 'rack:4806', dst: 'rack:175'}}
+  - {id: own-178, at: initial, kind: config, file: acl.conf, line: 10033, stmt: {type: acl, devices: tor-178, priority: 200, action: deny, src: 'rack:178', dst: any, port: 3306}}
+  - {id: own-186, at: initial, kind: config, file: acl.conf, line: 10034, stmt: {type: acl, devices: tor-186, priority: 200, action: deny, src: 'rack:186', dst: any, port: 3306}}
+  - {id: own-199, at: initial, kind: config, file: acl.conf, line: 10035, stmt: {type: acl, devices: tor-199, priority: 200, action: deny, src: 'rack:199', dst: any, port: 3306}}
+  - {id: own-210, at: initial, kind: config, file: acl.conf, line: 10036, stmt: {type: acl, devices: tor-210, priority: 200, action: deny, src: 'rack:507', dst: 'rack:210'}}
+  - {id: own-224, at: initial, kind: config, file: acl.conf, line: 10037, stmt: {type: acl, devices: tor-224, priority: 200, action: deny, src: 'rack:224', dst: any, port: 3306}}
+  - {id: own-228, at: initial, kind: config, file: acl.conf, line: 10038, stmt: {type: acl, devices: tor-228, priority: 200, action: deny, src: 'rack:228', dst: any, port: 3306}}
+  - {id: own-254, at: initial, kind: config, file: acl.conf, line: 10039, stmt: {type: acl, devices: tor-254, priority: 200, action: deny, src: 'rack:254', dst: any, port: 3306}}
+  - {id: own-256, at: initial, kind: config, file: acl.conf, line: 10040, stmt: {type: acl, devices: tor-256, priority: 200, action: deny, src: 'rack:1696', dst: 'rack:256'}}
+  - {id: own-264, at: initial, kind: config, file: acl.conf, line: 10041, stmt: {type: acl, devices: tor-264, priority: 200, action: deny, src: 'rack:264', dst: any, port: 3306}}
+  - {id: own-267, at: initial, kind: config, file: acl.conf, line: 10042, stmt: {type: acl, devices: tor-267, priority: 200, action: deny, src: 'rack:267', dst: any, port: 3306}}
+  - {id: own-268, at: initial, kind: config, file: acl.conf, line: 10043, stmt: {type: acl, devices: tor-268, priority: 200, action: deny, src: 'rack:268', dst: any, port: 3306}}
+  - {id: own-280, at: initial, kind: config, file: acl.conf, line: 10044, stmt: {type: acl, devices: tor-280, priority: 200, action: deny, src: 'rack:1433', dst: 'rack:280'}}
+  - {id: own-283, at: initial, kind: config, file: acl.conf, line: 10045, stmt: {type: acl, devices: tor-283, priority: 200, action: deny, src: 'rack:283', dst: any, port: 3306}}
+  - {id: own-289, at: initial, kind: config, file: acl.conf, line: 10046, stmt: {type: acl, devices: tor-289, priority: 200, action: deny, src: 'rack:289', dst: any, port: 3306}}
+  - {id: own-290, at: initial, kind: config, file: acl.conf, line: 10047, stmt: {type: acl, devices: tor-290, priority: 200, action: deny, src: 'rack:290', dst: any, port: 3306}}
+  - {id: own-294, at: initial, kind: config, file: acl.conf, line: 10048, stmt: {type: acl, devices: tor-294, priority: 200, action: deny, src: 'rack:4288', dst: 'rack:294'}}
+  - {id: own-295, at: initial, kind: config, file: acl.conf, line: 10049, stmt: {type: acl, devices: tor-295, priority: 200, action: deny, src: 'rack:295', dst: any, port: 3306}}
+  - {id: own-301, at: initial, kind: config, file: acl.conf, line: 10050, stmt: {type: acl, devices: tor-301, priority: 200, action: deny, src: 'rack:301', dst: any, port: 3306}}
+  - {id: own-313, at: initial, kind: config, file: acl.conf, line: 10051, stmt: {type: acl, devices: tor-313, priority: 200, action: deny, src: 'rack:313', dst: any, port: 3306}}
+  - {id: own-317, at: initial, kind: config, file: acl.conf, line: 10052, stmt: {type: acl, devices: tor-317, priority: 200, action: deny, src: 'rack:2300', dst: 'rack:317'}}
+  - {id: own-320, at: initial, kind: config, file: acl.conf, line: 10053, stmt: {type: acl, devices: tor-320, priority: 200, action: deny, src: 'rack:320', dst: any, port: 3306}}
+  - {id: own-324, at: initial, kind: config, file: acl.conf, line: 10054, stmt: {type: acl, devices: tor-324, priority: 200, action: deny, src: 'rack:324', dst: any, port: 3306}}
+  - {id: own-329, at: initial, kind: config, file: acl.conf, line: 10055, stmt: {type: acl, devices: tor-329, priority: 200, action: deny, src: 'rack:329', dst: any, port: 3306}}
+  - {id: own-332, at: initial, kind: config, file: acl.conf, line: 10056, stmt: {type: acl, devices: tor-332, priority: 200, action: deny, src: 'rack:2831', dst: 'rack:332'}}
+  - {id: own-334, at: initial, kind: config, file: acl.conf, line: 10057, stmt: {type: acl, devices: tor-334, priority: 200, action: deny, src: 'rack:334', dst: any, port: 3306}}
+  - {id: own-350, at: initial, kind: config, file: acl.conf, line: 10058, stmt: {type: acl, devices: tor-350, priority: 200, action: deny, src: 'rack:350', dst: any, port: 3306}}
+  - {id: own-353, at: initial, kind: config, file: acl.conf, line: 10059, stmt: {type: acl, devices: tor-353, priority: 200, action: deny, src: 'rack:353', dst: any, port: 3306}}
+  - {id: own-355, at: initial, kind: config, file: acl.conf, line: 10060, stmt: {type: acl, devices: tor-355, priority: 200, action: deny, src: 'rack:149', dst: 'rack:355'}}
+  - {id: own-366, at: initial, kind: config, file: acl.conf, line: 10061, stmt: {type: acl, devices: tor-366, priority: 200, action: deny, src: 'rack:366', dst: any, port: 3306}}
+  - {id: own-367, at: initial, kind: config, file: acl.conf, line: 10062, stmt: {type: acl, devices: tor-367, priority: 200, action: deny, src: 'rack:367', dst: any, port: 3306}}
+  - {id: own-370, at: initial, kind: config, file: acl.conf, line: 10063, stmt: {type: acl, devices: tor-370, priority: 200, action: deny, src: 'rack:370', dst: any, port: 3306}}
+  - {id: own-381, at: initial, kind: config, file: acl.conf, line: 10064, stmt: {type: acl, devices: tor-381, priority: 200, action: deny, src: 'rack:778', dst: 'rack:381'}}
+  - {id: own-382, at: initial, kind: config, file: acl.conf, line: 10065, stmt: {type: acl, devices: tor-382, priority: 200, action: deny, src: 'rack:382', dst: any, port: 3306}}
+  - {id: own-383, at: initial, kind: config, file: acl.conf, line: 10066, stmt: {type: acl, devices: tor-383, priority: 200, action: deny, src: 'rack:383', dst: any, port: 3306}}
+  - {id: own-392, at: initial, kind: config, file: acl.conf, line: 10067, stmt: {type: acl, devices: tor-392, priority: 200, action: deny, src: 'rack:392', dst: any, port: 3306}}
+  - {id: own-394, at: initial, kind: config, file: acl.conf, line: 10068, stmt: {type: acl, devices: tor-394, priority: 200, action: deny, src: 'rack:1384', dst: 'rack:394'}}
+  - {id: own-396, at: initial, kind: config, file: acl.conf, line: 10069, stmt: {type: acl, devices: tor-396, priority: 200, action: deny, src: 'rack:396', dst: any, port: 3306}}
+  - {id: own-397, at: initial, kind: config, file: acl.conf, line: 10070, stmt: {type: acl, devices: tor-397, priority: 200, action: deny, src: 'rack:397', dst: any, port: 3306}}
+  - {id: own-398, at: initial, kind: config, file: acl.conf, line: 10071, stmt: {type: acl, devices: tor-398, priority: 200, action: deny, src: 'rack:398', dst: any, port: 3306}}
+  - {id: own-400, at: initial, kind: config, file: acl.conf, line: 10072, stmt: {type: acl, devices: tor-400, priority: 200, action: deny, src: 'rack:1772', dst: 'rack:400'}}
+  - {id: own-405, at: initial, kind: config, file: acl.conf, line: 10073, stmt: {type: acl, devices: tor-405, priority: 200, action: deny, src: 'rack:405', dst: any, port: 3306}}
+  - {id: own-408, at: initial, kind: config, file: acl.conf, line: 10074, stmt: {type: acl, devices: tor-408, priority: 200, action: deny, src: 'rack:408', dst: any, port: 3306}}
+  - {id: own-413, at: initial, kind: config, file: acl.conf, line: 10075, stmt: {type: acl, devices: tor-413, priority: 200, action: deny, src: 'rack:413', dst: any, port: 3306}}
+  - {id: own-414, at: initial, kind: config, file: acl.conf, line: 10076, stmt: {type: acl, devices: tor-414, priority: 200, action: deny, src: 'rack:2934', dst: 'rack:414'}}
+  - {id: own-415, at: initial, kind: config, file: acl.conf, line: 10077, stmt: {type: acl, devices: tor-415, priority: 200, action: deny, src: 'rack:415', dst: any, port: 3306}}
+  - {id: own-420, at: initial, kind: config, file: acl.conf, line: 10078, stmt: {type: acl, devices: tor-420, priority: 200, action: deny, src: 'rack:420', dst: any, port: 3306}}
+  - {id: own-434, at: initial, kind: config, file: acl.conf, line: 10079, stmt: {type: acl, devices: tor-434, priority: 200, action: deny, src: 'rack:434', dst: any, port: 3306}}
+  - {id: own-437, at: initial, kind: config, file: acl.conf, line: 10080, stmt: {type: acl, devices: tor-437, priority: 200, action: deny, src: 'rack:1249', dst: 'rack:437'}}
+  - {id: own-442, at: initial, kind: config, file: acl.conf, line: 10081, stmt: {type: acl, devices: tor-442, priority: 200, action: deny, src: 'rack:442', dst: any, port: 3306}}
+  - {id: own-454, at: initial, kind: config, file: acl.conf, line: 10082, stmt: {type: acl, devices: tor-454, priority: 200, action: deny, src: 'rack:454', dst: any, port: 3306}}
+  - {id: own-465, at: initial, kind: config, file: acl.conf, line: 10083, stmt: {type: acl, devices: tor-465, priority: 200, action: deny, src: 'rack:465', dst: any, port: 3306}}
+  - {id: own-481, at: initial, kind: config, file: acl.conf, line: 10084, stmt: {type: acl, devices: tor-481, priority: 200, action: deny, src: 'rack:4073', dst: 'rack:481'}}
+  - {id: own-485, at: initial, kind: config, file: acl.conf, line: 10085, stmt: {type: acl, devices: tor-485, priority: 200, action: deny, src: 'rack:485', dst: any, port: 3306}}
+  - {id: own-487, at: initial, kind: config, file: acl.conf, line: 10086, stmt: {type: acl, devices: tor-487, priority: 200, action: deny, src: 'rack:487', dst: any, port: 3306}}
+  - {id: own-491, at: initial, kind: config, file: acl.conf, line: 10087, stmt: {type: acl, devices: tor-491, priority: 200, action: deny, src: 'rack:491', dst: any, port: 3306}}
+  - {id: own-498, at: initial, kind: config, file: acl.conf, line: 10088, stmt: {type: acl, devices: tor-498, priority: 200, action: deny, src: 'rack:3842', dst: 'rack:498'}}
+  - {id: own-502, at: initial, kind: config, file: acl.conf, line: 10089, stmt: {type: acl, devices: tor-502, priority: 200, action: deny, src: 'rack:502', dst: any, port: 3306}}
+  - {id: own-505, at: initial, kind: config, file: acl.conf, line: 10090, stmt: {type: acl, devices: tor-505, priority: 200, action: deny, src: 'rack:505', dst: any, port: 3306}}
+  - {id: own-512, at: initial, kind: config, file: acl.conf, line: 10091, stmt: {type: acl, devices: tor-512, priority: 200, action: deny, src: 'rack:512', dst: any, port: 3306}}
+  - {id: own-524, at: initial, kind: config, file: acl.conf, line: 10092, stmt: {type: acl, devices: tor-524, priority: 200, action: deny, src: 'rack:483', dst: 'rack:524'}}
+  - {id: own-527, at: initial, kind: config, file: acl.conf, line: 10093, stmt: {type: acl, devices: tor-527, priority: 200, action: deny, src: 'rack:527', dst: any, port: 3306}}
+  - {id: own-528, at: initial, kind: config, file: acl.conf, line: 10094, stmt: {type: acl, devices: tor-528, priority: 200, action: deny, src: 'rack:528', dst: any, port: 3306}}
+  - {id: own-536, at: initial, kind: config, file: acl.conf, line: 10095, stmt: {type: acl, devices: tor-536, priority: 200, action: deny, src: 'rack:536', dst: any, port: 3306}}
+  - {id: own-539, at: initial, kind: config, file: acl.conf, line: 10096, stmt: {type: acl, devices: tor-539, priority: 200, action: deny, src: 'rack:2979', dst: 'rack:539'}}
+  - {id: own-547, at: initial, kind: config, file: acl.conf, line: 10097, stmt: {type: acl, devices: tor-547, priority: 200, action: deny, src: 'rack:547', dst: any, port: 3306}}
+  - {id: own-548, at: initial, kind: config, file: acl.conf, line: 10098, stmt: {type: acl, devices: tor-548, priority: 200, action: deny, src: 'rack:548', dst: any, port: 3306}}
+  - {id: own-551, at: initial, kind: config, file: acl.conf, line: 10099, stmt: {type: acl, devices: tor-551, priority: 200, action: deny, src: 'rack:551', dst: any, port: 3306}}
+  - {id: own-552, at: initial, kind: config, file: acl.conf, line: 10100, stmt: {type: acl, devices: tor-552, priority: 200, action: deny, src: 'rack:5372', dst: 'rack:552'}}
+  - {id: own-558, at: initial, kind: config, file: acl.conf, line: 10101, stmt: {type: acl, devices: tor-558, priority: 200, action: deny, src: 'rack:558', dst: any, port: 3306}}
+  - {id: own-561, at: initial, kind: config, file: acl.conf, line: 10102, stmt: {type: acl, devices: tor-561, priority: 200, action: deny, src: 'rack:561', dst: any, port: 3306}}
+  - {id: own-564, at: initial, kind: config, file: acl.conf, line: 10103, stmt: {type: acl, devices: tor-564, priority: 200, action: deny, src: 'rack:564', dst: any, port: 3306}}
+  - {id: own-568, at: initial, kind: config, file: acl.conf, line: 10104, stmt: {type: acl, devices: tor-568, priority: 200, action: deny, src: 'rack:1290', dst: 'rack:568'}}
+  - {id: own-575, at: initial, kind: config, file: acl.conf, line: 10105, stmt: {type: acl, devices: tor-575, priority: 200, action: deny, src: 'rack:575', dst: any, port: 3306}}
+  - {id: own-577, at: initial, kind: config, file: acl.conf, line: 10106, stmt: {type: acl, devices: tor-577, priority: 200, action: deny, src: 'rack:577', dst: any, port: 3306}}
+  - {id: own-578, at: initial, kind: config, file: acl.conf, line: 10107, stmt: {type: acl, devices: tor-578, priority: 200, action: deny, src: 'rack:578', dst: any, port: 3306}}
+  - {id: own-582, at: initial, kind: config, file: acl.conf, line: 10108, stmt: {type: acl, devices: tor-582, priority: 200, action: deny, src: 'rack:2706', dst: 'rack:582'}}
+  - {id: own-597, at: initial, kind: config, file: acl.conf, line: 10109, stmt: {type: acl, devices: tor-597, priority: 200, action: deny, src: 'rack:597', dst: any, port: 3306}}
+  - {id: own-602, at: initial, kind: config, file: acl.conf, line: 10110, stmt: {type: acl, devices: tor-602, priority: 200, action: deny, src: 'rack:602', dst: any, port: 3306}}
+  - {id: own-608, at: initial, kind: config, file: acl.conf, line: 10111, stmt: {type: acl, devices: tor-608, priority: 200, action: deny, src: 'rack:608', dst: any, port: 3306}}
+  - {id: own-630, at: initial, kind: config, file: acl.conf, line: 10112, stmt: {type: acl, devices: tor-630, priority: 200, action: deny, src: 'rack:5089', dst: 'rack:630'}}
+  - {id: own-633, at: initial, kind: config, file: acl.conf, line: 10113, stmt: {type: acl, devices: tor-633, priority: 200, action: deny, src: 'rack:633', dst: any, port: 3306}}
+  - {id: own-636, at: initial, kind: config, file: acl.conf, line: 10114, stmt: {type: acl, devices: tor-636, priority: 200, action: deny, src: 'rack:636', dst: any, port: 3306}}
+  - {id: own-637, at: initial, kind: config, file: acl.conf, line: 10115, stmt: {type: acl, devices: tor-637, priority: 200, action: deny, src: 'rack:637', dst: any, port: 3306}}
+  - {id: own-642, at: initial, kind: config, file: acl.conf, line: 10116, stmt: {type: acl, devices: tor-642, priority: 200, action: deny, src: 'rack:2438', dst: 'rack:642'}}
+  - {id: own-647, at: initial, kind: config, file: acl.conf, line: 10117, stmt: {type: acl, devices: tor-647, priority: 200, action: deny, src: 'rack:647', dst: any, port: 3306}}
+  - {id: own-650, at: initial, kind: config, file: acl.conf, line: 10118, stmt: {type: acl, devices: tor-650, priority: 200, action: deny, src: 'rack:650', dst: any, port: 3306}}
+  - {id: own-654, at: initial, kind: config, file: acl.conf, line: 10119, stmt: {type: acl, devices: tor-654, priority: 200, action: deny, src: 'rack:654', dst: any, port: 3306}}
+  - {id: own-661, at: initial, kind: config, file: acl.conf, line: 10120, stmt: {type: acl, devices: tor-661, priority: 200, action: deny, src: 'rack:2332', dst: 'rack:661'}}
+  - {id: own-662, at: initial, kind: config, file: acl.conf, line: 10121, stmt: {type: acl, devices: tor-662, priority: 200, action: deny, src: 'rack:662', dst: any, port: 3306}}
+  - {id: own-663, at: initial, kind: config, file: acl.conf, line: 10122, stmt: {type: acl, devices: tor-663, priority: 200, action: deny, src: 'rack:663', dst: any, port: 3306}}
+  - {id: own-667, at: initial, kind: config, file: acl.conf, line: 10123, stmt: {type: acl, devices: tor-667, priority: 200, action: deny, src: 'rack:667', dst: any, port: 3306}}
+  - {id: own-673, at: initial, kind: config, file: acl.conf, line: 10124, stmt: {type: acl, devices: tor-673, priority: 200, action: deny, src: 'rack:2315', dst: 'rack:673'}}
+  - {id: own-680, at: initial, kind: config, file: acl.conf, line: 10125, stmt: {type: acl, devices: tor-680, priority: 200, action: deny, src: 'rack:680', dst: any, port: 3306}}
+  - {id: own-681, at: initial, kind: config, file: acl.conf, line: 10126, stmt: {type: acl, devices: tor-681, priority: 200, action: deny, src: 'rack:681', dst: any, port: 3306}}
+  - {id: own-690, at: initial, kind: config, file: acl.conf, line: 10127, stmt: {type: acl, devices: tor-690, priority: 200, action: deny, src: 'rack:690', dst: any, port: 3306}}
+  - {id: own-698, at: initial, kind: config, file: acl.conf, line: 10128, stmt: {type: acl, devices: tor-698, priority: 200, action: deny, src: 'rack:134', dst: 'rack:698'}}
+  - {id: own-711, at: initial, kind: config, file: acl.conf, line: 10129, stmt: {type: acl, devices: tor-711, priority: 200, action: deny, src: 'rack:711', dst: any, port: 3306}}
+  - {id: own-714, at: initial, kind: config, file: acl.conf, line: 10130, stmt: {type: acl, devices: tor-714, priority: 200, action: deny, src: 'rack:714', dst: any, port: 3306}}
+  - {id: own-716, at: initial, kind: config, file: acl.conf, line: 10131, stmt: {type: acl, devices: tor-716, priority: 200, action: deny, src: 'rack:716', dst: any, port: 3306}}
+  - {id: own-719, at: initial, kind: config, file: acl.conf, line: 10132, stmt: {type: acl, devices: tor-719, priority: 200, action: deny, src: 'rack:4522', dst: 'rack:719'}}
+  - {id: own-720, at: initial, kind: config, file: acl.conf, line: 10133, stmt: {type: acl, devices: tor-720, priority: 200, action: deny, src: 'rack:720', dst: any, port: 3306}}
+  - {id: own-724, at: initial, kind: config, file: acl.conf, line: 10134, stmt: {type: acl, devices: tor-724, priority: 200, action: deny, src: 'rack:724', dst: any, port: 3306}}
+  - {id: own-727, at: initial, kind: config, file: acl.conf, line: 10135, stmt: {type: acl, devices: tor-727, priority: 200, action: deny, src: 'rack:727', dst: any, port: 3306}}
+  - {id: own-732, at: initial, kind: config, file: acl.conf, line: 10136, stmt: {type: acl, devices: tor-732, priority: 200, action: deny, src: 'rack:4989', dst: 'rack:732'}}
+  - {id: own-735, at: initial, kind: config, file: acl.conf, line: 10137, stmt: {type: acl, devices: tor-735, priority: 200, action: deny, src: 'rack:735', dst: any, port: 3306}}
+  - {id: own-742, at: initial, kind: config, file: acl.conf, line: 10138, stmt: {type: acl, devices: tor-742, priority: 200, action: deny, src: 'rack:742', dst: any, port: 3306}}
+  - {id: own-744, at: initial, kind: config, file: acl.conf, line: 10139, stmt: {type: acl, devices: tor-744, priority: 200, action: deny, src: 'rack:744', dst: any, port: 3306}}
+  - {id: own-749, at: initial, kind: config, file: acl.conf, line: 10140, stmt: {type: acl, devices: tor-749, priority: 200, action: deny, src: 'rack:2512', dst: 'rack:749'}}
+  - {id: own-753, at: initial, kind: config, file: acl.conf, line: 10141, stmt: {type: acl, devices: tor-753, priority: 200, action: deny, src: 'rack:753', dst: any, port: 3306}}
+  - {id: own-755, at: initial, kind: config, file: acl.conf, line: 10142, stmt: {type: acl, devices: tor-755, priority: 200, action: deny, src: 'rack:755', dst: any, port: 3306}}
+  - {id: own-758, at: initial, kind: config, file: acl.conf, line: 10143, stmt: {type: acl, devices: tor-758, priority: 200, action: deny, src: 'rack:758', dst: any, port: 3306}}
+  - {id: own-763, at: initial, kind: config, file: acl.conf, line: 10144, stmt: {type: acl, devices: tor-763, priority: 200, action: deny, src: 'rack:2261', dst: 'rack:763'}}
+  - {id: own-771, at: initial, kind: config, file: acl.conf, line: 10145, stmt: {type: acl, devices: tor-771, priority: 200, action: deny, src: 'rack:771', dst: any, port: 3306}}
+  - {id: own-775, at: initial, kind: config, file: acl.conf, line: 10146, stmt: {type: acl, devices: tor-775, priority: 200, action: deny, src: 'rack:775', dst: any, port: 3306}}
+  - {id: own-779, at: initial, kind: config, file: acl.conf, line: 10147, stmt: {type: acl, devices: tor-779, priority: 200, action: deny, src: 'rack:779', dst: any, port: 3306}}
+  - {id: own-784, at: initial, kind: config, file: acl.conf, line: 10148, stmt: {type: acl, devices: tor-784, priority: 200, action: deny, src: 'rack:4026', dst: 'rack:784'}}
+  - {id: own-785, at: initial, kind: config, file: acl.conf, line: 10149, stmt: {type: acl, devices: tor-785, priority: 200, action: deny, src: 'rack:785', dst: any, port: 3306}}
+  - {id: own-800, at: initial, kind: config, file: acl.conf, line: 10150, stmt: {type: acl, devices: tor-800, priority: 200, action: deny, src: 'rack:800', dst: any, port: 3306}}
+  - {id: own-830, at: initial, kind: config, file: acl.conf, line: 10151, stmt: {type: acl, devices: tor-830, priority: 200, action: deny, src: 'rack:830', dst: any, port: 3306}}
+  - {id: own-845, at: initial, kind: config, file: acl.conf, line: 10152, stmt: {type: acl, devices: tor-845, priority: 200, action: deny, src: 'rack:4899', dst: 'rack:845'}}
+  - {id: own-846, at: initial, kind: config, file: acl.conf, line: 10153, stmt: {type: acl, devices: tor-846, priority: 200, action: deny, src: 'rack:846', dst: any, port: 3306}}
+  - {id: own-849, at: initial, kind: config, file: acl.conf, line: 10154, stmt: {type: acl, devices: tor-849, priority: 200, action: deny, src: 'rack:849', dst: any, port: 3306}}
+  - {id: own-851, at: initial, kind: config, file: acl.conf, line: 10155, stmt: {type: acl, devices: tor-851, priority: 200, action: deny, src: 'rack:851', dst: any, port: 3306}}
+  - {id: own-855, at: initial, kind: config, file: acl.conf, line: 10156, stmt: {type: acl, devices: tor-855, priority: 200, action: deny, src: 'rack:2011', dst: 'rack:855'}}
+  - {id: own-858, at: initial, kind: config, file: acl.conf, line: 10157, stmt: {type: acl, devices: tor-858, priority: 200, action: deny, src: 'rack:858', dst: any, port: 3306}}
+  - {id: own-859, at: initial, kind: config, file: acl.conf, line: 10158, stmt: {type: acl, devices: tor-859, priority: 200, action: deny, src: 'rack:859', dst: any, port: 3306}}
+  - {id: own-862, at: initial, kind: config, file: acl.conf, line: 10159, stmt: {type: acl, devices: tor-862, priority: 200, action: deny, src: 'rack:862', dst: any, port: 3306}}
+  - {id: own-868, at: initial, kind: config, file: acl.conf, line: 10160, stmt: {type: acl, devices: tor-868, priority: 200, action: deny, src: 'rack:1401', dst: 'rack:868'}}
+  - {id: own-871, at: initial, kind: config, file: acl.conf, line: 10161, stmt: {type: acl, devices: tor-871, priority: 200, action: deny, src: 'rack:871', dst: any, port: 3306}}
+  - {id: own-872, at: initial, kind: config, file: acl.conf, line: 10162, stmt: {type: acl, devices: tor-872, priority: 200, action: deny, src: 'rack:872', dst: any, port: 3306}}
+  - {id: own-883, at: initial, kind: config, file: acl.conf, line: 10163, stmt: {type: acl, devices: tor-883, priority: 200, action: deny, src: 'rack:883', dst: any, port: 3306}}
+  - {id: own-885, at: initial, kind: config, file: acl.conf, line: 10164, stmt: {type: acl, devices: tor-885, priority: 200, action: deny, src: 'rack:4429', dst: 'rack:885'}}
+  - {id: own-887, at: initial, kind: config, file: acl.conf, line: 10165, stmt: {type: acl, devices: tor-887, priority: 200, action: deny, src: 'rack:887', dst: any, port: 3306}}
+  - {id: own-889, at: initial, kind: config, file: acl.conf, line: 10166, stmt: {type: acl, devices: tor-889, priority: 200, action: deny, src: 'rack:889', dst: any, port: 3306}}
+  - {id: own-897, at: initial, kind: config, file: acl.conf, line: 10167, stmt: {type: acl, devices: tor-897, priority: 200, action: deny, src: 'rack:897', dst: any, port: 3306}}
+  - {id: own-900, at: initial, kind: config, file: acl.conf, line: 10168, stmt: {type: acl, devices: tor-900, priority: 200, action: deny, src: 'rack:2142', dst: 'rack:900'}}
+  - {id: own-906, at: initial, kind: config, file: acl.conf, line: 10169, stmt: {type: acl, devices: tor-906, priority: 200, action: deny, src: 'rack:906', dst: any, port: 3306}}
+  - {id: own-908, at: initial, kind: config, file: acl.conf, line: 10170, stmt: {type: acl, devices: tor-908, priority: 200, action: deny, src: 'rack:908', dst: any, port: 3306}}
+  - {id: own-915, at: initial, kind: config, file: acl.conf, line: 10171, stmt: {type: acl, devices: tor-915, priority: 200, action: deny, src: 'rack:915', dst: any, port: 3306}}
+  - {id: own-917, at: initial, kind: config, file: acl.conf, line: 10172, stmt: {type: acl, devices: tor-917, priority: 200, action: deny, src: 'rack:2801', dst: 'rack:917'}}
+  - {id: own-926, at: initial, kind: config, file: acl.conf, line: 10173, stmt: {type: acl, devices: tor-926, priority: 200, action: deny, src: 'rack:926', dst: any, port: 3306}}
+  - {id: own-938, at: initial, kind: config, file: acl.conf, line: 10174, stmt: {type: acl, devices: tor-938, priority: 200, action: deny, src: 'rack:938', dst: any, port: 3306}}
+  - {id: own-940, at: initial, kind: config, file: acl.conf, line: 10175, stmt: {type: acl, devices: tor-940, priority: 200, action: deny, src: 'rack:940', dst: any, port: 3306}}
+  - {id: own-941, at: initial, kind: config, file: acl.conf, line: 10176, stmt: {type: acl, devices: tor-941, priority: 200, action: deny, src: 'rack:4043', dst: 'rack:941'}}
+  - {id: own-946, at: initial, kind: config, file: acl.conf, line: 10177, stmt: {type: acl, devices: tor-946, priority: 200, action: deny, src: 'rack:946', dst: any, port: 3306}}
+  - {id: own-947, at: initial, kind: config, file: acl.conf, line: 10178, stmt: {type: acl, devices: tor-947, priority: 200, action: deny, src: 'rack:947', dst: any, port: 3306}}
+  - {id: own-953, at: initial, kind: config, file: acl.conf, line: 10179, stmt: {type: acl, devices: tor-953, priority: 200, action: deny, src: 'rack:953', dst: any, port: 3306}}
+  - {id: own-958, at: initial, kind: config, file: acl.conf, line: 10180, stmt: {type: acl, devices: tor-958, priority: 200, action: deny, src: 'rack:5325', dst: 'rack:958'}}
+  - {id: own-960, at: initial, kind: config, file: acl.conf, line: 10181, stmt: {type: acl, devices: tor-960, priority: 200, action: deny, src: 'rack:960', dst: any, port: 3306}}
+  - {id: own-971, at: initial, kind: config, file: acl.conf, line: 10182, stmt: {type: acl, devices: tor-971, priority: 200, action: deny, src: 'rack:971', dst: any, port: 3306}}
+  - {id: own-979, at: initial, kind: config, file: acl.conf, line: 10183, stmt: {type: acl, devices: tor-979, priority: 200, action: deny, src: 'rack:979', dst: any, port: 3306}}
+  - {id: own-980, at: initial, kind: config, file: acl.conf, line: 10184, stmt: {type: acl, devices: tor-980, priority: 200, action: deny, src: 'rack:2768', dst: 'rack:980'}}
+  - {id: own-981, at: initial, kind: config, file: acl.conf, line: 10185, stmt: {type: acl, devices: tor-981, priority: 200, action: deny, src: 'rack:981', dst: any, port: 3306}}
+  - {id: own-982, at: initial, kind: config, file: acl.conf, line: 10186, stmt: {type: acl, devices: tor-982, priority: 200, action: deny, src: 'rack:982', dst: any, port: 3306}}
+  - {id: own-984, at: initial, kind: config, file: acl.conf, line: 10187, stmt: {type: acl, devices: tor-984, priority: 200, action: deny, src: 'rack:984', dst: any, port: 3306}}
+  - {id: own-988, at: initial, kind: config, file: acl.conf, line: 10188, stmt: {type: acl, devices: tor-988, priority: 200, action: deny, src: 'rack:175', dst: 'rack:988'}}
+  - {id: own-991, at: initial, kind: config, file: acl.conf, line: 10189, stmt: {type: acl, devices: tor-991, priority: 200, action: deny, src: 'rack:991', dst: any, port: 3306}}
+  - {id: own-992, at: initial, kind: config, file: acl.conf, line: 10190, stmt: {type: acl, devices: tor-992, priority: 200, action: deny, src: 'rack:992', dst: any, port: 3306}}
+  - {id: own-993, at: initial, kind: config, file: acl.conf, line: 10191, stmt: {type: acl, devices: tor-993, priority: 200, action: deny, src: 'rack:993', dst: any, port: 3306}}
+  - {id: own-1005, at: initial, kind: config, file: acl.conf, line: 10192, stmt: {type: acl, devices: tor-1005, priority: 200, action: deny, src: 'rack:4486', dst: 'rack:1005'}}
+  - {id: own-1009, at: initial, kind: config, file: acl.conf, line: 10193, stmt: {type: acl, devices: tor-1009, priority: 200, action: deny, src: 'rack:1009', dst: any, port: 3306}}
+  - {id: own-1013, at: initial, kind: config, file: acl.conf, line: 10194, stmt: {type: acl, devices: tor-1013, priority: 200, action: deny, src: 'rack:1013', dst: any, port: 3306}}
+  - {id: own-1017, at: initial, kind: config, file: acl.conf, line: 10195, stmt: {type: acl, devices: tor-1017, priority: 200, action: deny, src: 'rack:1017', dst: any, port: 3306}}
+  - {id: own-1021, at: initial, kind: config, file: acl.conf, line: 10196, stmt: {type: acl, devices: tor-1021, priority: 200, action: deny, src: 'rack:5269', dst: 'rack:1021'}}
+  - {id: own-1024, at: initial, kind: config, file: acl.conf, line: 10197, stmt: {type: acl, devices: tor-1024, priority: 200, action: deny, src: 'rack:1024', dst: any, port: 3306}}
+  - {id: own-1026, at: initial, kind: config, file: acl.conf, line: 10198, stmt: {type: acl, devices: tor-1026, priority: 200, action: deny, src: 'rack:1026', dst: any, port: 3306}}
+  - {id: own-1027, at: initial, kind: config, file: acl.conf, line: 10199, stmt: {type: acl, devices: tor-1027, priority: 200, action: deny, src: 'rack:1027', dst: any, port: 3306}}
+  - {id: own-1029, at: initial, kind: config, file: acl.conf, line: 10200, stmt: {type: acl, devices: tor-1029, priority: 200, action: deny, src: 'rack:1368', dst: 'rack:1029'}}
+  - {id: own-1031, at: initial, kind: config, file: acl.conf, line: 10201, stmt: {type: acl, devices: tor-1031, priority: 200, action: deny, src: 'rack:1031', dst: any, port: 3306}}
+  - {id: own-1050, at: initial, kind: config, file: acl.conf, line: 10202, stmt: {type: acl, devices: tor-1050, priority: 200, action: deny, src: 'rack:1050', dst: any, port: 3306}}
+  - {id: own-1059, at: initial, kind: config, file: acl.conf, line: 10203, stmt: {type: acl, devices: tor-1059, priority: 200, action: deny, src: 'rack:1059', dst: any, port: 3306}}
+  - {id: own-1063, at: initial, kind: config, file: acl.conf, line: 10204, stmt: {type: acl, devices: tor-1063, priority: 200, action: deny, src: 'rack:3058', dst: 'rack:1063'}}
+  - {id: own-1064, at: initial, kind: config, file: acl.conf, line: 10205, stmt: {type: acl, devices: tor-1064, priority: 200, action: deny, src: 'rack:1064', dst: any, port: 3306}}
+  - {id: own-1067, at: initial, kind: config, file: acl.conf, line: 10206, stmt: {type: acl, devices: tor-1067, priority: 200, action: deny, src: 'rack:1067', dst: any, port: 3306}}
+  - {id: own-1070, at: initial, kind: config, file: acl.conf, line: 10207, stmt: {type: acl, devices: tor-1070, priority: 200, action: deny, src: 'rack:1070', dst: any, port: 3306}}
+  - {id: own-1075, at: initial, kind: config, file: acl.conf, line: 10208, stmt: {type: acl, devices: tor-1075, priority: 200, action: deny, src: 'rack:1686', dst: 'rack:1075'}}
+  - {id: own-1077, at: initial, kind: config, file: acl.conf, line: 10209, stmt: {type: acl, devices: tor-1077, priority: 200, action: deny, src: 'rack:1077', dst: any, port: 3306}}
+  - {id: own-1078, at: initial, kind: config, file: acl.conf, line: 10210, stmt: {type: acl, devices: tor-1078, priority: 200, action: deny, src: 'rack:1078', dst: any, port: 3306}}
+  - {id: own-1089, at: initial, kind: config, file: acl.conf, line: 10211, stmt: {type: acl, devices: tor-1089, priority: 200, action: deny, src: 'rack:1089', dst: any, port: 3306}}
+  - {id: own-1090, at: initial, kind: config, file: acl.conf, line: 10212, stmt: {type: acl, devices: tor-1090, priority: 200, action: deny, src: 'rack:2061', dst: 'rack:1090'}}
+  - {id: own-1095, at: initial, kind: config, file: acl.conf, line: 10213, stmt: {type: acl, devices: tor-1095, priority: 200, action: deny, src: 'rack:1095', dst: any, port: 3306}}
+  - {id: own-1097, at: initial, kind: config, file: acl.conf, line: 10214, stmt: {type: acl, devices: tor-1097, priority: 200, action: deny, src: 'rack:1097', dst: any, port: 3306}}
+  - {id: own-1109, at: initial, kind: config, file: acl.conf, line: 10215, stmt: {type: acl, devices: tor-1109, priority: 200, action: deny, src: 'rack:1109', dst: any, port: 3306}}
+  - {id: own-1110, at: initial, kind: config, file: acl.conf, line: 10216, stmt: {type: acl, devices: tor-1110, priority: 200, action: deny, src: 'rack:937', dst: 'rack:1110'}}
+  - {id: own-1113, at: initial, kind: config, file: acl.conf, line: 10217, stmt: {type: acl, devices: tor-1113, priority: 200, action: deny, src: 'rack:1113', dst: any, port: 3306}}
+  - {id: own-1116, at: initial, kind: config, file: acl.conf, line: 10218, stmt: {type: acl, devices: tor-1116, priority: 200, action: deny, src: 'rack:1116', dst: any, port: 3306}}
+  - {id: own-1120, at: initial, kind: config, file: acl.conf, line: 10219, stmt: {type: acl, devices: tor-1120, priority: 200, action: deny, src: 'rack:1120', dst: any, port: 3306}}
+  - {id: own-1123, at: initial, kind: config, file: acl.conf, line: 10220, stmt: {type: acl, devices: tor-1123, priority: 200, action: deny, src: 'rack:2672', dst: 'rack:1123'}}
+  - {id: own-1130, at: initial, kind: config, file: acl.conf, line: 10221, stmt: {type: acl, devices: tor-1130, priority: 200, action: deny, src: 'rack:1130', dst: any, port: 3306}}
+  - {id: own-1131, at: initial, kind: config, file: acl.conf, line: 10222, stmt: {type: acl, devices: tor-1131, priority: 200, action: deny, src: 'rack:1131', dst: any, port: 3306}}
+  - {id: own-1137, at: initial, kind: config, file: acl.conf, line: 10223, stmt: {type: acl, devices: tor-1137, priority: 200, action: deny, src: 'rack:1137', dst: any, port: 3306}}
+  - {id: own-1143, at: initial, kind: config, file: acl.conf, line: 10224, stmt: {type: acl, devices: tor-1143, priority: 200, action: deny, src: 'rack:1998', dst: 'rack:1143'}}
+  - {id: own-1151, at: initial, kind: config, file: acl.conf, line: 10225, stmt: {type: acl, devices: tor-1151, priority: 200, action: deny, src: 'rack:1151', dst: any, port: 3306}}
+  - {id: own-1156, at: initial, kind: config, file: acl.conf, line: 10226, stmt: {type: acl, devices: tor-1156, priority: 200, action: deny, src: 'rack:1156', dst: any, port: 3306}}
+  - {id: own-1165, at: initial, kind: config, file: acl.conf, line: 10227, stmt: {type: acl, devices: tor-1165, priority: 200, action: deny, src: 'rack:1165', dst: any, port: 3306}}
+  - {id: own-1176, at: initial, kind: config, file: acl.conf, line: 10228, stmt: {type: acl, devices: tor-1176, priority: 200, action: deny, src: 'rack:3610', dst: 'rack:1176'}}
+  - {id: own-1194, at: initial, kind: config, file: acl.conf, line: 10229, stmt: {type: acl, devices: tor-1194, priority: 200, action: deny, src: 'rack:1194', dst: any, port: 3306}}
+  - {id: own-1203, at: initial, kind: config, file: acl.conf, line: 10230, stmt: {type: acl, devices: tor-1203, priority: 200, action: deny, src: 'rack:1203', dst: any, port: 3306}}
+  - {id: own-1206, at: initial, kind: config, file: acl.conf, line: 10231, stmt: {type: acl, devices: tor-1206, priority: 200, action: deny, src: 'rack:1206', dst: any, port: 3306}}
+  - {id: own-1208, at: initial, kind: config, file: acl.conf, line: 10232, stmt: {type: acl, devices: tor-1208, priority: 200, action: deny, src: 'rack:4585', dst: 'rack:1208'}}
+  - {id: own-1213, at: initial, kind: config, file: acl.conf, line: 10233, stmt: {type: acl, devices: tor-1213, priority: 200, action: deny, src: 'rack:1213', dst: any, port: 3306}}
+  - {id: own-1214, at: initial, kind: config, file: acl.conf, line: 10234, stmt: {type: acl, devices: tor-1214, priority: 200, action: deny, src: 'rack:1214', dst: any, port: 3306}}
+  - {id: own-1216, at: initial, kind: config, file: acl.conf, line: 10235, stmt: {type: acl, devices: tor-1216, priority: 200, action: deny, src: 'rack:1216', dst: any, port: 3306}}
+  - {id: own-1217, at: initial, kind: config, file: acl.conf, line: 10236, stmt: {type: acl, devices: tor-1217, priority: 200, action: deny, src: 'rack:3611', dst: 'rack:1217'}}
+  - {id: own-1218, at: initial, kind: config, file: acl.conf, line: 10237, stmt: {type: acl, devices: tor-1218, priority: 200, action: deny, src: 'rack:1218', dst: any, port: 3306}}
+  - {id: own-1220, at: initial, kind: config, file: acl.conf, line: 10238, stmt: {type: acl, devices: tor-1220, priority: 200, action: deny, src: 'rack:1220', dst: any, port: 3306}}
+  - {id: own-1234, at: initial, kind: config, file: acl.conf, line: 10239, stmt: {type: acl, devices: tor-1234, priority: 200, action: deny, src: 'rack:1234', dst: any, port: 3306}}
+  - {id: own-1239, at: initial, kind: config, file: acl.conf, line: 10240, stmt: {type: acl, devices: tor-1239, priority: 200, action: deny, src: 'rack:5264', dst: 'rack:1239'}}
+  - {id: own-1242, at: initial, kind: config, file: acl.conf, line: 10241, stmt: {type: acl, devices: tor-1242, priority: 200, action: deny, src: 'rack:1242', dst: any, port: 3306}}
+  - {id: own-1247, at: initial, kind: config, file: acl.conf, line: 10242, stmt: {type: acl, devices: tor-1247, priority: 200, action: deny, src: 'rack:1247', dst: any, port: 3306}}
+  - {id: own-1249, at: initial, kind: config, file: acl.conf, line: 10243, stmt: {type: acl, devices: tor-1249, priority: 200, action: deny, src: 'rack:1249', dst: any, port: 3306}}
+  - {id: own-1259, at: initial, kind: config, file: acl.conf, line: 10244, stmt: {type: acl, devices: tor-1259, priority: 200, action: deny, src: 'rack:4561', dst: 'rack:1259'}}
+  - {id: own-1262, at: initial, kind: config, file: acl.conf, line: 10245, stmt: {type: acl, devices: tor-1262, priority: 200, action: deny, src: 'rack:1262', dst: any, port: 3306}}
+  - {id: own-1263, at: initial, kind: config, file: acl.conf, line: 10246, stmt: {type: acl, devices: tor-1263, priority: 200, action: deny, src: 'rack:1263', dst: any, port: 3306}}
+  - {id: own-1266, at: initial, kind: config, file: acl.conf, line: 10247, stmt: {type: acl, devices: tor-1266, priority: 200, action: deny, src: 'rack:1266', dst: any, port: 3306}}
+  - {id: own-1271, at: initial, kind: config, file: acl.conf, line: 10248, stmt: {type: acl, devices: tor-1271, priority: 200, action: deny, src: 'rack:5149', dst: 'rack:1271'}}
+  - {id: own-1272, at: initial, kind: config, file: acl.conf, line: 10249, stmt: {type: acl, devices: tor-1272, priority: 200, action: deny, src: 'rack:1272', dst: any, port: 3306}}
+  - {id: own-1274, at: initial, kind: config, file: acl.conf, line: 10250, stmt: {type: acl, devices: tor-1274, priority: 200, action: deny, src: 'rack:1274', dst: any, port: 3306}}
+  - {id: own-1278, at: initial, kind: config, file: acl.conf, line: 10251, stmt: {type: acl, devices: tor-1278, priority: 200, action: deny, src: 'rack:1278', dst: any, port: 3306}}
+  - {id: own-1290, at: initial, kind: config, file: acl.conf, line: 10252, stmt: {type: acl, devices: tor-1290, priority: 200, action: deny, src: 'rack:4937', dst: 'rack:1290'}}
+  - {id: own-1298, at: initial, kind: config, file: acl.conf, line: 10253, stmt: {type: acl, devices: tor-1298, priority: 200, action: deny, src: 'rack:1298', dst: any, port: 3306}}
+  - {id: own-1299, at: initial, kind: config, file: acl.conf, line: 10254, stmt: {type: acl, devices: tor-1299, priority: 200, action: deny, src: 'rack:1299', dst: any, port: 3306}}
+  - {id: own-1304, at: initial, kind: config, file: acl.conf, line: 10255, stmt: {type: acl, devices: tor-1304, priority: 200, action: deny, src: 'rack:1304', dst: any, port: 3306}}
+  - {id: own-1309, at: initial, kind: config, file: acl.conf, line: 10256, stmt: {type: acl, devices: tor-1309, priority: 200, action: deny, src: 'rack:1385', dst: 'rack:1309'}}
+  - {id: own-1321, at: initial, kind: config, file: acl.conf, line: 10257, stmt: {type: acl, devices: tor-1321, priority: 200, action: deny, src: 'rack:1321', dst: any, port: 3306}}
+  - {id: own-1325, at: initial, kind: config, file: acl.conf, line: 10258, stmt: {type: acl, devices: tor-1325, priority: 200, action: deny, src: 'rack:1325', dst: any, port: 3306}}
+  - {id: own-1326, at: initial, kind: config, file: acl.conf, line: 10259, stmt: {type: acl, devices: tor-1326, priority: 200, action: deny, src: 'rack:1326', dst: any, port: 3306}}
+  - {id: own-1332, at: initial, kind: config, file: acl.conf, line: 10260, stmt: {type: acl, devices: tor-1332, priority: 200, action: deny, src: 'rack:1352', dst: 'rack:1332'}}
+  - {id: own-1339, at: initial, kind: config, file: acl.conf, line: 10261, stmt: {type: acl, devices: tor-1339, priority: 200, action: deny, src: 'rack:1339', dst: any, port: 3306}}
+  - {id: own-1362, at: initial, kind: config, file: acl.conf, line: 10262, stmt: {type: acl, devices: tor-1362, priority: 200, action: deny, src: 'rack:1362', dst: any, port: 3306}}
+  - {id: own-1371, at: initial, kind: config, file: acl.conf, line: 10263, stmt: {type: acl, devices: tor-1371, priority: 200, action: deny, src: 'rack:1371', dst: any, port: 3306}}
+  - {id: own-1380, at: initial, kind: config, file: acl.conf, line: 10264, stmt: {type: acl, devices: tor-1380, priority: 200, action: deny, src: 'rack:656', dst: 'rack:1380'}}
+  - {id: own-1385, at: initial, kind: config, file: acl.conf, line: 10265, stmt: {type: acl, devices: tor-1385, priority: 200, action: deny, src: 'rack:1385', dst: any, port: 3306}}
+  - {id: own-1389, at: initial, kind: config, file: acl.conf, line: 10266, stmt: {type: acl, devices: tor-1389, priority: 200, action: deny, src: 'rack:1389', dst: any, port: 3306}}
+  - {id: own-1392, at: initial, kind: config, file: acl.conf, line: 10267, stmt: {type: acl, devices: tor-1392, priority: 200, action: deny, src: 'rack:1392', dst: any, port: 3306}}
+  - {id: own-1396, at: initial, kind: config, file: acl.conf, line: 10268, stmt: {type: acl, devices: tor-1396, priority: 200, action: deny, src: 'rack:4746', dst: 'rack:1396'}}
+  - {id: own-1398, at: initial, kind: config, file: acl.conf, line: 10269, stmt: {type: acl, devices: tor-1398, priority: 200, action: deny, src: 'rack:1398', dst: any, port: 3306}}
+  - {id: own-1402, at: initial, kind: config, file: acl.conf, line: 10270, stmt: {type: acl, devices: tor-1402, priority: 200, action: deny, src: 'rack:1402', dst: any, port: 3306}}
+  - {id: own-1403, at: initial, kind: config, file: acl.conf, line: 10271, stmt: {type: acl, devices: tor-1403, priority: 200, action: deny, src: 'rack:1403', dst: any, port: 3306}}
+  - {id: own-1407, at: initial, kind: config, file: acl.conf, line: 10272, stmt: {type: acl, devices: tor-1407, priority: 200, action: deny, src: 'rack:3462', dst: 'rack:1407'}}
+  - {id: own-1409, at: initial, kind: config, file: acl.conf, line: 10273, stmt: {type: acl, devices: tor-1409, priority: 200, action: deny, src: 'rack:1409', dst: any, port: 3306}}
+  - {id: own-1412, at: initial, kind: config, file: acl.conf, line: 10274, stmt: {type: acl, devices: tor-1412, priority: 200, action: deny, src: 'rack:1412', dst: any, port: 3306}}
+  - {id: own-1417, at: initial, kind: config, file: acl.conf, line: 10275, stmt: {type: acl, devices: tor-1417, priority: 200, action: deny, src: 'rack:1417', dst: any, port: 3306}}
+  - {id: own-1418, at: initial, kind: config, file: acl.conf, line: 10276, stmt: {type: acl, devices: tor-1418, priority: 200, action: deny, src: 'rack:4424', dst: 'rack:1418'}}
+  - {id: own-1419, at: initial, kind: config, file: acl.conf, line: 10277, stmt: {type: acl, devices: tor-1419, priority: 200, action: deny, src: 'rack:1419', dst: any, port: 3306}}
+  - {id: own-1421, at: initial, kind: config, file: acl.conf, line: 10278, stmt: {type: acl, devices: tor-1421, priority: 200, action: deny, src: 'rack:1421', dst: any, port: 3306}}
+  - {id: own-1426, at: initial, kind: config, file: acl.conf, line: 10279, stmt: {type: acl, devices: tor-1426, priority: 200, action: deny, src: 'rack:1426', dst: any, port: 3306}}
+  - {id: own-1427, at: initial, kind: config, file: acl.conf, line: 10280, stmt: {type: acl, devices: tor-1427, priority: 200, action: deny, src: 'rack:2356', dst: 'rack:1427'}}
+  - {id: own-1431, at: initial, kind: config, file: acl.conf, line: 10281, stmt: {type: acl, devices: tor-1431, priority: 200, action: deny, src: 'rack:1431', dst: any, port: 3306}}
+  - {id: own-1435, at: initial, kind: config, file: acl.conf, line: 10282, stmt: {type: acl, devices: tor-1435, priority: 200, action: deny, src: 'rack:1435', dst: any, port: 3306}}
+  - {id: own-1488, at: initial, kind: config, file: acl.conf, line: 10283, stmt: {type: acl, devices: tor-1488, priority: 200, action: deny, src: 'rack:1488', dst: any, port: 3306}}
+  - {id: own-1493, at: initial, kind: config, file: acl.conf, line: 10284, stmt: {type: acl, devices: tor-1493, priority: 200, action: deny, src: 'rack:3800', dst: 'rack:1493'}}
+  - {id: own-1500, at: initial, kind: config, file: acl.conf, line: 10285, stmt: {type: acl, devices: tor-1500, priority: 200, action: deny, src: 'rack:1500', dst: any, port: 3306}}
+  - {id: own-1501, at: initial, kind: config, file: acl.conf, line: 10286, stmt: {type: acl, devices: tor-1501, priority: 200, action: deny, src: 'rack:1501', dst: any, port: 3306}}
+  - {id: own-1509, at: initial, kind: config, file: acl.conf, line: 10287, stmt: {type: acl, devices: tor-1509, priority: 200, action: deny, src: 'rack:1509', dst: any, port: 3306}}
+  - {id: own-1538, at: initial, kind: config, file: acl.conf, line: 10288, stmt: {type: acl, devices: tor-1538, priority: 200, action: deny, src: 'rack:1656', dst: 'rack:1538'}}
+  - {id: own-1541, at: initial, kind: config, file: acl.conf, line: 10289, stmt: {type: acl, devices: tor-1541, priority: 200, action: deny, src: 'rack:1541', dst: any, port: 3306}}
+  - {id: own-1546, at: initial, kind: config, file: acl.conf, line: 10290, stmt: {type: acl, devices: tor-1546, priority: 200, action: deny, src: 'rack:1546', dst: any, port: 3306}}
+  - {id: own-1548, at: initial, kind: config, file: acl.conf, line: 10291, stmt: {type: acl, devices: tor-1548, priority: 200, action: deny, src: 'rack:1548', dst: any, port: 3306}}
+  - {id: own-1556, at: initial, kind: config, file: acl.conf, line: 10292, stmt: {type: acl, devices: tor-1556, priority: 200, action: deny, src: 'rack:2857', dst: 'rack:1556'}}
+  - {id: own-1561, at: initial, kind: config, file: acl.conf, line: 10293, stmt: {type: acl, devices: tor-1561, priority: 200, action: deny, src: 'rack:1561', dst: any, port: 3306}}
+  - {id: own-1564, at: initial, kind: config, file: acl.conf, line: 10294, stmt: {type: acl, devices: tor-1564, priority: 200, action: deny, src: 'rack:1564', dst: any, port: 3306}}
+  - {id: own-1583, at: initial, kind: config, file: acl.conf, line: 10295, stmt: {type: acl, devices: tor-1583, priority: 200, action: deny, src: 'rack:1583', dst: any, port: 3306}}
+  - {id: own-1584, at: initial, kind: config, file: acl.conf, line: 10296, stmt: {type: acl, devices: tor-1584, priority: 200, action: deny, src: 'rack:1046', dst: 'rack:1584'}}
+  - {id: own-1592, at: initial, kind: config, file: acl.conf, line: 10297, stmt: {type: acl, devices: tor-1592, priority: 200, action: deny, src: 'rack:1592', dst: any, port: 3306}}
+  - {id: own-1595, at: initial, kind: config, file: acl.conf, line: 10298, stmt: {type: acl, devices: tor-1595, priority: 200, action: deny, src: 'rack:1595', dst: any, port: 3306}}
+  - {id: own-1602, at: initial, kind: config, file: acl.conf, line: 10299, stmt: {type: acl, devices: tor-1602, priority: 200, action: deny, src: 'rack:1602', dst: any, port: 3306}}
+  - {id: own-1604, at: initial, kind: config, file: acl.conf, line: 10300, stmt: {type: acl, devices: tor-1604, priority: 200, action: deny, src: 'rack:70', dst: 'rack:1604'}}
+  - {id: own-1609, at: initial, kind: config, file: acl.conf, line: 10301, stmt: {type: acl, devices: tor-1609, priority: 200, action: deny, src: 'rack:1609', dst: any, port: 3306}}
+  - {id: own-1618, at: initial, kind: config, file: acl.conf, line: 10302, stmt: {type: acl, devices: tor-1618, priority: 200, action: deny, src: 'rack:1618', dst: any, port: 3306}}
+  - {id: own-1619, at: initial, kind: config, file: acl.conf, line: 10303, stmt: {type: acl, devices: tor-1619, priority: 200, action: deny, src: 'rack:1619', dst: any, port: 3306}}
+  - {id: own-1624, at: initial, kind: config, file: acl.conf, line: 10304, stmt: {type: acl, devices: tor-1624, priority: 200, action: deny, src: 'rack:2983', dst: 'rack:1624'}}
+  - {id: own-1625, at: initial, kind: config, file: acl.conf, line: 10305, stmt: {type: acl, devices: tor-1625, priority: 200, action: deny, src: 'rack:1625', dst: any, port: 3306}}
+  - {id: own-1637, at: initial, kind: config, file: acl.conf, line: 10306, stmt: {type: acl, devices: tor-1637, priority: 200, action: deny, src: 'rack:1637', dst: any, port: 3306}}
+  - {id: own-1639, at: initial, kind: config, file: acl.conf, line: 10307, stmt: {type: acl, devices: tor-1639, priority: 200, action: deny, src: 'rack:1639', dst: any, port: 3306}}
+  - {id: own-1640, at: initial, kind: config, file: acl.conf, line: 10308, stmt: {type: acl, devices: tor-1640, priority: 200, action: deny, src: 'rack:4980', dst: 'rack:1640'}}
+  - {id: own-1644, at: initial, kind: config, file: acl.conf, line: 10309, stmt: {type: acl, devices: tor-1644, priority: 200, action: deny, src: 'rack:1644', dst: any, port: 3306}}
+  - {id: own-1645, at: initial, kind: config, file: acl.conf, line: 10310, stmt: {type: acl, devices: tor-1645, priority: 200, action: deny, src: 'rack:1645', dst: any, port: 3306}}
+  - {id: own-1646, at: initial, kind: config, file: acl.conf, line: 10311, stmt: {type: acl, devices: tor-1646, priority: 200, action: deny, src: 'rack:1646', dst: any, port: 3306}}
+  - {id: own-1663, at: initial, kind: config, file: acl.conf, line: 10312, stmt: {type: acl, devices: tor-1663, priority: 200, action: deny, src: 'rack:1145', dst: 'rack:1663'}}
+  - {id: own-1667, at: initial, kind: config, file: acl.conf, line: 10313, stmt: {type: acl, devices: tor-1667, priority: 200, action: deny, src: 'rack:1667', dst: any, port: 3306}}
+  - {id: own-1678, at: initial, kind: config, file: acl.conf, line: 10314, stmt: {type: acl, devices: tor-1678, priority: 200, action: deny, src: 'rack:1678', dst: any, port: 3306}}
+  - {id: own-1679, at: initial, kind: config, file: acl.conf, line: 10315, stmt: {type: acl, devices: tor-1679, priority: 200, action: deny, src: 'rack:1679', dst: any, port: 3306}}
+  - {id: own-1681, at: initial, kind: config, file: acl.conf, line: 10316, stmt: {type: acl, devices: tor-1681, priority: 200, action: deny, src: 'rack:4252', dst: 'rack:1681'}}
+  - {id: own-1686, at: initial, kind: config, file: acl.conf, line: 10317, stmt: {type: acl, devices: tor-1686, priority: 200, action: deny, src: 'rack:1686', dst: any, port: 3306}}
+  - {id: own-1691, at: initial, kind: config, file: acl.conf, line: 10318, stmt: {type: acl, devices: tor-1691, priority: 200, action: deny, src: 'rack:1691', dst: any, port: 3306}}
+  - {id: own-1696, at: initial, kind: config, file: acl.conf, line: 10319, stmt: {type: acl, devices: tor-1696, priority: 200, action: deny, src: 'rack:1696', dst: any, port: 3306}}
+  - {id: own-1699, at: initial, kind: config, file: acl.conf, line: 10320, stmt: {type: acl, devices: tor-1699, priority: 200, action: deny, src: 'rack:3143', dst: 'rack:1699'}}
+  - {id: own-1702, at: initial, kind: config, file: acl.conf, line: 10321, stmt: {type: acl, devices: tor-1702, priority: 200, action: deny, src: 'rack:1702', dst: any, port: 3306}}
+  - {id: own-1705, at: initial, kind: config, file: acl.conf, line: 10322, stmt: {type: acl, devices: tor-1705, priority: 200, action: deny, src: 'rack:1705', dst: any, port: 3306}}
+  - {id: own-1706, at: initial, kind: config, file: acl.conf, line: 10323, stmt: {type: acl, devices: tor-1706, priority: 200, action: deny, src: 'rack:1706', dst: any, port: 3306}}
+  - {id: own-1709, at: initial, kind: config, file: acl.conf, line: 10324, stmt: {type: acl, devices: tor-1709, priority: 200, action: deny, src: 'rack:2567', dst: 'rack:1709'}}
+  - {id: own-1713, at: initial, kind: config, file: acl.conf, line: 10325, stmt: {type: acl, devices: tor-1713, priority: 200, action: deny, src: 'rack:1713', dst: any, port: 3306}}
+  - {id: own-1716, at: initial, kind: config, file: acl.conf, line: 10326, stmt: {type: acl, devices: tor-1716, priority: 200, action: deny, src: 'rack:1716', dst: any, port: 3306}}
+  - {id: own-1717, at: initial, kind: config, file: acl.conf, line: 10327, stmt: {type: acl, devices: tor-1717, priority: 200, action: deny, src: 'rack:1717', dst: any, port: 3306}}
+  - {id: own-1721, at: initial, kind: config, file: acl.conf, line: 10328, stmt: {type: acl, devices: tor-1721, priority: 200, action: deny, src: 'rack:5322', dst: 'rack:1721'}}
+  - {id: own-1731, at: initial, kind: config, file: acl.conf, line: 10329, stmt: {type: acl, devices: tor-1731, priority: 200, action: deny, src: 'rack:1731', dst: any, port: 3306}}
+  - {id: own-1732, at: initial, kind: config, file: acl.conf, line: 10330, stmt: {type: acl, devices: tor-1732, priority: 200, action: deny, src: 'rack:1732', dst: any, port: 3306}}
+  - {id: own-1736, at: initial, kind: config, file: acl.conf, line: 10331, stmt: {type: acl, devices: tor-1736, priority: 200, action: deny, src: 'rack:1736', dst: any, port: 3306}}
+  - {id: own-1737, at: initial, kind: config, file: acl.conf, line: 10332, stmt: {type: acl, devices: tor-1737, priority: 200, action: deny, src: 'rack:661', dst: 'rack:1737'}}
+  - {id: own-1738, at: initial, kind: config, file: acl.conf, line: 10333, stmt: {type: acl, devices: tor-1738, priority: 200, action: deny, src: 'rack:1738', dst: any, port: 3306}}
+  - {id: own-1748, at: initial, kind: config, file: acl.conf, line: 10334, stmt: {type: acl, devices: tor-1748, priority: 200, action: deny, src: 'rack:1748', dst: any, port: 3306}}
+  - {id: own-1762, at: initial, kind: config, file: acl.conf, line: 10335, stmt: {type: acl, devices: tor-1762, priority: 200, action: deny, src: 'rack:1762', dst: any, port: 3306}}
+  - {id: own-1768, at: initial, kind: config, file: acl.conf, line: 10336, stmt: {type: acl, devices: tor-1768, priority: 200, action: deny, src: 'rack:4524', dst: 'rack:1768'}}
+  - {id: own-1778, at: initial, kind: config, file: acl.conf, line: 10337, stmt: {type: acl, devices: tor-1778, priority: 200, action: deny, src: 'rack:1778', dst: any, port: 3306}}
+  - {id: own-1779, at: initial, kind: config, file: acl.conf, line: 10338, stmt: {type: acl, devices: tor-1779, priority: 200, action: deny, src: 'rack:1779', dst: any, port: 3306}}
+  - {id: own-1781, at: initial, kind: config, file: acl.conf, line: 10339, stmt: {type: acl, devices: tor-1781, priority: 200, action: deny, src: 'rack:1781', dst: any, port: 3306}}
+  - {id: own-1785, at: initial, kind: config, file: acl.conf, line: 10340, stmt: {type: acl, devices: tor-1785, priority: 200, action: deny, src: 'rack:4851', dst: 'rack:1785'}}
+  - {id: own-1792, at: initial, kind: config, file: acl.conf, line: 10341, stmt: {type: acl, devices: tor-1792, priority: 200, action: deny, src: 'rack:1792', dst: any, port: 3306}}
+  - {id: own-1793, at: initial, kind: config, file: acl.conf, line: 10342, stmt: {type: acl, devices: tor-1793, priority: 200, action: deny, src: 'rack:1793', dst: any, port: 3306}}
+  - {id: own-1801, at: initial, kind: config, file: acl.conf, line: 10343, stmt: {type: acl, devices: tor-1801, priority: 200, action: deny, src: 'rack:1801', dst: any, port: 3306}}
+  - {id: own-1803, at: initial, kind: config, file: acl.conf, line: 10344, stmt: {type: acl, devices: tor-1803, priority: 200, action: deny, src: 'rack:2490', dst: 'rack:1803'}}
+  - {id: own-1805, at: initial, kind: config, file: acl.conf, line: 10345, stmt: {type: acl, devices: tor-1805, priority: 200, action: deny, src: 'rack:1805', dst: any, port: 3306}}
+  - {id: own-1819, at: initial, kind: config, file: acl.conf, line: 10346, stmt: {type: acl, devices: tor-1819, priority: 200, action: deny, src: 'rack:1819', dst: any, port: 3306}}
+  - {id: own-1827, at: initial, kind: config, file: acl.conf, line: 10347, stmt: {type: acl, devices: tor-1827, priority: 200, action: deny, src: 'rack:1827', dst: any, port: 3306}}
+  - {id: own-1831, at: initial, kind: config, file: acl.conf, line: 10348, stmt: {type: acl, devices: tor-1831, priority: 200, action: deny, src: 'rack:1810', dst: 'rack:1831'}}
+  - {id: own-1836, at: initial, kind: config, file: acl.conf, line: 10349, stmt: {type: acl, devices: tor-1836, priority: 200, action: deny, src: 'rack:1836', dst: any, port: 3306}}
+  - {id: own-1846, at: initial, kind: config, file: acl.conf, line: 10350, stmt: {type: acl, devices: tor-1846, priority: 200, action: deny, src: 'rack:1846', dst: any, port: 3306}}
+  - {id: own-1847, at: initial, kind: config, file: acl.conf, line: 10351, stmt: {type: acl, devices: tor-1847, priority: 200, action: deny, src: 'rack:1847', dst: any, port: 3306}}
+  - {id: own-1848, at: initial, kind: config, file: acl.conf, line: 10352, stmt: {type: acl, devices: tor-1848, priority: 200, action: deny, src: 'rack:3877', dst: 'rack:1848'}}
+  - {id: own-1849, at: initial, kind: config, file: acl.conf, line: 10353, stmt: {type: acl, devices: tor-1849, priority: 200, action: deny, src: 'rack:1849', dst: any, port: 3306}}
+  - {id: own-1853, at: initial, kind: config, file: acl.conf, line: 10354, stmt: {type: acl, devices: tor-1853, priority: 200, action: deny, src: 'rack:1853', dst: any, port: 3306}}
+  - {id: own-1871, at: initial, kind: config, file: acl.conf, line: 10355, stmt: {type: acl, devices: tor-1871, priority: 200, action: deny, src: 'rack:1871', dst: any, port: 3306}}
+  - {id: own-1874, at: initial, kind: config, file: acl.conf, line: 10356, stmt: {type: acl, devices: tor-1874, priority: 200, action: deny, src: 'rack:4479', dst: 'rack:1874'}}
+  - {id: own-1880, at: initial, kind: config, file: acl.conf, line: 10357, stmt: {type: acl, devices: tor-1880, priority: 200, action: deny, src: 'rack:1880', dst: any, port: 3306}}
+  - {id: own-1882, at: initial, kind: config, file: acl.conf, line: 10358, stmt: {type: acl, devices: tor-1882, priority: 200, action: deny, src: 'rack:1882', dst: any, port: 3306}}
+  - {id: own-1887, at: initial, kind: config, file: acl.conf, line: 10359, stmt: {type: acl, devices: tor-1887, priority: 200, action: deny, src: 'rack:1887', dst: any, port: 3306}}
+  - {id: own-1892, at: initial, kind: config, file: acl.conf, line: 10360, stmt: {type: acl, devices: tor-1892, priority: 200, action: deny, src: 'rack:3935', dst: 'rack:1892'}}
+  - {id: own-1901, at: initial, kind: config, file: acl.conf, line: 10361, stmt: {type: acl, devices: tor-1901, priority: 200, action: deny, src: 'rack:1901', dst: any, port: 3306}}
+  - {id: own-1905, at: initial, kind: config, file: acl.conf, line: 10362, stmt: {type: acl, devices: tor-1905, priority: 200, action: deny, src: 'rack:1905', dst: any, port: 3306}}
+  - {id: own-1906, at: initial, kind: config, file: acl.conf, line: 10363, stmt: {type: acl, devices: tor-1906, priority: 200, action: deny, src: 'rack:1906', dst: any, port: 3306}}
+  - {id: own-1909, at: initial, kind: config, file: acl.conf, line: 10364, stmt: {type: acl, devices: tor-1909, priority: 200, action: deny, src: 'rack:1374', dst: 'rack:1909'}}
+  - {id: own-1911, at: initial, kind: config, file: acl.conf, line: 10365, stmt: {type: acl, devices: tor-1911, priority: 200, action: deny, src: 'rack:1911', dst: any, port: 3306}}
+  - {id: own-1915, at: initial, kind: config, file: acl.conf, line: 10366, stmt: {type: acl, devices: tor-1915, priority: 200, action: deny, src: 'rack:1915', dst: any, port: 3306}}
+  - {id: own-1924, at: initial, kind: config, file: acl.conf, line: 10367, stmt: {type: acl, devices: tor-1924, priority: 200, action: deny, src: 'rack:1924', dst: any, port: 3306}}
+  - {id: own-1944, at: initial, kind: config, file: acl.conf, line: 10368, stmt: {type: acl, devices: tor-1944, priority: 200, action: deny, src: 'rack:2312', dst: 'rack:1944'}}
+  - {id: own-1949, at: initial, kind: config, file: acl.conf, line: 10369, stmt: {type: acl, devices: tor-1949, priority: 200, action: deny, src: 'rack:1949', dst: any, port: 3306}}
+  - {id: own-1951, at: initial, kind: config, file: acl.conf, line: 10370, stmt: {type: acl, devices: tor-1951, priority: 200, action: deny, src: 'rack:1951', dst: any, port: 3306}}
+  - {id: own-1955, at: initial, kind: config, file: acl.conf, line: 10371, stmt: {type: acl, devices: tor-1955, priority: 200, action: deny, src: 'rack:1955', dst: any, port: 3306}}
+  - {id: own-1962, at: initial, kind: config, file: acl.conf, line: 10372, stmt: {type: acl, devices: tor-1962, priority: 200, action: deny, src: 'rack:2353', dst: 'rack:1962'}}
+  - {id: own-1963, at: initial, kind: config, file: acl.conf, line: 10373, stmt: {type: acl, devices: tor-1963, priority: 200, action: deny, src: 'rack:1963', dst: any, port: 3306}}
+  - {id: own-1964, at: initial, kind: config, file: acl.conf, line: 10374, stmt: {type: acl, devices: tor-1964, priority: 200, action: deny, src: 'rack:1964', dst: any, port: 3306}}
+  - {id: own-1975, at: initial, kind: config, file: acl.conf, line: 10375, stmt: {type: acl, devices: tor-1975, priority: 200, action: deny, src: 'rack:1975', dst: any, port: 3306}}
+  - {id: own-1985, at: initial, kind: config, file: acl.conf, line: 10376, stmt: {type: acl, devices: tor-1985, priority: 200, action: deny, src: 'rack:1088', dst: 'rack:1985'}}
+  - {id: own-1995, at: initial, kind: config, file: acl.conf, line: 10377, stmt: {type: acl, devices: tor-1995, priority: 200, action: deny, src: 'rack:1995', dst: any, port: 3306}}
+  - {id: own-1997, at: initial, kind: config, file: acl.conf, line: 10378, stmt: {type: acl, devices: tor-1997, priority: 200, action: deny, src: 'rack:1997', dst: any, port: 3306}}
+  - {id: own-2002, at: initial, kind: config, file: acl.conf, line: 10379, stmt: {type: acl, devices: tor-2002, priority: 200, action: deny, src: 'rack:2002', dst: any, port: 3306}}
+  - {id: own-2012, at: initial, kind: config, file: acl.conf, line: 10380, stmt: {type: acl, devices: tor-2012, priority: 200, action: deny, src: 'rack:628', dst: 'rack:2012'}}
+  - {id: own-2027, at: initial, kind: config, file: acl.conf, line: 10381, stmt: {type: acl, devices: tor-2027, priority: 200, action: deny, src: 'rack:2027', dst: any, port: 3306}}
+  - {id: own-2043, at: initial, kind: config, file: acl.conf, line: 10382, stmt: {type: acl, devices: tor-2043, priority: 200, action: deny, src: 'rack:2043', dst: any, port: 3306}}
+  - {id: own-2046, at: initial, kind: config, file: acl.conf, line: 10383, stmt: {type: acl, devices: tor-2046, priority: 200, action: deny, src: 'rack:2046', dst: any, port: 3306}}
+  - {id: own-2047, at: initial, kind: config, file: acl.conf, line: 10384, stmt: {type: acl, devices: tor-2047, priority: 200, action: deny, src: 'rack:1261', dst: 'rack:2047'}}
+  - {id: own-2048, at: initial, kind: config, file: acl.conf, line: 10385, stmt: {type: acl, devices: tor-2048, priority: 200, action: deny, src: 'rack:2048', dst: any, port: 3306}}
+  - {id: own-2049, at: initial, kind: config, file: acl.conf, line: 10386, stmt: {type: acl, devices: tor-2049, priority: 200, action: deny, src: 'rack:2049', dst: any, port: 3306}}
+  - {id: own-2052, at: initial, kind: config, file: acl.conf, line: 10387, stmt: {type: acl, devices: tor-2052, priority: 200, action: deny, src: 'rack:2052', dst: any, port: 3306}}
+  - {id: own-2053, at: initial, kind: config, file: acl.conf, line: 10388, stmt: {type: acl, devices: tor-2053, priority: 200, action: deny, src: 'rack:5240', dst: 'rack:2053'}}
+  - {id: own-2058, at: initial, kind: config, file: acl.conf, line: 10389, stmt: {type: acl, devices: tor-2058, priority: 200, action: deny, src: 'rack:2058', dst: any, port: 3306}}
+  - {id: own-2061, at: initial, kind: config, file: acl.conf, line: 10390, stmt: {type: acl, devices: tor-2061, priority: 200, action: deny, src: 'rack:2061', dst: any, port: 3306}}
+  - {id: own-2063, at: initial, kind: config, file: acl.conf, line: 10391, stmt: {type: acl, devices: tor-2063, priority: 200, action: deny, src: 'rack:2063', dst: any, port: 3306}}
+  - {id: own-2066, at: initial, kind: config, file: acl.conf, line: 10392, stmt: {type: acl, devices: tor-2066, priority: 200, action: deny, src: 'rack:4793', dst: 'rack:2066'}}
+  - {id: own-2071, at: initial, kind: config, file: acl.conf, line: 10393, stmt: {type: acl, devices: tor-2071, priority: 200, action: deny, src: 'rack:2071', dst: any, port: 3306}}
+  - {id: own-2074, at: initial, kind: config, file: acl.conf, line: 10394, stmt: {type: acl, devices: tor-2074, priority: 200, action: deny, src: 'rack:2074', dst: any, port: 3306}}
+  - {id: own-2077, at: initial, kind: config, file: acl.conf, line: 10395, stmt: {type: acl, devices: tor-2077, priority: 200, action: deny, src: 'rack:2077', dst: any, port: 3306}}
+  - {id: own-2092, at: initial, kind: config, file: acl.conf, line: 10396, stmt: {type: acl, devices: tor-2092, priority: 200, action: deny, src: 'rack:3106', dst: 'rack:2092'}}
+  - {id: own-2096, at: initial, kind: config, file: acl.conf, line: 10397, stmt: {type: acl, devices: tor-2096, priority: 200, action: deny, src: 'rack:2096', dst: any, port: 3306}}
+  - {id: own-2117, at: initial, kind: config, file: acl.conf, line: 10398, stmt: {type: acl, devices: tor-2117, priority: 200, action: deny, src: 'rack:2117', dst: any, port: 3306}}
+  - {id: own-2122, at: initial, kind: config, file: acl.conf, line: 10399, stmt: {type: acl, devices: tor-2122, priority: 200, action: deny, src: 'rack:2122', dst: any, port: 3306}}
+  - {id: own-2126, at: initial, kind: config, file: acl.conf, line: 10400, stmt: {type: acl, devices: tor-2126, priority: 200, action: deny, src: 'rack:353', dst: 'rack:2126'}}
+  - {id: own-2148, at: initial, kind: config, file: acl.conf, line: 10401, stmt: {type: acl, devices: tor-2148, priority: 200, action: deny, src: 'rack:2148', dst: any, port: 3306}}
+  - {id: own-2151, at: initial, kind: config, file: acl.conf, line: 10402, stmt: {type: acl, devices: tor-2151, priority: 200, action: deny, src: 'rack:2151', dst: any, port: 3306}}
+  - {id: own-2152, at: initial, kind: config, file: acl.conf, line: 10403, stmt: {type: acl, devices: tor-2152, priority: 200, action: deny, src: 'rack:2152', dst: any, port: 3306}}
+  - {id: own-2158, at: initial, kind: config, file: acl.conf, line: 10404, stmt: {type: acl, devices: tor-2158, priority: 200, action: deny, src: 'rack:4499', dst: 'rack:2158'}}
+  - {id: own-2166, at: initial, kind: config, file: acl.conf, line: 10405, stmt: {type: acl, devices: tor-2166, priority: 200, action: deny, src: 'rack:2166', dst: any, port: 3306}}
+  - {id: own-2173, at: initial, kind: config, file: acl.conf, line: 10406, stmt: {type: acl, devices: tor-2173, priority: 200, action: deny, src: 'rack:2173', dst: any, port: 3306}}
+  - {id: own-2177, at: initial, kind: config, file: acl.conf, line: 10407, stmt: {type: acl, devices: tor-2177, priority: 200, action: deny, src: 'rack:2177', dst: any, port: 3306}}
+  - {id: own-2179, at: initial, kind: config, file: acl.conf, line: 10408, stmt: {type: acl, devices: tor-2179, priority: 200, action: deny, src: 'rack:3195', dst: 'rack:2179'}}
+  - {id: own-2180, at: initial, kind: config, file: acl.conf, line: 10409, stmt: {type: acl, devices: tor-2180, priority: 200, action: deny, src: 'rack:2180', dst: any, port: 3306}}
+  - {id: own-2192, at: initial, kind: config, file: acl.conf, line: 10410, stmt: {type: acl, devices: tor-2192, priority: 200, action: deny, src: 'rack:2192', dst: any, port: 3306}}
+  - {id: own-2194, at: initial, kind: config, file: acl.conf, line: 10411, stmt: {type: acl, devices: tor-2194, priority: 200, action: deny, src: 'rack:2194', dst: any, port: 3306}}
+  - {id: own-2200, at: initial, kind: config, file: acl.conf, line: 10412, stmt: {type: acl, devices: tor-2200, priority: 200, action: deny, src: 'rack:4744', dst: 'rack:2200'}}
+  - {id: own-2201, at: initial, kind: config, file: acl.conf, line: 10413, stmt: {type: acl, devices: tor-2201, priority: 200, action: deny, src: 'rack:2201', dst: any, port: 3306}}
+  - {id: own-2207, at: initial, kind: config, file: acl.conf, line: 10414, stmt: {type: acl, devices: tor-2207, priority: 200, action: deny, src: 'rack:2207', dst: any, port: 3306}}
+  - {id: own-2208, at: initial, kind: config, file: acl.conf, line: 10415, stmt: {type: acl, devices: tor-2208, priority: 200, action: deny, src: 'rack:2208', dst: any, port: 3306}}
+  - {id: own-2210, at: initial, kind: config, file: acl.conf, line: 10416, stmt: {type: acl, devices: tor-2210, priority: 200, action: deny, src: 'rack:634', dst: 'rack:2210'}}
+  - {id: own-2214, at: initial, kind: config, file: acl.conf, line: 10417, stmt: {type: acl, devices: tor-2214, priority: 200, action: deny, src: 'rack:2214', dst: any, port: 3306}}
+  - {id: own-2215, at: initial, kind: config, file: acl.conf, line: 10418, stmt: {type: acl, devices: tor-2215, priority: 200, action: deny, src: 'rack:2215', dst: any, port: 3306}}
+  - {id: own-2222, at: initial, kind: config, file: acl.conf, line: 10419, stmt: {type: acl, devices: tor-2222, priority: 200, action: deny, src: 'rack:2222', dst: any, port: 3306}}
+  - {id: own-2224, at: initial, kind: config, file: acl.conf, line: 10420, stmt: {type: acl, devices: tor-2224, priority: 200, action: deny, src: 'rack:4114', dst: 'rack:2224'}}
+  - {id: own-2227, at: initial, kind: config, file: acl.conf, line: 10421, stmt: {type: acl, devices: tor-2227, priority: 200, action: deny, src: 'rack:2227', dst: any, port: 3306}}
+  - {id: own-2228, at: initial, kind: config, file: acl.conf, line: 10422, stmt: {type: acl, devices: tor-2228, priority: 200, action: deny, src: 'rack:2228', dst: any, port: 3306}}
+  - {id: own-2236, at: initial, kind: config, file: acl.conf, line: 10423, stmt: {type: acl, devices: tor-2236, priority: 200, action: deny, src: 'rack:2236', dst: any, port: 3306}}
+  - {id: own-2240, at: initial, kind: config, file: acl.conf, line: 10424, stmt: {type: acl, devices: tor-2240, priority: 200, action: deny, src: 'rack:3271', dst: 'rack:2240'}}
+  - {id: own-2241, at: initial, kind: config, file: acl.conf, line: 10425, stmt: {type: acl, devices: tor-2241, priority: 200, action: deny, src: 'rack:2241', dst: any, port: 3306}}
+  - {id: own-2251, at: initial, kind: config, file: acl.conf, line: 10426, stmt: {type: acl, devices: tor-2251, priority: 200, action: deny, src: 'rack:2251', dst: any, port: 3306}}
+  - {id: own-2254, at: initial, kind: config, file: acl.conf, line: 10427, stmt: {type: acl, devices: tor-2254, priority: 200, action: deny, src: 'rack:2254', dst: any, port: 3306}}
+  - {id: own-2259, at: initial, kind: config, file: acl.conf, line: 10428, stmt: {type: acl, devices: tor-2259, priority: 200, action: deny, src: 'rack:4824', dst: 'rack:2259'}}
+  - {id: own-2261, at: initial, kind: config, file: acl.conf, line: 10429, stmt: {type: acl, devices: tor-2261, priority: 200, action: deny, src: 'rack:2261', dst: any, port: 3306}}
+  - {id: own-2273, at: initial, kind: config, file: acl.conf, line: 10430, stmt: {type: acl, devices: tor-2273, priority: 200, action: deny, src: 'rack:2273', dst: any, port: 3306}}
+  - {id: own-2291, at: initial, kind: config, file: acl.conf, line: 10431, stmt: {type: acl, devices: tor-2291, priority: 200, action: deny, src: 'rack:2291', dst: any, port: 3306}}
+  - {id: own-2298, at: initial, kind: config, file: acl.conf, line: 10432, stmt: {type: acl, devices: tor-2298, priority: 200, action: deny, src: 'rack:1', dst: 'rack:2298'}}
+  - {id: own-2308, at: initial, kind: config, file: acl.conf, line: 10433, stmt: {type: acl, devices: tor-2308, priority: 200, action: deny, src: 'rack:2308', dst: any, port: 3306}}
+  - {id: own-2310, at: initial, kind: config, file: acl.conf, line: 10434, stmt: {type: acl, devices: tor-2310, priority: 200, action: deny, src: 'rack:2310', dst: any, port: 3306}}
+  - {id: own-2312, at: initial, kind: config, file: acl.conf, line: 10435, stmt: {type: acl, devices: tor-2312, priority: 200, action: deny, src: 'rack:2312', dst: any, port: 3306}}
+  - {id: own-2316, at: initial, kind: config, file: acl.conf, line: 10436, stmt: {type: acl, devices: tor-2316, priority: 200, action: deny, src: 'rack:3881', dst: 'rack:2316'}}
+  - {id: own-2318, at: initial, kind: config, file: acl.conf, line: 10437, stmt: {type: acl, devices: tor-2318, priority: 200, action: deny, src: 'rack:2318', dst: any, port: 3306}}
+  - {id: own-2320, at: initial, kind: config, file: acl.conf, line: 10438, stmt: {type: acl, devices: tor-2320, priority: 200, action: deny, src: 'rack:2320', dst: any, port: 3306}}
+  - {id: own-2321, at: initial, kind: config, file: acl.conf, line: 10439, stmt: {type: acl, devices: tor-2321, priority: 200, action: deny, src: 'rack:2321', dst: any, port: 3306}}
+  - {id: own-2325, at: initial, kind: config, file: acl.conf, line: 10440, stmt: {type: acl, devices: tor-2325, priority: 200, action: deny, src: 'rack:1968', dst: 'rack:2325'}}
+  - {id: own-2331, at: initial, kind: config, file: acl.conf, line: 10441, stmt: {type: acl, devices: tor-2331, priority: 200, action: deny, src: 'rack:2331', dst: any, port: 3306}}
+  - {id: own-2332, at: initial, kind: config, file: acl.conf, line: 10442, stmt: {type: acl, devices: tor-2332, priority: 200, action: deny, src: 'rack:2332', dst: any, port: 3306}}
+  - {id: own-2339, at: initial, kind: config, file: acl.conf, line: 10443, stmt: {type: acl, devices: tor-2339, priority: 200, action: deny, src: 'rack:2339', dst: any, port: 3306}}
+  - {id: own-2343, at: initial, kind: config, file: acl.conf, line: 10444, stmt: {type: acl, devices: tor-2343, priority: 200, action: deny, src: 'rack:4523', dst: 'rack:2343'}}
+  - {id: own-2355, at: initial, kind: config, file: acl.conf, line: 10445, stmt: {type: acl, devices: tor-2355, priority: 200, action: deny, src: 'rack:2355', dst: any, port: 3306}}
+  - {id: own-2356, at: initial, kind: config, file: acl.conf, line: 10446, stmt: {type: acl, devices: tor-2356, priority: 200, action: deny, src: 'rack:2356', dst: any, port: 3306}}
+  - {id: own-2366, at: initial, kind: config, file: acl.conf, line: 10447, stmt: {type: acl, devices: tor-2366, priority: 200, action: deny, src: 'rack:2366', dst: any, port: 3306}}
+  - {id: own-2368, at: initial, kind: config, file: acl.conf, line: 10448, stmt: {type: acl, devices: tor-2368, priority: 200, action: deny, src: 'rack:4546', dst: 'rack:2368'}}
+  - {id: own-2377, at: initial, kind: config, file: acl.conf, line: 10449, stmt: {type: acl, devices: tor-2377, priority: 200, action: deny, src: 'rack:2377', dst: any, port: 3306}}
+  - {id: own-2382, at: initial, kind: config, file: acl.conf, line: 10450, stmt: {type: acl, devices: tor-2382, priority: 200, action: deny, src: 'rack:2382', dst: any, port: 3306}}
+  - {id: own-2384, at: initial, kind: config, file: acl.conf, line: 10451, stmt: {type: acl, devices: tor-2384, priority: 200, action: deny, src: 'rack:2384', dst: any, port: 3306}}
+  - {id: own-2394, at: initial, kind: config, file: acl.conf, line: 10452, stmt: {type: acl, devices: tor-2394, priority: 200, action: deny, src: 'rack:3074', dst: 'rack:2394'}}
+  - {id: own-2396, at: initial, kind: config, file: acl.conf, line: 10453, stmt: {type: acl, devices: tor-2396, priority: 200, action: deny, src: 'rack:2396', dst: any, port: 3306}}
+  - {id: own-2398, at: initial, kind: config, file: acl.conf, line: 10454, stmt: {type: acl, devices: tor-2398, priority: 200, action: deny, src: 'rack:2398', dst: any, port: 3306}}
+  - {id: own-2400, at: initial, kind: config, file: acl.conf, line: 10455, stmt: {type: acl, devices: tor-2400, priority: 200, action: deny, src: 'rack:2400', dst: any, port: 3306}}
+  - {id: own-2403, at: initial, kind: config, file: acl.conf, line: 10456, stmt: {type: acl, devices: tor-2403, priority: 200, action: deny, src: 'rack:750', dst: 'rack:2403'}}
+  - {id: own-2405, at: initial, kind: config, file: acl.conf, line: 10457, stmt: {type: acl, devices: tor-2405, priority: 200, action: deny, src: 'rack:2405', dst: any, port: 3306}}
+  - {id: own-2411, at: initial, kind: config, file: acl.conf, line: 10458, stmt: {type: acl, devices: tor-2411, priority: 200, action: deny, src: 'rack:2411', dst: any, port: 3306}}
+  - {id: own-2412, at: initial, kind: config, file: acl.conf, line: 10459, stmt: {type: acl, devices: tor-2412, priority: 200, action: deny, src: 'rack:2412', dst: any, port: 3306}}
+  - {id: own-2415, at: initial, kind: config, file: acl.conf, line: 10460, stmt: {type: acl, devices: tor-2415, priority: 200, action: deny, src: 'rack:4565', dst: 'rack:2415'}}
+  - {id: own-2419, at: initial, kind: config, file: acl.conf, line: 10461, stmt: {type: acl, devices: tor-2419, priority: 200, action: deny, src: 'rack:2419', dst: any, port: 3306}}
+  - {id: own-2424, at: initial, kind: config, file: acl.conf, line: 10462, stmt: {type: acl, devices: tor-2424, priority: 200, action: deny, src: 'rack:2424', dst: any, port: 3306}}
+  - {id: own-2425, at: initial, kind: config, file: acl.conf, line: 10463, stmt: {type: acl, devices: tor-2425, priority: 200, action: deny, src: 'rack:2425', dst: any, port: 3306}}
+  - {id: own-2427, at: initial, kind: config, file: acl.conf, line: 10464, stmt: {type: acl, devices: tor-2427, priority: 200, action: deny, src: 'rack:3952', dst: 'rack:2427'}}
+  - {id: own-2447, at: initial, kind: config, file: acl.conf, line: 10465, stmt: {type: acl, devices: tor-2447, priority: 200, action: deny, src: 'rack:2447', dst: any, port: 3306}}
+  - {id: own-2457, at: initial, kind: config, file: acl.conf, line: 10466, stmt: {type: acl, devices: tor-2457, priority: 200, action: deny, src: 'rack:2457', dst: any, port: 3306}}
+  - {id: own-2461, at: initial, kind: config, file: acl.conf, line: 10467, stmt: {type: acl, devices: tor-2461, priority: 200, action: deny, src: 'rack:2461', dst: any, port: 3306}}
+  - {id: own-2466, at: initial, kind: config, file: acl.conf, line: 10468, stmt: {type: acl, devices: tor-2466, priority: 200, action: deny, src: 'rack:4856', dst: 'rack:2466'}}
+  - {id: own-2469, at: initial, kind: config, file: acl.conf, line: 10469, stmt: {type: acl, devices: tor-2469, priority: 200, action: deny, src: 'rack:2469', dst: any, port: 3306}}
+  - {id: own-2470, at: initial, kind: config, file: acl.conf, line: 10470, stmt: {type: acl, devices: tor-2470, priority: 200, action: deny, src: 'rack:2470', dst: any, port: 3306}}
+  - {id: own-2475, at: initial, kind: config, file: acl.conf, line: 10471, stmt: {type: acl, devices: tor-2475, priority: 200, action: deny, src: 'rack:2475', dst: any, port: 3306}}
+  - {id: own-2476, at: initial, kind: config, file: acl.conf, line: 10472, stmt: {type: acl, devices: tor-2476, priority: 200, action: deny, src: 'rack:5304', dst: 'rack:2476'}}
+  - {id: own-2477, at: initial, kind: config, file: acl.conf, line: 10473, stmt: {type: acl, devices: tor-2477, priority: 200, action: deny, src: 'rack:2477', dst: any, port: 3306}}
+  - {id: own-2479, at: initial, kind: config, file: acl.conf, line: 10474, stmt: {type: acl, devices: tor-2479, priority: 200, action: deny, src: 'rack:2479', dst: any, port: 3306}}
+  - {id: own-2483, at: initial, kind: config, file: acl.conf, line: 10475, stmt: {type: acl, devices: tor-2483, priority: 200, action: deny, src: 'rack:2483', dst: any, port: 3306}}
+  - {id: own-2484, at: initial, kind: config, file: acl.conf, line: 10476, stmt: {type: acl, devices: tor-2484, priority: 200, action: deny, src: 'rack:4673', dst: 'rack:2484'}}
+  - {id: own-2489, at: initial, kind: config, file: acl.conf, line: 10477, stmt: {type: acl, devices: tor-2489, priority: 200, action: deny, src: 'rack:2489', dst: any, port: 3306}}
+  - {id: own-2490, at: initial, kind: config, file: acl.conf, line: 10478, stmt: {type: acl, devices: tor-2490, priority: 200, action: deny, src: 'rack:2490', dst: any, port: 3306}}
+  - {id: own-2497, at: initial, kind: config, file: acl.conf, line: 10479, stmt: {type: acl, devices: tor-2497, priority: 200, action: deny, src: 'rack:2497', dst: any, port: 3306}}
+  - {id: own-2501, at: initial, kind: config, file: acl.conf, line: 10480, stmt: {type: acl, devices: tor-2501, priority: 200, action: deny, src: 'rack:2107', dst: 'rack:2501'}}
+  - {id: own-2515, at: initial, kind: config, file: acl.conf, line: 10481, stmt: {type: acl, devices: tor-2515, priority: 200, action: deny, src: 'rack:2515', dst: any, port: 3306}}
+  - {id: own-2530, at: initial, kind: config, file: acl.conf, line: 10482, stmt: {type: acl, devices: tor-2530, priority: 200, action: deny, src: 'rack:2530', dst: any, port: 3306}}
+  - {id: own-2541, at: initial, kind: config, file: acl.conf, line: 10483, stmt: {type: acl, devices: tor-2541, priority: 200, action: deny, src: 'rack:2541', dst: any, port: 3306}}
+  - {id: own-2549, at: initial, kind: config, file: acl.conf, line: 10484, stmt: {type: acl, devices: tor-2549, priority: 200, action: deny, src: 'rack:4259', dst: 'rack:2549'}}
+  - {id: own-2560, at: initial, kind: config, file: acl.conf, line: 10485, stmt: {type: acl, devices: tor-2560, priority: 200, action: deny, src: 'rack:2560', dst: any, port: 3306}}
+  - {id: own-2563, at: initial, kind: config, file: acl.conf, line: 10486, stmt: {type: acl, devices: tor-2563, priority: 200, action: deny, src: 'rack:2563', dst: any, port: 3306}}
+  - {id: own-2567, at: initial, kind: config, file: acl.conf, line: 10487, stmt: {type: acl, devices: tor-2567, priority: 200, action: deny, src: 'rack:2567', dst: any, port: 3306}}
+  - {id: own-2573, at: initial, kind: config, file: acl.conf, line: 10488, stmt: {type: acl, devices: tor-2573, priority: 200, action: deny, src: 'rack:3814', dst: 'rack:2573'}}
+  - {id: own-2579, at: initial, kind: config, file: acl.conf, line: 10489, stmt: {type: acl, devices: tor-2579, priority: 200, action: deny, src: 'rack:2579', dst: any, port: 3306}}
+  - {id: own-2585, at: initial, kind: config, file: acl.conf, line: 10490, stmt: {type: acl, devices: tor-2585, priority: 200, action: deny, src: 'rack:2585', dst: any, port: 3306}}
+  - {id: own-2589, at: initial, kind: config, file: acl.conf, line: 10491, stmt: {type: acl, devices: tor-2589, priority: 200, action: deny, src: 'rack:2589', dst: any, port: 3306}}
+  - {id: own-2595, at: initial, kind: config, file: acl.conf, line: 10492, stmt: {type: acl, devices: tor-2595, priority: 200, action: deny, src: 'rack:692', dst: 'rack:2595'}}
+  - {id: own-2606, at: initial, kind: config, file: acl.conf, line: 10493, stmt: {type: acl, devices: tor-2606, priority: 200, action: deny, src: 'rack:2606', dst: any, port: 3306}}
+  - {id: own-2607, at: initial, kind: config, file: acl.conf, line: 10494, stmt: {type: acl, devices: tor-2607, priority: 200, action: deny, src: 'rack:2607', dst: any, port: 3306}}
+  - {id: own-2608, at: initial, kind: config, file: acl.conf, line: 10495, stmt: {type: acl, devices: tor-2608, priority: 200, action: deny, src: 'rack:2608', dst: any, port: 3306}}
+  - {id: own-2617, at: initial, kind: config, file: acl.conf, line: 10496, stmt: {type: acl, devices: tor-2617, priority: 200, action: deny, src: 'rack:2424', dst: 'rack:2617'}}
+  - {id: own-2636, at: initial, kind: config, file: acl.conf, line: 10497, stmt: {type: acl, devices: tor-2636, priority: 200, action: deny, src: 'rack:2636', dst: any, port: 3306}}
+  - {id: own-2639, at: initial, kind: config, file: acl.conf, line: 10498, stmt: {type: acl, devices: tor-2639, priority: 200, action: deny, src: 'rack:2639', dst: any, port: 3306}}
+  - {id: own-2643, at: initial, kind: config, file: acl.conf, line: 10499, stmt: {type: acl, devices: tor-2643, priority: 200, action: deny, src: 'rack:2643', dst: any, port: 3306}}
+  - {id: own-2645, at: initial, kind: config, file: acl.conf, line: 10500, stmt: {type: acl, devices: tor-2645, priority: 200, action: deny, src: 'rack:1168', dst: 'rack:2645'}}
+  - {id: own-2650, at: initial, kind: config, file: acl.conf, line: 10501, stmt: {type: acl, devices: tor-2650, priority: 200, action: deny, src: 'rack:2650', dst: any, port: 3306}}
+  - {id: own-2652, at: initial, kind: config, file: acl.conf, line: 10502, stmt: {type: acl, devices: tor-2652, priority: 200, action: deny, src: 'rack:2652', dst: any, port: 3306}}
+  - {id: own-2656, at: initial, kind: config, file: acl.conf, line: 10503, stmt: {type: acl, devices: tor-2656, priority: 200, action: deny, src: 'rack:2656', dst: any, port: 3306}}
+  - {id: own-2662, at: initial, kind: config, file: acl.conf, line: 10504, stmt: {type: acl, devices: tor-2662, priority: 200, action: deny, src: 'rack:679', dst: 'rack:2662'}}
+  - {id: own-2664, at: initial, kind: config, file: acl.conf, line: 10505, stmt: {type: acl, devices: tor-2664, priority: 200, action: deny, src: 'rack:2664', dst: any, port: 3306}}
+  - {id: own-2665, at: initial, kind: config, file: acl.conf, line: 10506, stmt: {type: acl, devices: tor-2665, priority: 200, action: deny, src: 'rack:2665', dst: any, port: 3306}}
+  - {id: own-2666, at: initial, kind: config, file: acl.conf, line: 10507, stmt: {type: acl, devices: tor-2666, priority: 200, action: deny, src: 'rack:2666', dst: any, port: 3306}}
+  - {id: own-2668, at: initial, kind: config, file: acl.conf, line: 10508, stmt: {type: acl, devices: tor-2668, priority: 200, action: deny, src: 'rack:4564', dst: 'rack:2668'}}
+  - {id: own-2670, at: initial, kind: config, file: acl.conf, line: 10509, stmt: {type: acl, devices: tor-2670, priority: 200, action: deny, src: 'rack:2670', dst: any, port: 3306}}
+  - {id: own-2671, at: initial, kind: config, file: acl.conf, line: 10510, stmt: {type: acl, devices: tor-2671, priority: 200, action: deny, src: 'rack:2671', dst: any, port: 3306}}
+  - {id: own-2674, at: initial, kind: config, file: acl.conf, line: 10511, stmt: {type: acl, devices: tor-2674, priority: 200, action: deny, src: 'rack:2674', dst: any, port: 3306}}
+  - {id: own-2675, at: initial, kind: config, file: acl.conf, line: 10512, stmt: {type: acl, devices: tor-2675, priority: 200, action: deny, src: 'rack:278', dst: 'rack:2675'}}
+  - {id: own-2682, at: initial, kind: config, file: acl.conf, line: 10513, stmt: {type: acl, devices: tor-2682, priority: 200, action: deny, src: 'rack:2682', dst: any, port: 3306}}
+  - {id: own-2684, at: initial, kind: config, file: acl.conf, line: 10514, stmt: {type: acl, devices: tor-2684, priority: 200, action: deny, src: 'rack:2684', dst: any, port: 3306}}
+  - {id: own-2694, at: initial, kind: config, file: acl.conf, line: 10515, stmt: {type: acl, devices: tor-2694, priority: 200, action: deny, src: 'rack:2694', dst: any, port: 3306}}
+  - {id: own-2696, at: initial, kind: config, file: acl.conf, line: 10516, stmt: {type: acl, devices: tor-2696, priority: 200, action: deny, src: 'rack:5337', dst: 'rack:2696'}}
+  - {id: own-2704, at: initial, kind: config, file: acl.conf, line: 10517, stmt: {type: acl, devices: tor-2704, priority: 200, action: deny, src: 'rack:2704', dst: any, port: 3306}}
+  - {id: own-2706, at: initial, kind: config, file: acl.conf, line: 10518, stmt: {type: acl, devices: tor-2706, priority: 200, action: deny, src: 'rack:2706', dst: any, port: 3306}}
+  - {id: own-2709, at: initial, kind: config, file: acl.conf, line: 10519, stmt: {type: acl, devices: tor-2709, priority: 200, action: deny, src: 'rack:2709', dst: any, port: 3306}}
+  - {id: own-2729, at: initial, kind: config, file: acl.conf, line: 10520, stmt: {type: acl, devices: tor-2729, priority: 200, action: deny, src: 'rack:685', dst: 'rack:2729'}}
+  - {id: own-2737, at: initial, kind: config, file: acl.conf, line: 10521, stmt: {type: acl, devices: tor-2737, priority: 200, action: deny, src: 'rack:2737', dst: any, port: 3306}}
+  - {id: own-2741, at: initial, kind: config, file: acl.conf, line: 10522, stmt: {type: acl, devices: tor-2741, priority: 200, action: deny, src: 'rack:2741', dst: any, port: 3306}}
+  - {id: own-2745, at: initial, kind: config, file: acl.conf, line: 10523, stmt: {type: acl, devices: tor-2745, priority: 200, action: deny, src: 'rack:2745', dst: any, port: 3306}}
+  - {id: own-2746, at: initial, kind: config, file: acl.conf, line: 10524, stmt: {type: acl, devices: tor-2746, priority: 200, action: deny, src: 'rack:4743', dst: 'rack:2746'}}
+  - {id: own-2750, at: initial, kind: config, file: acl.conf, line: 10525, stmt: {type: acl, devices: tor-2750, priority: 200, action: deny, src: 'rack:2750', dst: any, port: 3306}}
+  - {id: own-2754, at: initial, kind: config, file: acl.conf, line: 10526, stmt: {type: acl, devices: tor-2754, priority: 200, action: deny, src: 'rack:2754', dst: any, port: 3306}}
+  - {id: own-2755, at: initial, kind: config, file: acl.conf, line: 10527, stmt: {type: acl, devices: tor-2755, priority: 200, action: deny, src: 'rack:2755', dst: any, port: 3306}}
+  - {id: own-2762, at: initial, kind: config, file: acl.conf, line: 10528, stmt: {type: acl, devices: tor-2762, priority: 200, action: deny, src: 'rack:4095', dst: 'rack:2762'}}
+  - {id: own-2768, at: initial, kind: config, file: acl.conf, line: 10529, stmt: {type: acl, devices: tor-2768, priority: 200, action: deny, src: 'rack:2768', dst: any, port: 3306}}
+  - {id: own-2773, at: initial, kind: config, file: acl.conf, line: 10530, stmt: {type: acl, devices: tor-2773, priority: 200, action: deny, src: 'rack:2773', dst: any, port: 3306}}
+  - {id: own-2774, at: initial, kind: config, file: acl.conf, line: 10531, stmt: {type: acl, devices: tor-2774, priority: 200, action: deny, src: 'rack:2774', dst: any, port: 3306}}
+  - {id: own-2786, at: initial, kind: config, file: acl.conf, line: 10532, stmt: {type: acl, devices: tor-2786, priority: 200, action: deny, src: 'rack:1117', dst: 'rack:2786'}}
+  - {id: own-2803, at: initial, kind: config, file: acl.conf, line: 10533, stmt: {type: acl, devices: tor-2803, priority: 200, action: deny, src: 'rack:2803', dst: any, port: 3306}}
+  - {id: own-2808, at: initial, kind: config, file: acl.conf, line: 10534, stmt: {type: acl, devices: tor-2808, priority: 200, action: deny, src: 'rack:2808', dst: any, port: 3306}}
+  - {id: own-2822, at: initial, kind: config, file: acl.conf, line: 10535, stmt: {type: acl, devices: tor-2822, priority: 200, action: deny, src: 'rack:2822', dst: any, port: 3306}}
+  - {id: own-2825, at: initial, kind: config, file: acl.conf, line: 10536, stmt: {type: acl, devices: tor-2825, priority: 200, action: deny, src: 'rack:4570', dst: 'rack:2825'}}
+  - {id: own-2833, at: initial, kind: config, file: acl.conf, line: 10537, stmt: {type: acl, devices: tor-2833, priority: 200, action: deny, src: 'rack:2833', dst: any, port: 3306}}
+  - {id: own-2851, at: initial, kind: config, file: acl.conf, line: 10538, stmt: {type: acl, devices: tor-2851, priority: 200, action: deny, src: 'rack:2851', dst: any, port: 3306}}
+  - {id: own-2853, at: initial, kind: config, file: acl.conf, line: 10539, stmt: {type: acl, devices: tor-2853, priority: 200, action: deny, src: 'rack:2853', dst: any, port: 3306}}
+  - {id: own-2862, at: initial, kind: config, file: acl.conf, line: 10540, stmt: {type: acl, devices: tor-2862, priority: 200, action: deny, src: 'rack:2684', dst: 'rack:2862'}}
+  - {id: own-2865, at: initial, kind: config, file: acl.conf, line: 10541, stmt: {type: acl, devices: tor-2865, priority: 200, action: deny, src: 'rack:2865', dst: any, port: 3306}}
+  - {id: own-2868, at: initial, kind: config, file: acl.conf, line: 10542, stmt: {type: acl, devices: tor-2868, priority: 200, action: deny, src: 'rack:2868', dst: any, port: 3306}}
+  - {id: own-2877, at: initial, kind: config, file: acl.conf, line: 10543, stmt: {type: acl, devices: tor-2877, priority: 200, action: deny, src: 'rack:2877', dst: any, port: 3306}}
+  - {id: own-2881, at: initial, kind: config, file: acl.conf, line: 10544, stmt: {type: acl, devices: tor-2881, priority: 200, action: deny, src: 'rack:2772', dst: 'rack:2881'}}
+  - {id: own-2882, at: initial, kind: config, file: acl.conf, line: 10545, stmt: {type: acl, devices: tor-2882, priority: 200, action: deny, src: 'rack:2882', dst: any, port: 3306}}
+  - {id: own-2883, at: initial, kind: config, file: acl.conf, line: 10546, stmt: {type: acl, devices: tor-2883, priority: 200, action: deny, src: 'rack:2883', dst: any, port: 3306}}
+  - {id: own-2885, at: initial, kind: config, file: acl.conf, line: 10547, stmt: {type: acl, devices: tor-2885, priority: 200, action: deny, src: 'rack:2885', dst: any, port: 3306}}
+  - {id: own-2887, at: initial, kind: config, file: acl.conf, line: 10548, stmt: {type: acl, devices: tor-2887, priority: 200, action: deny, src: 'rack:3424', dst: 'rack:2887'}}
+  - {id: own-2895, at: initial, kind: config, file: acl.conf, line: 10549, stmt: {type: acl, devices: tor-2895, priority: 200, action: deny, src: 'rack:2895', dst: any, port: 3306}}
+  - {id: own-2907, at: initial, kind: config, file: acl.conf, line: 10550, stmt: {type: acl, devices: tor-2907, priority: 200, action: deny, src: 'rack:2907', dst: any, port: 3306}}
+  - {id: own-2918, at: initial, kind: config, file: acl.conf, line: 10551, stmt: {type: acl, devices: tor-2918, priority: 200, action: deny, src: 'rack:2918', dst: any, port: 3306}}
+  - {id: own-2922, at: initial, kind: config, file: acl.conf, line: 10552, stmt: {type: acl, devices: tor-2922, priority: 200, action: deny, src: 'rack:1705', dst: 'rack:2922'}}
+  - {id: own-2924, at: initial, kind: config, file: acl.conf, line: 10553, stmt: {type: acl, devices: tor-2924, priority: 200, action: deny, src: 'rack:2924', dst: any, port: 3306}}
+  - {id: own-2929, at: initial, kind: config, file: acl.conf, line: 10554, stmt: {type: acl, devices: tor-2929, priority: 200, action: deny, src: 'rack:2929', dst: any, port: 3306}}
+  - {id: own-2931, at: initial, kind: config, file: acl.conf, line: 10555, stmt: {type: acl, devices: tor-2931, priority: 200, action: deny, src: 'rack:2931', dst: any, port: 3306}}
+  - {id: own-2932, at: initial, kind: config, file: acl.conf, line: 10556, stmt: {type: acl, devices: tor-2932, priority: 200, action: deny, src: 'rack:1916', dst: 'rack:2932'}}
+  - {id: own-2938, at: initial, kind: config, file: acl.conf, line: 10557, stmt: {type: acl, devices: tor-2938, priority: 200, action: deny, src: 'rack:2938', dst: any, port: 3306}}
+  - {id: own-2941, at: initial, kind: config, file: acl.conf, line: 10558, stmt: {type: acl, devices: tor-2941, priority: 200, action: deny, src: 'rack:2941', dst: any, port: 3306}}
+  - {id: own-2958, at: initial, kind: config, file: acl.conf, line: 10559, stmt: {type: acl, devices: tor-2958, priority: 200, action: deny, src: 'rack:2958', dst: any, port: 3306}}
+  - {id: own-2975, at: initial, kind: config, file: acl.conf, line: 10560, stmt: {type: acl, devices: tor-2975, priority: 200, action: deny, src: 'rack:2140', dst: 'rack:2975'}}
+  - {id: own-2981, at: initial, kind: config, file: acl.conf, line: 10561, stmt: {type: acl, devices: tor-2981, priority: 200, action: deny, src: 'rack:2981', dst: any, port: 3306}}
+  - {id: own-2983, at: initial, kind: config, file: acl.conf, line: 10562, stmt: {type: acl, devices: tor-2983, priority: 200, action: deny, src: 'rack:2983', dst: any, port: 3306}}
+  - {id: own-2985, at: initial, kind: config, file: acl.conf, line: 10563, stmt: {type: acl, devices: tor-2985, priority: 200, action: deny, src: 'rack:2985', dst: any, port: 3306}}
+  - {id: own-2990, at: initial, kind: config, file: acl.conf, line: 10564, stmt: {type: acl, devices: tor-2990, priority: 200, action: deny, src: 'rack:378', dst: 'rack:2990'}}
+  - {id: own-2995, at: initial, kind: config, file: acl.conf, line: 10565, stmt: {type: acl, devices: tor-2995, priority: 200, action: deny, src: 'rack:2995', dst: any, port: 3306}}
+  - {id: own-2998, at: initial, kind: config, file: acl.conf, line: 10566, stmt: {type: acl, devices: tor-2998, priority: 200, action: deny, src: 'rack:2998', dst: any, port: 3306}}
+  - {id: own-3015, at: initial, kind: config, file: acl.conf, line: 10567, stmt: {type: acl, devices: tor-3015, priority: 200, action: deny, src: 'rack:3015', dst: any, port: 3306}}
+  - {id: own-3016, at: initial, kind: config, file: acl.conf, line: 10568, stmt: {type: acl, devices: tor-3016, priority: 200, action: deny, src: 'rack:668', dst: 'rack:3016'}}
+  - {id: own-3018, at: initial, kind: config, file: acl.conf, line: 10569, stmt: {type: acl, devices: tor-3018, priority: 200, action: deny, src: 'rack:3018', dst: any, port: 3306}}
+  - {id: own-3025, at: initial, kind: config, file: acl.conf, line: 10570, stmt: {type: acl, devices: tor-3025, priority: 200, action: deny, src: 'rack:3025', dst: any, port: 3306}}
+  - {id: own-3040, at: initial, kind: config, file: acl.conf, line: 10571, stmt: {type: acl, devices: tor-3040, priority: 200, action: deny, src: 'rack:3040', dst: any, port: 3306}}
+  - {id: own-3050, at: initial, kind: config, file: acl.conf, line: 10572, stmt: {type: acl, devices: tor-3050, priority: 200, action: deny, src: 'rack:4788', dst: 'rack:3050'}}
+  - {id: own-3052, at: initial, kind: config, file: acl.conf, line: 10573, stmt: {type: acl, devices: tor-3052, priority: 200, action: deny, src: 'rack:3052', dst: any, port: 3306}}
+  - {id: own-3061, at: initial, kind: config, file: acl.conf, line: 10574, stmt: {type: acl, devices: tor-3061, priority: 200, action: deny, src: 'rack:3061', dst: any, port: 3306}}
+  - {id: own-3062, at: initial, kind: config, file: acl.conf, line: 10575, stmt: {type: acl, devices: tor-3062, priority: 200, action: deny, src: 'rack:3062', dst: any, port: 3306}}
+  - {id: own-3081, at: initial, kind: config, file: acl.conf, line: 10576, stmt: {type: acl, devices: tor-3081, priority: 200, action: deny, src: 'rack:3436', dst: 'rack:3081'}}
+  - {id: own-3084, at: initial, kind: config, file: acl.conf, line: 10577, stmt: {type: acl, devices: tor-3084, priority: 200, action: deny, src: 'rack:3084', dst: any, port: 3306}}
+  - {id: own-3085, at: initial, kind: config, file: acl.conf, line: 10578, stmt: {type: acl, devices: tor-3085, priority: 200, action: deny, src: 'rack:3085', dst: any, port: 3306}}
+  - {id: own-3086, at: initial, kind: config, file: acl.conf, line: 10579, stmt: {type: acl, devices: tor-3086, priority: 200, action: deny, src: 'rack:3086', dst: any, port: 3306}}
+  - {id: own-3095, at: initial, kind: config, file: acl.conf, line: 10580, stmt: {type: acl, devices: tor-3095, priority: 200, action: deny, src: 'rack:964', dst: 'rack:3095'}}
+  - {id: own-3097, at: initial, kind: config, file: acl.conf, line: 10581, stmt: {type: acl, devices: tor-3097, priority: 200, action: deny, src: 'rack:3097', dst: any, port: 3306}}
+  - {id: own-3103, at: initial, kind: config, file: acl.conf, line: 10582, stmt: {type: acl, devices: tor-3103, priority: 200, action: deny, src: 'rack:3103', dst: any, port: 3306}}
+  - {id: own-3108, at: initial, kind: config, file: acl.conf, line: 10583, stmt: {type: acl, devices: tor-3108, priority: 200, action: deny, src: 'rack:3108', dst: any, port: 3306}}
+  - {id: own-3109, at: initial, kind: config, file: acl.conf, line: 10584, stmt: {type: acl, devices: tor-3109, priority: 200, action: deny, src: 'rack:2720', dst: 'rack:3109'}}
+  - {id: own-3117, at: initial, kind: config, file: acl.conf, line: 10585, stmt: {type: acl, devices: tor-3117, priority: 200, action: deny, src: 'rack:3117', dst: any, port: 3306}}
+  - {id: own-3126, at: initial, kind: config, file: acl.conf, line: 10586, stmt: {type: acl, devices: tor-3126, priority: 200, action: deny, src: 'rack:3126', dst: any, port: 3306}}
+  - {id: own-3132, at: initial, kind: config, file: acl.conf, line: 10587, stmt: {type: acl, devices: tor-3132, priority: 200, action: deny, src: 'rack:3132', dst: any, port: 3306}}
+  - {id: own-3133, at: initial, kind: config, file: acl.conf, line: 10588, stmt: {type: acl, devices: tor-3133, priority: 200, action: deny, src: 'rack:191', dst: 'rack:3133'}}
+  - {id: own-3136, at: initial, kind: config, file: acl.conf, line: 10589, stmt: {type: acl, devices: tor-3136, priority: 200, action: deny, src: 'rack:3136', dst: any, port: 3306}}
+  - {id: own-3139, at: initial, kind: config, file: acl.conf, line: 10590, stmt: {type: acl, devices: tor-3139, priority: 200, action: deny, src: 'rack:3139', dst: any, port: 3306}}
+  - {id: own-3156, at: initial, kind: config, file: acl.conf, line: 10591, stmt: {type: acl, devices: tor-3156, priority: 200, action: deny, src: 'rack:3156', dst: any, port: 3306}}
+  - {id: own-3158, at: initial, kind: config, file: acl.conf, line: 10592, stmt: {type: acl, devices: tor-3158, priority: 200, action: deny, src: 'rack:2702', dst: 'rack:3158'}}
+  - {id: own-3173, at: initial, kind: config, file: acl.conf, line: 10593, stmt: {type: acl, devices: tor-3173, priority: 200, action: deny, src: 'rack:3173', dst: any, port: 3306}}
+  - {id: own-3179, at: initial, kind: config, file: acl.conf, line: 10594, stmt: {type: acl, devices: tor-3179, priority: 200, action: deny, src: 'rack:3179', dst: any, port: 3306}}
+  - {id: own-3180, at: initial, kind: config, file: acl.conf, line: 10595, stmt: {type: acl, devices: tor-3180, priority: 200, action: deny, src: 'rack:3180', dst: any, port: 3306}}
+  - {id: own-3190, at: initial, kind: config, file: acl.conf, line: 10596, stmt: {type: acl, devices: tor-3190, priority: 200, action: deny, src: 'rack:2614', dst: 'rack:3190'}}
+  - {id: own-3199, at: initial, kind: config, file: acl.conf, line: 10597, stmt: {type: acl, devices: tor-3199, priority: 200, action: deny, src: 'rack:3199', dst: any, port: 3306}}
+  - {id: own-3200, at: initial, kind: config, file: acl.conf, line: 10598, stmt: {type: acl, devices: tor-3200, priority: 200, action: deny, src: 'rack:3200', dst: any, port: 3306}}
+  - {id: own-3202, at: initial, kind: config, file: acl.conf, line: 10599, stmt: {type: acl, devices: tor-3202, priority: 200, action: deny, src: 'rack:3202', dst: any, port: 3306}}
+  - {id: own-3203, at: initial, kind: config, file: acl.conf, line: 10600, stmt: {type: acl, devices: tor-3203, priority: 200, action: deny, src: 'rack:3328', dst: 'rack:3203'}}
+  - {id: own-3206, at: initial, kind: config, file: acl.conf, line: 10601, stmt: {type: acl, devices: tor-3206, priority: 200, action: deny, src: 'rack:3206', dst: any, port: 3306}}
+  - {id: own-3211, at: initial, kind: config, file: acl.conf, line: 10602, stmt: {type: acl, devices: tor-3211, priority: 200, action: deny, src: 'rack:3211', dst: any, port: 3306}}
+  - {id: own-3217, at: initial, kind: config, file: acl.conf, line: 10603, stmt: {type: acl, devices: tor-3217, priority: 200, action: deny, src: 'rack:3217', dst: any, port: 3306}}
+  - {id: own-3231, at: initial, kind: config, file: acl.conf, line: 10604, stmt: {type: acl, devices: tor-3231, priority: 200, action: deny, src: 'rack:2329', dst: 'rack:3231'}}
+  - {id: own-3233, at: initial, kind: config, file: acl.conf, line: 10605, stmt: {type: acl, devices: tor-3233, priority: 200, action: deny, src: 'rack:3233', dst: any, port: 3306}}
+  - {id: own-3241, at: initial, kind: config, file: acl.conf, line: 10606, stmt: {type: acl, devices: tor-3241, priority: 200, action: deny, src: 'rack:3241', dst: any, port: 3306}}
+  - {id: own-3245, at: initial, kind: config, file: acl.conf, line: 10607, stmt: {type: acl, devices: tor-3245, priority: 200, action: deny, src: 'rack:3245', dst: any, port: 3306}}
+  - {id: own-3253, at: initial, kind: config, file: acl.conf, line: 10608, stmt: {type: acl, devices: tor-3253, priority: 200, action: deny, src: 'rack:2689', dst: 'rack:3253'}}
+  - {id: own-3263, at: initial, kind: config, file: acl.conf, line: 10609, stmt: {type: acl, devices: tor-3263, priority: 200, action: deny, src: 'rack:3263', dst: any, port: 3306}}
+  - {id: own-3270, at: initial, kind: config, file: acl.conf, line: 10610, stmt: {type: acl, devices: tor-3270, priority: 200, action: deny, src: 'rack:3270', dst: any, port: 3306}}
+  - {id: own-3271, at: initial, kind: config, file: acl.conf, line: 10611, stmt: {type: acl, devices: tor-3271, priority: 200, action: deny, src: 'rack:3271', dst: any, port: 3306}}
+  - {id: own-3287, at: initial, kind: config, file: acl.conf, line: 10612, stmt: {type: acl, devices: tor-3287, priority: 200, action: deny, src: 'rack:1979', dst: 'rack:3287'}}
+  - {id: own-3292, at: initial, kind: config, file: acl.conf, line: 10613, stmt: {type: acl, devices: tor-3292, priority: 200, action: deny, src: 'rack:3292', dst: any, port: 3306}}
+  - {id: own-3296, at: initial, kind: config, file: acl.conf, line: 10614, stmt: {type: acl, devices: tor-3296, priority: 200, action: deny, src: 'rack:3296', dst: any, port: 3306}}
+  - {id: own-3300, at: initial, kind: config, file: acl.conf, line: 10615, stmt: {type: acl, devices: tor-3300, priority: 200, action: deny, src: 'rack:3300', dst: any, port: 3306}}
+  - {id: own-3307, at: initial, kind: config, file: acl.conf, line: 10616, stmt: {type: acl, devices: tor-3307, priority: 200, action: deny, src: 'rack:991', dst: 'rack:3307'}}
+  - {id: own-3312, at: initial, kind: config, file: acl.conf, line: 10617, stmt: {type: acl, devices: tor-3312, priority: 200, action: deny, src: 'rack:3312', dst: any, port: 3306}}
+  - {id: own-3317, at: initial, kind: config, file: acl.conf, line: 10618, stmt: {type: acl, devices: tor-3317, priority: 200, action: deny, src: 'rack:3317', dst: any, port: 3306}}
+  - {id: own-3318, at: initial, kind: config, file: acl.conf, line: 10619, stmt: {type: acl, devices: tor-3318, priority: 200, action: deny, src: 'rack:3318', dst: any, port: 3306}}
+  - {id: own-3321, at: initial, kind: config, file: acl.conf, line: 10620, stmt: {type: acl, devices: tor-3321, priority: 200, action: deny, src: 'rack:3590', dst: 'rack:3321'}}
+  - {id: own-3335, at: initial, kind: config, file: acl.conf, line: 10621, stmt: {type: acl, devices: tor-3335, priority: 200, action: deny, src: 'rack:3335', dst: any, port: 3306}}
+  - {id: own-3347, at: initial, kind: config, file: acl.conf, line: 10622, stmt: {type: acl, devices: tor-3347, priority: 200, action: deny, src: 'rack:3347', dst: any, port: 3306}}
+  - {id: own-3352, at: initial, kind: config, file: acl.conf, line: 10623, stmt: {type: acl, devices: tor-3352, priority: 200, action: deny, src: 'rack:3352', dst: any, port: 3306}}
+  - {id: own-3353, at: initial, kind: config, file: acl.conf, line: 10624, stmt: {type: acl, devices: tor-3353, priority: 200, action: deny, src: 'rack:5231', dst: 'rack:3353'}}
+  - {id: own-3354, at: initial, kind: config, file: acl.conf, line: 10625, stmt: {type: acl, devices: tor-3354, priority: 200, action: deny, src: 'rack:3354', dst: any, port: 3306}}
+  - {id: own-3356, at: initial, kind: config, file: acl.conf, line: 10626, stmt: {type: acl, devices: tor-3356, priority: 200, action: deny, src: 'rack:3356', dst: any, port: 3306}}
+  - {id: own-3368, at: initial, kind: config, file: acl.conf, line: 10627, stmt: {type: acl, devices: tor-3368, priority: 200, action: deny, src: 'rack:3368', dst: any, port: 3306}}
+  - {id: own-3372, at: initial, kind: config, file: acl.conf, line: 10628, stmt: {type: acl, devices: tor-3372, priority: 200, action: deny, src: 'rack:195', dst: 'rack:3372'}}
+  - {id: own-3375, at: initial, kind: config, file: acl.conf, line: 10629, stmt: {type: acl, devices: tor-3375, priority: 200, action: deny, src: 'rack:3375', dst: any, port: 3306}}
+  - {id: own-3378, at: initial, kind: config, file: acl.conf, line: 10630, stmt: {type: acl, devices: tor-3378, priority: 200, action: deny, src: 'rack:3378', dst: any, port: 3306}}
+  - {id: own-3388, at: initial, kind: config, file: acl.conf, line: 10631, stmt: {type: acl, devices: tor-3388, priority: 200, action: deny, src: 'rack:3388', dst: any, port: 3306}}
+  - {id: own-3393, at: initial, kind: config, file: acl.conf, line: 10632, stmt: {type: acl, devices: tor-3393, priority: 200, action: deny, src: 'rack:1290', dst: 'rack:3393'}}
+  - {id: own-3394, at: initial, kind: config, file: acl.conf, line: 10633, stmt: {type: acl, devices: tor-3394, priority: 200, action: deny, src: 'rack:3394', dst: any, port: 3306}}
+  - {id: own-3401, at: initial, kind: config, file: acl.conf, line: 10634, stmt: {type: acl, devices: tor-3401, priority: 200, action: deny, src: 'rack:3401', dst: any, port: 3306}}
+  - {id: own-3403, at: initial, kind: config, file: acl.conf, line: 10635, stmt: {type: acl, devices: tor-3403, priority: 200, action: deny, src: 'rack:3403', dst: any, port: 3306}}
+  - {id: own-3429, at: initial, kind: config, file: acl.conf, line: 10636, stmt: {type: acl, devices: tor-3429, priority: 200, action: deny, src: 'rack:2685', dst: 'rack:3429'}}
+  - {id: own-3432, at: initial, kind: config, file: acl.conf, line: 10637, stmt: {type: acl, devices: tor-3432, priority: 200, action: deny, src: 'rack:3432', dst: any, port: 3306}}
+  - {id: own-3436, at: initial, kind: config, file: acl.conf, line: 10638, stmt: {type: acl, devices: tor-3436, priority: 200, action: deny, src: 'rack:3436', dst: any, port: 3306}}
+  - {id: own-3441, at: initial, kind: config, file: acl.conf, line: 10639, stmt: {type: acl, devices: tor-3441, priority: 200, action: deny, src: 'rack:3441', dst: any, port: 3306}}
+  - {id: own-3442, at: initial, kind: config, file: acl.conf, line: 10640, stmt: {type: acl, devices: tor-3442, priority: 200, action: deny, src: 'rack:1636', dst: 'rack:3442'}}
+  - {id: own-3446, at: initial, kind: config, file: acl.conf, line: 10641, stmt: {type: acl, devices: tor-3446, priority: 200, action: deny, src: 'rack:3446', dst: any, port: 3306}}
+  - {id: own-3450, at: initial, kind: config, file: acl.conf, line: 10642, stmt: {type: acl, devices: tor-3450, priority: 200, action: deny, src: 'rack:3450', dst: any, port: 3306}}
+  - {id: own-3455, at: initial, kind: config, file: acl.conf, line: 10643, stmt: {type: acl, devices: tor-3455, priority: 200, action: deny, src: 'rack:3455', dst: any, port: 3306}}
+  - {id: own-3462, at: initial, kind: config, file: acl.conf, line: 10644, stmt: {type: acl, devices: tor-3462, priority: 200, action: deny, src: 'rack:2704', dst: 'rack:3462'}}
+  - {id: own-3464, at: initial, kind: config, file: acl.conf, line: 10645, stmt: {type: acl, devices: tor-3464, priority: 200, action: deny, src: 'rack:3464', dst: any, port: 3306}}
+  - {id: own-3468, at: initial, kind: config, file: acl.conf, line: 10646, stmt: {type: acl, devices: tor-3468, priority: 200, action: deny, src: 'rack:3468', dst: any, port: 3306}}
+  - {id: own-3470, at: initial, kind: config, file: acl.conf, line: 10647, stmt: {type: acl, devices: tor-3470, priority: 200, action: deny, src: 'rack:3470', dst: any, port: 3306}}
+  - {id: own-3481, at: initial, kind: config, file: acl.conf, line: 10648, stmt: {type: acl, devices: tor-3481, priority: 200, action: deny, src: 'rack:3636', dst: 'rack:3481'}}
+  - {id: own-3488, at: initial, kind: config, file: acl.conf, line: 10649, stmt: {type: acl, devices: tor-3488, priority: 200, action: deny, src: 'rack:3488', dst: any, port: 3306}}
+  - {id: own-3491, at: initial, kind: config, file: acl.conf, line: 10650, stmt: {type: acl, devices: tor-3491, priority: 200, action: deny, src: 'rack:3491', dst: any, port: 3306}}
+  - {id: own-3495, at: initial, kind: config, file: acl.conf, line: 10651, stmt: {type: acl, devices: tor-3495, priority: 200, action: deny, src: 'rack:3495', dst: any, port: 3306}}
+  - {id: own-3496, at: initial, kind: config, file: acl.conf, line: 10652, stmt: {type: acl, devices: tor-3496, priority: 200, action: deny, src: 'rack:1914', dst: 'rack:3496'}}
+  - {id: own-3512, at: initial, kind: config, file: acl.conf, line: 10653, stmt: {type: acl, devices: tor-3512, priority: 200, action: deny, src: 'rack:3512', dst: any, port: 3306}}
+  - {id: own-3516, at: initial, kind: config, file: acl.conf, line: 10654, stmt: {type: acl, devices: tor-3516, priority: 200, action: deny, src: 'rack:3516', dst: any, port: 3306}}
+  - {id: own-3523, at: initial, kind: config, file: acl.conf, line: 10655, stmt: {type: acl, devices: tor-3523, priority: 200, action: deny, src: 'rack:3523', dst: any, port: 3306}}
+  - {id: own-3533, at: initial, kind: config, file: acl.conf, line: 10656, stmt: {type: acl, devices: tor-3533, priority: 200, action: deny, src: 'rack:121', dst: 'rack:3533'}}
+  - {id: own-3534, at: initial, kind: config, file: acl.conf, line: 10657, stmt: {type: acl, devices: tor-3534, priority: 200, action: deny, src: 'rack:3534', dst: any, port: 3306}}
+  - {id: own-3537, at: initial, kind: config, file: acl.conf, line: 10658, stmt: {type: acl, devices: tor-3537, priority: 200, action: deny, src: 'rack:3537', dst: any, port: 3306}}
+  - {id: own-3545, at: initial, kind: config, file: acl.conf, line: 10659, stmt: {type: acl, devices: tor-3545, priority: 200, action: deny, src: 'rack:3545', dst: any, port: 3306}}
+  - {id: own-3546, at: initial, kind: config, file: acl.conf, line: 10660, stmt: {type: acl, devices: tor-3546, priority: 200, action: deny, src: 'rack:5261', dst: 'rack:3546'}}
+  - {id: own-3550, at: initial, kind: config, file: acl.conf, line: 10661, stmt: {type: acl, devices: tor-3550, priority: 200, action: deny, src: 'rack:3550', dst: any, port: 3306}}
+  - {id: own-3553, at: initial, kind: config, file: acl.conf, line: 10662, stmt: {type: acl, devices: tor-3553, priority: 200, action: deny, src: 'rack:3553', dst: any, port: 3306}}
+  - {id: own-3557, at: initial, kind: config, file: acl.conf, line: 10663, stmt: {type: acl, devices: tor-3557, priority: 200, action: deny, src: 'rack:3557', dst: any, port: 3306}}
+  - {id: own-3566, at: initial, kind: config, file: acl.conf, line: 10664, stmt: {type: acl, devices: tor-3566, priority: 200, action: deny, src: 'rack:4652', dst: 'rack:3566'}}
+  - {id: own-3568, at: initial, kind: config, file: acl.conf, line: 10665, stmt: {type: acl, devices: tor-3568, priority: 200, action: deny, src: 'rack:3568', dst: any, port: 3306}}
+  - {id: own-3570, at: initial, kind: config, file: acl.conf, line: 10666, stmt: {type: acl, devices: tor-3570, priority: 200, action: deny, src: 'rack:3570', dst: any, port: 3306}}
+  - {id: own-3573, at: initial, kind: config, file: acl.conf, line: 10667, stmt: {type: acl, devices: tor-3573, priority: 200, action: deny, src: 'rack:3573', dst: any, port: 3306}}
+  - {id: own-3581, at: initial, kind: config, file: acl.conf, line: 10668, stmt: {type: acl, devices: tor-3581, priority: 200, action: deny, src: 'rack:3606', dst: 'rack:3581'}}
+  - {id: own-3585, at: initial, kind: config, file: acl.conf, line: 10669, stmt: {type: acl, devices: tor-3585, priority: 200, action: deny, src: 'rack:3585', dst: any, port: 3306}}
+  - {id: own-3614, at: initial, kind: config, file: acl.conf, line: 10670, stmt: {type: acl, devices: tor-3614, priority: 200, action: deny, src: 'rack:3614', dst: any, port: 3306}}
+  - {id: own-3616, at: initial, kind: config, file: acl.conf, line: 10671, stmt: {type: acl, devices: tor-3616, priority: 200, action: deny, src: 'rack:3616', dst: any, port: 3306}}
+  - {id: own-3644, at: initial, kind: config, file: acl.conf, line: 10672, stmt: {type: acl, devices: tor-3644, priority: 200, action: deny, src: 'rack:4681', dst: 'rack:3644'}}
+  - {id: own-3646, at: initial, kind: config, file: acl.conf, line: 10673, stmt: {type: acl, devices: tor-3646, priority: 200, action: deny, src: 'rack:3646', dst: any, port: 3306}}
+  - {id: own-3660, at: initial, kind: config, file: acl.conf, line: 10674, stmt: {type: acl, devices: tor-3660, priority: 200, action: deny, src: 'rack:3660', dst: any, port: 3306}}
+  - {id: own-3674, at: initial, kind: config, file: acl.conf, line: 10675, stmt: {type: acl, devices: tor-3674, priority: 200, action: deny, src: 'rack:3674', dst: any, port: 3306}}
+  - {id: own-3680, at: initial, kind: config, file: acl.conf, line: 10676, stmt: {type: acl, devices: tor-3680, priority: 200, action: deny, src: 'rack:4303', dst: 'rack:3680'}}
+  - {id: own-3683, at: initial, kind: config, file: acl.conf, line: 10677, stmt: {type: acl, devices: tor-3683, priority: 200, action: deny, src: 'rack:3683', dst: any, port: 3306}}
+  - {id: own-3692, at: initial, kind: config, file: acl.conf, line: 10678, stmt: {type: acl, devices: tor-3692, priority: 200, action: deny, src: 'rack:3692', dst: any, port: 3306}}
+  - {id: own-3701, at: initial, kind: config, file: acl.conf, line: 10679, stmt: {type: acl, devices: tor-3701, priority: 200, action: deny, src: 'rack:3701', dst: any, port: 3306}}
+  - {id: own-3707, at: initial, kind: config, file: acl.conf, line: 10680, stmt: {type: acl, devices: tor-3707, priority: 200, action: deny, src: 'rack:2237', dst: 'rack:3707'}}
+  - {id: own-3718, at: initial, kind: config, file: acl.conf, line: 10681, stmt: {type: acl, devices: tor-3718, priority: 200, action: deny, src: 'rack:3718', dst: any, port: 3306}}
+  - {id: own-3719, at: initial, kind: config, file: acl.conf, line: 10682, stmt: {type: acl, devices: tor-3719, priority: 200, action: deny, src: 'rack:3719', dst: any, port: 3306}}
+  - {id: own-3723, at: initial, kind: config, file: acl.conf, line: 10683, stmt: {type: acl, devices: tor-3723, priority: 200, action: deny, src: 'rack:3723', dst: any, port: 3306}}
+  - {id: own-3726, at: initial, kind: config, file: acl.conf, line: 10684, stmt: {type: acl, devices: tor-3726, priority: 200, action: deny, src: 'rack:1799', dst: 'rack:3726'}}
+  - {id: own-3732, at: initial, kind: config, file: acl.conf, line: 10685, stmt: {type: acl, devices: tor-3732, priority: 200, action: deny, src: 'rack:3732', dst: any, port: 3306}}
+  - {id: own-3734, at: initial, kind: config, file: acl.conf, line: 10686, stmt: {type: acl, devices: tor-3734, priority: 200, action: deny, src: 'rack:3734', dst: any, port: 3306}}
+  - {id: own-3735, at: initial, kind: config, file: acl.conf, line: 10687, stmt: {type: acl, devices: tor-3735, priority: 200, action: deny, src: 'rack:3735', dst: any, port: 3306}}
+  - {id: own-3736, at: initial, kind: config, file: acl.conf, line: 10688, stmt: {type: acl, devices: tor-3736, priority: 200, action: deny, src: 'rack:2180', dst: 'rack:3736'}}
+  - {id: own-3752, at: initial, kind: config, file: acl.conf, line: 10689, stmt: {type: acl, devices: tor-3752, priority: 200, action: deny, src: 'rack:3752', dst: any, port: 3306}}
+  - {id: own-3753, at: initial, kind: config, file: acl.conf, line: 10690, stmt: {type: acl, devices: tor-3753, priority: 200, action: deny, src: 'rack:3753', dst: any, port: 3306}}
+  - {id: own-3754, at: initial, kind: config, file: acl.conf, line: 10691, stmt: {type: acl, devices: tor-3754, priority: 200, action: deny, src: 'rack:3754', dst: any, port: 3306}}
+  - {id: own-3763, at: initial, kind: config, file: acl.conf, line: 10692, stmt: {type: acl, devices: tor-3763, priority: 200, action: deny, src: 'rack:2617', dst: 'rack:3763'}}
+  - {id: own-3776, at: initial, kind: config, file: acl.conf, line: 10693, stmt: {type: acl, devices: tor-3776, priority: 200, action: deny, src: 'rack:3776', dst: any, port: 3306}}
+  - {id: own-3779, at: initial, kind: config, file: acl.conf, line: 10694, stmt: {type: acl, devices: tor-3779, priority: 200, action: deny, src: 'rack:3779', dst: any, port: 3306}}
+  - {id: own-3785, at: initial, kind: config, file: acl.conf, line: 10695, stmt: {type: acl, devices: tor-3785, priority: 200, action: deny, src: 'rack:3785', dst: any, port: 3306}}
+  - {id: own-3787, at: initial, kind: config, file: acl.conf, line: 10696, stmt: {type: acl, devices: tor-3787, priority: 200, action: deny, src: 'rack:2964', dst: 'rack:3787'}}
+  - {id: own-3788, at: initial, kind: config, file: acl.conf, line: 10697, stmt: {type: acl, devices: tor-3788, priority: 200, action: deny, src: 'rack:3788', dst: any, port: 3306}}
+  - {id: own-3790, at: initial, kind: config, file: acl.conf, line: 10698, stmt: {type: acl, devices: tor-3790, priority: 200, action: deny, src: 'rack:3790', dst: any, port: 3306}}
+  - {id: own-3797, at: initial, kind: config, file: acl.conf, line: 10699, stmt: {type: acl, devices: tor-3797, priority: 200, action: deny, src: 'rack:3797', dst: any, port: 3306}}
+  - {id: own-3800, at: initial, kind: config, file: acl.conf, line: 10700, stmt: {type: acl, devices: tor-3800, priority: 200, action: deny, src: 'rack:3878', dst: 'rack:3800'}}
+  - {id: own-3802, at: initial, kind: config, file: acl.conf, line: 10701, stmt: {type: acl, devices: tor-3802, priority: 200, action: deny, src: 'rack:3802', dst: any, port: 3306}}
+  - {id: own-3803, at: initial, kind: config, file: acl.conf, line: 10702, stmt: {type: acl, devices: tor-3803, priority: 200, action: deny, src: 'rack:3803', dst: any, port: 3306}}
+  - {id: own-3812, at: initial, kind: config, file: acl.conf, line: 10703, stmt: {type: acl, devices: tor-3812, priority: 200, action: deny, src: 'rack:3812', dst: any, port: 3306}}
+  - {id: own-3814, at: initial, kind: config, file: acl.conf, line: 10704, stmt: {type: acl, devices: tor-3814, priority: 200, action: deny, src: 'rack:3448', dst: 'rack:3814'}}
+  - {id: own-3816, at: initial, kind: config, file: acl.conf, line: 10705, stmt: {type: acl, devices: tor-3816, priority: 200, action: deny, src: 'rack:3816', dst: any, port: 3306}}
+  - {id: own-3827, at: initial, kind: config, file: acl.conf, line: 10706, stmt: {type: acl, devices: tor-3827, priority: 200, action: deny, src: 'rack:3827', dst: any, port: 3306}}
+  - {id: own-3833, at: initial, kind: config, file: acl.conf, line: 10707, stmt: {type: acl, devices: tor-3833, priority: 200, action: deny, src: 'rack:3833', dst: any, port: 3306}}
+  - {id: own-3842, at: initial, kind: config, file: acl.conf, line: 10708, stmt: {type: acl, devices: tor-3842, priority: 200, action: deny, src: 'rack:4847', dst: 'rack:3842'}}
+  - {id: own-3843, at: initial, kind: config, file: acl.conf, line: 10709, stmt: {type: acl, devices: tor-3843, priority: 200, action: deny, src: 'rack:3843', dst: any, port: 3306}}
+  - {id: own-3848, at: initial, kind: config, file: acl.conf, line: 10710, stmt: {type: acl, devices: tor-3848, priority: 200, action: deny, src: 'rack:3848', dst: any, port: 3306}}
+  - {id: own-3850, at: initial, kind: config, file: acl.conf, line: 10711, stmt: {type: acl, devices: tor-3850, priority: 200, action: deny, src: 'rack:3850', dst: any, port: 3306}}
+  - {id: own-3852, at: initial, kind: config, file: acl.conf, line: 10712, stmt: {type: acl, devices: tor-3852, priority: 200, action: deny, src: 'rack:3370', dst: 'rack:3852'}}
+  - {id: own-3853, at: initial, kind: config, file: acl.conf, line: 10713, stmt: {type: acl, devices: tor-3853, priority: 200, action: deny, src: 'rack:3853', dst: any, port: 3306}}
+  - {id: own-3868, at: initial, kind: config, file: acl.conf, line: 10714, stmt: {type: acl, devices: tor-3868, priority: 200, action: deny, src: 'rack:3868', dst: any, port: 3306}}
+  - {id: own-3871, at: initial, kind: config, file: acl.conf, line: 10715, stmt: {type: acl, devices: tor-3871, priority: 200, action: deny, src: 'rack:3871', dst: any, port: 3306}}
+  - {id: own-3876, at: initial, kind: config, file: acl.conf, line: 10716, stmt: {type: acl, devices: tor-3876, priority: 200, action: deny, src: 'rack:2231', dst: 'rack:3876'}}
+  - {id: own-3882, at: initial, kind: config, file: acl.conf, line: 10717, stmt: {type: acl, devices: tor-3882, priority: 200, action: deny, src: 'rack:3882', dst: any, port: 3306}}
+  - {id: own-3899, at: initial, kind: config, file: acl.conf, line: 10718, stmt: {type: acl, devices: tor-3899, priority: 200, action: deny, src: 'rack:3899', dst: any, port: 3306}}
+  - {id: own-3903, at: initial, kind: config, file: acl.conf, line: 10719, stmt: {type: acl, devices: tor-3903, priority: 200, action: deny, src: 'rack:3903', dst: any, port: 3306}}
+  - {id: own-3913, at: initial, kind: config, file: acl.conf, line: 10720, stmt: {type: acl, devices: tor-3913, priority: 200, action: deny, src: 'rack:3971', dst: 'rack:3913'}}
+  - {id: own-3920, at: initial, kind: config, file: acl.conf, line: 10721, stmt: {type: acl, devices: tor-3920, priority: 200, action: deny, src: 'rack:3920', dst: any, port: 3306}}
+  - {id: own-3921, at: initial, kind: config, file: acl.conf, line: 10722, stmt: {type: acl, devices: tor-3921, priority: 200, action: deny, src: 'rack:3921', dst: any, port: 3306}}
+  - {id: own-3925, at: initial, kind: config, file: acl.conf, line: 10723, stmt: {type: acl, devices: tor-3925, priority: 200, action: deny, src: 'rack:3925', dst: any, port: 3306}}
+  - {id: own-3933, at: initial, kind: config, file: acl.conf, line: 10724, stmt: {type: acl, devices: tor-3933, priority: 200, action: deny, src: 'rack:443', dst: 'rack:3933'}}
+  - {id: own-3943, at: initial, kind: config, file: acl.conf, line: 10725, stmt: {type: acl, devices: tor-3943, priority: 200, action: deny, src: 'rack:3943', dst: any, port: 3306}}
+  - {id: own-3946, at: initial, kind: config, file: acl.conf, line: 10726, stmt: {type: acl, devices: tor-3946, priority: 200, action: deny, src: 'rack:3946', dst: any, port: 3306}}
+  - {id: own-3955, at: initial, kind: config, file: acl.conf, line: 10727, stmt: {type: acl, devices: tor-3955, priority: 200, action: deny, src: 'rack:3955', dst: any, port: 3306}}
+  - {id: own-3963, at: initial, kind: config, file: acl.conf, line: 10728, stmt: {type: acl, devices: tor-3963, priority: 200, action: deny, src: 'rack:5243', dst: 'rack:3963'}}
+  - {id: own-3966, at: initial, kind: config, file: acl.conf, line: 10729, stmt: {type: acl, devices: tor-3966, priority: 200, action: deny, src: 'rack:3966', dst: any, port: 3306}}
+  - {id: own-3973, at: initial, kind: config, file: acl.conf, line: 10730, stmt: {type: acl, devices: tor-3973, priority: 200, action: deny, src: 'rack:3973', dst: any, port: 3306}}
+  - {id: own-3974, at: initial, kind: config, file: acl.conf, line: 10731, stmt: {type: acl, devices: tor-3974, priority: 200, action: deny, src: 'rack:3974', dst: any, port: 3306}}
+  - {id: own-3980, at: initial, kind: config, file: acl.conf, line: 10732, stmt: {type: acl, devices: tor-3980, priority: 200, action: deny, src: 'rack:4164', dst: 'rack:3980'}}
+  - {id: own-3985, at: initial, kind: config, file: acl.conf, line: 10733, stmt: {type: acl, devices: tor-3985, priority: 200, action: deny, src: 'rack:3985', dst: any, port: 3306}}
+  - {id: own-3992, at: initial, kind: config, file: acl.conf, line: 10734, stmt: {type: acl, devices: tor-3992, priority: 200, action: deny, src: 'rack:3992', dst: any, port: 3306}}
+  - {id: own-3993, at: initial, kind: config, file: acl.conf, line: 10735, stmt: {type: acl, devices: tor-3993, priority: 200, action: deny, src: 'rack:3993', dst: any, port: 3306}}
+  - {id: own-3999, at: initial, kind: config, file: acl.conf, line: 10736, stmt: {type: acl, devices: tor-3999, priority: 200, action: deny, src: 'rack:4519', dst: 'rack:3999'}}
+  - {id: own-4007, at: initial, kind: config, file: acl.conf, line: 10737, stmt: {type: acl, devices: tor-4007, priority: 200, action: deny, src: 'rack:4007', dst: any, port: 3306}}
+  - {id: own-4025, at: initial, kind: config, file: acl.conf, line: 10738, stmt: {type: acl, devices: tor-4025, priority: 200, action: deny, src: 'rack:4025', dst: any, port: 3306}}
+  - {id: own-4028, at: initial, kind: config, file: acl.conf, line: 10739, stmt: {type: acl, devices: tor-4028, priority: 200, action: deny, src: 'rack:4028', dst: any, port: 3306}}
+  - {id: own-4034, at: initial, kind: config, file: acl.conf, line: 10740, stmt: {type: acl, devices: tor-4034, priority: 200, action: deny, src: 'rack:1129', dst: 'rack:4034'}}
+  - {id: own-4047, at: initial, kind: config, file: acl.conf, line: 10741, stmt: {type: acl, devices: tor-4047, priority: 200, action: deny, src: 'rack:4047', dst: any, port: 3306}}
+  - {id: own-4060, at: initial, kind: config, file: acl.conf, line: 10742, stmt: {type: acl, devices: tor-4060, priority: 200, action: deny, src: 'rack:4060', dst: any, port: 3306}}
+  - {id: own-4063, at: initial, kind: config, file: acl.conf, line: 10743, stmt: {type: acl, devices: tor-4063, priority: 200, action: deny, src: 'rack:4063', dst: any, port: 3306}}
+  - {id: own-4064, at: initial, kind: config, file: acl.conf, line: 10744, stmt: {type: acl, devices: tor-4064, priority: 200, action: deny, src: 'rack:1232', dst: 'rack:4064'}}
+  - {id: own-4066, at: initial, kind: config, file: acl.conf, line: 10745, stmt: {type: acl, devices: tor-4066, priority: 200, action: deny, src: 'rack:4066', dst: any, port: 3306}}
+  - {id: own-4068, at: initial, kind: config, file: acl.conf, line: 10746, stmt: {type: acl, devices: tor-4068, priority: 200, action: deny, src: 'rack:4068', dst: any, port: 3306}}
+  - {id: own-4082, at: initial, kind: config, file: acl.conf, line: 10747, stmt: {type: acl, devices: tor-4082, priority: 200, action: deny, src: 'rack:4082', dst: any, port: 3306}}
+  - {id: own-4089, at: initial, kind: config, file: acl.conf, line: 10748, stmt: {type: acl, devices: tor-4089, priority: 200, action: deny, src: 'rack:0', dst: 'rack:4089'}}
+  - {id: own-4095, at: initial, kind: config, file: acl.conf, line: 10749, stmt: {type: acl, devices: tor-4095, priority: 200, action: deny, src: 'rack:4095', dst: any, port: 3306}}
+  - {id: own-4106, at: initial, kind: config, file: acl.conf, line: 10750, stmt: {type: acl, devices: tor-4106, priority: 200, action: deny, src: 'rack:4106', dst: any, port: 3306}}
+  - {id: own-4118, at: initial, kind: config, file: acl.conf, line: 10751, stmt: {type: acl, devices: tor-4118, priority: 200, action: deny, src: 'rack:4118', dst: any, port: 3306}}
+  - {id: own-4122, at: initial, kind: config, file: acl.conf, line: 10752, stmt: {type: acl, devices: tor-4122, priority: 200, action: deny, src: 'rack:4199', dst: 'rack:4122'}}
+  - {id: own-4124, at: initial, kind: config, file: acl.conf, line: 10753, stmt: {type: acl, devices: tor-4124, priority: 200, action: deny, src: 'rack:4124', dst: any, port: 3306}}
+  - {id: own-4128, at: initial, kind: config, file: acl.conf, line: 10754, stmt: {type: acl, devices: tor-4128, priority: 200, action: deny, src: 'rack:4128', dst: any, port: 3306}}
+  - {id: own-4146, at: initial, kind: config, file: acl.conf, line: 10755, stmt: {type: acl, devices: tor-4146, priority: 200, action: deny, src: 'rack:4146', dst: any, port: 3306}}
+  - {id: own-4148, at: initial, kind: config, file: acl.conf, line: 10756, stmt: {type: acl, devices: tor-4148, priority: 200, action: deny, src: 'rack:3696', dst: 'rack:4148'}}
+  - {id: own-4149, at: initial, kind: config, file: acl.conf, line: 10757, stmt: {type: acl, devices: tor-4149, priority: 200, action: deny, src: 'rack:4149', dst: any, port: 3306}}
+  - {id: own-4158, at: initial, kind: config, file: acl.conf, line: 10758, stmt: {type: acl, devices: tor-4158, priority: 200, action: deny, src: 'rack:4158', dst: any, port: 3306}}
+  - {id: own-4161, at: initial, kind: config, file: acl.conf, line: 10759, stmt: {type: acl, devices: tor-4161, priority: 200, action: deny, src: 'rack:4161', dst: any, port: 3306}}
+  - {id: own-4169, at: initial, kind: config, file: acl.conf, line: 10760, stmt: {type: acl, devices: tor-4169, priority: 200, action: deny, src: 'rack:1778', dst: 'rack:4169'}}
+  - {id: own-4173, at: initial, kind: config, file: acl.conf, line: 10761, stmt: {type: acl, devices: tor-4173, priority: 200, action: deny, src: 'rack:4173', dst: any, port: 3306}}
+  - {id: own-4176, at: initial, kind: config, file: acl.conf, line: 10762, stmt: {type: acl, devices: tor-4176, priority: 200, action: deny, src: 'rack:4176', dst: any, port: 3306}}
+  - {id: own-4184, at: initial, kind: config, file: acl.conf, line: 10763, stmt: {type: acl, devices: tor-4184, priority: 200, action: deny, src: 'rack:4184', dst: any, port: 3306}}
+  - {id: own-4190, at: initial, kind: config, file: acl.conf, line: 10764, stmt: {type: acl, devices: tor-4190, priority: 200, action: deny, src: 'rack:2052', dst: 'rack:4190'}}
+  - {id: own-4199, at: initial, kind: config, file: acl.conf, line: 10765, stmt: {type: acl, devices: tor-4199, priority: 200, action: deny, src: 'rack:4199', dst: any, port: 3306}}
+  - {id: own-4201, at: initial, kind: config, file: acl.conf, line: 10766, stmt: {type: acl, devices: tor-4201, priority: 200, action: deny, src: 'rack:4201', dst: any, port: 3306}}
+  - {id: own-4205, at: initial, kind: config, file: acl.conf, line: 10767, stmt: {type: acl, devices: tor-4205, priority: 200, action: deny, src: 'rack:4205', dst: any, port: 3306}}
+  - {id: own-4212, at: initial, kind: config, file: acl.conf, line: 10768, stmt: {type: acl, devices: tor-4212, priority: 200, action: deny, src: 'rack:2493', dst: 'rack:4212'}}
+  - {id: own-4213, at: initial, kind: config, file: acl.conf, line: 10769, stmt: {type: acl, devices: tor-4213, priority: 200, action: deny, src: 'rack:4213', dst: any, port: 3306}}
+  - {id: own-4220, at: initial, kind: config, file: acl.conf, line: 10770, stmt: {type: acl, devices: tor-4220, priority: 200, action: deny, src: 'rack:4220', dst: any, port: 3306}}
+  - {id: own-4223, at: initial, kind: config, file: acl.conf, line: 10771, stmt: {type: acl, devices: tor-4223, priority: 200, action: deny, src: 'rack:4223', dst: any, port: 3306}}
+  - {id: own-4225, at: initial, kind: config, file: acl.conf, line: 10772, stmt: {type: acl, devices: tor-4225, priority: 200, action: deny, src: 'rack:4898', dst: 'rack:4225'}}
+  - {id: own-4227, at: initial, kind: config, file: acl.conf, line: 10773, stmt: {type: acl, devices: tor-4227, priority: 200, action: deny, src: 'rack:4227', dst: any, port: 3306}}
+  - {id: own-4236, at: initial, kind: config, file: acl.conf, line: 10774, stmt: {type: acl, devices: tor-4236, priority: 200, action: deny, src: 'rack:4236', dst: any, port: 3306}}
+  - {id: own-4242, at: initial, kind: config, file: acl.conf, line: 10775, stmt: {type: acl, devices: tor-4242, priority: 200, action: deny, src: 'rack:4242', dst: any, port: 3306}}
+  - {id: own-4246, at: initial, kind: config, file: acl.conf, line: 10776, stmt: {type: acl, devices: tor-4246, priority: 200, action: deny, src: 'rack:4688', dst: 'rack:4246'}}
+  - {id: own-4251, at: initial, kind: config, file: acl.conf, line: 10777, stmt: {type: acl, devices: tor-4251, priority: 200, action: deny, src: 'rack:4251', dst: any, port: 3306}}
+  - {id: own-4252, at: initial, kind: config, file: acl.conf, line: 10778, stmt: {type: acl, devices: tor-4252, priority: 200, action: deny, src: 'rack:4252', dst: any, port: 3306}}
+  - {id: own-4255, at: initial, kind: config, file: acl.conf, line: 10779, stmt: {type: acl, devices: tor-4255, priority: 200, action: deny, src: 'rack:4255', dst: any, port: 3306}}
+  - {id: own-4260, at: initial, kind: config, file: acl.conf, line: 10780, stmt: {type: acl, devices: tor-4260, priority: 200, action: deny, src: 'rack:2608', dst: 'rack:4260'}}
+  - {id: own-4273, at: initial, kind: config, file: acl.conf, line: 10781, stmt: {type: acl, devices: tor-4273, priority: 200, action: deny, src: 'rack:4273', dst: any, port: 3306}}
+  - {id: own-4277, at: initial, kind: config, file: acl.conf, line: 10782, stmt: {type: acl, devices: tor-4277, priority: 200, action: deny, src: 'rack:4277', dst: any, port: 3306}}
+  - {id: own-4283, at: initial, kind: config, file: acl.conf, line: 10783, stmt: {type: acl, devices: tor-4283, priority: 200, action: deny, src: 'rack:4283', dst: any, port: 3306}}
+  - {id: own-4303, at: initial, kind: config, file: acl.conf, line: 10784, stmt: {type: acl, devices: tor-4303, priority: 200, action: deny, src: 'rack:971', dst: 'rack:4303'}}
+  - {id: own-4307, at: initial, kind: config, file: acl.conf, line: 10785, stmt: {type: acl, devices: tor-4307, priority: 200, action: deny, src: 'rack:4307', dst: any, port: 3306}}
+  - {id: own-4309, at: initial, kind: config, file: acl.conf, line: 10786, stmt: {type: acl, devices: tor-4309, priority: 200, action: deny, src: 'rack:4309', dst: any, port: 3306}}
+  - {id: own-4310, at: initial, kind: config, file: acl.conf, line: 10787, stmt: {type: acl, devices: tor-4310, priority: 200, action: deny, src: 'rack:4310', dst: any, port: 3306}}
+  - {id: own-4311, at: initial, kind: config, file: acl.conf, line: 10788, stmt: {type: acl, devices: tor-4311, priority: 200, action: deny, src: 'rack:4727', dst: 'rack:4311'}}
+  - {id: own-4314, at: initial, kind: config, file: acl.conf, line: 10789, stmt: {type: acl, devices: tor-4314, priority: 200, action: deny, src: 'rack:4314', dst: any, port: 3306}}
+  - {id: own-4316, at: initial, kind: config, file: acl.conf, line: 10790, stmt: {type: acl, devices: tor-4316, priority: 200, action: deny, src: 'rack:4316', dst: any, port: 3306}}
+  - {id: own-4318, at: initial, kind: config, file: acl.conf, line: 10791, stmt: {type: acl, devices: tor-4318, priority: 200, action: deny, src: 'rack:4318', dst: any, port: 3306}}
+  - {id: own-4319, at: initial, kind: config, file: acl.conf, line: 10792, stmt: {type: acl, devices: tor-4319, priority: 200, action: deny, src: 'rack:878', dst: 'rack:4319'}}
+  - {id: own-4323, at: initial, kind: config, file: acl.conf, line: 10793, stmt: {type: acl, devices: tor-4323, priority: 200, action: deny, src: 'rack:4323', dst: any, port: 3306}}
+  - {id: own-4324, at: initial, kind: config, file: acl.conf, line: 10794, stmt: {type: acl, devices: tor-4324, priority: 200, action: deny, src: 'rack:4324', dst: any, port: 3306}}
+  - {id: own-4329, at: initial, kind: config, file: acl.conf, line: 10795, stmt: {type: acl, devices: tor-4329, priority: 200, action: deny, src: 'rack:4329', dst: any, port: 3306}}
+  - {id: own-4332, at: initial, kind: config, file: acl.conf, line: 10796, stmt: {type: acl, devices: tor-4332, priority: 200, action: deny, src: 'rack:2260', dst: 'rack:4332'}}
+  - {id: own-4356, at: initial, kind: config, file: acl.conf, line: 10797, stmt: {type: acl, devices: tor-4356, priority: 200, action: deny, src: 'rack:4356', dst: any, port: 3306}}
+  - {id: own-4358, at: initial, kind: config, file: acl.conf, line: 10798, stmt: {type: acl, devices: tor-4358, priority: 200, action: deny, src: 'rack:4358', dst: any, port: 3306}}
+  - {id: own-4363, at: initial, kind: config, file: acl.conf, line: 10799, stmt: {type: acl, devices: tor-4363, priority: 200, action: deny, src: 'rack:4363', dst: any, port: 3306}}
+  - {id: own-4366, at: initial, kind: config, file: acl.conf, line: 10800, stmt: {type: acl, devices: tor-4366, priority: 200, action: deny, src: 'rack:5259', dst: 'rack:4366'}}
+  - {id: own-4373, at: initial, kind: config, file: acl.conf, line: 10801, stmt: {type: acl, devices: tor-4373, priority: 200, action: deny, src: 'rack:4373', dst: any, port: 3306}}
+  - {id: own-4374, at: initial, kind: config, file: acl.conf, line: 10802, stmt: {type: acl, devices: tor-4374, priority: 200, action: deny, src: 'rack:4374', dst: any, port: 3306}}
+  - {id: own-4377, at: initial, kind: config, file: acl.conf, line: 10803, stmt: {type: acl, devices: tor-4377, priority: 200, action: deny, src: 'rack:4377', dst: any, port: 3306}}
+  - {id: own-4383, at: initial, kind: config, file: acl.conf, line: 10804, stmt: {type: acl, devices: tor-4383, priority: 200, action: deny, src: 'rack:2931', dst: 'rack:4383'}}
+  - {id: own-4386, at: initial, kind: config, file: acl.conf, line: 10805, stmt: {type: acl, devices: tor-4386, priority: 200, action: deny, src: 'rack:4386', dst: any, port: 3306}}
+  - {id: own-4390, at: initial, kind: config, file: acl.conf, line: 10806, stmt: {type: acl, devices: tor-4390, priority: 200, action: deny, src: 'rack:4390', dst: any, port: 3306}}
+  - {id: own-4399, at: initial, kind: config, file: acl.conf, line: 10807, stmt: {type: acl, devices: tor-4399, priority: 200, action: deny, src: 'rack:4399', dst: any, port: 3306}}
+  - {id: own-4403, at: initial, kind: config, file: acl.conf, line: 10808, stmt: {type: acl, devices: tor-4403, priority: 200, action: deny, src: 'rack:2766', dst: 'rack:4403'}}
+  - {id: own-4410, at: initial, kind: config, file: acl.conf, line: 10809, stmt: {type: acl, devices: tor-4410, priority: 200, action: deny, src: 'rack:4410', dst: any, port: 3306}}
+  - {id: own-4412, at: initial, kind: config, file: acl.conf, line: 10810, stmt: {type: acl, devices: tor-4412, priority: 200, action: deny, src: 'rack:4412', dst: any, port: 3306}}
+  - {id: own-4415, at: initial, kind: config, file: acl.conf, line: 10811, stmt: {type: acl, devices: tor-4415, priority: 200, action: deny, src: 'rack:4415', dst: any, port: 3306}}
+  - {id: own-4431, at: initial, kind: config, file: acl.conf, line: 10812, stmt: {type: acl, devices: tor-4431, priority: 200, action: deny, src: 'rack:348', dst: 'rack:4431'}}
+  - {id: own-4432, at: initial, kind: config, file: acl.conf, line: 10813, stmt: {type: acl, devices: tor-4432, priority: 200, action: deny, src: 'rack:4432', dst: any, port: 3306}}
+  - {id: own-4438, at: initial, kind: config, file: acl.conf, line: 10814, stmt: {type: acl, devices: tor-4438, priority: 200, action: deny, src: 'rack:4438', dst: any, port: 3306}}
+  - {id: own-4440, at: initial, kind: config, file: acl.conf, line: 10815, stmt: {type: acl, devices: tor-4440, priority: 200, action: deny, src: 'rack:4440', dst: any, port: 3306}}
+  - {id: own-4445, at: initial, kind: config, file: acl.conf, line: 10816, stmt: {type: acl, devices: tor-4445, priority: 200, action: deny, src: 'rack:3302', dst: 'rack:4445'}}
+  - {id: own-4446, at: initial, kind: config, file: acl.conf, line: 10817, stmt: {type: acl, devices: tor-4446, priority: 200, action: deny, src: 'rack:4446', dst: any, port: 3306}}
+  - {id: own-4448, at: initial, kind: config, file: acl.conf, line: 10818, stmt: {type: acl, devices: tor-4448, priority: 200, action: deny, src: 'rack:4448', dst: any, port: 3306}}
+  - {id: own-4452, at: initial, kind: config, file: acl.conf, line: 10819, stmt: {type: acl, devices: tor-4452, priority: 200, action: deny, src: 'rack:4452', dst: any, port: 3306}}
+  - {id: own-4456, at: initial, kind: config, file: acl.conf, line: 10820, stmt: {type: acl, devices: tor-4456, priority: 200, action: deny, src: 'rack:414', dst: 'rack:4456'}}
+  - {id: own-4468, at: initial, kind: config, file: acl.conf, line: 10821, stmt: {type: acl, devices: tor-4468, priority: 200, action: deny, src: 'rack:4468', dst: any, port: 3306}}
+  - {id: own-4471, at: initial, kind: config, file: acl.conf, line: 10822, stmt: {type: acl, devices: tor-4471, priority: 200, action: deny, src: 'rack:4471', dst: any, port: 3306}}
+  - {id: own-4474, at: initial, kind: config, file: acl.conf, line: 10823, stmt: {type: acl, devices: tor-4474, priority: 200, action: deny, src: 'rack:4474', dst: any, port: 3306}}
+  - {id: own-4482, at: initial, kind: config, file: acl.conf, line: 10824, stmt: {type: acl, devices: tor-4482, priority: 200, action: deny, src: 'rack:4495', dst: 'rack:4482'}}
+  - {id: own-4483, at: initial, kind: config, file: acl.conf, line: 10825, stmt: {type: acl, devices: tor-4483, priority: 200, action: deny, src: 'rack:4483', dst: any, port: 3306}}
+  - {id: own-4486, at: initial, kind: config, file: acl.conf, line: 10826, stmt: {type: acl, devices: tor-4486, priority: 200, action: deny, src: 'rack:4486', dst: any, port: 3306}}
+  - {id: own-4503, at: initial, kind: config, file: acl.conf, line: 10827, stmt: {type: acl, devices: tor-4503, priority: 200, action: deny, src: 'rack:4503', dst: any, port: 3306}}
+  - {id: own-4507, at: initial, kind: config, file: acl.conf, line: 10828, stmt: {type: acl, devices: tor-4507, priority: 200, action: deny, src: 'rack:3428', dst: 'rack:4507'}}
+  - {id: own-4510, at: initial, kind: config, file: acl.conf, line: 10829, stmt: {type: acl, devices: tor-4510, priority: 200, action: deny, src: 'rack:4510', dst: any, port: 3306}}
+  - {id: own-4511, at: initial, kind: config, file: acl.conf, line: 10830, stmt: {type: acl, devices: tor-4511, priority: 200, action: deny, src: 'rack:4511', dst: any, port: 3306}}
+  - {id: own-4520, at: initial, kind: config, file: acl.conf, line: 10831, stmt: {type: acl, devices: tor-4520, priority: 200, action: deny, src: 'rack:4520', dst: any, port: 3306}}
+  - {id: own-4532, at: initial, kind: config, file: acl.conf, line: 10832, stmt: {type: acl, devices: tor-4532, priority: 200, action: deny, src: 'rack:2348', dst: 'rack:4532'}}
+  - {id: own-4543, at: initial, kind: config, file: acl.conf, line: 10833, stmt: {type: acl, devices: tor-4543, priority: 200, action: deny, src: 'rack:4543', dst: any, port: 3306}}
+  - {id: own-4546, at: initial, kind: config, file: acl.conf, line: 10834, stmt: {type: acl, devices: tor-4546, priority: 200, action: deny, src: 'rack:4546', dst: any, port: 3306}}
+  - {id: own-4554, at: initial, kind: config, file: acl.conf, line: 10835, stmt: {type: acl, devices: tor-4554, priority: 200, action: deny, src: 'rack:4554', dst: any, port: 3306}}
+  - {id: own-4555, at: initial, kind: config, file: acl.conf, line: 10836, stmt: {type: acl, devices: tor-4555, priority: 200, action: deny, src: 'rack:1037', dst: 'rack:4555'}}
+  - {id: own-4559, at: initial, kind: config, file: acl.conf, line: 10837, stmt: {type: acl, devices: tor-4559, priority: 200, action: deny, src: 'rack:4559', dst: any, port: 3306}}
+  - {id: own-4561, at: initial, kind: config, file: acl.conf, line: 10838, stmt: {type: acl, devices: tor-4561, priority: 200, action: deny, src: 'rack:4561', dst: any, port: 3306}}
+  - {id: own-4565, at: initial, kind: config, file: acl.conf, line: 10839, stmt: {type: acl, devices: tor-4565, priority: 200, action: deny, src: 'rack:4565', dst: any, port: 3306}}
+  - {id: own-4572, at: initial, kind: config, file: acl.conf, line: 10840, stmt: {type: acl, devices: tor-4572, priority: 200, action: deny, src: 'rack:1249', dst: 'rack:4572'}}
+  - {id: own-4575, at: initial, kind: config, file: acl.conf, line: 10841, stmt: {type: acl, devices: tor-4575, priority: 200, action: deny, src: 'rack:4575', dst: any, port: 3306}}
+  - {id: own-4578, at: initial, kind: config, file: acl.conf, line: 10842, stmt: {type: acl, devices: tor-4578, priority: 200, action: deny, src: 'rack:4578', dst: any, port: 3306}}
+  - {id: own-4588, at: initial, kind: config, file: acl.conf, line: 10843, stmt: {type: acl, devices: tor-4588, priority: 200, action: deny, src: 'rack:4588', dst: any, port: 3306}}
+  - {id: own-4589, at: initial, kind: config, file: acl.conf, line: 10844, stmt: {type: acl, devices: tor-4589, priority: 200, action: deny, src: 'rack:4789', dst: 'rack:4589'}}
+  - {id: own-4593, at: initial, kind: config, file: acl.conf, line: 10845, stmt: {type: acl, devices: tor-4593, priority: 200, action: deny, src: 'rack:4593', dst: any, port: 3306}}
+  - {id: own-4598, at: initial, kind: config, file: acl.conf, line: 10846, stmt: {type: acl, devices: tor-4598, priority: 200, action: deny, src: 'rack:4598', dst: any, port: 3306}}
+  - {id: own-4599, at: initial, kind: config, file: acl.conf, line: 10847, stmt: {type: acl, devices: tor-4599, priority: 200, action: deny, src: 'rack:4599', dst: any, port: 3306}}
+  - {id: own-4605, at: initial, kind: config, file: acl.conf, line: 10848, stmt: {type: acl, devices: tor-4605, priority: 200, action: deny, src: 'rack:712', dst: 'rack:4605'}}
+  - {id: own-4614, at: initial, kind: config, file: acl.conf, line: 10849, stmt: {type: acl, devices: tor-4614, priority: 200, action: deny, src: 'rack:4614', dst: any, port: 3306}}
+  - {id: own-4615, at: initial, kind: config, file: acl.conf, line: 10850, stmt: {type: acl, devices: tor-4615, priority: 200, action: deny, src: 'rack:4615', dst: any, port: 3306}}
+  - {id: own-4625, at: initial, kind: config, file: acl.conf, line: 10851, stmt: {type: acl, devices: tor-4625, priority: 200, action: deny, src: 'rack:4625', dst: any, port: 3306}}
+  - {id: own-4627, at: initial, kind: config, file: acl.conf, line: 10852, stmt: {type: acl, devices: tor-4627, priority: 200, action: deny, src: 'rack:3913', dst: 'rack:4627'}}
+  - {id: own-4629, at: initial, kind: config, file: acl.conf, line: 10853, stmt: {type: acl, devices: tor-4629, priority: 200, action: deny, src: 'rack:4629', dst: any, port: 3306}}
+  - {id: own-4634, at: initial, kind: config, file: acl.conf, line: 10854, stmt: {type: acl, devices: tor-4634, priority: 200, action: deny, src: 'rack:4634', dst: any, port: 3306}}
+  - {id: own-4635, at: initial, kind: config, file: acl.conf, line: 10855, stmt: {type: acl, devices: tor-4635, priority: 200, action: deny, src: 'rack:4635', dst: any, port: 3306}}
+  - {id: own-4641, at: initial, kind: config, file: acl.conf, line: 10856, stmt: {type: acl, devices: tor-4641, priority: 200, action: deny, src: 'rack:766', dst: 'rack:4641'}}
+  - {id: own-4644, at: initial, kind: config, file: acl.conf, line: 10857, stmt: {type: acl, devices: tor-4644, priority: 200, action: deny, src: 'rack:4644', dst: any, port: 3306}}
+  - {id: own-4652, at: initial, kind: config, file: acl.conf, line: 10858, stmt: {type: acl, devices: tor-4652, priority: 200, action: deny, src: 'rack:4652', dst: any, port: 3306}}
+  - {id: own-4653, at: initial, kind: config, file: acl.conf, line: 10859, stmt: {type: acl, devices: tor-4653, priority: 200, action: deny, src: 'rack:4653', dst: any, port: 3306}}
+  - {id: own-4656, at: initial, kind: config, file: acl.conf, line: 10860, stmt: {type: acl, devices: tor-4656, priority: 200, action: deny, src: 'rack:2366', dst: 'rack:4656'}}
+  - {id: own-4668, at: initial, kind: config, file: acl.conf, line: 10861, stmt: {type: acl, devices: tor-4668, priority: 200, action: deny, src: 'rack:4668', dst: any, port: 3306}}
+  - {id: own-4673, at: initial, kind: config, file: acl.conf, line: 10862, stmt: {type: acl, devices: tor-4673, priority: 200, action: deny, src: 'rack:4673', dst: any, port: 3306}}
+  - {id: own-4674, at: initial, kind: config, file: acl.conf, line: 10863, stmt: {type: acl, devices: tor-4674, priority: 200, action: deny, src: 'rack:4674', dst: any, port: 3306}}
+  - {id: own-4681, at: initial, kind: config, file: acl.conf, line: 10864, stmt: {type: acl, devices: tor-4681, priority: 200, action: deny, src: 'rack:3405', dst: 'rack:4681'}}
+  - {id: own-4683, at: initial, kind: config, file: acl.conf, line: 10865, stmt: {type: acl, devices: tor-4683, priority: 200, action: deny, src: 'rack:4683', dst: any, port: 3306}}
+  - {id: own-4705, at: initial, kind: config, file: acl.conf, line: 10866, stmt: {type: acl, devices: tor-4705, priority: 200, action: deny, src: 'rack:4705', dst: any, port: 3306}}
+  - {id: own-4718, at: initial, kind: config, file: acl.conf, line: 10867, stmt: {type: acl, devices: tor-4718, priority: 200, action: deny, src: 'rack:4718', dst: any, port: 3306}}
+  - {id: own-4725, at: initial, kind: config, file: acl.conf, line: 10868, stmt: {type: acl, devices: tor-4725, priority: 200, action: deny, src: 'rack:4610', dst: 'rack:4725'}}
+  - {id: own-4733, at: initial, kind: config, file: acl.conf, line: 10869, stmt: {type: acl, devices: tor-4733, priority: 200, action: deny, src: 'rack:4733', dst: any, port: 3306}}
+  - {id: own-4734, at: initial, kind: config, file: acl.conf, line: 10870, stmt: {type: acl, devices: tor-4734, priority: 200, action: deny, src: 'rack:4734', dst: any, port: 3306}}
+  - {id: own-4744, at: initial, kind: config, file: acl.conf, line: 10871, stmt: {type: acl, devices: tor-4744, priority: 200, action: deny, src: 'rack:4744', dst: any, port: 3306}}
+  - {id: own-4752, at: initial, kind: config, file: acl.conf, line: 10872, stmt: {type: acl, devices: tor-4752, priority: 200, action: deny, src: 'rack:3927', dst: 'rack:4752'}}
+  - {id: own-4755, at: initial, kind: config, file: acl.conf, line: 10873, stmt: {type: acl, devices: tor-4755, priority: 200, action: deny, src: 'rack:4755', dst: any, port: 3306}}
+  - {id: own-4760, at: initial, kind: config, file: acl.conf, line: 10874, stmt: {type: acl, devices: tor-4760, priority: 200, action: deny, src: 'rack:4760', dst: any, port: 3306}}
+  - {id: own-4761, at: initial, kind: config, file: acl.conf, line: 10875, stmt: {type: acl, devices: tor-4761, priority: 200, action: deny, src: 'rack:4761', dst: any, port: 3306}}
+  - {id: own-4767, at: initial, kind: config, file: acl.conf, line: 10876, stmt: {type: acl, devices: tor-4767, priority: 200, action: deny, src: 'rack:4989', dst: 'rack:4767'}}
+  - {id: own-4774, at: initial, kind: config, file: acl.conf, line: 10877, stmt: {type: acl, devices: tor-4774, priority: 200, action: deny, src: 'rack:4774', dst: any, port: 3306}}
+  - {id: own-4778, at: initial, kind: config, file: acl.conf, line: 10878, stmt: {type: acl, devices: tor-4778, priority: 200, action: deny, src: 'rack:4778', dst: any, port: 3306}}
+  - {id: own-4779, at: initial, kind: config, file: acl.conf, line: 10879, stmt: {type: acl, devices: tor-4779, priority: 200, action: deny, src: 'rack:4779', dst: any, port: 3306}}
+  - {id: own-4788, at: initial, kind: config, file: acl.conf, line: 10880, stmt: {type: acl, devices: tor-4788, priority: 200, action: deny, src: 'rack:2792', dst: 'rack:4788'}}
+  - {id: own-4791, at: initial, kind: config, file: acl.conf, line: 10881, stmt: {type: acl, devices: tor-4791, priority: 200, action: deny, src: 'rack:4791', dst: any, port: 3306}}
+  - {id: own-4793, at: initial, kind: config, file: acl.conf, line: 10882, stmt: {type: acl, devices: tor-4793, priority: 200, action: deny, src: 'rack:4793', dst: any, port: 3306}}
+  - {id: own-4796, at: initial, kind: config, file: acl.conf, line: 10883, stmt: {type: acl, devices: tor-4796, priority: 200, action: deny, src: 'rack:4796', dst: any, port: 3306}}
+  - {id: own-4797, at: initial, kind: config, file: acl.conf, line: 10884, stmt: {type: acl, devices: tor-4797, priority: 200, action: deny, src: 'rack:2203', dst: 'rack:4797'}}
+  - {id: own-4800, at: initial, kind: config, file: acl.conf, line: 10885, stmt: {type: acl, devices: tor-4800, priority: 200, action: deny, src: 'rack:4800', dst: any, port: 3306}}
+  - {id: own-4802, at: initial, kind: config, file: acl.conf, line: 10886, stmt: {type: acl, devices: tor-4802, priority: 200, action: deny, src: 'rack:4802', dst: any, port: 3306}}
+  - {id: own-4803, at: initial, kind: config, file: acl.conf, line: 10887, stmt: {type: acl, devices: tor-4803, priority: 200, action: deny, src: 'rack:4803', dst: any, port: 3306}}
+  - {id: own-4805, at: initial, kind: config, file: acl.conf, line: 10888, stmt: {type: acl, devices: tor-4805, priority: 200, action: deny, src: 'rack:246', dst: 'rack:4805'}}
+  - {id: own-4807, at: initial, kind: config, file: acl.conf, line: 10889, stmt: {type: acl, devices: tor-4807, priority: 200, action: deny, src: 'rack:4807', dst: any, port: 3306}}
+  - {id: own-4810, at: initial, kind: config, file: acl.conf, line: 10890, stmt: {type: acl, devices: tor-4810, priority: 200, action: deny, src: 'rack:4810', dst: any, port: 3306}}
+  - {id: own-4825, at: initial, kind: config, file: acl.conf, line: 10891, stmt: {type: acl, devices: tor-4825, priority: 200, action: deny, src: 'rack:4825', dst: any, port: 3306}}
+  - {id: own-4829, at: initial, kind: config, file: acl.conf, line: 10892, stmt: {type: acl, devices: tor-4829, priority: 200, action: deny, src: 'rack:1951', dst: 'rack:4829'}}
+  - {id: own-4831, at: initial, kind: config, file: acl.conf, line: 10893, stmt: {type: acl, devices: tor-4831, priority: 200, action: deny, src: 'rack:4831', dst: any, port: 3306}}
+  - {id: own-4832, at: initial, kind: config, file: acl.conf, line: 10894, stmt: {type: acl, devices: tor-4832, priority: 200, action: deny, src: 'rack:4832', dst: any, port: 3306}}
+  - {id: own-4841, at: initial, kind: config, file: acl.conf, line: 10895, stmt: {type: acl, devices: tor-4841, priority: 200, action: deny, src: 'rack:4841', dst: any, port: 3306}}
+  - {id: own-4855, at: initial, kind: config, file: acl.conf, line: 10896, stmt: {type: acl, devices: tor-4855, priority: 200, action: deny, src: 'rack:4400', dst: 'rack:4855'}}
+  - {id: own-4876, at: initial, kind: config, file: acl.conf, line: 10897, stmt: {type: acl, devices: tor-4876, priority: 200, action: deny, src: 'rack:4876', dst: any, port: 3306}}
+  - {id: own-4883, at: initial, kind: config, file: acl.conf, line: 10898, stmt: {type: acl, devices: tor-4883, priority: 200, action: deny, src: 'rack:4883', dst: any, port: 3306}}
+  - {id: own-4886, at: initial, kind: config, file: acl.conf, line: 10899, stmt: {type: acl, devices: tor-4886, priority: 200, action: deny, src: 'rack:4886', dst: any, port: 3306}}
+  - {id: own-4887, at: initial, kind: config, file: acl.conf, line: 10900, stmt: {type: acl, devices: tor-4887, priority: 200, action: deny, src: 'rack:1268', dst: 'rack:4887'}}
+  - {id: own-4891, at: initial, kind: config, file: acl.conf, line: 10901, stmt: {type: acl, devices: tor-4891, priority: 200, action: deny, src: 'rack:4891', dst: any, port: 3306}}
+  - {id: own-4898, at: initial, kind: config, file: acl.conf, line: 10902, stmt: {type: acl, devices: tor-4898, priority: 200, action: deny, src: 'rack:4898', dst: any, port: 3306}}
+  - {id: own-4916, at: initial, kind: config, file: acl.conf, line: 10903, stmt: {type: acl, devices: tor-4916, priority: 200, action: deny, src: 'rack:4916', dst: any, port: 3306}}
+  - {id: own-4925, at: initial, kind: config, file: acl.conf, line: 10904, stmt: {type: acl, devices: tor-4925, priority: 200, action: deny, src: 'rack:5080', dst: 'rack:4925'}}
+  - {id: own-4928, at: initial, kind: config, file: acl.conf, line: 10905, stmt: {type: acl, devices: tor-4928, priority: 200, action: deny, src: 'rack:4928', dst: any, port: 3306}}
+  - {id: own-4929, at: initial, kind: config, file: acl.conf, line: 10906, stmt: {type: acl, devices: tor-4929, priority: 200, action: deny, src: 'rack:4929', dst: any, port: 3306}}
+  - {id: own-4934, at: initial, kind: config, file: acl.conf, line: 10907, stmt: {type: acl, devices: tor-4934, priority: 200, action: deny, src: 'rack:4934', dst: any, port: 3306}}
+  - {id: own-4942, at: initial, kind: config, file: acl.conf, line: 10908, stmt: {type: acl, devices: tor-4942, priority: 200, action: deny, src: 'rack:3631', dst: 'rack:4942'}}
+  - {id: own-4946, at: initial, kind: config, file: acl.conf, line: 10909, stmt: {type: acl, devices: tor-4946, priority: 200, action: deny, src: 'rack:4946', dst: any, port: 3306}}
+  - {id: own-4949, at: initial, kind: config, file: acl.conf, line: 10910, stmt: {type: acl, devices: tor-4949, priority: 200, action: deny, src: 'rack:4949', dst: any, port: 3306}}
+  - {id: own-4953, at: initial, kind: config, file: acl.conf, line: 10911, stmt: {type: acl, devices: tor-4953, priority: 200, action: deny, src: 'rack:4953', dst: any, port: 3306}}
+  - {id: own-4969, at: initial, kind: config, file: acl.conf, line: 10912, stmt: {type: acl, devices: tor-4969, priority: 200, action: deny, src: 'rack:695', dst: 'rack:4969'}}
+  - {id: own-4973, at: initial, kind: config, file: acl.conf, line: 10913, stmt: {type: acl, devices: tor-4973, priority: 200, action: deny, src: 'rack:4973', dst: any, port: 3306}}
+  - {id: own-4976, at: initial, kind: config, file: acl.conf, line: 10914, stmt: {type: acl, devices: tor-4976, priority: 200, action: deny, src: 'rack:4976', dst: any, port: 3306}}
+  - {id: own-4980, at: initial, kind: config, file: acl.conf, line: 10915, stmt: {type: acl, devices: tor-4980, priority: 200, action: deny, src: 'rack:4980', dst: any, port: 3306}}
+  - {id: own-4986, at: initial, kind: config, file: acl.conf, line: 10916, stmt: {type: acl, devices: tor-4986, priority: 200, action: deny, src: 'rack:1845', dst: 'rack:4986'}}
+  - {id: own-4987, at: initial, kind: config, file: acl.conf, line: 10917, stmt: {type: acl, devices: tor-4987, priority: 200, action: deny, src: 'rack:4987', dst: any, port: 3306}}
+  - {id: own-4989, at: initial, kind: config, file: acl.conf, line: 10918, stmt: {type: acl, devices: tor-4989, priority: 200, action: deny, src: 'rack:4989', dst: any, port: 3306}}
+  - {id: own-4999, at: initial, kind: config, file: acl.conf, line: 10919, stmt: {type: acl, devices: tor-4999, priority: 200, action: deny, src: 'rack:4999', dst: any, port: 3306}}
+  - {id: own-5009, at: initial, kind: config, file: acl.conf, line: 10920, stmt: {type: acl, devices: tor-5009, priority: 200, action: deny, src: 'rack:1309', dst: 'rack:5009'}}
+  - {id: own-5015, at: initial, kind: config, file: acl.conf, line: 10921, stmt: {type: acl, devices: tor-5015, priority: 200, action: deny, src: 'rack:5015', dst: any, port: 3306}}
+  - {id: own-5022, at: initial, kind: config, file: acl.conf, line: 10922, stmt: {type: acl, devices: tor-5022, priority: 200, action: deny, src: 'rack:5022', dst: any, port: 3306}}
+  - {id: own-5026, at: initial, kind: config, file: acl.conf, line: 10923, stmt: {type: acl, devices: tor-5026, priority: 200, action: deny, src: 'rack:5026', dst: any, port: 3306}}
+  - {id: own-5030, at: initial, kind: config, file: acl.conf, line: 10924, stmt: {type: acl, devices: tor-5030, priority: 200, action: deny, src: 'rack:3643', dst: 'rack:5030'}}
+  - {id: own-5031, at: initial, kind: config, file: acl.conf, line: 10925, stmt: {type: acl, devices: tor-5031, priority: 200, action: deny, src: 'rack:5031', dst: any, port: 3306}}
+  - {id: own-5033, at: initial, kind: config, file: acl.conf, line: 10926, stmt: {type: acl, devices: tor-5033, priority: 200, action: deny, src: 'rack:5033', dst: any, port: 3306}}
+  - {id: own-5034, at: initial, kind: config, file: acl.conf, line: 10927, stmt: {type: acl, devices: tor-5034, priority: 200, action: deny, src: 'rack:5034', dst: any, port: 3306}}
+  - {id: own-5042, at: initial, kind: config, file: acl.conf, line: 10928, stmt: {type: acl, devices: tor-5042, priority: 200, action: deny, src: 'rack:2753', dst: 'rack:5042'}}
+  - {id: own-5044, at: initial, kind: config, file: acl.conf, line: 10929, stmt: {type: acl, devices: tor-5044, priority: 200, action: deny, src: 'rack:5044', dst: any, port: 3306}}
+  - {id: own-5047, at: initial, kind: config, file: acl.conf, line: 10930, stmt: {type: acl, devices: tor-5047, priority: 200, action: deny, src: 'rack:5047', dst: any, port: 3306}}
+  - {id: own-5061, at: initial, kind: config, file: acl.conf, line: 10931, stmt: {type: acl, devices: tor-5061, priority: 200, action: deny, src: 'rack:5061', dst: any, port: 3306}}
+  - {id: own-5067, at: initial, kind: config, file: acl.conf, line: 10932, stmt: {type: acl, devices: tor-5067, priority: 200, action: deny, src: 'rack:3033', dst: 'rack:5067'}}
+  - {id: own-5072, at: initial, kind: config, file: acl.conf, line: 10933, stmt: {type: acl, devices: tor-5072, priority: 200, action: deny, src: 'rack:5072', dst: any, port: 3306}}
+  - {id: own-5075, at: initial, kind: config, file: acl.conf, line: 10934, stmt: {type: acl, devices: tor-5075, priority: 200, action: deny, src: 'rack:5075', dst: any, port: 3306}}
+  - {id: own-5080, at: initial, kind: config, file: acl.conf, line: 10935, stmt: {type: acl, devices: tor-5080, priority: 200, action: deny, src: 'rack:5080', dst: any, port: 3306}}
+  - {id: own-5084, at: initial, kind: config, file: acl.conf, line: 10936, stmt: {type: acl, devices: tor-5084, priority: 200, action: deny, src: 'rack:267', dst: 'rack:5084'}}
+  - {id: own-5090, at: initial, kind: config, file: acl.conf, line: 10937, stmt: {type: acl, devices: tor-5090, priority: 200, action: deny, src: 'rack:5090', dst: any, port: 3306}}
+  - {id: own-5091, at: initial, kind: config, file: acl.conf, line: 10938, stmt: {type: acl, devices: tor-5091, priority: 200, action: deny, src: 'rack:5091', dst: any, port: 3306}}
+  - {id: own-5094, at: initial, kind: config, file: acl.conf, line: 10939, stmt: {type: acl, devices: tor-5094, priority: 200, action: deny, src: 'rack:5094', dst: any, port: 3306}}
+  - {id: own-5097, at: initial, kind: config, file: acl.conf, line: 10940, stmt: {type: acl, devices: tor-5097, priority: 200, action: deny, src: 'rack:3720', dst: 'rack:5097'}}
+  - {id: own-5102, at: initial, kind: config, file: acl.conf, line: 10941, stmt: {type: acl, devices: tor-5102, priority: 200, action: deny, src: 'rack:5102', dst: any, port: 3306}}
+  - {id: own-5111, at: initial, kind: config, file: acl.conf, line: 10942, stmt: {type: acl, devices: tor-5111, priority: 200, action: deny, src: 'rack:5111', dst: any, port: 3306}}
+  - {id: own-5112, at: initial, kind: config, file: acl.conf, line: 10943, stmt: {type: acl, devices: tor-5112, priority: 200, action: deny, src: 'rack:5112', dst: any, port: 3306}}
+  - {id: own-5123, at: initial, kind: config, file: acl.conf, line: 10944, stmt: {type: acl, devices: tor-5123, priority: 200, action: deny, src: 'rack:167', dst: 'rack:5123'}}
+  - {id: own-5128, at: initial, kind: config, file: acl.conf, line: 10945, stmt: {type: acl, devices: tor-5128, priority: 200, action: deny, src: 'rack:5128', dst: any, port: 3306}}
+  - {id: own-5129, at: initial, kind: config, file: acl.conf, line: 10946, stmt: {type: acl, devices: tor-5129, priority: 200, action: deny, src: 'rack:5129', dst: any, port: 3306}}
+  - {id: own-5130, at: initial, kind: config, file: acl.conf, line: 10947, stmt: {type: acl, devices: tor-5130, priority: 200, action: deny, src: 'rack:5130', dst: any, port: 3306}}
+  - {id: own-5131, at: initial, kind: config, file: acl.conf, line: 10948, stmt: {type: acl, devices: tor-5131, priority: 200, action: deny, src: 'rack:2057', dst: 'rack:5131'}}
+  - {id: own-5138, at: initial, kind: config, file: acl.conf, line: 10949, stmt: {type: acl, devices: tor-5138, priority: 200, action: deny, src: 'rack:5138', dst: any, port: 3306}}
+  - {id: own-5142, at: initial, kind: config, file: acl.conf, line: 10950, stmt: {type: acl, devices: tor-5142, priority: 200, action: deny, src: 'rack:5142', dst: any, port: 3306}}
+  - {id: own-5148, at: initial, kind: config, file: acl.conf, line: 10951, stmt: {type: acl, devices: tor-5148, priority: 200, action: deny, src: 'rack:5148', dst: any, port: 3306}}
+  - {id: own-5157, at: initial, kind: config, file: acl.conf, line: 10952, stmt: {type: acl, devices: tor-5157, priority: 200, action: deny, src: 'rack:1290', dst: 'rack:5157'}}
+  - {id: own-5162, at: initial, kind: config, file: acl.conf, line: 10953, stmt: {type: acl, devices: tor-5162, priority: 200, action: deny, src: 'rack:5162', dst: any, port: 3306}}
+  - {id: own-5165, at: initial, kind: config, file: acl.conf, line: 10954, stmt: {type: acl, devices: tor-5165, priority: 200, action: deny, src: 'rack:5165', dst: any, port: 3306}}
+  - {id: own-5169, at: initial, kind: config, file: acl.conf, line: 10955, stmt: {type: acl, devices: tor-5169, priority: 200, action: deny, src: 'rack:5169', dst: any, port: 3306}}
+  - {id: own-5171, at: initial, kind: config, file: acl.conf, line: 10956, stmt: {type: acl, devices: tor-5171, priority: 200, action: deny, src: 'rack:2426', dst: 'rack:5171'}}
+  - {id: own-5180, at: initial, kind: config, file: acl.conf, line: 10957, stmt: {type: acl, devices: tor-5180, priority: 200, action: deny, src: 'rack:5180', dst: any, port: 3306}}
+  - {id: own-5184, at: initial, kind: config, file: acl.conf, line: 10958, stmt: {type: acl, devices: tor-5184, priority: 200, action: deny, src: 'rack:5184', dst: any, port: 3306}}
+  - {id: own-5196, at: initial, kind: config, file: acl.conf, line: 10959, stmt: {type: acl, devices: tor-5196, priority: 200, action: deny, src: 'rack:5196', dst: any, port: 3306}}
+  - {id: own-5197, at: initial, kind: config, file: acl.conf, line: 10960, stmt: {type: acl, devices: tor-5197, priority: 200, action: deny, src: 'rack:354', dst: 'rack:5197'}}
+  - {id: own-5202, at: initial, kind: config, file: acl.conf, line: 10961, stmt: {type: acl, devices: tor-5202, priority: 200, action: deny, src: 'rack:5202', dst: any, port: 3306}}
+  - {id: own-5204, at: initial, kind: config, file: acl.conf, line: 10962, stmt: {type: acl, devices: tor-5204, priority: 200, action: deny, src: 'rack:5204', dst: any, port: 3306}}
+  - {id: own-5214, at: initial, kind: config, file: acl.conf, line: 10963, stmt: {type: acl, devices: tor-5214, priority: 200, action: deny, src: 'rack:5214', dst: any, port: 3306}}
+  - {id: own-5216, at: initial, kind: config, file: acl.conf, line: 10964, stmt: {type: acl, devices: tor-5216, priority: 200, action: deny, src: 'rack:3792', dst: 'rack:5216'}}
+  - {id: own-5220, at: initial, kind: config, file: acl.conf, line: 10965, stmt: {type: acl, devices: tor-5220, priority: 200, action: deny, src: 'rack:5220', dst: any, port: 3306}}
+  - {id: own-5221, at: initial, kind: config, file: acl.conf, line: 10966, stmt: {type: acl, devices: tor-5221, priority: 200, action: deny, src: 'rack:5221', dst: any, port: 3306}}
+  - {id: own-5222, at: initial, kind: config, file: acl.conf, line: 10967, stmt: {type: acl, devices: tor-5222, priority: 200, action: deny, src: 'rack:5222', dst: any, port: 3306}}
+  - {id: own-5233, at: initial, kind: config, file: acl.conf, line: 10968, stmt: {type: acl, devices: tor-5233, priority: 200, action: deny, src: 'rack:4310', dst: 'rack:5233'}}
+  - {id: own-5241, at: initial, kind: config, file: acl.conf, line: 10969, stmt: {type: acl, devices: tor-5241, priority: 200, action: deny, src: 'rack:5241', dst: any, port: 3306}}
+  - {id: own-5243, at: initial, kind: config, file: acl.conf, line: 10970, stmt: {type: acl, devices: tor-5243, priority: 200, action: deny, src: 'rack:5243', dst: any, port: 3306}}
+  - {id: own-5245, at: initial, kind: config, file: acl.conf, line: 10971, stmt: {type: acl, devices: tor-5245, priority: 200, action: deny, src: 'rack:5245', dst: any, port: 3306}}
+  - {id: own-5246, at: initial, kind: config, file: acl.conf, line: 10972, stmt: {type: acl, devices: tor-5246, priority: 200, action: deny, src: 'rack:5144', dst: 'rack:5246'}}
+  - {id: own-5249, at: initial, kind: config, file: acl.conf, line: 10973, stmt: {type: acl, devices: tor-5249, priority: 200, action: deny, src: 'rack:5249', dst: any, port: 3306}}
+  - {id: own-5261, at: initial, kind: config, file: acl.conf, line: 10974, stmt: {type: acl, devices: tor-5261, priority: 200, action: deny, src: 'rack:5261', dst: any, port: 3306}}
+  - {id: own-5262, at: initial, kind: config, file: acl.conf, line: 10975, stmt: {type: acl, devices: tor-5262, priority: 200, action: deny, src: 'rack:5262', dst: any, port: 3306}}
+  - {id: own-5271, at: initial, kind: config, file: acl.conf, line: 10976, stmt: {type: acl, devices: tor-5271, priority: 200, action: deny, src: 'rack:308', dst: 'rack:5271'}}
+  - {id: own-5288, at: initial, kind: config, file: acl.conf, line: 10977, stmt: {type: acl, devices: tor-5288, priority: 200, action: deny, src: 'rack:5288', dst: any, port: 3306}}
+  - {id: own-5289, at: initial, kind: config, file: acl.conf, line: 10978, stmt: {type: acl, devices: tor-5289, priority: 200, action: deny, src: 'rack:5289', dst: any, port: 3306}}
+  - {id: own-5293, at: initial, kind: config, file: acl.conf, line: 10979, stmt: {type: acl, devices: tor-5293, priority: 200, action: deny, src: 'rack:5293', dst: any, port: 3306}}
+  - {id: own-5299, at: initial, kind: config, file: acl.conf, line: 10980, stmt: {type: acl, devices: tor-5299, priority: 200, action: deny, src: 'rack:1674', dst: 'rack:5299'}}
+  - {id: own-5301, at: initial, kind: config, file: acl.conf, line: 10981, stmt: {type: acl, devices: tor-5301, priority: 200, action: deny, src: 'rack:5301', dst: any, port: 3306}}
+  - {id: own-5306, at: initial, kind: config, file: acl.conf, line: 10982, stmt: {type: acl, devices: tor-5306, priority: 200, action: deny, src: 'rack:5306', dst: any, port: 3306}}
+  - {id: own-5309, at: initial, kind: config, file: acl.conf, line: 10983, stmt: {type: acl, devices: tor-5309, priority: 200, action: deny, src: 'rack:5309', dst: any, port: 3306}}
+  - {id: own-5314, at: initial, kind: config, file: acl.conf, line: 10984, stmt: {type: acl, devices: tor-5314, priority: 200, action: deny, src: 'rack:5133', dst: 'rack:5314'}}
+  - {id: own-5318, at: initial, kind: config, file: acl.conf, line: 10985, stmt: {type: acl, devices: tor-5318, priority: 200, action: deny, src: 'rack:5318', dst: any, port: 3306}}
+  - {id: own-5328, at: initial, kind: config, file: acl.conf, line: 10986, stmt: {type: acl, devices: tor-5328, priority: 200, action: deny, src: 'rack:5328', dst: any, port: 3306}}
+  - {id: own-5329, at: initial, kind: config, file: acl.conf, line: 10987, stmt: {type: acl, devices: tor-5329, priority: 200, action: deny, src: 'rack:5329', dst: any, port: 3306}}
+  - {id: own-5338, at: initial, kind: config, file: acl.conf, line: 10988, stmt: {type: acl, devices: tor-5338, priority: 200, action: deny, src: 'rack:4122', dst: 'rack:5338'}}
+  - {id: own-5342, at: initial, kind: config, file: acl.conf, line: 10989, stmt: {type: acl, devices: tor-5342, priority: 200, action: deny, src: 'rack:5342', dst: any, port: 3306}}
+  - {id: own-5343, at: initial, kind: config, file: acl.conf, line: 10990, stmt: {type: acl, devices: tor-5343, priority: 200, action: deny, src: 'rack:5343', dst: any, port: 3306}}
+  - {id: own-5344, at: initial, kind: config, file: acl.conf, line: 10991, stmt: {type: acl, devices: tor-5344, priority: 200, action: deny, src: 'rack:5344', dst: any, port: 3306}}
+  - {id: own-5349, at: initial, kind: config, file: acl.conf, line: 10992, stmt: {type: acl, devices: tor-5349, priority: 200, action: deny, src: 'rack:4512', dst: 'rack:5349'}}
+  - {id: own-5354, at: initial, kind: config, file: acl.conf, line: 10993, stmt: {type: acl, devices: tor-5354, priority: 200, action: deny, src: 'rack:5354', dst: any, port: 3306}}
+  - {id: own-5357, at: initial, kind: config, file: acl.conf, line: 10994, stmt: {type: acl, devices: tor-5357, priority: 200, action: deny, src: 'rack:5357', dst: any, port: 3306}}
+  - {id: own-5359, at: initial, kind: config, file: acl.conf, line: 10995, stmt: {type: acl, devices: tor-5359, priority: 200, action: deny, src: 'rack:5359', dst: any, port: 3306}}
+  - {id: own-5361, at: initial, kind: config, file: acl.conf, line: 10996, stmt: {type: acl, devices: tor-5361, priority: 200, action: deny, src: 'rack:985', dst: 'rack:5361'}}
+  - {id: own-5366, at: initial, kind: config, file: acl.conf, line: 10997, stmt: {type: acl, devices: tor-5366, priority: 200, action: deny, src: 'rack:5366', dst: any, port: 3306}}
+  - {id: own-5367, at: initial, kind: config, file: acl.conf, line: 10998, stmt: {type: acl, devices: tor-5367, priority: 200, action: deny, src: 'rack:5367', dst: any, port: 3306}}
+  - {id: own-5368, at: initial, kind: config, file: acl.conf, line: 10999, stmt: {type: acl, devices: tor-5368, priority: 200, action: deny, src: 'rack:5368', dst: any, port: 3306}}
+- id: failures
+  story: Links and spines fail and return, and routing goes around them.
+  decoys:
+  - {id: spine-0, at: -700, until: -400, kind: switch_down, devices: spine-0-10}
+  - {id: spine-1, at: -200, until: 35, kind: switch_down, devices: spine-1-15}
+  - {id: spine-2, at: 45, until: 75, kind: switch_down, devices: spine-3-20}
+  - {id: spine-3, at: 96, until: 140, kind: switch_down, devices: spine-0-25}
+  - {id: spine-4, at: 185, kind: switch_down, devices: spine-1-30}
+  - {id: link-0, at: -820, until: -784, kind: link_down, links: [[agg-5-1, spine-1-32]]}
+  - {id: link-1, at: -610, until: -606, kind: link_down, links: [[agg-11-3, spine-3-32]]}
+  - {id: link-2, at: -480, until: -453, kind: link_down, links: [[agg-23-1, spine-1-35]]}
+  - {id: link-3, at: -330, until: -306, kind: link_down, links: [[tor-1800, agg-37-1]]}
+  - {id: link-4, at: -150, until: -111, kind: link_down, links: [[agg-41-0, spine-0-41]]}
+  - {id: link-5, at: -60, until: -42, kind: link_down, links: [[agg-47-0, spine-0-35]]}
+  - {id: link-6, at: 26, until: 37, kind: link_down, links: [[agg-71-3, spine-3-33]]}
+  - {id: link-7, at: 37, until: 66, kind: link_down, links: [[tor-4361, agg-90-0]]}
+  - {id: link-8, at: 48, until: 78, kind: link_down, links: [[agg-5-1, spine-1-37]]}
+  - {id: link-9, at: 59, until: 76, kind: link_down, links: [[agg-11-0, spine-0-34]]}
+  - {id: link-10, at: 70, until: 96, kind: link_down, links: [[agg-23-1, spine-1-40]]}
+  - {id: link-11, at: 81, until: 106, kind: link_down, links: [[tor-1811, agg-37-1]]}
+  - {id: link-12, at: 92, until: 115, kind: link_down, links: [[agg-41-3, spine-3-32]]}
+  - {id: link-13, at: 103, until: 136, kind: link_down, links: [[agg-47-1, spine-1-33]]}
+  - {id: link-14, at: 114, until: 123, kind: link_down, links: [[agg-71-3, spine-3-38]]}
+  - {id: link-15, at: 125, until: 163, kind: link_down, links: [[tor-4327, agg-90-3]]}
+  - {id: link-16, at: 136, until: 154, kind: link_down, links: [[agg-5-0, spine-0-32]]}
+  - {id: link-17, at: 147, until: 172, kind: link_down, links: [[agg-11-3, spine-3-31]]}
+  - {id: link-18, at: 158, until: 174, kind: link_down, links: [[agg-23-0, spine-0-33]]}
+  - {id: link-19, at: 169, until: 190, kind: link_down, links: [[tor-1776, agg-37-1]]}
+  - {id: link-20, at: 180, until: 202, kind: link_down, links: [[agg-41-3, spine-3-38]]}
+  - {id: link-21, at: 191, until: 215, kind: link_down, links: [[agg-47-0, spine-0-39]]}
+  - {id: link-22, at: 202, until: 227, kind: link_down, links: [[agg-71-3, spine-3-34]]}
+  - {id: link-23, at: 213, until: 244, kind: link_down, links: [[tor-4367, agg-90-1]]}
+  - {id: link-24, at: 224, until: 263, kind: link_down, links: [[agg-5-1, spine-1-40]]}
+- id: backend
+  story: The rack behind a virtual address is shut off.
+  changes:
+  - {id: front, at: initial, kind: config, file: loadbalancer.conf, line: 300, stmt: {type: vip, devices: tor-*, address: 10.3.124.7, backend: 10.15.180.9}}
+  - {id: shut, at: 58, kind: config, file: mitigation.conf, line: 301, stmt: {type: route, devices: agg-83-*, dst: 'rack:4020', via: discard}}
+  questions:
+  - {id: backend, at: 66, src: 5055, dst: 892, about: [30, 66], truth: {verdict: cause, symptom: discard, causes: [shut], context: [front]}}
+extra_incidents: {count: 400, between: [20, 220]}
+recorder_faults:
+- {at: 119, until: 159, kind: kill, target: busiest}
+- {at: 203, until: 215, kind: pause, target: recorder-1}
+question_load:
+  askers: 50
+  per_s: 100
+  between: [30, 230]
+  mix: {faulty: 0.6, healthy: 0.4}
+  default_window_share: 0.7
+  storms:
+  - {at: 52, questions: 100, over_s: 1, incident: discard}
+  - {at: 80, questions: 500, over_s: 2, incident: wall}
+  - {at: 118, questions: 500, over_s: 2, incident: one-plane}
+  - {at: 202, questions: 500, over_s: 2, incident: withdrawn}
+must_hold:
+  promises: [durable, closed, fresh, no_silent_loss, deterministic, right_answers]
+  recorded_share: 1.0
+  wait_ms: {p50: 10, p99: 50, p99_one_down: 50, p99_first: 50, max: 500}

@@ -79,11 +79,11 @@ incidents:
   questions:
   - {id: withdrawn, at: 201, src: 5000, dst: 777, about: [150, 201], truth: {verdict: cause, symptom: no_route, loss: 1.0, ended: null, causes: [gone], relation: single}}
 - id: standing
-  story: Filters and rewrites that were always there. No traffic uses ports 23, 445 or 3306.
+  story: Filters and rewrites that were always there. No traffic uses ports 22, 23, 445 or 3306.
   decoys:
   - {id: no-telnet, at: initial, kind: config, file: acl.conf, line: 101, stmt: {type: acl, devices: tor-*, priority: 300, action: deny, src: any, dst: any, port: 23}}
   - {id: no-smb, at: initial, kind: config, file: acl.conf, line: 102, stmt: {type: acl, devices: tor-*, priority: 300, action: deny, src: any, dst: any, port: 445}}
-  - {id: dns, at: initial, kind: config, file: acl.conf, line: 103, stmt: {type: acl, devices: tor-*, priority: 100, action: permit, src: any, dst: any, port: 53}}
+  - {id: ssh, at: initial, kind: config, file: acl.conf, line: 103, stmt: {type: acl, devices: tor-*, priority: 100, action: permit, src: any, dst: any, port: 22}}
   - {id: vip-0, at: initial, kind: config, file: loadbalancer.conf, line: 200, stmt: {type: vip, devices: tor-*, address: 10.20.39.7, backend: 10.8.95.9}}
   - {id: vip-1, at: initial, kind: config, file: loadbalancer.conf, line: 201, stmt: {type: vip, devices: tor-*, address: 10.11.173.7, backend: 10.17.45.9}}
   - {id: vip-2, at: initial, kind: config, file: loadbalancer.conf, line: 202, stmt: {type: vip, devices: tor-*, address: 10.0.238.7, backend: 10.15.27.9}}

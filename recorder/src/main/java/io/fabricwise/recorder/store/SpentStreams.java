@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * room. Every restart records one, and each stream takes heap and lengthens its device's reads.
  */
 public final class SpentStreams {
-  /** A node with more streams than this keeps none for its gaps. */
-  public static final long STREAMS_WITH_ROOM = StoreOptions.MAX_STREAMS / 4;
-
   private final Registry registry;
   private final Housekeeper housekeeper;
   private final long streamsWithRoom;

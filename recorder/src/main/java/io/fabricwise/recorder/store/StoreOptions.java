@@ -20,6 +20,7 @@ import java.nio.file.Path;
  * @param changesBudgetBytes disk for state records and their index, beyond which writes are refused
  * @param reserveBytes free disk below which writes are refused, so that sealing can still finish
  * @param journalFileBytes the size at which the journal begins another file
+ * @param streamsWithRoom the most streams with which a node still keeps one for its old gaps alone
  */
 public record StoreOptions(
     Disk disk,
@@ -29,7 +30,8 @@ public record StoreOptions(
     long countsBudgetBytes,
     long changesBudgetBytes,
     long reserveBytes,
-    long journalFileBytes) {
+    long journalFileBytes,
+    long streamsWithRoom) {
   private static final long MIB = 1 << 20;
   private static final long HEAP = Runtime.getRuntime().maxMemory();
 
@@ -45,7 +47,8 @@ public record StoreOptions(
           262_144 * MIB,
           Long.MAX_VALUE,
           256 * MIB,
-          8 * MIB);
+          8 * MIB,
+          MAX_STREAMS / 4);
 
   public StoreOptions {
     require(packetBudgetBytes > 0 && countsBudgetBytes > 0, "a budget must be more than nothing");
@@ -62,7 +65,15 @@ public record StoreOptions(
 
   public StoreOptions withBudgets(long packets, long counts, long changes) {
     return new StoreOptions(
-        disk, cacheBytes, tailBytes, packets, counts, changes, reserveBytes, journalFileBytes);
+        disk,
+        cacheBytes,
+        tailBytes,
+        packets,
+        counts,
+        changes,
+        reserveBytes,
+        journalFileBytes,
+        streamsWithRoom);
   }
 
   public StoreOptions withPacketBudget(long bytes) {
@@ -71,6 +82,19 @@ public record StoreOptions(
 
   public StoreOptions withCountsBudget(long bytes) {
     return withBudgets(packetBudgetBytes, bytes, changesBudgetBytes);
+  }
+
+  public StoreOptions withRoomFor(long streams) {
+    return new StoreOptions(
+        disk,
+        cacheBytes,
+        tailBytes,
+        packetBudgetBytes,
+        countsBudgetBytes,
+        changesBudgetBytes,
+        reserveBytes,
+        journalFileBytes,
+        streams);
   }
 
   public StoreOptions withDisk(Disk other) {
@@ -82,6 +106,7 @@ public record StoreOptions(
         countsBudgetBytes,
         changesBudgetBytes,
         reserveBytes,
-        journalFileBytes);
+        journalFileBytes,
+        streamsWithRoom);
   }
 }

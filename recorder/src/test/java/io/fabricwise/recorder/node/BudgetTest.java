@@ -89,7 +89,8 @@ class BudgetTest {
               usual.countsBudgetBytes(),
               usual.changesBudgetBytes(),
               1 << 10,
-              usual.journalFileBytes());
+              usual.journalFileBytes(),
+              StoreOptions.DEFAULTS.streamsWithRoom());
       fill(cluster, 1);
       assertThat(
               cluster

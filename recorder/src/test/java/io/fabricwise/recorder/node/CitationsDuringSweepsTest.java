@@ -3,6 +3,9 @@ package io.fabricwise.recorder.node;
 import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fabricwise.client.ClusterFolder;
+import io.fabricwise.client.Config;
+import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Gaps;
 import io.fabricwise.model.Op;
@@ -85,7 +88,10 @@ class CitationsDuringSweepsTest {
   private void citeUntilTooLate(
       String history, int most, IntFunction<StateRecord> citing, Predicate<SupervisedCluster> done)
       throws Exception {
-    try (SupervisedCluster cluster = new SupervisedCluster(directory, "min_stay = 2s")) {
+    ClusterFolder folder = LocalCluster.create(directory, 3);
+    Config.DEFAULTS.overlaid("min_stay = 2s").write(directory);
+    try (SupervisedCluster cluster =
+        new SupervisedCluster(folder, SupervisedCluster.SHORT_OF_STREAMS)) {
       List<String> nodes = cluster.folder.names();
       cluster.record(A, history);
       List<RecordId> shown = new ArrayList<>();

@@ -32,6 +32,8 @@ import org.awaitility.core.ConditionFactory;
 
 /** Recorders in this process, run as {@link NodeMain} runs them. */
 final class SupervisedCluster implements AutoCloseable {
+  static final StoreOptions SHORT_OF_STREAMS = StoreOptions.DEFAULTS.withRoomFor(0);
+
   final ClusterFolder folder;
   final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
   Clocks clocks = Clocks.SYSTEM;
@@ -45,6 +47,12 @@ final class SupervisedCluster implements AutoCloseable {
   }
 
   SupervisedCluster(ClusterFolder existing) throws IOException, InterruptedException {
+    this(existing, StoreOptions.DEFAULTS);
+  }
+
+  SupervisedCluster(ClusterFolder existing, StoreOptions options)
+      throws IOException, InterruptedException {
+    this.options = options;
     folder = existing;
     startAll();
   }

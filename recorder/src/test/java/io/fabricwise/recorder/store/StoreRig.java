@@ -25,7 +25,16 @@ final class StoreRig implements AutoCloseable {
   final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
   final Path directory;
   StoreOptions options =
-      new StoreOptions(disk, 4 << 20, 16 << 20, 1 << 30, 1 << 30, 1 << 30, RESERVE_BYTES, 64 << 10);
+      new StoreOptions(
+          disk,
+          4 << 20,
+          16 << 20,
+          1 << 30,
+          1 << 30,
+          1 << 30,
+          RESERVE_BYTES,
+          64 << 10,
+          StoreOptions.DEFAULTS.streamsWithRoom());
   Store store;
 
   StoreRig(Path directory) throws IOException {

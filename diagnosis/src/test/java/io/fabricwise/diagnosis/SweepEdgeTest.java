@@ -15,6 +15,7 @@ import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Paths;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.RootCause;
+import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Reason;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +71,33 @@ class SweepEdgeTest {
 
     assertThat(answer.missing()).isEmpty();
     assertThat(answer).isEqualTo(askWithSwept("none", WHY));
+  }
+
+  /** W340. */
+  @ParameterizedTest
+  @ValueSource(doubles = {199.9, 200, 201, 209})
+  void anOldLossKeepsItsBeginningWhenTheFloorPassesTheWindowsStart(double floor) {
+    denyOnBothPlanes();
+    History whole = fabric.through(210);
+    Question question = Question.of("0", "2").during(instant(200), instant(210));
+
+    Answer answer =
+        new Diagnoser().why(new SweptHistory(whole, _ -> true, micros(floor)), question);
+
+    assertThat(answer.loss().began()).isEqualTo(instant(5));
+    assertThat(answer).isEqualTo(new Diagnoser().why(whole, question));
+  }
+
+  @Test
+  void aLossThatEndedBelowAFloorInTheWindowIsSaidToHaveExpired() {
+    fabric.derive("tor-2", deny(rack(2), 0), fabric.at(5).addLine(12));
+    fabric.underive("tor-2", deny(rack(2), 0), fabric.at(202).removeLine(12));
+    History swept = new SweptHistory(fabric.through(210), _ -> true, micros(205));
+
+    Answer answer =
+        new Diagnoser().why(swept, Question.of("0", "2").during(instant(200), instant(210)));
+
+    assertThat(answer.missing()).contains(new Missing("tor-2", Reason.EXPIRED));
   }
 
   @Test

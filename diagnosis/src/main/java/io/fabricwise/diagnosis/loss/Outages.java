@@ -5,6 +5,7 @@ import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.counts.Traffic;
 import io.fabricwise.diagnosis.loss.counts.Use;
 import io.fabricwise.diagnosis.loss.tables.Origins;
+import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.loss.tables.RecordedForwarding;
 import io.fabricwise.diagnosis.loss.tables.Spell;
 import io.fabricwise.diagnosis.read.Ancestry;
@@ -47,6 +48,7 @@ public final class Outages {
   private final RecordedForwarding.Passing passing;
   private final long since;
   private final long until;
+  private final long floor;
   private final Supplier<Traffic> traffic;
   private final Map<HeaderClass, Known<Use>> uses = new HashMap<>();
   private final List<Outage> all = new ArrayList<>();
@@ -59,6 +61,7 @@ public final class Outages {
     this.passing = passing;
     since = span.since();
     until = span.until();
+    floor = scope.paths().paths().stream().mapToLong(PathHistory::floor).reduce(0, Math::max);
     traffic = Suppliers.memoize(() -> new Traffic(scope.counts(), PairCounts.closedBy(until)));
     for (Forwarding each :
         RecordedForwarding.of(scope.history(), scope.paths(), passing, since, until)) {
@@ -68,8 +71,12 @@ public final class Outages {
     all.forEach(outage -> (isUnused(outage.headerClass()) ? unused : faults).add(outage));
   }
 
+  /** What a sweep has left of the window dates an outage, but shows none that ended there. */
   private List<Outage> shown(Timeline timeline) {
-    return timeline.outages().stream().filter(outage -> outage.to() > since).toList();
+    return timeline.outages().stream()
+        .filter(outage -> outage.to() > since)
+        .filter(outage -> outage.to() > floor || !spell(List.of(outage)).leaks().isEmpty())
+        .toList();
   }
 
   /** As far as the last delivery. A port that nobody uses is not worth that. */

@@ -5,6 +5,7 @@ import io.fabricwise.diagnosis.loss.counts.Probes;
 import io.fabricwise.diagnosis.loss.tables.FlowClass;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.read.RecordedTables;
+import io.fabricwise.diagnosis.read.TableHistory;
 import io.fabricwise.diagnosis.trace.Trace;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.Relations;
@@ -115,7 +116,7 @@ final class ProbeReach {
 
   /** The ways that the tables send some of the packets, and none of the probes. */
   private static Ways unprobedWays(Scope scope, Probes probes, Scope.Span span) {
-    Map<HeaderSpace, RecordedTables> tables = new LinkedHashMap<>();
+    Map<HeaderSpace, TableHistory> tables = new LinkedHashMap<>();
     long time = span.since();
     double worst = 0;
     Set<String> hashing = new TreeSet<>();
@@ -124,7 +125,7 @@ final class ProbeReach {
       Map<Exit, Double> missed = new HashMap<>();
       List<Decision> asked = new ArrayList<>();
       for (FlowClass flow : flows(scope, time)) {
-        RecordedTables read =
+        TableHistory read =
             tables.computeIfAbsent(
                 flow.whole().headers(),
                 all ->
@@ -192,11 +193,9 @@ final class ProbeReach {
         hashing.isEmpty() ? List.of() : List.of(new Answer.Assumed(List.copyOf(hashing), that)));
   }
 
-  private static long nextChange(Scope scope, Collection<RecordedTables> tables, long time) {
+  private static long nextChange(Scope scope, Collection<TableHistory> tables, long time) {
     return Stream.concat(
-            tables.stream()
-                .flatMap(each -> Stream.ofNullable(each.changesAfter(time)))
-                .map(Map.Entry::getKey),
+            tables.stream().map(each -> each.nextChange(time)),
             scope.paths().paths().stream().map(path -> path.flow().from()))
         .filter(moment -> moment > time)
         .min(Long::compare)

@@ -28,6 +28,11 @@ public final class QuietKeys extends ForwardingHistory<History> {
     super(history);
   }
 
+  /** It reads the same from the floors on. */
+  History aboveFloors() {
+    return history;
+  }
+
   @Override
   public <T> List<Result<T>> read(List<? extends Read<? extends T>> reads) {
     List<Result<T>> results = new ArrayList<>(history.<T>read(reads));

@@ -2,16 +2,18 @@ package io.fabricwise.diagnosis.read;
 
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.rules.forwarding.Entry;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A key's new version in a device's table.
  *
  * @param time when it takes effect
- * @param record null if the key went with its incarnation
+ * @param entry null if the key went
+ * @param record null if it went with its incarnation, or if this comes from the index
  */
-public record TableChange(long time, String device, Tuple.Key key, @Nullable StateRecord record) {
+record TableChange(long time, Tuple.Key key, @Nullable Entry entry, @Nullable StateRecord record) {
   @Nullable Tuple tuple() {
-    return record != null && record.op().adds() ? record.tuple() : null;
+    return entry == null ? null : entry.tuple();
   }
 }

@@ -71,7 +71,7 @@ public final class Rows {
     return names * 0x9E3779B97F4A7C15L + fingerprint(bytes, shapeEnd, in.position());
   }
 
-  static long fingerprint(byte[] bytes, int from, int to) {
+  public static long fingerprint(byte[] bytes, int from, int to) {
     return Hashing.farmHashFingerprint64().hashBytes(bytes, from, to - from).asLong();
   }
 }

@@ -65,7 +65,10 @@ in the node's `status`, 8018822 gave 1 `expired` in 59 replies, and the fix none
 ## L67
 
 Every restart records a gap, and a gap keeps its stream, so keeping all of them brings back [C05](C05-streams-are-never-freed.md). The earlier verdict, that both cannot be had, overlooked that streams are seldom short.
-Gaps now go only from incarnations that 64 others follow, since each lengthens the device's reads, or on a node that holds a quarter of its limit of streams. Beyond that, their time reads as `expired`, as before.
+Gaps now go only on a node that holds a quarter of its limit of streams, where the other choice is to stop recording. Their time then reads as `expired`, which is true.
+
+The first fix also freed those that 64 incarnations follow, since each lengthens the device's reads. That was a tuned number, and bounded nothing: an incarnation that holds a config line already stays for good.
+`LoneNodeTest.howeverManyIncarnationsFollowIt` failed with it. The three tests that needed gaps to be freed now run on nodes that are short of streams, and assert the same.
 
 To keep gaps on such a node too, these were worked through against the code, and not built:
 

@@ -78,9 +78,9 @@ public final class GrpcTransport implements Transport {
 
   @Override
   public Connection connect(String node, StreamKind kind, Listener listener) {
-    ManagedChannel channel = Channels.open(requireNonNull(folders.get(node)), node);
+    ManagedChannel channel = Channels.open(folderOf(node), node);
     Metadata headers = new Metadata();
-    headers.put(REVOKED_COUNT, Integer.toString(revoked.size()));
+    headers.put(REVOKED_COUNT, revokedCount());
     StreamObserver<Frame> frames;
     try {
       ClientCall<Frame, FrameReply> call =
@@ -104,6 +104,27 @@ public final class GrpcTransport implements Transport {
     };
   }
 
+  ClusterFolder folderOf(String node) {
+    return requireNonNull(folders.get(node));
+  }
+
+  String revokedCount() {
+    return Integer.toString(revoked.size());
+  }
+
+  /** Passes on a reply from the node whose certificate has this serial, unless that is revoked. */
+  void deliver(FrameReply reply, String serial, Listener listener) {
+    if (revoked.addAll(reply.getRevokedList())) {
+      revocations.addInBackground(reply.getRevokedList());
+    }
+    // The handshake refuses only what was revoked before it.
+    if (revoked.contains(serial)) {
+      listener.onClosed();
+    } else {
+      listener.onReply(reply);
+    }
+  }
+
   private final class Replies implements StreamObserver<FrameReply> {
     private final ClientCall<Frame, FrameReply> call;
     private final Listener listener;
@@ -116,15 +137,7 @@ public final class GrpcTransport implements Transport {
 
     @Override
     public void onNext(FrameReply reply) {
-      if (revoked.addAll(reply.getRevokedList())) {
-        revocations.addInBackground(reply.getRevokedList());
-      }
-      // The handshake refuses only what was revoked before it.
-      if (revoked.contains(serial.get())) {
-        listener.onClosed();
-      } else {
-        listener.onReply(reply);
-      }
+      deliver(reply, serial.get(), listener);
     }
 
     private String serialOfNode() {

@@ -3,7 +3,7 @@
  *
  * <p>Whatever a device offers ends as acknowledged, as refused to its caller, or inside a recorded
  * gap. No mark passes anything that is still to be written, and no incarnation is used twice. Only
- * {@code Runner} starts threads and only {@code GrpcTransport} opens sockets; the rest takes its
+ * {@code Runner} starts threads and only the transports open sockets; the rest takes its
  * clock, network and randomness as arguments.
  */
 @NullMarked

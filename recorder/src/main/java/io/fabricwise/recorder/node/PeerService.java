@@ -1,4 +1,7 @@
 package io.fabricwise.recorder.node;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.ArrayList;
+import java.io.IOException;
 
 import io.fabricwise.recorder.streams.member.StreamNode;
 import io.fabricwise.wire.peer.Closed;
@@ -14,6 +17,7 @@ import java.util.concurrent.Executor;
 /** Passes the peers' messages to the loop, and reads no further ahead than a few envelopes. */
 final class PeerService extends PeerGrpc.PeerImplBase {
   private static final int WINDOW = 8;
+  private static final String OTHER_VERSION = "this recorder speaks version " + PeerLink.VERSION;
 
   private final StreamNode node;
   private final Loop loop;
@@ -21,6 +25,43 @@ final class PeerService extends PeerGrpc.PeerImplBase {
   PeerService(StreamNode node, Loop loop) {
     this.node = node;
     this.loop = loop;
+  }
+
+  DirectCall.Receiver accept(DirectCall call) {
+    var parser = new SlicingParser<>(Envelope.parser());
+    AtomicInteger waiting = new AtomicInteger();
+    Runnable readOn = () -> call.setReading(waiting.get() < WINDOW);
+    return message -> {
+      Envelope envelope = parser.parse(message);
+      if (envelope.getVersion() != PeerLink.VERSION) {
+        throw new IOException(OTHER_VERSION);
+      }
+      waiting.incrementAndGet();
+      readOn.run();
+      pass(
+          envelope,
+          () -> {
+            if (waiting.decrementAndGet() == WINDOW / 2) {
+              call.thread().execute(readOn);
+            }
+          });
+    };
+  }
+
+  private void pass(Envelope envelope, Runnable handled) {
+    String from = envelope.getFrom();
+    List<PeerMessage> messages = new ArrayList<>(envelope.getMessagesList());
+    messages.removeIf(each -> !node.isWellFormed(from, each));
+    boolean pings = !messages.isEmpty();
+    for (PeerMessage message : messages) {
+      pings &= message.hasPing() || message.hasPong();
+    }
+    Executor queue = pings ? loop::executeFirst : loop;
+    queue.execute(
+        () -> {
+          messages.forEach(each -> node.receiveWellFormed(from, each));
+          handled.run();
+        });
   }
 
   @Override
@@ -36,22 +77,12 @@ final class PeerService extends PeerGrpc.PeerImplBase {
       @Override
       public void onNext(Envelope envelope) {
         if (envelope.getVersion() != PeerLink.VERSION) {
-          String problem = "this recorder speaks version " + PeerLink.VERSION;
-          call.onError(Status.UNIMPLEMENTED.withDescription(problem).asException());
+          call.onError(Status.UNIMPLEMENTED.withDescription(OTHER_VERSION).asException());
           return;
         }
-        String from = envelope.getFrom();
-        List<PeerMessage> messages =
-            envelope.getMessagesList().stream()
-                .filter(each -> node.isWellFormed(from, each))
-                .toList();
-        boolean pings =
-            !messages.isEmpty()
-                && messages.stream().allMatch(each -> each.hasPing() || each.hasPong());
-        Executor queue = pings ? loop::executeFirst : loop;
-        queue.execute(
+        pass(
+            envelope,
             () -> {
-              messages.forEach(each -> node.receiveWellFormed(from, each));
               if (++handled == WINDOW / 2) {
                 handled = 0;
                 call.request(WINDOW / 2);

@@ -35,20 +35,23 @@ record SlicingParser<T extends MessageLite>(Parser<T> parser)
       byte[] bytes = new byte[stream.available()];
       ByteString front =
           UnsafeByteOperations.unsafeWrap(bytes, 0, stream.readNBytes(bytes, 0, bytes.length));
-      ByteString message = front.concat(ByteString.readFrom(stream));
-      // Only frames come from outside the cluster.
-      if (parser.equals(Frame.parser())) {
-        FrameLimits.check(message);
-      }
-      CodedInputStream in = message.newCodedInput();
-      in.enableAliasing(true);
-      return parser.parseFrom(in);
+      return parse(front.concat(ByteString.readFrom(stream)));
     } catch (IOException malformed) {
       throw Status.INTERNAL
           .withDescription("Invalid protobuf byte sequence")
           .withCause(malformed)
           .asRuntimeException();
     }
+  }
+
+  T parse(ByteString message) throws IOException {
+    // Only frames come from outside the cluster.
+    if (parser.equals(Frame.parser())) {
+      FrameLimits.check(message);
+    }
+    CodedInputStream in = message.newCodedInput();
+    in.enableAliasing(true);
+    return parser.parseFrom(in);
   }
 
   @Override

@@ -1,4 +1,7 @@
 package io.fabricwise.recorder.rehearsal;
+import io.fabricwise.wire.IngestGrpc;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import io.netty.buffer.ByteBuf;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -27,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * neither end, and they arrive late if the connection outlasts it, as they would over TCP.
  */
 final class RehearsalLink extends ChannelDuplexHandler {
-  /** An agent is a client that speaks gRPC. Questions come over HTTP/1.1. */
+  /** An agent is a client that speaks gRPC, or asks for a direct link. Questions come over HTTP/1.1. */
   private record End(@Nullable String recorder, boolean agent) {}
 
   private final String clusterId;
@@ -47,7 +50,7 @@ final class RehearsalLink extends ChannelDuplexHandler {
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) {
     if (caller == null) {
-      caller = identify(context.pipeline().get(SslHandler.class));
+      caller = identify(context.pipeline().get(SslHandler.class), (ByteBuf) bytes);
     }
     if (unread.isEmpty() && !isCut(caller, self)) {
       context.fireChannelRead(bytes);
@@ -122,7 +125,7 @@ final class RehearsalLink extends ChannelDuplexHandler {
             || (fault.kind() == Kind.CUT_FROM_AGENTS && other.agent()));
   }
 
-  private End identify(SslHandler tls) {
+  private End identify(SslHandler tls, ByteBuf first) {
     Optional<Grant> grant;
     try {
       var certificate = (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
@@ -130,9 +133,12 @@ final class RehearsalLink extends ChannelDuplexHandler {
     } catch (SSLPeerUnverifiedException anonymous) {
       grant = Optional.empty();
     }
+    boolean agent =
+        ApplicationProtocolNames.HTTP_2.equals(tls.applicationProtocol())
+            || first.toString(US_ASCII).startsWith("GET /" + IngestGrpc.SERVICE_NAME);
     return grant
         .filter(each -> each.role() == Role.NODE)
         .map(each -> new End(each.name(), false))
-        .orElse(new End(null, ApplicationProtocolNames.HTTP_2.equals(tls.applicationProtocol())));
+        .orElse(new End(null, agent));
   }
 }

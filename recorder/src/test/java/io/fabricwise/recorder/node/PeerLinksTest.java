@@ -47,7 +47,7 @@ class PeerLinksTest {
     var known = new KnownMap(folder.map(), _ -> {});
 
     try (var _ = stalledPeer(folder.asNode(PEER));
-        var links = new PeerLinks(folder.asNode(SELF), SELF, known, _ -> {})) {
+        var links = new PeerLinks(folder.asNode(SELF), SELF, known)) {
       others.forEach(link -> links.send(PEER, link, bulk));
       turnUntil(links, () -> received.size() == others.size());
       for (Link link : others) {

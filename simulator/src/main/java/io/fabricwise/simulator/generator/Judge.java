@@ -8,9 +8,11 @@ import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Loss;
 import io.fabricwise.model.codec.Json;
-import io.fabricwise.simulator.run.RunClock;
+import io.fabricwise.simulator.run.check.CountedShares;
+import io.fabricwise.simulator.run.check.Happenings;
 import io.fabricwise.simulator.run.check.Proofs;
 import io.fabricwise.simulator.scenario.Question;
+import io.fabricwise.simulator.scenario.RecorderFault;
 import io.fabricwise.simulator.scenario.Scenario;
 import io.fabricwise.simulator.scenario.Seconds;
 import io.fabricwise.simulator.scenario.Span;
@@ -21,6 +23,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Holds an answer to the truth of the window that it states. */
@@ -76,12 +79,20 @@ public final class Judge {
 
   private final Scenario scenario;
   private final Oracle oracle;
-  private final RunClock clock;
+  private final Happenings run;
 
-  public Judge(Scenario scenario, Oracle oracle, RunClock clock) {
+  /** The seconds at which some device's counts were lost. */
+  private final List<Double> gaps;
+
+  public Judge(Scenario scenario, Oracle oracle, Happenings run) {
+    this(scenario, oracle, run, scenario.recorderFaults().stream().map(RecorderFault::at).toList());
+  }
+
+  Judge(Scenario scenario, Oracle oracle, Happenings run, List<Double> gaps) {
+    this.gaps = gaps;
     this.scenario = scenario;
     this.oracle = oracle;
-    this.clock = clock;
+    this.run = run;
   }
 
   public Ruling rule(Question asked, Answer answer) {
@@ -117,7 +128,7 @@ public final class Judge {
     // Loss that was there already is a spell of its own, which the answer lists as going on.
     return oracle
         .besideStandingLoss(window)
-        .map(others -> new Judge(scenario, others, clock).byAnyReading(window, answer))
+        .map(others -> new Judge(scenario, others, run, gaps).byAnyReading(window, answer))
         .orElse(ruling);
   }
 
@@ -159,7 +170,7 @@ public final class Judge {
   }
 
   double seconds(Instant time) {
-    return (double) (Times.of(time) - clock.time(0)) / Times.SECOND;
+    return (double) (Times.of(time) - run.time(0)) / Times.SECOND;
   }
 
   /** Whether a record of this time was written by a step. */
@@ -172,8 +183,14 @@ public final class Judge {
     return !scenario.recorderFaults().isEmpty();
   }
 
+  /** All the run's counts, and then what may have been recorded of them. */
+  Stream<CountedShares> countedShares() {
+    CountedShares all = oracle.countedIn(run);
+    return Stream.concat(Stream.of(all), gaps.stream().flatMap(all::besideAGapFrom));
+  }
+
   double recordedFrom() {
-    return seconds(Times.instant(clock.time(Seconds.INITIAL)));
+    return seconds(Times.instant(run.time(Seconds.INITIAL)));
   }
 
   /** An edge that falls on a step may count as before it or after it. */

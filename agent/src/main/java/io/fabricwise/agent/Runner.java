@@ -7,7 +7,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * Who drives an agent: its own threads, or, if none is started, whoever polls it or waits on it.
@@ -22,8 +21,7 @@ final class Runner {
     this.poll = poll;
   }
 
-  /** The period is asked for after each run of the task. */
-  void start(String name, Supplier<Duration> period, Runnable task, Consumer<Throwable> onFailure) {
+  void start(String name, Duration period, Runnable task, Consumer<Throwable> onFailure) {
     Thread thread = new Thread(() -> repeat(task, period), name);
     thread.setDaemon(true);
     thread.setUncaughtExceptionHandler((unused, cause) -> onFailure.accept(cause));
@@ -31,11 +29,11 @@ final class Runner {
     thread.start();
   }
 
-  private void repeat(Runnable task, Supplier<Duration> period) {
+  private void repeat(Runnable task, Duration period) {
     while (!stopping) {
       long started = System.nanoTime();
       task.run();
-      LockSupport.parkNanos(started + period.get().toNanos() - System.nanoTime());
+      LockSupport.parkNanos(started + period.toNanos() - System.nanoTime());
     }
   }
 

@@ -1,7 +1,4 @@
 package io.fabricwise.recorder.node;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.ArrayList;
-import java.io.IOException;
 
 import io.fabricwise.recorder.streams.member.StreamNode;
 import io.fabricwise.wire.peer.Closed;
@@ -11,8 +8,11 @@ import io.fabricwise.wire.peer.PeerMessage;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Passes the peers' messages to the loop, and reads no further ahead than a few envelopes. */
 final class PeerService extends PeerGrpc.PeerImplBase {

@@ -1,14 +1,14 @@
 package io.fabricwise.recorder.rehearsal;
-import io.fabricwise.wire.IngestGrpc;
-import static java.nio.charset.StandardCharsets.US_ASCII;
-import io.netty.buffer.ByteBuf;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fabricwise.client.access.Grant;
 import io.fabricwise.client.access.Role;
 import io.fabricwise.client.local.RehearsedFault;
 import io.fabricwise.client.local.RehearsedFault.Kind;
+import io.fabricwise.wire.IngestGrpc;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
@@ -30,7 +30,9 @@ import org.jspecify.annotations.Nullable;
  * neither end, and they arrive late if the connection outlasts it, as they would over TCP.
  */
 final class RehearsalLink extends ChannelDuplexHandler {
-  /** An agent is a client that speaks gRPC, or asks for a direct link. Questions come over HTTP/1.1. */
+  /**
+   * An agent is a client that speaks gRPC, or asks for a direct link. Questions come over HTTP/1.1.
+   */
   private record End(@Nullable String recorder, boolean agent) {}
 
   private final String clusterId;

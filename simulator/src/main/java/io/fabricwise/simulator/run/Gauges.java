@@ -117,11 +117,11 @@ final class Gauges {
     return droppedByFaults;
   }
 
-  /** Of gRPC's threads, which carry the agents' frames, and what shares send each other too. */
+  /** Of the network threads, which carry the agents' frames, and what shares send each other too. */
   private synchronized long networkCpuNanos() {
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     for (ThreadInfo thread : threads.getThreadInfo(threads.getAllThreadIds())) {
-      if (thread != null && thread.getThreadName().startsWith("grpc-")) {
+      if (thread != null && thread.getThreadName().matches("(grpc|links)-.*")) {
         long id = thread.getThreadId();
         networkThreads.merge(id, Math.max(0, threads.getThreadCpuTime(id)), Math::max);
       }

@@ -117,7 +117,9 @@ final class Gauges {
     return droppedByFaults;
   }
 
-  /** Of the network threads, which carry the agents' frames, and what shares send each other too. */
+  /**
+   * Of the network threads, which carry the agents' frames, and what shares send each other too.
+   */
   private synchronized long networkCpuNanos() {
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     for (ThreadInfo thread : threads.getThreadInfo(threads.getAllThreadIds())) {

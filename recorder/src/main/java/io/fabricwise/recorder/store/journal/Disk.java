@@ -18,6 +18,11 @@ public interface Disk {
   /** Opens a file for writing, creating it if need be and keeping what it holds. */
   WritableFile open(Path file) throws IOException;
 
+  /** Makes a file that is only appended to. After a crash, under 4 KiB of zeros may follow. */
+  default WritableFile create(Path file) throws IOException {
+    return open(file);
+  }
+
   /** Reads the bytes {@code [from, to)} of a file into the same places of an array. */
   default void read(Path file, byte[] into, int from, int to) throws IOException {
     try (RandomAccessFile in = new RandomAccessFile(file.toFile(), "r")) {
@@ -49,6 +54,12 @@ public interface Disk {
   /** The machine's file system. */
   final class Local implements Disk {
     private Local() {}
+
+    @Override
+    public WritableFile create(Path file) throws IOException {
+      WritableFile direct = DirectFile.create(file);
+      return direct != null ? direct : open(file);
+    }
 
     @Override
     public WritableFile open(Path file) throws IOException {

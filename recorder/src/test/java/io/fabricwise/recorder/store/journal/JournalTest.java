@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -88,6 +89,40 @@ class JournalTest {
         assertThat(journal.damagedBytes()).isEqualTo(15);
       }
     }
+  }
+
+  @Test
+  void theZerosThatACrashLeavesAfterEachFileAreNoDamage() throws IOException {
+    String large = "x".repeat(3 << 20);
+    try (Journal journal = open(temporary)) {
+      List.of("one", large, "three").forEach(group -> save(journal, group));
+    }
+    try (var logs = Files.newDirectoryStream(temporary, "*.log")) {
+      for (Path log : logs) {
+        byte[] bytes = Files.readAllBytes(log);
+        Files.write(log, Arrays.copyOf(bytes, Math.ceilDiv(bytes.length, 4096) * 4096));
+      }
+    }
+
+    assertThat(Journal.missingFile(temporary, 0)).isEmpty();
+    try (Journal journal = open(temporary)) {
+      save(journal, "later");
+    }
+    try (Journal journal = open(temporary)) {
+      assertThat(replayed).containsExactly("one", large, "three", "later");
+      assertThat(journal.damagedBytes()).isZero();
+    }
+  }
+
+  @Test
+  void aWriteThatIsTriedAgainKeepsWhatCameBeforeIt() throws IOException {
+    Path path = temporary.resolve("file");
+    try (Disk.WritableFile file = Disk.LOCAL.create(path)) {
+      file.writeFully(ByteBuffer.wrap("a".repeat(5_000).getBytes(UTF_8)), 0);
+      file.writeFully(ByteBuffer.wrap("b".repeat(9_000).getBytes(UTF_8)), 5_000);
+      file.writeFully(ByteBuffer.wrap("b".repeat(20_000).getBytes(UTF_8)), 5_000);
+    }
+    assertThat(path).hasContent("a".repeat(5_000) + "b".repeat(20_000));
   }
 
   @Test

@@ -7,7 +7,7 @@ Times are seconds of the scenario. The youngest recorder is profiled.
 import collections, glob, os, re, subprocess, sys, tempfile, threading, time
 
 library, windows, *arguments = sys.argv[1:]
-run = subprocess.Popen(["./fabricwise", "sim", "run", *arguments], stderr=subprocess.PIPE, text=True)
+run = subprocess.Popen(["./fabricwise", "sim", "run", *arguments], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
 
 
 def stats(pattern):
@@ -46,11 +46,11 @@ def show(title, counts, seconds, most):
     print(f"{title} {sum(counts.values()) / seconds:.0f}: {top}", flush=True)
 
 
-for line in run.stderr:
+for line in run.stdout:
     print(line, end="", flush=True)
     if line.startswith("running for"):
         break
-threading.Thread(target=lambda: [print(line, end="", flush=True) for line in run.stderr]).start()
+threading.Thread(target=lambda: [print(line, end="", flush=True) for line in run.stdout]).start()
 began = time.time()
 for window in windows.split(","):
     start, end = map(int, window.split("-"))

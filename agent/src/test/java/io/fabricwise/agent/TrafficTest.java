@@ -133,7 +133,7 @@ class TrafficTest {
   }
 
   @Test
-  void everyDropHasAWitnessAndDeliveriesHaveOneAtTheStartOfARunAndEachMinute() {
+  void everyDropHasAWitnessAndDeliveriesHaveNone() {
     for (int second = 0; second < 100; second++) {
       long now = START + second * Times.SECOND;
       flushAt(now);
@@ -152,13 +152,7 @@ class TrafficTest {
         .extracting(
             row -> (row.witness().time() - START) / Times.SECOND,
             row -> row.witness().flow().outcome())
-        .containsExactly(
-            tuple(0L, Outcome.DELIVERED),
-            tuple(3L, Outcome.ACL_DENY),
-            tuple(4L, Outcome.ACL_DENY),
-            tuple(5L, Outcome.DELIVERED),
-            tuple(65L, Outcome.DELIVERED),
-            tuple(90L, Outcome.DELIVERED));
+        .containsExactly(tuple(3L, Outcome.ACL_DENY), tuple(4L, Outcome.ACL_DENY));
   }
 
   @Test

@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /** Asks a run's questions through the public API, each at its moment. */
@@ -45,6 +46,7 @@ final class Asker implements AutoCloseable {
   private final ClusterApi api;
   private final ClusterFolder cluster;
   private final Tally tally;
+  private final Histogram sendingMicros = new Histogram(2);
   private volatile @Nullable Process engineer;
   private volatile double slowestFaultSeconds = Double.NaN;
 
@@ -66,7 +68,8 @@ final class Asker implements AutoCloseable {
                     "-XX:+DisplayVMOutputToStderr",
                     "-Xmx1g",
                     "-Djdk.httpclient.keepalive.timeout=300",
-                    "-XX:ParallelGCThreads=2",
+                    // Its pauses would count as waits.
+                    "-XX:+UseZGC",
                     Engineer.class.getName(),
                     cluster.path().toString(),
                     Integer.toString(askers)))
@@ -92,6 +95,7 @@ final class Asker implements AutoCloseable {
     try {
       for (int left = planned.size(); left > 0; left--) {
         Engineer.Reply reply = Engineer.Reply.read(replies);
+        sendingMicros.recordValue(Math.max(0, Math.round(reply.sendingMillis() * 1000)));
         score(planned.get(reply.order()), reply);
       }
     } catch (IOException e) {
@@ -129,6 +133,11 @@ final class Asker implements AutoCloseable {
     } catch (RuntimeException e) {
       tally.failed(asking, reply.waitMillis(), String.valueOf(e.getMessage()));
     }
+  }
+
+  /** How much of the waits was the asking process's own, at p99. Call it after {@link #askAll}. */
+  double sendingMillis() {
+    return sendingMicros.getValueAtPercentile(99) / 1e3;
   }
 
   @Override

@@ -109,7 +109,9 @@ final class PastTraffic {
             rows,
             new RowKey(pair, journey.outcome()),
             left,
-            new Counts.Witness((from + to) / 2, journey.toFlow()));
+            journey.outcome() == Outcome.DELIVERED
+                ? null
+                : new Counts.Witness((from + to) / 2, journey.toFlow()));
       }
     }
     if (truth != null) {

@@ -54,7 +54,6 @@ class TemplatesEqualNaiveCaptureTest {
                   "fabric: {pod_groups: [{pods: 2, tors_per_pod: 2, planes: [0, 1]}], spines_per_plane: 2}")
               .fabric());
   private static final int[] HOSTS = {1, 70, 130};
-  private static final int[] PORTS = {53, 443};
 
   /** A record with all its ancestors. */
   private record Tree(RecordId id, Tuple tuple, List<Tree> causes) {}
@@ -78,13 +77,20 @@ class TemplatesEqualNaiveCaptureTest {
   private final Agent agent = Agent.into(history, Times.parse("2026-01-01T00:00:00Z"));
   private final DataPlane network = new DataPlane(FABRIC, new Agents(List.of(agent)), _ -> false);
   private Random random;
+  private int filteredPort;
 
   @Property(tries = 40, shrinking = ShrinkingMode.OFF)
   void everyRebuiltTreeEqualsTheTreeStoredWhole(@ForAll long seed) {
-    new TemplatesEqualNaiveCaptureTest().check(seed);
+    new TemplatesEqualNaiveCaptureTest().check(seed, 53);
   }
 
-  private void check(long seed) {
+  @Property(tries = 20, shrinking = ShrinkingMode.OFF)
+  void soDoesEachOfAPortThatSimulatedPairsDoNotUse(@ForAll long seed) {
+    new TemplatesEqualNaiveCaptureTest().check(seed, 23);
+  }
+
+  private void check(long seed, int port) {
+    filteredPort = port;
     random = new Random(seed);
     wire();
     for (int step = 0; step < 4000; step++) {
@@ -166,7 +172,7 @@ class TemplatesEqualNaiveCaptureTest {
                       "dst",
                       somePrefix(),
                       "port",
-                      pick(List.of(0, 53))),
+                      pick(List.of(0, filteredPort))),
                   Map.of("action", pick(List.of("permit", "permit", "deny")))));
       case 2 ->
           install(
@@ -250,8 +256,7 @@ class TemplatesEqualNaiveCaptureTest {
 
   private void launch() {
     var packet = new InFlight();
-    packet.header =
-        new Header(someHost(), someHost(), 6, 40_000, PORTS[random.nextInt(PORTS.length)]);
+    packet.header = new Header(someHost(), someHost(), 6, 40_000, pick(List.of(filteredPort, 443)));
     packet.dst = packet.header.dst();
     packet.at = Addresses.rackOf(packet.header.src().v4Address());
     packet.pair = new RackPair(packet.at, Addresses.rackOf(packet.dst.v4Address()));

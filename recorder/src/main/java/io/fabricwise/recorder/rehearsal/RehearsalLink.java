@@ -1,11 +1,14 @@
 package io.fabricwise.recorder.rehearsal;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fabricwise.client.access.Grant;
 import io.fabricwise.client.access.Role;
 import io.fabricwise.client.local.RehearsedFault;
 import io.fabricwise.client.local.RehearsedFault.Kind;
+import io.fabricwise.wire.IngestGrpc;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
@@ -27,7 +30,9 @@ import org.jspecify.annotations.Nullable;
  * neither end, and they arrive late if the connection outlasts it, as they would over TCP.
  */
 final class RehearsalLink extends ChannelDuplexHandler {
-  /** An agent is a client that speaks gRPC. Questions come over HTTP/1.1. */
+  /**
+   * An agent is a client that speaks gRPC, or asks for a direct link. Questions come over HTTP/1.1.
+   */
   private record End(@Nullable String recorder, boolean agent) {}
 
   private final String clusterId;
@@ -47,7 +52,7 @@ final class RehearsalLink extends ChannelDuplexHandler {
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) {
     if (caller == null) {
-      caller = identify(context.pipeline().get(SslHandler.class));
+      caller = identify(context.pipeline().get(SslHandler.class), (ByteBuf) bytes);
     }
     if (unread.isEmpty() && !isCut(caller, self)) {
       context.fireChannelRead(bytes);
@@ -122,7 +127,7 @@ final class RehearsalLink extends ChannelDuplexHandler {
             || (fault.kind() == Kind.CUT_FROM_AGENTS && other.agent()));
   }
 
-  private End identify(SslHandler tls) {
+  private End identify(SslHandler tls, ByteBuf first) {
     Optional<Grant> grant;
     try {
       var certificate = (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
@@ -130,9 +135,12 @@ final class RehearsalLink extends ChannelDuplexHandler {
     } catch (SSLPeerUnverifiedException anonymous) {
       grant = Optional.empty();
     }
+    boolean agent =
+        ApplicationProtocolNames.HTTP_2.equals(tls.applicationProtocol())
+            || first.toString(US_ASCII).startsWith("GET /" + IngestGrpc.SERVICE_NAME);
     return grant
         .filter(each -> each.role() == Role.NODE)
         .map(each -> new End(each.name(), false))
-        .orElse(new End(null, ApplicationProtocolNames.HTTP_2.equals(tls.applicationProtocol())));
+        .orElse(new End(null, agent));
   }
 }

@@ -111,4 +111,7 @@ public final class Parameters {
     require(limit >= 1 && limit <= MAX_LISTED, "'limit' is 1 to %s", MAX_LISTED);
     return limit;
   }
+
+/** The cluster time at which the request arrived. */
+long now() {return now;}
 }

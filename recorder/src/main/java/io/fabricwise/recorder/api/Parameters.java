@@ -32,12 +32,15 @@ public final class Parameters {
   private final Map<String, String> given = new TreeMap<>();
   private final long asked;
 
+  private final long arrived;
+
   Parameters(AggregatedHttpRequest request, Set<String> known, long arrived) {
     String held = request.headers().get(ClusterApi.HELD_HEADER, "0");
     require(
         held.matches("\\d{1,9}"),
         "the header %s is a whole number of milliseconds",
         ClusterApi.HELD_HEADER);
+    this.arrived = arrived;
     asked = arrived - TimeUnit.MILLISECONDS.toMicros(Long.parseLong(held));
     for (Map.Entry<String, String> parameter :
         QueryParams.fromQueryString(request.uri().getRawQuery())) {
@@ -113,5 +116,5 @@ public final class Parameters {
   }
 
 /** The cluster time at which the request arrived. */
-long now() {return now;}
+long arrived() {return arrived;}
 }

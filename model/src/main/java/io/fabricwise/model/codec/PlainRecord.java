@@ -1,16 +1,22 @@
 package io.fabricwise.model.codec;
+import java.nio.ByteOrder;
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
 
 import io.fabricwise.model.Op;
 import io.fabricwise.model.Shape;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Recognises the commonest valid records without building them: ASCII names, whole numbers, IPv4
+ * Recognises the commonest valid records without building them: ASCII names, whole numbers,
  * prefixes, causes by id, and no source. Every copy of every record is checked, and nearly all are
  * of this kind. It never accepts what {@link RecordCodec#decode} refuses.
  */
 final class PlainRecord {
   private static final int LONGEST_NAME = 127;
+  private static final long EACH = 0x0101010101010101L;
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private PlainRecord() {}
 
@@ -47,6 +53,13 @@ final class PlainRecord {
               int length = entry[in.skip(1)];
               yield length >= 0 && length <= 32 && in.leading(4) << length == 0;
             }
+            case Wire.V6 -> {
+              long length = in.unsigned();
+              long high = in.leading(8);
+              long low = in.leading(8);
+              int zeros = low != 0 ? Long.numberOfTrailingZeros(low) : 64 + Long.numberOfTrailingZeros(high);
+              yield length >= 128 - zeros && length <= 128;
+            }
             case Wire.ITEMS -> mayNest && areValues(in, entry, in.count(), false);
             default -> false;
           };
@@ -66,10 +79,15 @@ final class PlainRecord {
   /** Printable ASCII without a slash, which could make it a prefix or part of an id. */
   private static boolean isName(Wire.In in, byte[] entry, int shortest) {
     int length = in.count();
-    boolean plain = length >= shortest && length <= LONGEST_NAME;
-    for (int at = in.skip(length), end = at + length; at < end; at++) {
-      plain &= entry[at] >= ' ' && entry[at] != '/' && entry[at] != 0x7F;
+    int start = in.skip(length);
+    long odd = 0;
+    // Backwards, eight bytes at a time: the record's time stands before any name.
+    for (int end = start + length; end > start; end -= 8) {
+      long own = -1L << 8 * Math.max(0, 8 - (end - start));
+      long word = ((long) LONGS.get(entry, end - 8) & own) | (EACH * 'a' & ~own);
+      // A byte's top bit is set if it is not ASCII, under a space, 0x7F or a slash.
+      odd |= word | (word - EACH * ' ') | (word + EACH) | ((word ^ EACH * '/') - EACH);
     }
-    return plain;
+    return length >= shortest && length <= LONGEST_NAME && (odd & EACH << 7) == 0;
   }
 }

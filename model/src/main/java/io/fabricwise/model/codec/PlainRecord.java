@@ -1,10 +1,10 @@
 package io.fabricwise.model.codec;
-import java.nio.ByteOrder;
-import java.lang.invoke.VarHandle;
-import java.lang.invoke.MethodHandles;
 
 import io.fabricwise.model.Op;
 import io.fabricwise.model.Shape;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +57,10 @@ final class PlainRecord {
               long length = in.unsigned();
               long high = in.leading(8);
               long low = in.leading(8);
-              int zeros = low != 0 ? Long.numberOfTrailingZeros(low) : 64 + Long.numberOfTrailingZeros(high);
+              int zeros =
+                  low != 0
+                      ? Long.numberOfTrailingZeros(low)
+                      : 64 + Long.numberOfTrailingZeros(high);
               yield length >= 128 - zeros && length <= 128;
             }
             case Wire.ITEMS -> mayNest && areValues(in, entry, in.count(), false);

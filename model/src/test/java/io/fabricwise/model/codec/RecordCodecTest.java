@@ -71,7 +71,17 @@ class RecordCodecTest {
         Tuple.of(
             "route",
             Map.of("dst", "10.3.0.0/16"),
-            Map.of("via", List.of("agg-1", 7), "up", true, "note", "10.3.0.0 16", "net", "2001:db8::/48", "host", "fd00::d/128"));
+            Map.of(
+                "via",
+                List.of("agg-1", 7),
+                "up",
+                true,
+                "note",
+                "10.3.0.0 16",
+                "net",
+                "2001:db8::/48",
+                "host",
+                "fd00::d/128"));
     byte[] whole =
         RecordCodec.encode(new StateRecord(id, 1, Op.DERIVE, route, "rule", List.of(id), null));
     assertThat(PlainRecord.shapeOf(whole)).isEqualTo(route.shape());

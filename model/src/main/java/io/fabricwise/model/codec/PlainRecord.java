@@ -86,11 +86,11 @@ final class PlainRecord {
     long odd = 0;
     // Backwards, eight bytes at a time: the record's time stands before any name.
     for (int end = start + length; end > start; end -= 8) {
-      long own = -1L << 8 * Math.max(0, 8 - (end - start));
-      long word = ((long) LONGS.get(entry, end - 8) & own) | (EACH * 'a' & ~own);
+      long own = -1L << (8 * Math.max(0, 8 - (end - start)));
+      long word = ((long) LONGS.get(entry, end - 8) & own) | ((EACH * 'a') & ~own);
       // A byte's top bit is set if it is not ASCII, under a space, 0x7F or a slash.
-      odd |= word | (word - EACH * ' ') | (word + EACH) | ((word ^ EACH * '/') - EACH);
+      odd |= word | (word - EACH * ' ') | (word + EACH) | ((word ^ (EACH * '/')) - EACH);
     }
-    return length >= shortest && length <= LONGEST_NAME && (odd & EACH << 7) == 0;
+    return length >= shortest && length <= LONGEST_NAME && (odd & (EACH << 7)) == 0;
   }
 }

@@ -115,6 +115,8 @@ public final class Parameters {
     return limit;
   }
 
-/** The cluster time at which the request arrived. */
-long arrived() {return arrived;}
+  /** The cluster time at which the request arrived. */
+  long arrived() {
+    return arrived;
+  }
 }

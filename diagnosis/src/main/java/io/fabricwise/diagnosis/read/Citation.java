@@ -5,6 +5,7 @@ import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.KeyFilter;
+import io.fabricwise.model.history.LifetimeReads;
 import io.fabricwise.model.history.Lookup;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;
@@ -75,6 +76,16 @@ public record Citation(Cause.ByKey cause, long time, boolean own) {
   public Read.Select through(long until) {
     return new Read.Select(
         cause.device(), cause.key().relation(), KeyFilter.exactly(cause.key()), time, until, true);
+  }
+
+  /** Reads how long the version found is known to have lasted. */
+  public Read.Select lifetimeOf(StateRecord found) {
+    return LifetimeReads.of(found.id(), time);
+  }
+
+  /** Whether that dispels a {@link #doubt}. */
+  public boolean isWithin(Result<StateRecord> lifetime) {
+    return LifetimeReads.in(lifetime).stream().anyMatch(each -> time <= each.through());
   }
 
   /**

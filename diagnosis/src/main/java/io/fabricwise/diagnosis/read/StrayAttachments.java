@@ -20,21 +20,22 @@ public final class StrayAttachments {
 
   /** {@code listed} came with another read of the inventory. */
   boolean mayBeIn(History history, Coverage listed) {
-    if (!wasSearched(listed)) {
-      // Without an end, as a record may be dated ahead of this clock.
-      Result<StateRecord> all =
-          history.read(
-              Inventory.select(Relations.ATTACHMENT, KeyFilter.ALL, 0, history.now() + Times.DAY));
-      if (all.items().stream().map(StateRecord::tuple).noneMatch(StrayAttachments::isStray)) {
-        searched = all.coverage();
-      }
+    if (includes(searched, listed)) {
+      return false;
     }
-    return !wasSearched(listed);
+    // Beyond now, as a record may be dated ahead of this clock.
+    Result<StateRecord> all =
+        history.read(Inventory.select(Relations.ATTACHMENT, KeyFilter.ALL, 0, history.now() + Times.DAY));
+    if (!includes(all.coverage(), listed)
+        || all.items().stream().map(StateRecord::tuple).anyMatch(StrayAttachments::isStray)) {
+      return true;
+    }
+    searched = all.coverage();
+    return false;
   }
 
   /** A question about an export's past is shown only part of the inventory. */
-  private boolean wasSearched(Coverage listed) {
-    Coverage known = searched;
+  private static boolean includes(Coverage known, Coverage listed) {
     return !listed.lives().isEmpty()
         && known.expiredBefore() == listed.expiredBefore()
         && listed.lives().stream()

@@ -16,13 +16,9 @@ record Counter(String device, Outcome outcome) {
     return new Counter(site.device(), site.outcome());
   }
 
-  boolean has(Interval.Drop drop) {
-    return drop.outcome() == outcome && (device.isEmpty() || device.equals(drop.device()));
-  }
-
   long in(Interval interval) {
     return equals(PROBES)
         ? Math.max(0, interval.sent - interval.delivered)
-        : interval.dropped(this::has);
+        : interval.dropped(this);
   }
 }

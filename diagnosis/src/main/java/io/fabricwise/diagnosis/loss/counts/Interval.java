@@ -1,5 +1,11 @@
 package io.fabricwise.diagnosis.loss.counts;
 
+import io.fabricwise.diagnosis.loss.tables.Leak;
+import com.google.common.collect.Lists;
+import java.util.stream.Stream;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
 import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.model.packet.Counts;
 import io.fabricwise.model.packet.Outcome;
@@ -12,8 +18,9 @@ import java.util.function.Predicate;
 final class Interval {
   /** Packets that a switch reported dropping, and how. */
   record Drop(String device, Outcome outcome, long packets) {
-    boolean isAt(Site site) {
-      return site.outcome() == outcome && (outcome == Outcome.LOOP || site.device().equals(device));
+    /** A loop's packets may end at any of its switches. */
+    Counter counter() {
+      return new Counter(outcome == Outcome.LOOP ? "" : device, outcome);
     }
   }
 
@@ -21,7 +28,9 @@ final class Interval {
   long to;
   long sent;
   long delivered;
-  final List<Drop> drops = new ArrayList<>();
+  long dropped;
+ final List<Drop> drops = new ArrayList<>();
+ private Map<Counter, Long> byCounter = Map.of();
 
   /** A row and the switch that wrote it. */
   record Row(String device, Counts.PairRow counts) {}
@@ -51,17 +60,36 @@ final class Interval {
     } else if (row.outcome() == Outcome.DELIVERED) {
       delivered += row.packets();
     } else {
-      drops.add(new Drop(device, row.outcome(), row.packets()));
+      Drop drop = new Drop(device, row.outcome(), row.packets());
+      byCounter = drops.isEmpty() ? new HashMap<>() : byCounter;
+      byCounter.merge(drop.counter(), drop.packets(), Long::sum);
+      drops.add(drop);
+      dropped += drop.packets();
     }
   }
 
-  long dropped(Predicate<Drop> which) {
-    return drops.stream().filter(which).mapToLong(Drop::packets).sum();
+  long dropped(Counter counter) {
+    return byCounter.getOrDefault(counter, 0L);
+  }
+
+  /** The drops on the counters of these leaks, each counter once. */
+  long droppedAt(Stream<Leak> leaks) {
+    return dropped == 0
+        ? 0
+        : leaks.map(leak -> Counter.of(leak.site())).distinct().mapToLong(this::dropped).sum();
+  }
+
+  /** Those of some intervals, which are in order, that overlap {@code [since, until)}. */
+  static List<Interval> overlapping(List<Interval> all, long since, long until) {
+    int first = Collections.binarySearch(Lists.transform(all, each -> each.to), since);
+    int end = Collections.binarySearch(Lists.transform(all, each -> each.from), until);
+    first = first >= 0 ? first + 1 : -first - 1;
+    return all.subList(first, Math.max(first, end >= 0 ? end : -end - 1));
   }
 
   /** The packets that are not known to have been delivered or dropped. */
   long unaccounted() {
-    return sent - delivered - dropped(_ -> true);
+    return sent - delivered - dropped;
   }
 
   static long sent(List<Interval> intervals) {

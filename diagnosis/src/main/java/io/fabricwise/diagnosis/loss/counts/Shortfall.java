@@ -1,5 +1,10 @@
 package io.fabricwise.diagnosis.loss.counts;
 
+import java.util.TreeSet;
+import java.util.NavigableSet;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.ListMultimap;
 import io.fabricwise.diagnosis.loss.tables.Leak;
 import io.fabricwise.diagnosis.loss.tables.PairPaths;
 import io.fabricwise.diagnosis.read.Durations;
@@ -16,6 +21,11 @@ final class Shortfall {
   private final PairCounts counts;
   private final PairPaths paths;
   private final List<Leak> leaks;
+  private final ListMultimap<Counter, Leak> byCounter;
+
+  /** When a leak opened or closed. */
+  private final NavigableSet<Long> edges = new TreeSet<>();
+
   private final long since;
   private final long until;
   private final Map<Interval, Long> usual;
@@ -27,6 +37,13 @@ final class Shortfall {
     this.until = until;
     paths = counts.paths();
     leaks = paths.leaks();
+    byCounter = Multimaps.index(leaks, leak -> Counter.of(leak.site()));
+    for (Leak leak : leaks) {
+      if (leak.from() > leak.path().since()) {
+        edges.add(leak.from());
+      }
+      edges.add(leak.to());
+    }
     usual = counts.areProbes() ? UsualProbeLoss.bounds(counts, since, until) : Map.of();
     counts.overlapping(since, until).reversed().stream()
         .filter(each -> !counts.areProbes() && !isClean(each) && !isSteady(each))
@@ -57,16 +74,10 @@ final class Shortfall {
    */
   boolean isSteady(Interval interval) {
     // A packet counts where it was sent, so it cannot meet what was over by then.
-    long from = interval.from - Durations.SILENT_FLOOR_AT_A_CHANGE;
-    long to = interval.to + Counts.GRACE_MICROS;
+    Long next = edges.higher(interval.from - Durations.SILENT_FLOOR_AT_A_CHANGE);
     return counts.areProbes()
         ? lostToLeaks(interval) == 0
-        : paths
-            .leaksDuring(from, to)
-            .noneMatch(
-                leak ->
-                    (leak.from() > Math.max(from, leak.path().since()) && leak.from() <= to)
-                        || (leak.to() > from && leak.to() <= to));
+        : next == null || next > interval.to + Counts.GRACE_MICROS;
   }
 
   /**
@@ -98,25 +109,34 @@ final class Shortfall {
           usual.getOrDefault(interval, interval.sent),
           probes.mostLostTo(leaks, from, to, interval.sent, interval.delivered > 0));
     } else if (isSteady(interval)) {
-      return interval.dropped(drop -> isPredicted(drop, interval) || isOutside(drop, interval));
+      long lost = interval.dropped;
+      for (Interval.Drop drop : unpredicted(interval)) {
+        lost -= isOutside(drop, interval) ? 0 : drop.packets();
+      }
+      return lost;
     }
     double micros = 0;
     for (Leak leak :
         paths
             .leaksDuring(interval.from - Counts.GRACE_MICROS, interval.to + Counts.GRACE_MICROS)
             .toList()) {
-      boolean counted = interval.dropped(drop -> drop.isAt(leak.site())) > 0;
+      boolean counted = interval.dropped(Counter.of(leak.site())) > 0;
       long overlap = Math.min(leak.to(), interval.to) - Math.max(leak.from(), interval.from);
       micros +=
           leak.branch().share()
               * (Durations.SILENT_FLOOR_AT_A_CHANGE + (counted ? 0 : Math.max(0, overlap)));
     }
-    return interval.dropped(_ -> true)
+    return interval.dropped
         + Math.round(interval.sent * micros / (interval.to - interval.from));
   }
 
-  boolean isPredicted(Interval.Drop drop, Interval interval) {
-    return paths.leaksAt(interval.from).anyMatch(leak -> drop.isAt(leak.site()));
+  /** The drops at which no leak was open as the interval began. */
+  List<Interval.Drop> unpredicted(Interval interval) {
+    return interval.drops.isEmpty()
+        ? List.of()
+        : interval.drops.stream()
+            .filter(drop -> !Iterables.any(byCounter.get(drop.counter()), leak -> leak.covers(interval.from)))
+            .toList();
   }
 
   /** Whether its switch had an entry that is not understood, but only outside the window. */

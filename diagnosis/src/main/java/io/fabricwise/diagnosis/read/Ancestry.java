@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.read;
 
+import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -68,7 +69,11 @@ public final class Ancestry {
 
   private final Map<Cited, List<StateRecord>> rivals = new HashMap<>();
 
+  private final Map<RecordId, Node> nodes = new HashMap<>();
+
   private record Cited(Cause.ByKey cause, RecordId by) {}
+
+  private record Node(StateRecord record, List<Link> causes, Vertex vertex) {}
 
   public Ancestry(History history) {
     this.history = history;
@@ -312,7 +317,7 @@ public final class Ancestry {
   public Proof close(Collection<RecordId> roots) {
     Set<Missing> missing = new TreeSet<>();
     Set<RecordId> seen = new HashSet<>();
-    SortedMap<StateRecord, Vertex> vertices = new TreeMap<>(StateRecord.ORDER);
+    List<Node> all = new ArrayList<>();
     SetMultimap<RecordId, StateRecord> ambiguous = LinkedHashMultimap.create();
     List<Link> links = records(roots);
     while (!links.isEmpty()) {
@@ -329,15 +334,22 @@ public final class Ancestry {
           }
         }
       }
-      List<List<Link>> causes = causes(level);
-      for (int i = 0; i < level.size(); i++) {
+      List<StateRecord> fresh = level.stream().filter(it -> !nodes.containsKey(it.id())).toList();
+      Iterator<List<Link>> causes = causes(fresh).iterator();
+      for (StateRecord record : fresh) {
         WorkingMemory.check();
-        vertices.put(level.get(i), vertex(level.get(i), causes.get(i)));
-        noteRivals(level.get(i), ambiguous);
+        List<Link> own = causes.next();
+        nodes.put(record.id(), new Node(record, own, vertex(record, own)));
       }
-      links = causes.stream().flatMap(List::stream).toList();
+      links = new ArrayList<>();
+      for (StateRecord record : level) {
+        all.add(requireNonNull(nodes.get(record.id())));
+        links.addAll(all.getLast().causes());
+        noteRivals(record, ambiguous);
+      }
     }
-    return new Proof(List.copyOf(vertices.values()), List.copyOf(missing), ambiguous);
+    all.sort(Comparator.comparing(Node::record, StateRecord.ORDER));
+    return new Proof(all.stream().map(Node::vertex).toList(), List.copyOf(missing), ambiguous);
   }
 
   private void noteRivals(StateRecord record, SetMultimap<RecordId, StateRecord> ambiguous) {

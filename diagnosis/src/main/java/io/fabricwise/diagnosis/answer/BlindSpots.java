@@ -20,7 +20,11 @@ import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.history.Reason;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +46,10 @@ record BlindSpots(
       Answer.Attribution attribution) {
     List<RootCause> causes = attribution.causes();
     long until = losses.span().until();
+    Map<Scope.Span, CaveatRecords> read = new HashMap<>();
+    Function<Scope.Span, CaveatRecords> during =
+        span -> read.computeIfAbsent(span, _ -> new CaveatRecords(scope, ancestry, span));
+    LongFunction<CaveatRecords> at = time -> during.apply(new Scope.Span(time, time));
     Losses.Latest latest = losses.latest();
     List<PathHistory.Unmodelled> met =
         latest instanceof Losses.Latest.Fault(Spell spell)
@@ -63,20 +71,19 @@ record BlindSpots(
               .firstArrival(losses.span().since(), run.began())
               .orElse(scope.latest().from());
       listed.addAll(
-          new CaveatRecords(scope, ancestry, until)
-              .changes(worked, Math.min(until, run.began() + Durations.PULL_BACK)));
+          at.apply(until).changes(worked, Math.min(until, run.began() + Durations.PULL_BACK)));
     }
     Instant ended = loss == null ? null : loss.ended();
     if (loss == null || ended != null || (run == null && isPartial(loss))) {
       long good = ended == null ? 0 : Times.of(ended);
       Probes probes = scope.counts().probes();
       if (!scope.counts().showArrival(good, losses.countedUntil())) {
-        more = withoutTraffic(scope, new CaveatRecords(scope, ancestry, until), loss, until);
+        more = withoutTraffic(scope, at.apply(until), loss, until);
       } else if (probes != null) {
         Scope.Span span = new Scope.Span(Math.max(good, losses.span().since()), until);
         Instant open =
             loss != null && ended == null && isRecent(scope, loss.began()) ? loss.began() : null;
-        more = beyondProbes(scope, new CaveatRecords(scope, ancestry, span), probes, span, open);
+        more = beyondProbes(scope, during.apply(span), probes, span, open);
       }
     }
     listed.addAll(more.value().unmodelled());
@@ -85,20 +92,21 @@ record BlindSpots(
       // What put an entry of unrecorded origin there is probably among these. It may be on a
       // switch that the packets no longer reach.
       listed.addAll(
-          new CaveatRecords(scope, ancestry, losses.span())
+          during
+              .apply(losses.span())
               .changes(
                   losses.span().since(), Math.min(until, Times.of(began) + Durations.PULL_BACK)));
       if (ended == null) {
-        lacks.addAll(new CaveatRecords(scope, ancestry, until).unsettled(until));
+        lacks.addAll(at.apply(until).unsettled(until));
       }
     }
     lacks.addAll(more.lacks());
     List<Answer.Unseen> unproven = new ArrayList<>();
     if (latest instanceof Losses.Latest.Fault(Spell spell)) {
-      unproven.addAll(UnprovenLoss.of(scope, ancestry, losses, spell));
+      unproven.addAll(UnprovenLoss.of(scope, at, losses, spell));
       if (loss != null && loss.evidence() == Loss.Evidence.PREDICTED) {
         long moment = spell.moment(until);
-        unproven.addAll(new CaveatRecords(scope, ancestry, moment).doubts(loss, moment));
+        unproven.addAll(at.apply(moment).doubts(loss, moment));
       }
     }
     Probes lost = run == null ? null : scope.counts().probes();

@@ -140,7 +140,8 @@ final class CurrentReasons {
 
   private Rulebook readRules() {
     Map<String, String> apps =
-        Inventory.apps(new Inventory(new Marks(history), time, time, List.of()).controllersDuring(time, time));
+        Inventory.apps(
+            new Inventory(new Marks(history), time, time, List.of()).controllersDuring(time, time));
     Rulebooks rulebooks = new Rulebooks();
     return reads.complete(() -> rulebooks.read(reads, state, apps));
   }

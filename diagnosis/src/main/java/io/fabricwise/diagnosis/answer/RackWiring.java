@@ -7,15 +7,14 @@ import io.fabricwise.diagnosis.trace.Probe;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
-import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.KeyFilter;
-import io.fabricwise.model.history.Read;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.Entry;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Where a switch's subnets say that a rack is wired otherwise than the inventory does. That matters
@@ -25,10 +24,11 @@ final class RackWiring {
   private RackWiring() {}
 
   /** The doubts about a loss that only the tables show. */
-  static List<Answer.Unseen> doubts(History history, PathHistory path, Branch lost, long time) {
+  static List<Answer.Unseen> doubts(
+      Predicate<String> hasUnseenParts, PathHistory path, Branch lost, long time) {
     List<Answer.Unseen> doubts = new ArrayList<>();
     String first = lost.hops().getFirst().device();
-    if (hasUnseenParts(history, first, time)) {
+    if (hasUnseenParts.test(first)) {
       whyBridged(path, first, time)
           .map(
               why ->
@@ -40,7 +40,7 @@ final class RackWiring {
           .ifPresent(doubts::add);
     }
     String last = lost.last().device();
-    if (endsInTheRacksSubnet(path.flow(), lost) && hasUnseenParts(history, last, time)) {
+    if (endsInTheRacksSubnet(path.flow(), lost) && hasUnseenParts.test(last)) {
       doubts.add(
           new Answer.Unseen(
               List.of(last),
@@ -56,14 +56,14 @@ final class RackWiring {
    * one with no subnet in the rack has probably lost its cable, and takes none.
    */
   static List<Answer.Unseen> unsureShare(
-      History history, PathHistory path, Branch lost, long time) {
+      Predicate<String> hasUnseenParts, PathHistory path, Branch lost, long time) {
     PathHistory.Phase phase = path.at(time);
     return path.flow().src().switches().stream()
         .filter(device -> !device.equals(lost.hops().getFirst().device()))
         .filter(device -> phase.switches().contains(device))
         .filter(_ -> phase.lostShare(_ -> true) < 1 - 1e-9)
         .filter(device -> subnet(path, device, time).isEmpty())
-        .filter(device -> hasUnseenParts(history, device, time))
+        .filter(device -> hasUnseenParts.test(device))
         .map(
             device ->
                 new Answer.Unseen(
@@ -72,11 +72,6 @@ final class RackWiring {
                         .formatted(path.flow().src().prefix()),
                     "see whether its port to the rack is down"))
         .toList();
-  }
-
-  private static boolean hasUnseenParts(History history, String device, long time) {
-    Read.Select unseen = Read.Select.at(device, Relations.UNSEEN, KeyFilter.ALL, time);
-    return !history.read(unseen).items().isEmpty();
   }
 
   private static boolean endsInTheRacksSubnet(FlowClass flow, Branch lost) {

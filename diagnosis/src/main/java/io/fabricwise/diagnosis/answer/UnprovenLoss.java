@@ -6,8 +6,8 @@ import io.fabricwise.diagnosis.loss.Losses;
 import io.fabricwise.diagnosis.loss.Scope;
 import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.tables.Leak;
+import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.loss.tables.Spell;
-import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 
 /** Loss that the tables predict, where the switch may well be forwarding all the same. */
@@ -28,11 +29,17 @@ final class UnprovenLoss {
   private UnprovenLoss() {}
 
   /** The doubts about a spell's last moment in the window. */
-  static List<Answer.Unseen> of(Scope scope, Ancestry ancestry, Losses losses, Spell spell) {
+  static List<Answer.Unseen> of(
+      Scope scope, LongFunction<CaveatRecords> caveatsAt, Losses losses, Spell spell) {
     long moment = spell.moment(losses.span().until());
     List<Answer.Unseen> doubts = new ArrayList<>();
     for (Leak leak : spell.at(moment)) {
-      doubts.addAll(RackWiring.unsureShare(scope.history(), leak.path(), leak.branch(), moment));
+      doubts.addAll(
+          RackWiring.unsureShare(
+              device -> caveatsAt.apply(moment).hasUnseenParts(device),
+              leak.path(),
+              leak.branch(),
+              moment));
       List<String> device = List.of(leak.branch().last().device());
       if (scope.counts().probesPass(leak, losses.countedUntil())) {
         doubts.add(
@@ -50,22 +57,24 @@ final class UnprovenLoss {
                 "see whether probes are lost, and whether both ends monitor the link"));
       }
     }
-    Set<String> beforeUnseenLoss =
+    List<Leak> uncounted =
         spell.at(moment).stream()
             .filter(leak -> scope.counts().lostTo(List.of(leak), losses.countedUntil()) == 0)
-            .flatMap(leak -> leak.branch().hops().stream())
-            .map(Decision::device)
-            .collect(Collectors.toSet());
-    if (!beforeUnseenLoss.isEmpty()) {
-      doubts.addAll(new CaveatRecords(scope, ancestry, moment).diverting(beforeUnseenLoss, moment));
+            .toList();
+    if (!uncounted.isEmpty()) {
+      CaveatRecords caveats = caveatsAt.apply(moment);
+      Set<String> onTheWay =
+          uncounted.stream()
+              .flatMap(leak -> leak.branch().hops().stream())
+              .map(Decision::device)
+              .collect(Collectors.toSet());
+      doubts.addAll(caveats.diverting(onTheWay, moment));
+      for (Leak leak : uncounted) {
+        doubts.addAll(
+            RackWiring.doubts(caveats::hasUnseenParts, leak.path(), leak.branch(), moment));
+      }
     }
-    spell.at(moment).stream()
-        .filter(leak -> scope.counts().lostTo(List.of(leak), losses.countedUntil()) == 0)
-        .forEach(
-            leak ->
-                doubts.addAll(
-                    RackWiring.doubts(scope.history(), leak.path(), leak.branch(), moment)));
-    boolean observed = scope.counts().lostTo(spell.at(moment), losses.countedUntil()) > 0;
+    boolean observed = uncounted.size() < spell.at(moment).size();
     doubts.addAll(unevenShares(scope, spell.at(moment), moment, observed));
     return doubts.stream().distinct().toList();
   }
@@ -85,9 +94,15 @@ final class UnprovenLoss {
   /** A trace gives each member of a group the same share, which matters if only some lose. */
   private static List<Answer.Unseen> unevenShares(
       Scope scope, List<Leak> leaks, long moment, boolean observed) {
+    List<PathHistory> partial =
+        leaks.stream()
+            .map(Leak::path)
+            .distinct()
+            .filter(path -> path.at(moment).lostShare(_ -> true) < 1 - 1e-9)
+            .toList();
     List<Entry> members =
         leaks.stream()
-            .filter(leak -> leak.path().at(moment).lostShare(_ -> true) < 1 - 1e-9)
+            .filter(leak -> partial.contains(leak.path()))
             .flatMap(leak -> leak.branch().hops().stream())
             .flatMap(hop -> hop.entries().stream())
             .filter(

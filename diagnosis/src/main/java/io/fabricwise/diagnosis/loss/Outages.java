@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.loss;
 
-import com.google.common.base.Suppliers;
 import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.counts.Traffic;
 import io.fabricwise.diagnosis.loss.counts.Use;
@@ -27,13 +26,13 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -46,8 +45,12 @@ public final class Outages {
   private final RecordedForwarding.Passing passing;
   private final long since;
   private final long until;
-  private final Supplier<Traffic> traffic;
+
   private final Map<HeaderClass, Known<Use>> uses = new HashMap<>();
+  private final Map<Outage, Long> made = new HashMap<>();
+  private final Map<List<Outage>, Spell> spells = new HashMap<>();
+  private final IdentityHashMap<Spell, Known<Spell.Ending>> endings = new IdentityHashMap<>();
+  private final Map<Long, Traffic> traffic = new HashMap<>();
   private final List<Outage> all = new ArrayList<>();
   private final List<Outage> faults = new ArrayList<>();
   private final List<Outage> unused = new ArrayList<>();
@@ -58,13 +61,18 @@ public final class Outages {
     this.passing = passing;
     since = span.since();
     until = span.until();
-    traffic = Suppliers.memoize(() -> new Traffic(scope.counts(), PairCounts.closedBy(until)));
+
     for (Forwarding each :
         RecordedForwarding.of(scope.history(), scope.paths(), passing, since, until)) {
       all.addAll(shown(followedBack(new Timeline(each))));
     }
     all.sort(Outage.BY_END);
     all.forEach(outage -> (isUnused(outage.headerClass()) ? unused : faults).add(outage));
+  }
+
+  /** What the intervals show that begin before a time. */
+  public Traffic traffic(long countedUntil) {
+    return traffic.computeIfAbsent(countedUntil, end -> new Traffic(scope.counts(), end));
   }
 
   private List<Outage> shown(Timeline timeline) {
@@ -118,7 +126,8 @@ public final class Outages {
   /** What the counts show of some headers, while they were lost in these outages. */
   Known<Use> use(List<Outage> outages, HeaderSet headers) {
     long from = outages.stream().mapToLong(Outage::earliest).min().orElseThrow();
-    return traffic.get().use(headers, from, Collections.max(outages, Outage.BY_END).to());
+    return traffic(PairCounts.closedBy(until))
+        .use(headers, from, Collections.max(outages, Outage.BY_END).to());
   }
 
   /** The denies by which a filter first shut a class's service, or left it off an allow-list. */
@@ -185,7 +194,10 @@ public final class Outages {
     List<Branch> used =
         shutting(faults.stream().filter(it -> use(it.headerClass()).value() == Use.IN_USE)).stream()
             .filter(_ -> !idle.isEmpty())
-            .filter(deny -> traffic.get().use(deny.sent(), since, until).value() == Use.IN_USE)
+            .filter(
+                deny ->
+                    traffic(PairCounts.closedBy(until)).use(deny.sent(), since, until).value()
+                        == Use.IN_USE)
             .toList();
     return Harmless.of(idle, used);
   }
@@ -203,7 +215,8 @@ public final class Outages {
   }
 
   public Spell spell(List<Outage> some) {
-    return Spell.of(some, scope.paths(), passing, since, until);
+    return spells.computeIfAbsent(
+        List.copyOf(some), own -> Spell.of(own, scope.paths(), passing, since, until));
   }
 
   /**
@@ -212,9 +225,20 @@ public final class Outages {
    */
   public List<List<Outage>> byBeginning(List<Outage> some) {
     NavigableMap<Long, List<Outage>> groups = new TreeMap<>();
-    for (Outage outage : some.stream().sorted(Comparator.comparingLong(Outage::from)).toList()) {
+    List<Outage> inOrder = some.stream().sorted(Comparator.comparingLong(Outage::from)).toList();
+    // A rollout begins one on every spine, so their origins are read at once.
+    var _ =
+        Origins.byRecord(
+            ancestry,
+            inOrder.stream()
+                .filter(it -> it.from() > inOrder.getFirst().from() && !made.containsKey(it))
+                .flatMap(it -> begunBy(it).stream())
+                .toList());
+    for (Outage outage : inOrder) {
       long time =
-          groups.isEmpty() || groups.containsKey(outage.from()) ? outage.from() : madeAt(outage);
+          groups.isEmpty() || groups.containsKey(outage.from())
+              ? outage.from()
+              : made.computeIfAbsent(outage, this::madeAt);
       long first = Objects.requireNonNullElse(groups.ceilingKey(time), outage.from());
       groups.computeIfAbsent(first, _ -> new ArrayList<>()).add(outage);
     }
@@ -222,8 +246,15 @@ public final class Outages {
   }
 
   private long madeAt(Outage outage) {
-    List<StateRecord> changes = outage.headerClass().timeline().changesAt(outage.from());
-    return Math.min(outage.from(), Origins.madeAt(ancestry, changes).orElse(outage.from()));
+    return Math.min(outage.from(), Origins.madeAt(ancestry, begunBy(outage)).orElse(outage.from()));
+  }
+
+  private static List<StateRecord> begunBy(Outage outage) {
+    return outage.headerClass().timeline().changesAt(outage.from());
+  }
+
+  public Known<Spell.Ending> ending(Spell spell) {
+    return endings.computeIfAbsent(spell, _ -> spell.ending(ancestry, until));
   }
 
   /**
@@ -246,10 +277,7 @@ public final class Outages {
       began = Math.min(began, some.get(--first).from());
     }
     List<Outage> near = some.subList(first, some.size());
-    long whole =
-        near.getFirst().to() == last.to()
-            ? 0
-            : spell(near).ending(ancestry, until).value().lastWhole();
+    long whole = near.getFirst().to() == last.to() ? 0 : ending(spell(near)).value().lastWhole();
     return near.stream().filter(outage -> outage.to() > whole).toList();
   }
 

@@ -10,6 +10,7 @@ import com.google.common.collect.TreeRangeSet;
 import io.fabricwise.diagnosis.loss.tables.FlowClass;
 import io.fabricwise.diagnosis.loss.tables.HeardOrder;
 import io.fabricwise.diagnosis.loss.tables.Leak;
+import io.fabricwise.diagnosis.loss.tables.Origins;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.loss.tables.RecordedForwarding;
 import io.fabricwise.diagnosis.loss.tables.Recoveries;
@@ -38,7 +39,7 @@ final class PassingLoss implements RecordedForwarding.Passing {
   private final List<Leak> transients = new ArrayList<>();
   private final List<Leak> startUp = new ArrayList<>();
   private final List<Doubt> doubts = new ArrayList<>();
-  private final Table<FlowClass, Site, RangeSet<Long>> passing = HashBasedTable.create();
+  private final Table<Site, FlowClass, RangeSet<Long>> passing = HashBasedTable.create();
 
   PassingLoss(Scope scope, Ancestry ancestry, Incidents incidents, Scope.Span span) {
     List<Leak> shown =
@@ -50,10 +51,11 @@ final class PassingLoss implements RecordedForwarding.Passing {
     for (Leak leak : lasting) {
       spans(leak).remove(requireNonNull(spans(leak).rangeContaining(leak.from())));
     }
+    passing.values().removeIf(RangeSet::isEmpty);
   }
 
   private RangeSet<Long> spans(Leak leak) {
-    return passing.row(leak.path().flow()).computeIfAbsent(leak.site(), _ -> TreeRangeSet.create());
+    return passing.row(leak.site()).computeIfAbsent(leak.path().flow(), _ -> TreeRangeSet.create());
   }
 
   private void sort(
@@ -65,6 +67,18 @@ final class PassingLoss implements RecordedForwarding.Passing {
     StartUp first =
         new StartUp(
             scope.history(), ancestry, leak -> wereSeen.test(List.of(leak)), incidents::hasCause);
+    // Each brief leak is judged by its origin, and a rollout has one on every spine: read them at
+    // once.
+    var _ =
+        Origins.byRecord(
+            ancestry,
+            shown.stream()
+                .filter(
+                    it ->
+                        Leak.mayBeRerouting(it.site().outcome())
+                            && Transients.isShort(it.from(), it))
+                .flatMap(it -> it.begunBy().stream())
+                .toList());
     Recoveries recoveries = new Recoveries(ancestry);
     List<Leak> latePorts = new ArrayList<>();
     for (Leak whole : shown.stream().filter(it -> !recoveries.isOnlyClocks(it)).toList()) {
@@ -103,7 +117,7 @@ final class PassingLoss implements RecordedForwarding.Passing {
 
   @Override
   public boolean includes(PathHistory path, Site site, long time) {
-    RangeSet<Long> spans = passing.get(path.flow(), site);
+    RangeSet<Long> spans = passing.isEmpty() ? null : passing.get(site, path.flow());
     return spans != null && spans.contains(time);
   }
 

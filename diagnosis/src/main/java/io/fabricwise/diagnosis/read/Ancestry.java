@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.read;
 
-import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -24,6 +23,7 @@ import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -32,8 +32,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -70,6 +68,7 @@ public final class Ancestry {
   private final Map<Cited, List<StateRecord>> rivals = new HashMap<>();
 
   private final Map<RecordId, Node> nodes = new HashMap<>();
+  private final Map<RecordId, Link> origins = new HashMap<>();
 
   private record Cited(Cause.ByKey cause, RecordId by) {}
 
@@ -77,6 +76,11 @@ public final class Ancestry {
 
   public Ancestry(History history) {
     this.history = history;
+  }
+
+  /** The end of each chain of triggers that has been followed, for whoever follows them to keep. */
+  public Map<RecordId, Link> origins() {
+    return origins;
   }
 
   /** Saves reading a record that is at hand. */

@@ -25,7 +25,8 @@ public final class StrayAttachments {
     }
     // Beyond now, as a record may be dated ahead of this clock.
     Result<StateRecord> all =
-        history.read(Inventory.select(Relations.ATTACHMENT, KeyFilter.ALL, 0, history.now() + Times.DAY));
+        history.read(
+            Inventory.select(Relations.ATTACHMENT, KeyFilter.ALL, 0, history.now() + Times.DAY));
     if (!includes(all.coverage(), listed)
         || all.items().stream().map(StateRecord::tuple).anyMatch(StrayAttachments::isStray)) {
       return true;

@@ -1,18 +1,16 @@
 package io.fabricwise.diagnosis.loss.counts;
 
-import io.fabricwise.diagnosis.loss.tables.Leak;
 import com.google.common.collect.Lists;
-import java.util.stream.Stream;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.Map;
-import io.fabricwise.diagnosis.trace.Site;
+import io.fabricwise.diagnosis.loss.tables.Leak;
 import io.fabricwise.model.packet.Counts;
 import io.fabricwise.model.packet.Outcome;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** One pair's counts over {@code [from, to)}, summed over the switches that were asked. */
 final class Interval {
@@ -29,8 +27,8 @@ final class Interval {
   long sent;
   long delivered;
   long dropped;
- final List<Drop> drops = new ArrayList<>();
- private Map<Counter, Long> byCounter = Map.of();
+  final List<Drop> drops = new ArrayList<>();
+  private Map<Counter, Long> byCounter = Map.of();
 
   /** A row and the switch that wrote it. */
   record Row(String device, Counts.PairRow counts) {}

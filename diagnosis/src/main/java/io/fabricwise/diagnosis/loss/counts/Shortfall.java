@@ -1,10 +1,8 @@
 package io.fabricwise.diagnosis.loss.counts;
 
-import java.util.TreeSet;
-import java.util.NavigableSet;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Multimaps;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import io.fabricwise.diagnosis.loss.tables.Leak;
 import io.fabricwise.diagnosis.loss.tables.PairPaths;
 import io.fabricwise.diagnosis.read.Durations;
@@ -12,6 +10,8 @@ import io.fabricwise.model.packet.Counts;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 
 /** How many of an interval's packets were lost beyond what the tables account for. */
 final class Shortfall {
@@ -126,8 +126,7 @@ final class Shortfall {
           leak.branch().share()
               * (Durations.SILENT_FLOOR_AT_A_CHANGE + (counted ? 0 : Math.max(0, overlap)));
     }
-    return interval.dropped
-        + Math.round(interval.sent * micros / (interval.to - interval.from));
+    return interval.dropped + Math.round(interval.sent * micros / (interval.to - interval.from));
   }
 
   /** The drops at which no leak was open as the interval began. */
@@ -135,7 +134,10 @@ final class Shortfall {
     return interval.drops.isEmpty()
         ? List.of()
         : interval.drops.stream()
-            .filter(drop -> !Iterables.any(byCounter.get(drop.counter()), leak -> leak.covers(interval.from)))
+            .filter(
+                drop ->
+                    !Iterables.any(
+                        byCounter.get(drop.counter()), leak -> leak.covers(interval.from)))
             .toList();
   }
 

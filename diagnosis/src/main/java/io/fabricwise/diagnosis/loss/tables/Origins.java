@@ -1,5 +1,8 @@
 package io.fabricwise.diagnosis.loss.tables;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Ancestry.Link;
 import io.fabricwise.diagnosis.read.Known;
@@ -95,7 +98,13 @@ public final class Origins {
 
   /** For each record, the end of its chain of triggers. */
   public static Map<RecordId, Link> byRecord(Ancestry ancestry, Collection<StateRecord> records) {
-    return climb(ancestry, records, (_, _) -> {});
+    Map<RecordId, Link> known = ancestry.origins();
+    if (!Iterables.all(records, record -> known.containsKey(record.id()))) {
+      known.putAll(climb(ancestry, records, (_, _) -> {}));
+    }
+    Map<RecordId, Link> found = new LinkedHashMap<>();
+    records.forEach(record -> found.put(record.id(), requireNonNull(known.get(record.id()))));
+    return found;
   }
 
   private static Map<RecordId, Link> climb(

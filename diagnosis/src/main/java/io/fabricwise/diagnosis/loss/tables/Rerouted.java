@@ -22,6 +22,9 @@ public record Rerouted(long moment, List<Leak> leaks, boolean moved) {
   public static Optional<Rerouted> after(
       Ancestry ancestry, List<Leak> leaks, Spell spell, long moment) {
     PathHistory path = leaks.getFirst().path();
+    if (path.at(moment).failing().stream().allMatch(each -> Leak.death(each) == null)) {
+      return Optional.empty();
+    }
     List<Leak> whole =
         path.leaks().stream()
             .filter(leak -> leak.covers(moment))

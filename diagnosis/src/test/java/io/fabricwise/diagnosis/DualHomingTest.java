@@ -304,6 +304,19 @@ class DualHomingTest {
   }
 
   @Test
+  void alsoIfItCameAfterAnEarlierQuestion() {
+    Diagnoser diagnoser = new Diagnoser();
+    Question question = Question.of("0", "2");
+    assertThat(diagnoser.why(fabric.through(10), question).complete()).isTrue();
+
+    Tuple bySwitch = Tuple.of("attachment", Map.of("switch", "tor-1"), Map.of("rack", 0));
+    fabric.at(20).insert("inventory", bySwitch, Source.INVENTORY);
+
+    assertThat(diagnoser.why(fabric.through(30), question).missing())
+        .containsExactly(new Missing("inventory", Reason.UNMODELLED));
+  }
+
+  @Test
   void anotherRacksMiswrittenAttachmentCastsNoDoubt() {
     Tuple bySwitch = Tuple.of("attachment", Map.of("switch", "tor-0"), Map.of("rack", 1));
     fabric.insert("inventory", bySwitch, Source.INVENTORY);

@@ -50,7 +50,9 @@ public record HeaderSpace(
 
   /** The same protocols and ports between other addresses. */
   public HeaderSpace between(AddressSet src, AddressSet dst) {
-    return new HeaderSpace(src, dst, protocols, ports, from);
+    return src.equals(sources) && dst.equals(destinations)
+        ? this
+        : new HeaderSpace(src, dst, protocols, ports, from);
   }
 
   public HeaderSpace between(Prefix src, Prefix dst) {
@@ -107,7 +109,7 @@ public record HeaderSpace(
 
   /** The same packets, whoever sent them. */
   public HeaderSpace fromAnyone() {
-    return sentBy("");
+    return from.isEmpty() ? this : sentBy("");
   }
 
   /** The widest part between two plain prefixes that holds one of its packets. */

@@ -57,7 +57,7 @@ final class FirstDenied {
       if (edited <= flow.from()) {
         return Optional.of(edited);
       }
-      List<Branch> then = denies(flow.traceAt(tables, edited - 1).failing(), headers);
+      List<Branch> then = denies(flow.tracerAt(tables, edited - 1).trace().failing(), headers);
       if (!Branch.sent(then).contains(headers.intersection(deny.sent()))) {
         return Optional.of(edited);
       }

@@ -48,7 +48,7 @@ public final class LossRuns {
     int first = 0;
     while (first < lost.length) {
       int last = search.endOfStretch(first);
-      if (search.surprise(first, last) >= SIGNIFICANT) {
+      if (lost[first] > 0 && search.surprise(first, last) >= SIGNIFICANT) {
         search.split(first, last);
       }
       first = last + 1;

@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.fabricwise.diagnosis.TinyFabric.deny;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
@@ -82,7 +84,6 @@ class UndeclaredAppTest {
   }
 
   @Test
-  @ExpectedToFail(value = "W272", withExceptions = AssertionError.class)
   void anEditWhoseUndoBringsBackAnOlderDenyIsNoJointCause() {
     Prefix narrow = Prefix.parse("10.0.2.192/26");
     RecordId old = write(5, Op.INSERT, 7, setMember("old", narrow));
@@ -100,7 +101,6 @@ class UndeclaredAppTest {
   }
 
   @Test
-  @ExpectedToFail(value = "W273", withExceptions = AssertionError.class)
   void aLineThatCameAndWentDuringAnOutageIsNoCause() {
     RecordId home = write(-1, Op.INSERT, 2, announce("home", "tor-2"));
     fabric.derive("tor-0", ROUTE, fabric.derive("app", site("tor-2"), home));
@@ -120,6 +120,32 @@ class UndeclaredAppTest {
         .extracting(RootCause::vertex)
         .contains(removal)
         .noneMatch(cause -> answer.complete() && List.of(passing, gone).contains(cause));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"tor-0, false", "tor-0, true", "tor-2, false", "tor-2, true"})
+  void bothTextsOfADenyBehindARemovedRouteAreNamed(String device, boolean repaired) {
+    Prefix first = Prefix.parse("10.0.2.192/26");
+    Prefix second = Prefix.parse("10.0.2.0/25");
+    RecordId home = write(-1, Op.INSERT, 2, announce("home", "tor-2"));
+    fabric.derive("tor-0", ROUTE, fabric.derive("app", site("tor-2"), home));
+    RecordId removal = write(10, Op.DELETE, 2, announce("home", "tor-2"));
+    fabric.underive("tor-0", ROUTE, fabric.underive("app", site("tor-2"), removal));
+    RecordId added = write(20, Op.INSERT, 9, filterOf("first"));
+    fabric.derive(device, deny(first, 0), fabric.derive("app", guard(first), added));
+    RecordId edit = write(30, Op.INSERT, 9, filterOf("second"));
+    fabric.underive(device, deny(first, 0), fabric.underive("app", guard(first), edit));
+    fabric.derive(device, deny(second, 0), fabric.derive("app", guard(second), edit));
+    if (repaired) {
+      RecordId gone = write(40, Op.DELETE, 9, filterOf("second"));
+      RecordId back = write(40, Op.INSERT, 2, announce("home", "tor-2"));
+      RecordId lifted = fabric.at(40.002).underive("app", guard(second), gone);
+      RecordId located = fabric.derive("app", site("tor-2"), back);
+      fabric.at(40.005).underive(device, deny(second, 0), lifted);
+      fabric.derive("tor-0", ROUTE, located);
+    }
+
+    CauseCase.assertComplete(why(), CauseRelation.EACH_SUFFICIENT, removal, added, edit);
   }
 
   private RecordId write(double at, Op op, int number, Tuple line) {

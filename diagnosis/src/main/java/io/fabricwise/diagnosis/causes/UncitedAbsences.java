@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.causes;
 
+import com.google.common.collect.Sets;
 import io.fabricwise.diagnosis.compare.CandidateSearch;
 import io.fabricwise.diagnosis.compare.Candidates;
 import io.fabricwise.diagnosis.control.BugPattern;
@@ -46,7 +47,7 @@ final class UncitedAbsences {
   }
 
   /**
-   * Whether a wider absence fits the record, and an undo that is not named would bring it about.
+   * Whether a wider absence fits the record, and undos that leave the deploy in place would bring it about.
    */
   boolean mayHideACause(Bug bug, Solution solution) {
     DeclaredRule rule = bug.rule().current();
@@ -74,7 +75,7 @@ final class UncitedAbsences {
     return blocking.entrySet().stream()
         .filter(each -> past.reads().complete(() -> fits(each.getKey(), conduct)))
         .flatMap(each -> each.getValue().stream())
-        .anyMatch(query -> canBeEmptied(query, known));
+        .anyMatch(query -> canBeEmptied(query, known) || goesWithTheOthers(query, bug, solution));
   }
 
   /** Whether the wider absence failed for each tuple when it went, and holds for those kept. */
@@ -133,6 +134,15 @@ final class UncitedAbsences {
       }
     }
     return wider;
+  }
+
+  /** Whether the rest of a set of undos empties it, so that the deploy need not be undone. */
+  private boolean goesWithTheOthers(Query query, Bug bug, Solution solution) {
+    return solution.proofs().stream()
+        .map(proof -> proof.world().undone())
+        .filter(undone -> undone.contains(bug.since()))
+        .map(undone -> new Counterfactual(past, Sets.difference(undone, Set.of(bug.since()))))
+        .anyMatch(world -> past.reads().complete(() -> world.select(query)).isEmpty());
   }
 
   private boolean canBeEmptied(Query query, List<Change> except) {

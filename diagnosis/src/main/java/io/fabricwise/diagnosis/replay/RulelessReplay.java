@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Guesses what an app that declares no rules would hold, from what it has done before: a tuple that
- * it once made of some inputs holds when those inputs do.
+ * it once made of some inputs holds when those inputs do, and the latest such tuple wins.
  *
  * <p>Going back one version is not enough. While a fault keeps an entry away, links still fail and
  * return, and no record says what the app would have done to that entry.
@@ -73,7 +73,12 @@ final class RulelessReplay {
         }
         wasRemoved = true;
       } else if (wasRemoved) {
-        return returns(version, gaveWay, depth) ? Fact.of(version) : null;
+        if (returns(version, gaveWay, depth)) {
+          return Fact.of(version);
+        } else if (index == 0 || versions.get(index - 1).op().adds()) {
+          // Only a tuple that came to an empty key and went again leaves no trace.
+          return null;
+        }
       } else {
         return gaveWay && hasLostAnInput(version, versions.get(index + 1), depth)
             ? null

@@ -48,12 +48,23 @@ So a bug that nothing shows (61001115) is still only in `context.untried`. Patch
 
 - W230, seed 61000391: an old link failure is left out beside a slow shutdown. Without it the simulator never makes a removal that it really made. Not traced further.
 - W231, seed 61000142, which the timelines then ended: undoing a pinned route only uncovers an older deny, so its link's failure seems to be the only cause, and the loss a transient.
-- That checker undoes one record, where a line's undo gives it its previous content. So it calls an answer wrong that leaves out a new priority (W172), or
-  edits that lead back to the faulty text (its seeds 61000547 and 61001162).
-- In apps without rules, its seed 61003282 names an edit whose undoing brings back an older, narrower deny, and 61000507 names three lines where one is enough. Neither was traced.
+- That checker undoes one record, where a line's undo gives it its previous content. So it calls an answer wrong that leaves out a new priority (W172).
 
 **Tests.** `HardMomentsTest`, `HardSeedsTest`, `HiddenReasonsTest`, `CausesAcrossRestartsTest.soIsOneThatADeclaredRuleStillGives` and
 `AllowListTest.everyRemovedPermitIsNamedAndNoneIsEnoughAlone`.
 
 The last row's doubt first held for any standing change. A link that came back up then made 3 of the example controller's 100 incidents needlessly incomplete, so it now holds only for a line.
 The rates above were not measured again after that.
+
+## Edited lines, and a hidden absence
+
+| Id | Cause | Rule |
+|---|---|---|
+| W272, and P21's deny behind a removed route | Both show only once the outage is over. Its last moment comes after the repair was made and before the switch heard of it. The replay left the edit's entry to the undo, and let the repair take the older text's entry away | A table that still holds the work of an edit has not heard of that line's next change. The older text's entries are replayed as of then. If the edit is one of several joint causes, the loss is diagnosed before the repair, as it already was for a sole cause |
+| W273 | Going back through a key's versions stopped at the first tuple whose inputs were gone | A tuple that came to an empty key and went again leaves no trace |
+| W220 | A bug asked for a wider absence than its text. We looked for one undo that would bring that absence about, and here it took two, a failure and a shutdown of one link | The rest of each proven set is tried too. The answer is then `unrecorded`: no record says which absence the hidden rule asks for |
+| W320 | Edits that led back to a faulty text were struck from a set after replay had shown that it needed them (W67) | That special case is deleted. A line that went from A to B was already named twice, so A, B, A is named three times |
+
+My first try at W273 went back past any version whose inputs were gone. It brought back entries that a later, standing version had replaced, and failed two older tests.
+
+An edit after which a line denies or discards exactly the same packets is still left out (W172). A checker that undoes records, and not lines, will go on calling that wrong.

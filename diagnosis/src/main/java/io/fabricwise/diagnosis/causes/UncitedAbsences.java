@@ -47,7 +47,8 @@ final class UncitedAbsences {
   }
 
   /**
-   * Whether a wider absence fits the record, and undos that leave the deploy in place would bring it about.
+   * Whether a wider absence fits the record, and undos that leave the deploy in place would bring
+   * it about.
    */
   boolean mayHideACause(Bug bug, Solution solution) {
     DeclaredRule rule = bug.rule().current();

@@ -26,20 +26,24 @@ final class RulelessReplay {
   private static final int MAX_DEPTH = 32;
 
   private final ControlHistory past;
+  private final long earliest;
   private final BiPredicate<List<StateRecord>, Integer> givesWay;
   private final Consumer<StateRecord> goesBackPast;
   private final Map<DeviceKey, Optional<Fact>> held = new HashMap<>();
 
   /**
+   * @param earliest before which no version comes from an undone change
    * @param givesWay whether the version at an index comes from an undone change
    * @param goesBackPast told of each version that the one before it has to stand in for
    */
   RulelessReplay(
       ControlHistory past,
+      long earliest,
       BiPredicate<List<StateRecord>, Integer> givesWay,
       Consumer<StateRecord> goesBackPast) {
     this.goesBackPast = goesBackPast;
     this.past = past;
+    this.earliest = earliest;
     this.givesWay = givesWay;
   }
 
@@ -62,6 +66,7 @@ final class RulelessReplay {
     List<StateRecord> versions = past.reads().versions(record, past.time());
     boolean gaveWay = false;
     boolean wasRemoved = false;
+    boolean goesFar = false;
     for (int index = versions.size() - 1; index >= 0; index--) {
       past.reads().spend(1);
       StateRecord version = versions.get(index);
@@ -75,9 +80,15 @@ final class RulelessReplay {
       } else if (wasRemoved) {
         if (returns(version, gaveWay, depth)) {
           return Fact.of(version);
-        } else if (index == 0 || versions.get(index - 1).op().adds()) {
-          // Only a tuple that came to an empty key and went again leaves no trace.
+        } else if (!cameToAnEmptiedKey(versions, index)) {
           return null;
+        } else if (!goesFar) {
+          // Their causes are fetched together, and not in a round each.
+          past.reads()
+              .each(
+                  versions.stream().filter(each -> each.time() >= earliest).toList(),
+                  past.reads()::causes);
+          goesFar = true;
         }
       } else {
         return gaveWay && hasLostAnInput(version, versions.get(index + 1), depth)
@@ -87,6 +98,13 @@ final class RulelessReplay {
       goesBackPast.accept(version);
     }
     return null;
+  }
+
+  /** Only a tuple that came to an empty key and went again leaves no trace. */
+  private boolean cameToAnEmptiedKey(List<StateRecord> versions, int index) {
+    return index > 0
+        && versions.get(index - 1).op().removes()
+        && versions.get(index - 1).time() >= earliest;
   }
 
   /** Whether a removal was for an input's sake, or for something that is over. */

@@ -63,8 +63,10 @@ The rates above were not measured again after that.
 | W272, and P21's deny behind a removed route | Both show only once the outage is over. Its last moment comes after the repair was made and before the switch heard of it. The replay left the edit's entry to the undo, and let the repair take the older text's entry away | A table that still holds the work of an edit has not heard of that line's next change. The older text's entries are replayed as of then. If the edit is one of several joint causes, the loss is diagnosed before the repair, as it already was for a sole cause |
 | W273 | Going back through a key's versions stopped at the first tuple whose inputs were gone | A tuple that came to an empty key and went again leaves no trace |
 | W220 | A bug asked for a wider absence than its text. We looked for one undo that would bring that absence about, and here it took two, a failure and a shutdown of one link | The rest of each proven set is tried too. The answer is then `unrecorded`: no record says which absence the hidden rule asks for |
-| W320 | Edits that led back to a faulty text were struck from a set after replay had shown that it needed them (W67) | That special case is deleted. A line that went from A to B was already named twice, so A, B, A is named three times |
 
 My first try at W273 went back past any version whose inputs were gone. It brought back entries that a later, standing version had replaced, and failed two older tests.
 
-An edit after which a line denies or discards exactly the same packets is still left out (W172). A checker that undoes records, and not lines, will go on calling that wrong.
+**W320 is a dispute between two judges, and the answer is unchanged.** A faulty line goes from A to B and back to A. We name the first edit, since giving the line its content from before that ends the loss.
+The checker of random histories (seed 9920009) undoes one record, which keeps the revert, and calls that wrong. I deleted the rule that such edits cancel out (W67), and that seed passed. Then the generator's judge failed us
+(`HardMomentsTest`, "an edit of a faulty line and its revert cancel out"): to it an edit and its revert are one change, and no cause. The records of the two cases are alike, so no answer suits both. The released manual sides with the generator, so I put the rule back.
+An edit after which a line denies the same packets is left out likewise (W172). A checker that undoes records, and not lines, will go on calling that wrong.

@@ -189,7 +189,7 @@ class HiddenReasonsTest extends CauseCase {
   }
 
   @Test
-  void everyFaultyTextOfALineThatWasEditedBackMustBeUndone() {
+  void aFaultyLineThatWasEditedAndRevertedIsStillTheCause() {
     List<RecordId> texts = new ArrayList<>();
     Tuple held = null;
     for (String dst : List.of("10.0.2.0/24", "10.0.2.0/25", "10.0.2.0/24")) {
@@ -208,6 +208,6 @@ class HiddenReasonsTest extends CauseCase {
       texts.add(text);
     }
 
-    assertComplete(why(), EACH_SUFFICIENT, texts.toArray(RecordId[]::new));
+    assertComplete(why(), SINGLE, texts.getFirst());
   }
 }

@@ -82,10 +82,10 @@ class SettledChangesTest extends CauseCase {
   void anEditThatWasTakenBackIsNoRepair() {
     RuleApp app = new RuleApp(fabric, FILTERS);
     RecordId added = app.put(10, filter("block", 500, "10.0.2.0/24", "deny"));
-    RecordId narrowed = app.put(20, filter("block", 500, "10.0.2.0/25", "deny"));
-    RecordId back = app.put(30, filter("block", 500, "10.0.2.0/24", "deny"));
+    app.put(20, filter("block", 500, "10.0.2.0/25", "deny"));
+    app.put(30, filter("block", 500, "10.0.2.0/24", "deny"));
 
-    assertConfirmed(why(), EACH_SUFFICIENT, added, narrowed, back);
+    assertConfirmed(why(), SINGLE, added);
     assertThat(why().context().repair()).isNull();
   }
 

@@ -104,7 +104,7 @@ final class Repairs {
         .findFirst();
   }
 
-  /** An edit is no repair if later ones have led back to the faulty text. */
+  /** Edits that lead back to a faulty text cancel out, and leave the first fault as the cause. */
   private static boolean isTakenBack(
       StateRecord edit, StateRecord fault, List<StateRecord> versions) {
     return versions.stream()

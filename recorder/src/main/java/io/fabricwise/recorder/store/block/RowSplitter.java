@@ -4,19 +4,18 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.fabricwise.model.codec.Wire;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
-/** Splits well-formed rows into a {@link Skeleton}, a time and numbers. For one thread. */
+/** Splits well-formed rows into a {@link Skeleton} and numbers. For one thread. */
 final class RowSplitter {
-  private static final int MAX_DIGITS = 18;
+  static final int MAX_DIGITS = 18;
   private static final int LINE_SOURCE = 1;
 
-  /** The numbers of all the rows so far. */
+  /** The last row's numbers. */
   final LongArrayList numbers = new LongArrayList();
 
   /** The last row's skeleton is {@code skeleton[0, size)}. */
   byte[] skeleton = new byte[0];
 
   int size;
-  long time;
 
   /** How many of the last row's numbers, from its first, belong to its key. */
   int keyNumbers;
@@ -31,8 +30,9 @@ final class RowSplitter {
     row = bytes;
     in = new Wire.In(bytes, from, to - from);
     size = 0;
+    numbers.clear();
     structure();
-    time = Rows.time(in);
+    in.skip(Long.BYTES);
     skeleton[size++] = Skeleton.TIME;
     keyNumbers = tuple();
     name();
@@ -160,7 +160,7 @@ final class RowSplitter {
     size = next + 1;
   }
 
-  private static boolean isDigit(byte value) {
+  static boolean isDigit(byte value) {
     return value >= '0' && value <= '9';
   }
 

@@ -8,6 +8,11 @@ import io.fabricwise.model.codec.Wire;
 import io.fabricwise.recorder.store.RandomRecords;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import io.fabricwise.model.Op;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.StateRecord;
+import static java.util.stream.Collectors.joining;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -25,7 +30,7 @@ class StateBlockTest {
     byte[][] rows = new byte[n][];
     for (int i = 0; i < n; i++) {
       rows[i] = RecordCodec.encode(records.next(new RecordId("d", 1, i + 1), 1000 + i * i));
-      writer.add(rows[i], 0, rows[i].length);
+      writer.add(Arrays.copyOf(rows[i], rows[i].length + i % 64), 0, rows[i].length);
     }
 
     StateBlock block = new StateBlock(1, writer.finish(), COMMON);
@@ -38,6 +43,40 @@ class StateBlockTest {
     for (int i = 0; i < n; i++) {
       assertThat(block.row(i + 1)).isEqualTo(rows[i]);
     }
+  }
+
+  /** Equal keys must get equal skeletons, whichever of the two took them apart. */
+  @Property(tries = 300)
+  void aPatternMatchesJustTheRowsThatSplitIntoItsSkeleton(@ForAll long seed) {
+    Random random = new Random(seed);
+    RowSplitter splitter = new RowSplitter();
+    byte[] first = similarRow(random);
+    splitter.split(first, 0, first.length);
+    byte[] skeleton = Arrays.copyOf(splitter.skeleton, splitter.size);
+    long[] numbers = new long[splitter.numbers.size()];
+    RowPattern pattern = new RowPattern(skeleton);
+    for (int i = 0; i < 200; i++) {
+      byte[] row = i == 0 ? first : similarRow(random);
+      splitter.split(row, 0, row.length);
+
+      boolean matches =
+          pattern.match(Arrays.copyOf(row, row.length + 64), 0, row.length, numbers, 0);
+
+      assertThat(matches)
+          .isEqualTo(Arrays.equals(skeleton, Arrays.copyOf(splitter.skeleton, splitter.size)));
+      if (matches) {
+        assertThat(numbers).isEqualTo(splitter.numbers.toLongArray());
+      }
+    }
+  }
+
+  private static byte[] similarRow(Random random) {
+    List<String> parts = List.of("", "0", "7", "903", "a", "é", "123456789", "x".repeat(126));
+    String text = random.ints(3, 0, parts.size()).mapToObj(parts::get).collect(joining());
+    long number = random.nextLong() >> random.nextInt(9, 64);
+    Tuple tuple = Tuple.of("note", Map.of("text", text), Map.of("number", number));
+    return RecordCodec.encode(
+        new StateRecord(new RecordId("d", 1, 1), 1, Op.INSERT, tuple, "", List.of(), null));
   }
 
   @Property(tries = 3000)

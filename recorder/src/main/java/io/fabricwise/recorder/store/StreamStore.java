@@ -2,6 +2,8 @@ package io.fabricwise.recorder.store;
 
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
+import io.fabricwise.recorder.store.shelf.ShelfException;
+import io.fabricwise.wire.peer.Sealed;
 import java.util.List;
 import java.util.Optional;
 
@@ -70,4 +72,13 @@ public interface StreamStore {
 
   /** Replaces the protocol's note about this disk, under a kilobyte: a write to the state lane. */
   void writeNote(byte[] note);
+
+  /**
+   * Reads what a peer's {@link StreamLog#readSealed} gave. Safe on any thread.
+   *
+   * @throws ShelfException if it is malformed, or lacks the hash that it claims
+   */
+  default SealedBlocks unpack(Sealed sealed) {
+    throw new ShelfException("this store has no sealed blocks", null);
+  }
 }

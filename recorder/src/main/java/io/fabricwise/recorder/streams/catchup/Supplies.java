@@ -1,6 +1,7 @@
 package io.fabricwise.recorder.streams.catchup;
 
 import io.fabricwise.model.StreamKind;
+import io.fabricwise.recorder.store.SealedBlocks;
 import io.fabricwise.recorder.store.StreamLog;
 import io.fabricwise.recorder.store.StreamLog.Suffix;
 import io.fabricwise.recorder.store.StreamStore.Lane;
@@ -21,6 +22,7 @@ import io.fabricwise.wire.peer.Head;
 import io.fabricwise.wire.peer.Heads;
 import io.fabricwise.wire.peer.PeerMessage;
 import io.fabricwise.wire.peer.Rank;
+import io.fabricwise.wire.peer.Sealed;
 import io.fabricwise.wire.peer.Survey;
 import io.fabricwise.wire.peer.Wanted;
 import java.util.ArrayList;
@@ -150,14 +152,34 @@ public final class Supplies {
       }
       copies.addCopies(copy);
       room -= Math.max(repeats.charge(), copies.getCopies(i).getSerializedSize());
+      room -= SealedBlocks.charge(copy.getSealed());
     }
     return copies;
   }
 
   private static void addConfirmed(
       Copy.Builder copy, StreamLog log, int room, Wanted wanted, Repeats repeats) {
+    long last = copy.getHead().getConfirmedLength();
+    long inBlocks = 0;
+    if (wanted.getTakesSealed() && log.id().kind() == StreamKind.STATE) {
+      Sealed sealed = log.readSealed(copy.getFirstSeq(), last, room);
+      if (sealed.getBlocksCount() > 0) {
+        copy.setSealed(sealed);
+        inBlocks = sealed.getLastSeq() + 1 - copy.getFirstSeq();
+      }
+    }
+    int left = room - SealedBlocks.charge(copy.getSealed());
+    if (left > 0 && copy.getFirstSeq() + inBlocks <= last) {
+      addEntries(copy, log, copy.getFirstSeq() + inBlocks, left, wanted, repeats);
+    }
+    if (copy.getFirstSeq() + inBlocks + copy.getEntriesCount() <= last) {
+      copy.clearTail().setComplete(false);
+    }
+  }
+
+  private static void addEntries(
+      Copy.Builder copy, StreamLog log, long first, int room, Wanted wanted, Repeats repeats) {
     boolean onlyIfNext = wanted.getOnlyIfNext();
-    long first = copy.getFirstSeq();
     long last = copy.getHead().getConfirmedLength();
     try {
       Suffix suffix = log.read(first, onlyIfNext ? first : last, room);
@@ -185,8 +207,5 @@ public final class Supplies {
       LOG.error("{}: cannot read entry {} for a peer", log.id(), copy.getFirstSeq(), e);
     }
     copy.addAllEntries(repeats.packed());
-    if (copy.getFirstSeq() + copy.getEntriesCount() <= last) {
-      copy.clearTail().setComplete(false);
-    }
   }
 }

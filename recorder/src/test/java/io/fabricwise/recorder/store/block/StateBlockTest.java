@@ -1,18 +1,18 @@
 package io.fabricwise.recorder.store.block;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Tuple;
 import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.model.codec.Wire;
 import io.fabricwise.recorder.store.RandomRecords;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import io.fabricwise.model.Op;
-import io.fabricwise.model.Tuple;
-import io.fabricwise.model.StateRecord;
-import static java.util.stream.Collectors.joining;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;

@@ -1,7 +1,5 @@
 package io.fabricwise.recorder.store.index;
 
-import io.fabricwise.model.Relations;
-import io.fabricwise.model.Shape;
 import io.fabricwise.model.codec.Wire;
 import io.fabricwise.recorder.store.block.Rows;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -43,38 +41,33 @@ final class OpenRun implements Terms.Sink {
     Wire.In in = new Wire.In(bytes, from, to - from);
     if (Rows.op(in).changesState()) {
       long time = Rows.time(in);
-      Shape shape = in.shape();
-      int relation = Terms.relationOf(shape.relation());
-      timeOfRelation.mergeLong(relation, time, Math::max);
-      rowsOfRelation.addTo(relation, 1);
-      if (shape.keySize() > Terms.MOST_FIELDS) {
-        Probe wide = Terms.wideKeys(shape.relation());
-        add(wide.column(), wide.code());
-      } else {
-        addKey(shape, in, bytes);
+      KeyColumns key = KeyColumns.read(in, bytes);
+      if (timeOfRelation.get(key.relation) < time) {
+        timeOfRelation.put(key.relation, time);
       }
+      rowsOfRelation.addTo(key.relation, 1);
+      addKey(key, in, bytes);
     }
     rows++;
   }
 
-  private void addKey(Shape shape, Wire.In in, byte[] bytes) {
-    if (shape.keySize() == 0) {
-      add(Terms.column(shape.relation(), Terms.NO_FIELD), 0);
+  private void addKey(KeyColumns key, Wire.In in, byte[] bytes) {
+    if (key.standIn != null) {
+      add(key.standIn.column(), key.standIn.code());
     }
-    boolean hasSrc =
-        !shape.relation().equals(Relations.ACL) && !shape.relation().equals(Relations.FLOW);
+    boolean hasSrc = false;
     boolean hasDst = false;
-    for (int i = 0; i < shape.keySize(); i++) {
-      Terms.ofValue(in, bytes, Terms.column(shape.relation(), shape.name(i)), this);
-      hasSrc |= Terms.isPrefix(lastCode) && shape.name(i).equals("src");
-      hasDst |= Terms.isPrefix(lastCode) && shape.name(i).equals("dst");
+    for (int i = 0; i < key.columns.length; i++) {
+      Terms.ofValue(in, bytes, key.columns[i], this);
+      hasSrc |= i == key.src && Terms.isPrefix(lastCode);
+      hasDst |= i == key.dst && Terms.isPrefix(lastCode);
     }
     // An entry whose address cannot be read may match any: see KeyFilter.
-    if (!hasSrc && Relations.isMatchEntry(shape)) {
-      Terms.ofEveryAddress(Terms.column(shape.relation(), "src"), this);
+    if (!hasSrc && key.matchesSrc) {
+      Terms.ofEveryAddress(Terms.column(key.relationName, "src"), this);
     }
-    if (!hasDst && Relations.isMatchEntry(shape)) {
-      Terms.ofEveryAddress(Terms.column(shape.relation(), "dst"), this);
+    if (!hasDst && key.matchesDst) {
+      Terms.ofEveryAddress(Terms.column(key.relationName, "dst"), this);
     }
   }
 

@@ -32,3 +32,8 @@ What stays loose:
 A 503 from `packets` was listed as a break of `no_silent_loss`, and so was a refused repeat of a question under
 `deterministic`. They now read `no_silent_loss could not be checked: the cluster gave no answer about ...`, and still fail a run
 that lists the promise.
+
+## Unused seeds
+
+Of 145 incidents (45 from 88200000, 100 from 88300000), one had a share ruled wrong: in 88300089 the answer counts across a
+moment at which the judge takes the loss to have changed. Which of the two errs was not settled.

@@ -171,6 +171,17 @@ public final class Tally {
               .map(why -> new Score(Score.Grade.WRONG, why))
               .orElse(score));
     }
+    if (asking.changes().isEmpty()
+        && answer.at("/loss/evidence").asText().equals("predicted")
+        && answer.at("/context/traffic/sent").asLong(-1) == 0) {
+      truths
+          .ofUnusedPorts()
+          .ifPresent(
+              truth ->
+                  scores.add(
+                      scorer.score(
+                          question.with(window, Optional.of(truth)), question.leeway(), answer)));
+    }
     return scores.stream().filter(Score::right).findFirst().orElse(scores.getFirst());
   }
 

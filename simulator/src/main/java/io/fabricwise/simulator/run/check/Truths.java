@@ -1,5 +1,6 @@
 package io.fabricwise.simulator.run.check;
 
+import com.google.common.collect.Maps;
 import io.fabricwise.simulator.control.Arrival.Part;
 import io.fabricwise.simulator.run.plan.Asking;
 import io.fabricwise.simulator.run.plan.Plan;
@@ -11,6 +12,7 @@ import io.fabricwise.simulator.scenario.Question;
 import io.fabricwise.simulator.scenario.Question.Truth;
 import io.fabricwise.simulator.scenario.Seconds;
 import io.fabricwise.simulator.scenario.Span;
+import io.fabricwise.simulator.scenario.Statement;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -51,12 +53,18 @@ final class Truths {
   private final Plan plan;
   private final Happenings run;
   private final Map<String, Change> changes;
+  private final List<String> oldDeniesOfUnusedPorts;
+
+  /** By change, the ends of each link or the switch that it fails. */
+  private final Map<String, List<List<String>>> failedParts;
 
   Truths(Plan plan, Happenings run) {
     this.plan = plan;
     this.run = run;
     changes =
         plan.scenario().changes().stream().collect(Collectors.toMap(Change::id, change -> change));
+    oldDeniesOfUnusedPorts = among(Truths::isOldDenyOfUnusedPort).map(Change::id).toList();
+    failedParts = Map.copyOf(Maps.transformValues(changes, this::failedParts));
   }
 
   /** When every switch had a change's undoing. */
@@ -115,6 +123,22 @@ final class Truths {
       expected.add(Expected.of(loose(Optional.of("cause"), List.of(), ids)));
     }
     return expected;
+  }
+
+  /**
+   * What a healthy pair may be told if it sent nothing that could show that a filtered port is
+   * unused.
+   */
+  Optional<Truth> ofUnusedPorts() {
+    return Optional.of(loose(Optional.of("never_worked"), List.of(), oldDeniesOfUnusedPorts))
+        .filter(truth -> !truth.context().isEmpty());
+  }
+
+  private static boolean isOldDenyOfUnusedPort(Change change) {
+    return change.at() == Seconds.INITIAL
+        && change.action() instanceof Change.WriteLine(_, _, Statement.Acl acl)
+        && !acl.permit()
+        && !acl.meetsTraffic();
   }
 
   /**
@@ -235,14 +259,17 @@ final class Truths {
     return window.overlaps(new Span(Math.max(rewrite.at(), during.from()), over));
   }
 
+  private List<List<String>> failedParts(Change change) {
+    return switch (change.action()) {
+      case Change.LinkDown down -> down.links().stream().map(Truths::ends).toList();
+      case Change.SwitchDown down ->
+          down.devices().among(plan.fabric().names()).stream().map(List::of).toList();
+      default -> List.of();
+    };
+  }
+
   private boolean isSlowFailure(Change change, Question question, Span window) {
-    List<List<String>> parts =
-        switch (change.action()) {
-          case Change.LinkDown down -> down.links().stream().map(Truths::ends).toList();
-          case Change.SwitchDown down ->
-              down.devices().among(plan.fabric().names()).stream().map(List::of).toList();
-          default -> List.of();
-        };
+    List<List<String>> parts = failedParts.getOrDefault(change.id(), List.of());
     if (parts.isEmpty()) {
       return false;
     }

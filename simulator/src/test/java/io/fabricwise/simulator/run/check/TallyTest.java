@@ -126,6 +126,32 @@ class TallyTest implements Happenings {
             .formatted(Times.format(time(since)), Times.format(time(until)), finding));
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 7, RIGHT", "1, 7, WRONG", "0, 8, WRONG"})
+  void anOldDenyOfAnUnusedPortMayBeNamedOnlyForAPairThatSentNothing(
+      int sent, int line, Grade grade) {
+    String scenario =
+        """
+        duration_s: 20
+        fabric: {pod_groups: [{pods: 3, tors_per_pod: 2, planes: [0]}], spines_per_plane: 2}
+        incidents:
+        - decoys:
+          - {id: deny, at: initial, kind: config, file: acl.conf, line: 7, stmt: {type: acl, devices: tor-*, action: deny, port: 23}}
+        """;
+    var filtered = new Tally(Plan.of(ScenarioReader.parse("test", scenario)), this);
+    String answer =
+        """
+        {'complete': true, 'window': {'since': '%s', 'until': '%s'}, 'verdict': 'never_worked',
+         'loss': {'evidence': 'predicted'}, 'context': {'traffic': {'sent': %d}},
+         'causes': [{'kind': 'config', 'file': 'acl.conf', 'line': %d, 'change': 'added'}]}
+        """
+            .formatted(Times.format(time(0)), Times.format(time(10)), sent, line);
+
+    filtered.answered(load(15, 2, Optional.of(new Span(0, 10))), 1, json(answer));
+
+    assertThat(filtered.asked().getFirst().score().grade()).isEqualTo(grade);
+  }
+
   private static JsonNode json(String text) {
     return Json.parse(text.replace('\'', '"'));
   }

@@ -174,6 +174,10 @@ final class FilterJudge {
         && answer.relation() == CauseRelation.JOINT
         && named.stream().anyMatch(edit -> !saves(wanted, moment, List.of(edit)))) {
       faults.add("not-joint");
+    } else if (!hit.isEmpty()
+        && answer.relation() == CauseRelation.EACH_SUFFICIENT
+        && named.stream().anyMatch(edit -> isLastOfItsLine(edit, moment) && saves(listed, moment, List.of(edit)))) {
+      faults.add("one-is-enough");
     }
     for (Edit edit : named) {
       // Counts do not say which of a switch's shut ports are in use, so any of them will do.

@@ -88,7 +88,17 @@ class HeadersInUseTest extends FilterCase {
   }
 
   @Test
-  @ExpectedToFail(value = "W262", withExceptions = AssertionError.class)
+  void anIdleDenyIsNoCauseBesideOneOfTheSameInstant() {
+    var guilty = app.put(10, denyHttps("tor-2"));
+    app.put(10, entry("tor-2", 950, rack(2), 23, "deny"));
+    drop("tor-2", 0, 10, 0);
+    drop("tor-2", 10, 105, 1);
+    recordDenied(443, 10, 105);
+
+    assertThat(whySince(5).causes()).extracting(RootCause::vertex).containsExactly(guilty);
+  }
+
+  @Test
   void anIdleQuarantineIsNoCauseBesideAnOlderDenyOfAPort() {
     var guilty = app.put(10, denyHttps("tor-2"));
     app.put(30, entry("tor-2", 950, rack(2).host(200), 0, "deny"));

@@ -125,11 +125,14 @@ class MixedFiltersTest extends FilterCase {
     drop(FAR, 20, 60, 10);
     drop(FAR, 60, 105, 500);
 
-    assertConfirmed(whySince(5), EACH_SUFFICIENT, deny, removal);
+    Answer answer = whySince(5);
+
+    assertConfirmed(answer, JOINT, deny, removal);
+    assertThat(answer.loss().headers()).containsExactly(PORT + 443);
+    assertThat(answer.context().earlier()).extracting(Loss::began).containsExactly(instant(20));
   }
 
   @Test
-  @ExpectedToFail(value = "W270", withExceptions = AssertionError.class)
   void aDenyWhoseLiftingEndsTheLossIsNotOneOfSeveralToUndo() {
     RecordId deny = allow(20, FAR, 443, 22);
     app.remove(60, open(FAR, 443));

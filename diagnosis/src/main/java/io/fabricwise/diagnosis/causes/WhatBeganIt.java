@@ -1,5 +1,8 @@
 package io.fabricwise.diagnosis.causes;
 
+import io.fabricwise.diagnosis.control.DeviceKey;
+import java.util.stream.Collectors;
+import java.util.TreeMap;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.model.answer.CauseRelation;
 import io.fabricwise.model.packet.Outcome;
@@ -17,12 +20,10 @@ import java.util.stream.Stream;
 final class WhatBeganIt {
   private WhatBeganIt() {}
 
-  static Solution addedTo(Solution found, Trials trials, LossOnset onset) {
+  static Solution inPlaceOf(Solution found, Trials trials, LossOnset onset) {
     Predicate<Trial.Undo> beganIt = undo -> onset.includes(undo.change(), undo.branch());
     if (!onset.mayHaveWorked()
-        || found.proofs().isEmpty()
-        || found.proofs().stream().anyMatch(proof -> proof.undone().stream().allMatch(beganIt))
-        || (found.size() == 1 && found.causes().stream().anyMatch(beganIt))) {
+        || found.size() != 1 || found.causes().stream().anyMatch(beganIt)) {
       return found;
     }
     List<Trial> steps = new ArrayList<>(found.steps());
@@ -41,19 +42,19 @@ final class WhatBeganIt {
       }
       latest = better.get();
     }
-    List<Trial.Undo> more =
-        latest.undone().stream().filter(undo -> !found.changes().contains(undo.change())).toList();
-    if (latest.undone().size() < 2 || more.isEmpty() || !latest.delivered()) {
-      return found;
-    } else if (found.size() == 1) {
-      // No relation says "this line, or else all of those".
-      return new Solution(latest.undone(), CauseRelation.EACH_SUFFICIENT, List.of(latest), steps);
-    }
-    return new Solution(
-        Stream.concat(found.causes().stream(), more.stream()).toList(),
-        CauseRelation.EACH_SUFFICIENT,
-        Stream.concat(found.proofs().stream(), Stream.of(latest)).toList(),
-        steps);
+    latest = trials.minimal(latest);
+    // No relation says "this line, or else all of those".
+    return latest.undone().size() > 1 && latest.delivered() && eachBeganSome(latest, trials)
+        ? new Solution(latest.undone(), CauseRelation.EACH_SUFFICIENT, List.of(latest), steps)
+        : found;
+  }
+
+  /** A second fault for packets that are lost anyway begins nothing. */
+  private static boolean eachBeganSome(Trial all, Trials trials) {
+    return all.undone().stream()
+        .collect(Collectors.groupingBy(undo -> DeviceKey.of(undo.change().record()), TreeMap::new, Collectors.toList()))
+        .values().stream()
+        .allMatch(line -> savesSomeHeaders(trials.root(), trials.run(line)));
   }
 
   private static boolean savesSomeHeaders(Trial parent, Trial child) {

@@ -10,6 +10,7 @@ import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.packet.Outcome;
+import io.fabricwise.rules.forwarding.HeaderSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -115,7 +116,7 @@ record Choice(
       List<List<Outage>> groups = outages.byBeginning(last);
       long moment = Math.min(until, last.getFirst().to() - 1);
       int old = groups.size() - 1;
-      while (old > 0 && !wereThereAlready(groups.subList(0, old), groups.get(old), moment)) {
+      while (old > 0 && !wereThereAlready(groups.subList(0, old), groups.get(old), moment) && !werePermittedPast(groups.subList(0, old), groups.get(old))) {
         old--;
       }
       List<Outage> newer = groups.stream().skip(old).flatMap(List::stream).toList();
@@ -136,6 +137,22 @@ record Choice(
         }
       }
       return newer.stream().sorted(Outage.BY_END).toList();
+    }
+
+    /**
+     * Whether the change that began the older ones would have taken the next too, but for a permit
+     * that has now gone. No relation fits both: that change ends all the loss, the permit its own.
+     */
+    private static boolean werePermittedPast(List<List<Outage>> older, List<Outage> next) {
+      return next.stream()
+          .filter(outage -> !Incidents.unpermitted(outage).isEmpty())
+          .anyMatch(last -> older.stream().flatMap(List::stream).allMatch(it -> wouldTake(it, last)));
+    }
+
+    private static boolean wouldTake(Outage older, Outage next) {
+      HeaderSet unpermitted = Incidents.unpermitted(older);
+      return Outages.sitesAt(List.of(next), next.from()).containsAll(Outages.sitesAt(List.of(older), next.from()))
+          && (unpermitted.isEmpty() || unpermitted.overlaps(next.headerClass().headers()));
     }
 
     /** Whether they took all their packets all through the window, and before the next began. */

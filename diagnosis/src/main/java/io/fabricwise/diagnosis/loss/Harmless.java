@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.loss;
 
+import java.util.function.Predicate;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.model.Tuple;
@@ -16,22 +17,23 @@ import java.util.stream.Collectors;
  * @param sites where it may end
  * @param headers those that nobody misses there
  * @param anyFilter whether it may end at any deny too
+ * @param idle whether the traffic shows that nobody uses a part of the lost headers
  */
-public record Harmless(Set<Site> sites, HeaderSet headers, boolean anyFilter) {
+public record Harmless(Set<Site> sites, HeaderSet headers, boolean anyFilter, Predicate<HeaderSet> idle) {
   /** For one leak by itself. A deny that an undo uncovers is another loss. */
   static Harmless beside(Set<Site> others) {
-    return new Harmless(others, HeaderSet.NONE, true);
+    return new Harmless(others, HeaderSet.NONE, true, _ -> false);
   }
 
   /**
    * A port that no host uses is taken to be unused also by one whose packets a fault keeps from the
    * deny.
    */
-  static Harmless of(List<Branch> unused, List<Branch> used) {
+  static Harmless of(List<Branch> unused, List<Branch> used, Predicate<HeaderSet> idle) {
     return new Harmless(
         unused.stream().map(Branch::site).collect(Collectors.toSet()),
         forAllHosts(unused).minus(forAllHosts(used)).union(Branch.sent(unused)),
-        false);
+        false, idle);
   }
 
   private static HeaderSet forAllHosts(List<Branch> denies) {

@@ -187,7 +187,16 @@ public final class Outages {
             .filter(_ -> !idle.isEmpty())
             .filter(deny -> traffic.get().use(deny.sent(), since, until).value() == Use.IN_USE)
             .toList();
-    return Harmless.of(idle, used);
+    Map<HeaderSet, Boolean> asked = new HashMap<>();
+    return Harmless.of(idle, used, part -> asked.computeIfAbsent(part, this::isIdle));
+  }
+
+  /** Whether nobody uses a part of what is lost, though somebody uses the rest. */
+  private boolean isIdle(HeaderSet part) {
+    List<Outage> theirs =
+        faults.stream().filter(it -> it.headerClass().headers().overlaps(part)).toList();
+    return theirs.stream().anyMatch(it -> use(it.headerClass()).value() == Use.IN_USE)
+        && use(theirs, part).value() == Use.UNUSED;
   }
 
   private List<Branch> shutting(Stream<Outage> some) {

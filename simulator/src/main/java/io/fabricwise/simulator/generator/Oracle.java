@@ -64,19 +64,19 @@ public final class Oracle {
     this.scenario = reruns.scenario();
     this.src = src;
     this.dst = dst;
-    timeline = new Timeline(reruns, reruns.actual(), src, dst, apart);
     whole =
         Suppliers.memoize(
             () ->
                 apart.isEmpty()
-                    ? timeline
-                    : new Timeline(reruns, reruns.actual(), src, dst, Set.of()));
+                    ? timeline()
+                    : new Timeline(reruns, reruns.actual(), src, dst, Set.of(), this::needsALine));
     prompt =
         Suppliers.memoize(
             () ->
                 Timing.isDelayed(scenario)
-                    ? new Oracle(new Reruns(scenario.withoutPropagation()), src, dst, apart)
+                    ? new Oracle(new Reruns(scenario.withoutDelays()), src, dst, apart)
                     : this);
+    timeline = new Timeline(reruns, reruns.actual(), src, dst, apart, this::needsALine);
   }
 
   Reruns reruns() {
@@ -196,20 +196,37 @@ public final class Oracle {
   }
 
   Timeline without(Set<Undo> undos, Pace pace) {
-    Set<Undo> key = Set.copyOf(undos);
-    return undone.computeIfAbsent(
-        new Rerun(key, Timing.isDelayed(scenario) ? pace : Pace.OWN),
-        rerun ->
-            new Timeline(
-                reruns,
-                Rescheduled.of(
-                    reruns.without(key),
-                    reruns,
-                    () -> withoutDelays().reruns().without(key),
-                    rerun.pace()),
-                src,
-                dst,
-                apart));
+    var rerun = new Rerun(Set.copyOf(undos), Timing.isDelayed(scenario) ? pace : Pace.OWN);
+    Timeline known = undone.get(rerun);
+    if (known == null) {
+      ControlRun run =
+          Rescheduled.of(
+              reruns.without(rerun.undos()),
+              reruns,
+              () -> withoutDelays().reruns().without(rerun.undos()),
+              rerun.pace());
+      known = new Timeline(reruns, run, src, dst, apart, leak -> needsALine(leak, rerun));
+      undone.put(rerun, known);
+    }
+    return known;
+  }
+
+  private boolean needsALine(Leak leak) {
+    return needsALine(leak, new Rerun(Set.of(), Pace.REAL));
+  }
+
+  /** One write may carry both a failure's rerouting and a line. A rerun shows which did harm. */
+  private boolean needsALine(Leak leak, Rerun in) {
+    List<Change> began =
+        scenario.changes().stream().filter(change -> leak.begunBy().contains(change.at())).toList();
+    return began.stream().anyMatch(Transients::isFailure)
+        && began.stream()
+            .filter(change -> change.action() instanceof Change.WriteLine && !isInert(change))
+            .map(line -> new Undo(line, false))
+            .filter(line -> !in.undos().contains(line))
+            .map(line -> without(Sets.union(in.undos(), Set.of(line)), in.pace()))
+            .anyMatch(
+                rerun -> rerun.leaks().stream().noneMatch(it -> it.site().equals(leak.site())));
   }
 
   Oracle withoutDelays() {

@@ -69,7 +69,7 @@ final class Reruns {
     List<Change> changes = new ArrayList<>(scenario.changes());
     Set<String> omitted = new TreeSet<>();
     for (Undo undo : undone) {
-      Change change = undo.change();
+      Change change = scenario.change(undo.change().id());
       if (undo.ofRemoval()) {
         changes.set(
             changes.indexOf(change),

@@ -176,7 +176,9 @@ final class FilterJudge {
       faults.add("not-joint");
     } else if (!hit.isEmpty()
         && answer.relation() == CauseRelation.EACH_SUFFICIENT
-        && named.stream().anyMatch(edit -> isLastOfItsLine(edit, moment) && saves(listed, moment, List.of(edit)))) {
+        && named.stream()
+            .anyMatch(
+                edit -> isLastOfItsLine(edit, moment) && saves(listed, moment, List.of(edit)))) {
       faults.add("one-is-enough");
     }
     for (Edit edit : named) {

@@ -19,7 +19,6 @@ import io.fabricwise.model.history.Reason;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Filters whose headers are taken to be in use when they are not, or the reverse. */
 class HeadersInUseTest extends FilterCase {

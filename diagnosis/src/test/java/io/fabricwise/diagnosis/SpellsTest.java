@@ -170,8 +170,10 @@ class SpellsTest {
 
     assertThat(ask(1, 100).context().earlier())
         .extracting(Loss::began, Loss::headers)
-        .containsExactly(tuple(instant(10), List.of("10.0.0.0/24 to 10.0.2.0/24, any port but 443")));
-    assertThat(ask(1, 100).loss()).extracting(Loss::began, Loss::headers, Loss::totalShare)
+        .containsExactly(
+            tuple(instant(10), List.of("10.0.0.0/24 to 10.0.2.0/24, any port but 443")));
+    assertThat(ask(1, 100).loss())
+        .extracting(Loss::began, Loss::headers, Loss::totalShare)
         .containsExactly(instant(60), List.of("10.0.0.0/24 to 10.0.2.0/24, port 443"), 1.0);
   }
 

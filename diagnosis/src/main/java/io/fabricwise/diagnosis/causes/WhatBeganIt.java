@@ -1,8 +1,6 @@
 package io.fabricwise.diagnosis.causes;
 
 import io.fabricwise.diagnosis.control.DeviceKey;
-import java.util.stream.Collectors;
-import java.util.TreeMap;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.model.answer.CauseRelation;
 import io.fabricwise.model.packet.Outcome;
@@ -10,8 +8,9 @@ import io.fabricwise.rules.forwarding.HeaderSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 
 /**
  * Old lines may end a loss by themselves, as default denies do, while each change that began the
@@ -22,8 +21,7 @@ final class WhatBeganIt {
 
   static Solution inPlaceOf(Solution found, Trials trials, LossOnset onset) {
     Predicate<Trial.Undo> beganIt = undo -> onset.includes(undo.change(), undo.branch());
-    if (!onset.mayHaveWorked()
-        || found.size() != 1 || found.causes().stream().anyMatch(beganIt)) {
+    if (!onset.mayHaveWorked() || found.size() != 1 || found.causes().stream().anyMatch(beganIt)) {
       return found;
     }
     List<Trial> steps = new ArrayList<>(found.steps());
@@ -52,8 +50,11 @@ final class WhatBeganIt {
   /** A second fault for packets that are lost anyway begins nothing. */
   private static boolean eachBeganSome(Trial all, Trials trials) {
     return all.undone().stream()
-        .collect(Collectors.groupingBy(undo -> DeviceKey.of(undo.change().record()), TreeMap::new, Collectors.toList()))
-        .values().stream()
+        .collect(
+            Collectors.groupingBy(
+                undo -> DeviceKey.of(undo.change().record()), TreeMap::new, Collectors.toList()))
+        .values()
+        .stream()
         .allMatch(line -> savesSomeHeaders(trials.root(), trials.run(line)));
   }
 

@@ -116,7 +116,9 @@ record Choice(
       List<List<Outage>> groups = outages.byBeginning(last);
       long moment = Math.min(until, last.getFirst().to() - 1);
       int old = groups.size() - 1;
-      while (old > 0 && !wereThereAlready(groups.subList(0, old), groups.get(old), moment) && !werePermittedPast(groups.subList(0, old), groups.get(old))) {
+      while (old > 0
+          && !wereThereAlready(groups.subList(0, old), groups.get(old), moment)
+          && !werePermittedPast(groups.subList(0, old), groups.get(old))) {
         old--;
       }
       List<Outage> newer = groups.stream().skip(old).flatMap(List::stream).toList();
@@ -146,12 +148,14 @@ record Choice(
     private static boolean werePermittedPast(List<List<Outage>> older, List<Outage> next) {
       return next.stream()
           .filter(outage -> !Incidents.unpermitted(outage).isEmpty())
-          .anyMatch(last -> older.stream().flatMap(List::stream).allMatch(it -> wouldTake(it, last)));
+          .anyMatch(
+              last -> older.stream().flatMap(List::stream).allMatch(it -> wouldTake(it, last)));
     }
 
     private static boolean wouldTake(Outage older, Outage next) {
       HeaderSet unpermitted = Incidents.unpermitted(older);
-      return Outages.sitesAt(List.of(next), next.from()).containsAll(Outages.sitesAt(List.of(older), next.from()))
+      return Outages.sitesAt(List.of(next), next.from())
+              .containsAll(Outages.sitesAt(List.of(older), next.from()))
           && (unpermitted.isEmpty() || unpermitted.overlaps(next.headerClass().headers()));
     }
 

@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.loss;
 
-import java.util.function.Predicate;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.model.Tuple;
@@ -9,6 +8,7 @@ import io.fabricwise.rules.forwarding.HeaderSpace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -19,7 +19,8 @@ import java.util.stream.Collectors;
  * @param anyFilter whether it may end at any deny too
  * @param idle whether the traffic shows that nobody uses a part of the lost headers
  */
-public record Harmless(Set<Site> sites, HeaderSet headers, boolean anyFilter, Predicate<HeaderSet> idle) {
+public record Harmless(
+    Set<Site> sites, HeaderSet headers, boolean anyFilter, Predicate<HeaderSet> idle) {
   /** For one leak by itself. A deny that an undo uncovers is another loss. */
   static Harmless beside(Set<Site> others) {
     return new Harmless(others, HeaderSet.NONE, true, _ -> false);
@@ -33,7 +34,8 @@ public record Harmless(Set<Site> sites, HeaderSet headers, boolean anyFilter, Pr
     return new Harmless(
         unused.stream().map(Branch::site).collect(Collectors.toSet()),
         forAllHosts(unused).minus(forAllHosts(used)).union(Branch.sent(unused)),
-        false, idle);
+        false,
+        idle);
   }
 
   private static HeaderSet forAllHosts(List<Branch> denies) {

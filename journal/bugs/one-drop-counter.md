@@ -22,5 +22,5 @@ Every observed share without bounds in a complete random answer was within 0.01 
 |---|---|---|
 | W260 | `no_fault`, after the clients gave up during a gap | Gaps were looked for in the minute after the soonest that the outage can have begun, which is time 0 if it was not followed back. Now it is where the tables first lose the headers, and the answer is incomplete |
 | W261 | `no_fault`, hours after the clients gave up and the deny moved | `FirstDenied` tried only the edits of the switch that denies now. Now it follows the deny back |
-| W262 | An idle quarantine is named beside a deny of a port | Their overlap is lost by both. Use is judged by class, and the search must restore all of a class that is in use |
+| W262 | An idle quarantine is named beside a deny of a port | Their overlap is lost by both. Use is judged by class, and the search had to restore all of a class that is in use. [Fixed](undos-that-are-not-needed.md) |
 | W263 | `never_worked` under a host allow-list for half a rack | Only a deny of the whole rack was taken for an allow-list's. [Fixed](losses-that-overlap.md) |

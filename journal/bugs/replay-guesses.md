@@ -46,7 +46,6 @@ So a bug that nothing shows (61001115) is still only in `context.untried`. Patch
 
 ## Still open
 
-- W230, seed 61000391: an old link failure is left out beside a slow shutdown. Without it the simulator never makes a removal that it really made. Not traced further.
 - W231, seed 61000142, which the timelines then ended: undoing a pinned route only uncovers an older deny, so its link's failure seems to be the only cause, and the loss a transient.
 - That checker undoes one record, where a line's undo gives it its previous content. So it calls an answer wrong that leaves out a new priority (W172), or
   edits that lead back to the faulty text (its seeds 61000547 and 61001162).

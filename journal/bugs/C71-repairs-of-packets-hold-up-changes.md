@@ -28,3 +28,11 @@ Seeds 41 to 72, with the death after 5 to 20 s. Each figure is of the changes' p
 | And a node that seems down keeps its debts (not kept) | 0.96 | 1.1 | 0 |
 
 **Test.** `OverloadTest.likewiseWheneverTheDeathComes`, which still fails with the mended fake alone.
+
+## A second cause, which 96 seeds had missed
+
+A later change drew other random numbers, and that test failed at 3.1 s. The node died just as the slow one had 2 MiB to work off. For 1.7 s no change was answered, so the agent's delay, which only replies raise, stayed at 12 ms.
+With the first reply, two links each sent a full window of the packets that had piled up, ahead of the changes.
+
+The window now also closes while changes are awaited and none is acknowledged. In that same run the backlog of changes was then gone after 2.1 s. On 64 seeds the median was 0.95 s, and the worst 1.4.
+The wait for what the slow node had been sent before the death remains, and the test leaves it out.

@@ -16,9 +16,12 @@ import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.answer.Verdict;
 import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.packet.Outcome;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Filters whose headers are taken to be in use when they are not, or the reverse. */
@@ -97,6 +100,28 @@ class HeadersInUseTest extends FilterCase {
     recordDenied(443, 10, 105);
 
     assertThat(whySince(5).causes()).extracting(RootCause::vertex).containsExactly(guilty);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 3, 0, NO_FAULT",
+    "0, 3, 1, NEVER_WORKED",
+    "0, 0, 0, NEVER_WORKED",
+    "10, 3, 0, CAUSE"
+  })
+  void aQuietPairClearsOnlyAPortThatWasAlwaysShutAndTookNothing(
+      int shut, long each, long denied, Verdict verdict) {
+    app.put(shut, entry("tor-2", 900, rack(2), 23, "deny"));
+    for (int second = 0; second < 105 && each > 0; second++) {
+      long lost = second == 20 ? denied : 0;
+      fabric.traffic(second, each, each - lost);
+      if (lost > 0) {
+        fabric.count("tor-2", second, Outcome.ACL_DENY, lost);
+      }
+    }
+
+    assertThat(whySince(50).verdict()).isEqualTo(verdict);
+    assertThat(whySince(50).context().unused()).hasSize(verdict == Verdict.NO_FAULT ? 1 : 0);
   }
 
   @Test

@@ -116,16 +116,28 @@ public final class Outages {
 
   /** Without this, one rule against telnet would make every pair's answer "never worked". */
   private Known<Use> use(HeaderClass some) {
-    return uses.computeIfAbsent(
-        some,
-        _ ->
-            scope.namesPort() || shutting(some).isEmpty()
-                ? Known.fully(Use.UNKNOWN)
-                : use(
-                    shown(some.timeline()).stream()
-                        .filter(it -> it.headerClass().equals(some))
-                        .toList(),
-                    some.headers()));
+    return uses.computeIfAbsent(some, this::findUse);
+  }
+
+  private Known<Use> findUse(HeaderClass some) {
+    if (scope.namesPort() || shutting(some).isEmpty()) {
+      return Known.fully(Use.UNKNOWN);
+    }
+    List<Outage> own =
+        shown(some.timeline()).stream().filter(it -> it.headerClass().equals(some)).toList();
+    Known<Use> counted = use(own, some.headers());
+    // What has always been shut broke nothing. It takes no long silence to clear it, only a pair
+    // that
+    // works and has lost no packet to it.
+    return counted.equals(Known.fully(Use.UNKNOWN))
+            && own.stream()
+                .allMatch(
+                    it ->
+                        it.neverWorked()
+                            && traffic(PairCounts.closedBy(until))
+                                .showsDelivery(it.from(), it.to()))
+        ? Known.fully(Use.UNUSED)
+        : counted;
   }
 
   /** What the counts show of some headers, while they were lost in these outages. */

@@ -171,7 +171,9 @@ class AnswersDuringSweepsTest {
       Answer before = GeneratorTest.why(sweep.during(_ -> reads.incrementAndGet() < 0), question);
       for (int j = 0; j < TRIALS && before.complete() && !sweep.takesNothing(); j++) {
         Timing timing = Timing.values()[j % Timing.values().length];
-        Answer answer = GeneratorTest.why(sweep.during(timing.draw(random, reads.get())), question);
+        // Split off, or the number of reads that a question makes would decide the next question.
+        Predicate<String> swept = timing.draw(random.split(), reads.get());
+        Answer answer = GeneratorTest.why(sweep.during(swept), question);
         String fault =
             !answer.complete() || gist(answer).equals(gist(before))
                 ? ""

@@ -133,6 +133,42 @@ class HeadersInUseTest extends FilterCase {
     assertThat(whySince(50).context().unused()).hasSize(verdict == Verdict.NO_FAULT ? 1 : 0);
   }
 
+  /** W370. */
+  @ParameterizedTest
+  @CsvSource({
+    "17, 0, 17, CAUSE",
+    "1, 0, 1, CAUSE",
+    "17, 0, 6, NO_FAULT",
+    "17, 53, 17, NO_FAULT",
+    "0, 23, 6, NO_FAULT"
+  })
+  void aProtocolThatIsAskedAboutIsNeverUnusedAsAWhole(
+      int protocol, int port, int asked, Verdict verdict) {
+    Map<String, Object> key =
+        Map.of(
+            "name",
+            "shut",
+            "priority",
+            5,
+            "src",
+            Prefix.ANY_V4,
+            "dst",
+            rack(2),
+            "port",
+            port,
+            "protocol",
+            protocol);
+    var line = fabric.at(10).addLine(12);
+    fabric.derive("tor-2", Tuple.of("acl", key, Map.of("action", "deny")), line);
+    drop("tor-2", 0, 105, 0);
+    Question question = Question.of("0", "2").during(instant(50), instant(100)).forProtocol(asked);
+
+    Answer answer = new Diagnoser().why(fabric.through(110), question);
+
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.verdict()).isEqualTo(verdict);
+  }
+
   @Test
   void aQuarantineAboveADenyOfPartOfARackMakesNoAllowList() {
     app.put(0, entry("tor-2", 600, rack(2).host(9), 0, "deny"));

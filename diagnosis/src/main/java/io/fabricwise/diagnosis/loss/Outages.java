@@ -22,6 +22,7 @@ import io.fabricwise.model.Tuple;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.HeaderSet;
+import io.fabricwise.rules.forwarding.HeaderSpace;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -127,8 +128,7 @@ public final class Outages {
         shown(some.timeline()).stream().filter(it -> it.headerClass().equals(some)).toList();
     Known<Use> counted = use(own, some.headers());
     // What has always been shut broke nothing. It takes no long silence to clear it, only a pair
-    // that
-    // works and has lost no packet to it.
+    // that works and has lost no packet to it.
     return counted.equals(Known.fully(Use.UNKNOWN))
             && own.stream()
                 .allMatch(
@@ -173,9 +173,14 @@ public final class Outages {
    */
   private static boolean isSelective(Branch branch, Timeline timeline, long time) {
     return branch.outcome() == Outcome.ACL_DENY
-        && (!branch.headers().isEveryService()
+        && (!hasAllServicesOf(timeline.headers(), branch.headers())
             || sparesSome(branch, timeline, time)
             || sparesSome(branch, timeline, time - 1));
+  }
+
+  /** A question about one protocol is about all that a deny of that protocol takes. */
+  private static boolean hasAllServicesOf(HeaderSpace asked, HeaderSpace denied) {
+    return denied.protocols().equals(asked.protocols()) && denied.ports().equals(asked.ports());
   }
 
   private static boolean sparesSome(Branch deny, Timeline timeline, long time) {

@@ -75,7 +75,12 @@ public final class TrueCounts {
   private final Long2ObjectMap<Map<Long, Counter>> pairs = new Long2ObjectOpenHashMap<>();
 
   TrueCounts(Set<RackPair> scripted) {
-    scripted.forEach(pair -> pairs.put(BlockHeader.key(pair), new TreeMap<>()));
+    include(scripted);
+  }
+
+  /** Counts these as it does the scripted ones. Only before any packet is sent. */
+  public void include(Set<RackPair> more) {
+    more.forEach(pair -> pairs.put(BlockHeader.key(pair), new TreeMap<>()));
   }
 
   /** Null if the pair is not scripted. */

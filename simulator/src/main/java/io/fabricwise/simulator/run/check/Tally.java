@@ -2,6 +2,7 @@ package io.fabricwise.simulator.run.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fabricwise.model.Times;
+import io.fabricwise.model.packet.RackPair;
 import io.fabricwise.simulator.run.plan.Asking;
 import io.fabricwise.simulator.run.plan.Plan;
 import io.fabricwise.simulator.scenario.Change;
@@ -16,9 +17,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
@@ -58,6 +61,15 @@ public final class Tally {
     scorer = new Scorer(scenario, run, truths);
     windows = new Windows(scenario, run);
     excuses = new Excuses(plan);
+  }
+
+  /** The pairs, besides the scripted ones, whose true counts the scores need. */
+  public static Set<RackPair> pairsToCount(Plan plan) {
+    return plan.scenario().changes().stream().noneMatch(Truths::isOldDenyOfUnusedPort)
+        ? Set.of()
+        : plan.questions().stream()
+            .map(asking -> new RackPair(asking.question().src(), asking.question().dst()))
+            .collect(Collectors.toSet());
   }
 
   /** For a run against real recorders, whose time each agent follows by itself. */
@@ -173,7 +185,8 @@ public final class Tally {
     }
     if (asking.changes().isEmpty()
         && answer.at("/loss/evidence").asText().equals("predicted")
-        && answer.at("/context/traffic/sent").asLong(-1) == 0) {
+        && answer.at("/context/traffic/sent").asLong(-1) == 0
+        && !hasDelivered(question, window)) {
       truths
           .ofUnusedPorts()
           .ifPresent(
@@ -183,6 +196,15 @@ public final class Tally {
                           question.with(window, Optional.of(truth)), question.leeway(), answer)));
     }
     return scores.stream().filter(Score::right).findFirst().orElse(scores.getFirst());
+  }
+
+  /** By the run's own counts, since an answer that has lost a pair's says that it sent nothing. */
+  private boolean hasDelivered(Question question, Span window) {
+    Happenings run = windows.run();
+    return run.counts(question.src(), question.dst()).stream()
+        .filter(each -> run.seconds(each.from()) >= window.from() + stampsOffSeconds)
+        .filter(each -> run.seconds(each.to()) <= window.to() - CountedShares.HANDED_OVER_SECONDS)
+        .anyMatch(each -> each.sent() > 0 && each.lost().isEmpty());
   }
 
   private Score scoreIncomplete(Asking asking, double waitMillis, JsonNode answer) {

@@ -134,7 +134,7 @@ final class Truths {
         .filter(truth -> !truth.context().isEmpty());
   }
 
-  private static boolean isOldDenyOfUnusedPort(Change change) {
+  static boolean isOldDenyOfUnusedPort(Change change) {
     return change.at() == Seconds.INITIAL
         && change.action() instanceof Change.WriteLine(_, _, Statement.Acl acl)
         && !acl.permit()

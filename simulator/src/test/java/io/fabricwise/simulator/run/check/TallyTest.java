@@ -50,6 +50,7 @@ class TallyTest implements Happenings {
 
   private final List<Arrival> deny = new ArrayList<>();
   private final List<Arrival> cut = new ArrayList<>();
+  private final List<TrueCounts.Interval> counts = new ArrayList<>();
   private final Tally tally = new Tally(PLAN, this);
 
   @Override
@@ -67,7 +68,7 @@ class TallyTest implements Happenings {
 
   @Override
   public List<TrueCounts.Interval> counts(int src, int dst) {
-    return List.of();
+    return counts;
   }
 
   @Override
@@ -127,9 +128,16 @@ class TallyTest implements Happenings {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 7, RIGHT", "1, 7, WRONG", "0, 8, WRONG"})
+  @CsvSource({
+    "0, 0, 7, RIGHT",
+    "1, 1, 7, WRONG",
+    "0, 1, 7, WRONG",
+    "1, 0, 7, WRONG",
+    "0, 0, 8, WRONG"
+  })
   void anOldDenyOfAnUnusedPortMayBeNamedOnlyForAPairThatSentNothing(
-      int sent, int line, Grade grade) {
+      int reallySent, int sent, int line, Grade grade) {
+    counts.add(new TrueCounts.Interval(time(4), time(5), reallySent, List.of()));
     String scenario =
         """
         duration_s: 20

@@ -62,7 +62,7 @@ public final class Outages {
     this.passing = passing;
     since = span.since();
     until = span.until();
-    floor = scope.paths().paths().stream().mapToLong(PathHistory::floor).reduce(0, Math::max);
+    floor = scope.paths().paths().stream().mapToLong(it -> it.keptFrom(span.until())).reduce(0, Math::max);
     for (Forwarding each :
         RecordedForwarding.of(scope.history(), scope.paths(), passing, since, until)) {
       all.addAll(shown(followedBack(new Timeline(each))));
@@ -80,7 +80,7 @@ public final class Outages {
   private List<Outage> shown(Timeline timeline) {
     return timeline.outages().stream()
         .filter(outage -> outage.to() > since)
-        .filter(outage -> outage.to() > floor || !spell(List.of(outage)).leaks().isEmpty())
+        .filter(outage -> outage.to() > floor)
         .toList();
   }
 

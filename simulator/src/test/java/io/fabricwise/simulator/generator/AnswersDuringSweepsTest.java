@@ -77,7 +77,7 @@ class AnswersDuringSweepsTest {
   @Test
   void aCompleteAnswerIsTheOneFromBeforeTheSweep() {
     List<Trial> trials =
-        LongStream.range(0, Integer.getInteger("swept.count", 1))
+        LongStream.range(0, Integer.getInteger("swept.count", 12))
             .parallel()
             .mapToObj(i -> trials(Long.getLong("swept.seed", 313) + i))
             .flatMap(List::stream)

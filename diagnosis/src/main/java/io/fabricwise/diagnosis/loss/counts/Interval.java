@@ -1,19 +1,24 @@
 package io.fabricwise.diagnosis.loss.counts;
 
-import io.fabricwise.diagnosis.trace.Site;
+import com.google.common.collect.Lists;
+import io.fabricwise.diagnosis.loss.tables.Leak;
 import io.fabricwise.model.packet.Counts;
 import io.fabricwise.model.packet.Outcome;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** One pair's counts over {@code [from, to)}, summed over the switches that were asked. */
 final class Interval {
   /** Packets that a switch reported dropping, and how. */
   record Drop(String device, Outcome outcome, long packets) {
-    boolean isAt(Site site) {
-      return site.outcome() == outcome && (outcome == Outcome.LOOP || site.device().equals(device));
+    /** A loop's packets may end at any of its switches. */
+    Counter counter() {
+      return new Counter(outcome == Outcome.LOOP ? "" : device, outcome);
     }
   }
 
@@ -21,7 +26,9 @@ final class Interval {
   long to;
   long sent;
   long delivered;
+  long dropped;
   final List<Drop> drops = new ArrayList<>();
+  private Map<Counter, Long> byCounter = Map.of();
 
   /** A row and the switch that wrote it. */
   record Row(String device, Counts.PairRow counts) {}
@@ -51,17 +58,36 @@ final class Interval {
     } else if (row.outcome() == Outcome.DELIVERED) {
       delivered += row.packets();
     } else {
-      drops.add(new Drop(device, row.outcome(), row.packets()));
+      Drop drop = new Drop(device, row.outcome(), row.packets());
+      byCounter = drops.isEmpty() ? new HashMap<>() : byCounter;
+      byCounter.merge(drop.counter(), drop.packets(), Long::sum);
+      drops.add(drop);
+      dropped += drop.packets();
     }
   }
 
-  long dropped(Predicate<Drop> which) {
-    return drops.stream().filter(which).mapToLong(Drop::packets).sum();
+  long dropped(Counter counter) {
+    return byCounter.getOrDefault(counter, 0L);
+  }
+
+  /** The drops on the counters of these leaks, each counter once. */
+  long droppedAt(Stream<Leak> leaks) {
+    return dropped == 0
+        ? 0
+        : leaks.map(leak -> Counter.of(leak.site())).distinct().mapToLong(this::dropped).sum();
+  }
+
+  /** Those of some intervals, which are in order, that overlap {@code [since, until)}. */
+  static List<Interval> overlapping(List<Interval> all, long since, long until) {
+    int first = Collections.binarySearch(Lists.transform(all, each -> each.to), since);
+    int end = Collections.binarySearch(Lists.transform(all, each -> each.from), until);
+    first = first >= 0 ? first + 1 : -first - 1;
+    return all.subList(first, Math.max(first, end >= 0 ? end : -end - 1));
   }
 
   /** The packets that are not known to have been delivered or dropped. */
   long unaccounted() {
-    return sent - delivered - dropped(_ -> true);
+    return sent - delivered - dropped;
   }
 
   static long sent(List<Interval> intervals) {

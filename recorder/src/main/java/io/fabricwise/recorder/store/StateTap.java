@@ -70,6 +70,11 @@ public final class StateTap {
     return confirmed[confirmed.length - 1];
   }
 
+  /** The last incarnation's first confirmed seq that is not dated before a time, or the next. */
+  public long firstSince(long time) {
+    return streams.length == 0 ? 1 : StateScan.firstSince(streams[streams.length - 1].view(), time);
+  }
+
   /** Visits confirmed records. False if they cannot all be read. */
   public boolean visit(long incarnation, long firstSeq, long lastSeq, Rows.Visitor visitor) {
     for (StoredStream stream : streams) {

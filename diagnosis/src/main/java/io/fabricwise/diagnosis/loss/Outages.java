@@ -4,7 +4,6 @@ import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.counts.Traffic;
 import io.fabricwise.diagnosis.loss.counts.Use;
 import io.fabricwise.diagnosis.loss.tables.Origins;
-import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.loss.tables.RecordedForwarding;
 import io.fabricwise.diagnosis.loss.tables.Spell;
 import io.fabricwise.diagnosis.read.Ancestry;
@@ -62,7 +61,10 @@ public final class Outages {
     this.passing = passing;
     since = span.since();
     until = span.until();
-    floor = scope.paths().paths().stream().mapToLong(it -> it.keptFrom(span.until())).reduce(0, Math::max);
+    floor =
+        scope.paths().paths().stream()
+            .mapToLong(it -> it.keptFrom(span.until()))
+            .reduce(0, Math::max);
     for (Forwarding each :
         RecordedForwarding.of(scope.history(), scope.paths(), passing, since, until)) {
       all.addAll(shown(followedBack(new Timeline(each))));

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.read;
 
+import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Read;
@@ -24,11 +25,11 @@ public final class IndexReads {
 
   /**
    * A window with no stated end stops at the least mark that it meets, so an index that is a little
-   * behind only makes it end that much sooner.
+   * behind only makes it end that much sooner. A stated end must not move for the index's sake.
    */
   public static IndexReads of(TableIndex index, Question question, long now) {
-    return new IndexReads(
-        index, question.until() == null ? now - Durations.PULL_BACK / 2 : Long.MAX_VALUE);
+    long stated = question.until() == null ? 0 : Times.of(question.until());
+    return new IndexReads(index, Math.max(stated, now - Durations.PULL_BACK / 2));
   }
 
   private IndexReads(TableIndex index, long freshEnough) {
@@ -36,8 +37,18 @@ public final class IndexReads {
     this.freshEnough = freshEnough;
   }
 
-  /** Null if the store might say more of this span. */
-  @Nullable Source source(String device, long since, long until) {
+  /** Whether it holds a device, but will do only if the store's mark is no further. */
+  boolean isBehind(String device, long until) {
+    TableIndex.Device tables = used.containsKey(device) ? null : index.device(device);
+    return tables != null && tables.coverage().completeThrough() < Math.min(until, freshEnough);
+  }
+
+  /**
+   * Null if the store might say more of this span.
+   *
+   * @param known what the question has been told of the device so far
+   */
+  @Nullable Source source(String device, long since, long until, @Nullable Coverage known) {
     Source source = used.get(device);
     if (source == null) {
       TableIndex.Device tables = index.device(device);
@@ -47,7 +58,10 @@ public final class IndexReads {
       source = new Source(tables, tables.coverage());
     }
     Coverage coverage = source.coverage();
-    if (coverage.completeThrough() < Math.min(until, freshEnough) || !isPlain(coverage, since)) {
+    long needed = known == null ? until : Math.min(until, known.completeThrough());
+    if (coverage.completeThrough() < Math.min(needed, freshEnough)
+        || !isPlain(coverage, since)
+        || (known != null && !isPlain(known, since))) {
       return null;
     }
     used.put(device, source);

@@ -1,6 +1,6 @@
 package io.fabricwise.diagnosis.read;
 
-import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.rules.forwarding.Entry;
 import org.jspecify.annotations.Nullable;
@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param time when it takes effect
  * @param entry null if the key went
- * @param record null if it went with its incarnation, or if this comes from the index
+ * @param id of the record; null if the key went with its incarnation
  */
-record TableChange(long time, Tuple.Key key, @Nullable Entry entry, @Nullable StateRecord record) {
+record TableChange(long time, Tuple.Key key, @Nullable Entry entry, @Nullable RecordId id) {
   @Nullable Tuple tuple() {
     return entry == null ? null : entry.tuple();
   }

@@ -30,7 +30,7 @@ This one was kept. It adds no round trip.
 - A proposal carries the proviso. A replica that finds it late by its own clock lowers the marks, and says so with its votes.
 - The first node writes its own copy only after a peer's votes, since others would copy a mark from there. With a peer down or slow, that puts two syncs in a row.
 - A vote for the higher mark counts for the lower too. If any counted vote was late, the reply says so, and only the lowered marks are confirmed.
-- That confirmation has its hashes in a new field, so an old node confirms nothing by it. An old node judges nothing either, as today. Mixed versions were not run.
+- That confirmation has its hashes in a new field, so an old node confirms nothing by it. An old node judges nothing either, as today.
 
 My first version sent the node's own copy without the proviso. After a punctual vote and then a late one, it confirmed a mark that one disk had synced. The simulation's checkers caught that at once.
 
@@ -57,3 +57,5 @@ In three traced runs, each lull let 400 to 900 KiB of packet proposals reach the
 | Avoid, or check only, the recorder on the agent's own machine | Containers and virtual machines hide which that is, and it may be the only one that answers |
 
 **Test.** `SuspendedAgentTest.likewiseWhenARecorderOnTheSameMachineIsSuspendedToo`.
+
+With the fix, 2,100 seeds of five of the simulations passed, 600 of them with wild clocks, and `RollingUpgradeTest` passed from 8018822. Its cost on real nodes was not measured alone.

@@ -4,7 +4,6 @@ import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.counts.Traffic;
 import io.fabricwise.diagnosis.loss.counts.Use;
 import io.fabricwise.diagnosis.loss.tables.Origins;
-import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.loss.tables.RecordedForwarding;
 import io.fabricwise.diagnosis.loss.tables.Spell;
 import io.fabricwise.diagnosis.read.Ancestry;
@@ -62,7 +61,10 @@ public final class Outages {
     this.passing = passing;
     since = span.since();
     until = span.until();
-    floor = scope.paths().paths().stream().mapToLong(PathHistory::floor).reduce(0, Math::max);
+    floor =
+        scope.paths().paths().stream()
+            .mapToLong(it -> it.keptFrom(span.until()))
+            .reduce(0, Math::max);
     for (Forwarding each :
         RecordedForwarding.of(scope.history(), scope.paths(), passing, since, until)) {
       all.addAll(shown(followedBack(new Timeline(each))));
@@ -80,7 +82,7 @@ public final class Outages {
   private List<Outage> shown(Timeline timeline) {
     return timeline.outages().stream()
         .filter(outage -> outage.to() > since)
-        .filter(outage -> outage.to() > floor || !spell(List.of(outage)).leaks().isEmpty())
+        .filter(outage -> outage.to() > floor)
         .toList();
   }
 
@@ -116,16 +118,28 @@ public final class Outages {
 
   /** Without this, one rule against telnet would make every pair's answer "never worked". */
   private Known<Use> use(HeaderClass some) {
-    return uses.computeIfAbsent(
-        some,
-        _ ->
-            scope.namesPort() || shutting(some).isEmpty()
-                ? Known.fully(Use.UNKNOWN)
-                : use(
-                    shown(some.timeline()).stream()
-                        .filter(it -> it.headerClass().equals(some))
-                        .toList(),
-                    some.headers()));
+    return uses.computeIfAbsent(some, this::findUse);
+  }
+
+  private Known<Use> findUse(HeaderClass some) {
+    if (scope.namesPort() || shutting(some).isEmpty()) {
+      return Known.fully(Use.UNKNOWN);
+    }
+    List<Outage> own =
+        shown(some.timeline()).stream().filter(it -> it.headerClass().equals(some)).toList();
+    Known<Use> counted = use(own, some.headers());
+    // What has always been shut broke nothing. It takes no long silence to clear it, only a pair
+    // that
+    // works and has lost no packet to it.
+    return counted.equals(Known.fully(Use.UNKNOWN))
+            && own.stream()
+                .allMatch(
+                    it ->
+                        it.neverWorked()
+                            && traffic(PairCounts.closedBy(until))
+                                .showsDelivery(it.from(), it.to()))
+        ? Known.fully(Use.UNUSED)
+        : counted;
   }
 
   /** What the counts show of some headers, while they were lost in these outages. */

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.replay;
 
+import io.fabricwise.diagnosis.control.BatchedReads;
 import io.fabricwise.diagnosis.control.ControlHistory;
 import io.fabricwise.diagnosis.control.Fact;
 import io.fabricwise.diagnosis.control.Query;
@@ -91,7 +92,7 @@ final class Run implements Listener<RecordId> {
           }
         };
     return ControlHistory.of(
-        history, time, none, Map.of(APP, "a"), new Rulebooks(), List.of(), _ -> 0);
+        new BatchedReads(history), time, none, Map.of(APP, "a"), new Rulebooks(), List.of(), _ -> 0);
   }
 
   @Override

@@ -98,6 +98,10 @@ public final class Withheld {
     }
   }
 
+  boolean isEmpty() {
+    return sweep == NONE;
+  }
+
   private void releaseIfAbandoned() {
     if (!decided && nanosLeftOf(PROPOSAL_LASTS) <= 0) {
       release(sweep);

@@ -92,7 +92,13 @@ final class Run implements Listener<RecordId> {
           }
         };
     return ControlHistory.of(
-        new BatchedReads(history), time, none, Map.of(APP, "a"), new Rulebooks(), List.of(), _ -> 0);
+        new BatchedReads(history),
+        time,
+        none,
+        Map.of(APP, "a"),
+        new Rulebooks(),
+        List.of(),
+        _ -> 0);
   }
 
   @Override

@@ -12,9 +12,10 @@ import org.jspecify.annotations.Nullable;
  * they run the same rules on the same inputs.
  *
  * <p>Nothing here is a verdict, and nothing is believed: each entry holds what it was worked out
- * from, and whoever uses it checks that first. So nothing is ever invalidated. Safe for many threads.
+ * from, and whoever uses it checks that first. So nothing is ever invalidated. Safe for many
+ * threads.
  */
-public final class SharedWork {
+public final class SharedInputs {
   /** At a few hundred bytes a row, each of the two takes up to a hundredth of the heap or so. */
   private static final long MAX_ROWS = Math.min(400_000, Runtime.getRuntime().maxMemory() / 30_000);
 
@@ -54,7 +55,7 @@ public final class SharedWork {
     private int weight() {
       long rows = 1;
       for (Lookup lookup : lookups) {
-        rows += SharedWork.weight(lookup.found);
+        rows += SharedInputs.weight(lookup.found);
       }
       for (Join.Firing firing : firings) {
         rows += BatchedReads.size(firing.row());

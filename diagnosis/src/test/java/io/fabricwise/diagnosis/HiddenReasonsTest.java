@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An app without rules cites what it read, and not what had to be absent or was outranked. */
 class HiddenReasonsTest extends CauseCase {
@@ -190,6 +191,21 @@ class HiddenReasonsTest extends CauseCase {
 
   @Test
   void aFaultyLineThatWasEditedAndRevertedIsStillTheCause() {
+    RecordId first = editAndRevertAFaultyLine().getFirst();
+
+    assertComplete(why(), SINGLE, first);
+  }
+
+  /** The other definition of an undo. Only one of these two tests can ever pass. */
+  @Test
+  @ExpectedToFail(value = "W320", withExceptions = AssertionError.class)
+  void leavingOutOnlyTheNamedRecordsEndsTheLoss() {
+    RecordId[] texts = editAndRevertAFaultyLine().toArray(RecordId[]::new);
+
+    assertComplete(why(), EACH_SUFFICIENT, texts);
+  }
+
+  private List<RecordId> editAndRevertAFaultyLine() {
     List<RecordId> texts = new ArrayList<>();
     Tuple held = null;
     for (String dst : List.of("10.0.2.0/24", "10.0.2.0/25", "10.0.2.0/24")) {
@@ -207,7 +223,6 @@ class HiddenReasonsTest extends CauseCase {
       fabric.derive("tor-2", held, text);
       texts.add(text);
     }
-
-    assertComplete(why(), SINGLE, texts.getFirst());
+    return texts;
   }
 }

@@ -84,7 +84,7 @@ public final class IndexReads {
   void checkFloor(Read<?> read, Coverage stored) {
     Source source = read.since() < stored.expiredBefore() ? used.get(read.device()) : null;
     if (source != null && source.coverage().expiredBefore() < stored.expiredBefore()) {
-      throw new TableIndex.AheadOfStore();
+      throw new TableIndex.OutOfStep();
     }
   }
 }

@@ -4,6 +4,7 @@ import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.counts.Traffic;
 import io.fabricwise.diagnosis.loss.counts.Use;
 import io.fabricwise.diagnosis.loss.tables.Origins;
+import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.loss.tables.RecordedForwarding;
 import io.fabricwise.diagnosis.loss.tables.Spell;
 import io.fabricwise.diagnosis.read.Ancestry;
@@ -45,7 +46,7 @@ public final class Outages {
   private final RecordedForwarding.Passing passing;
   private final long since;
   private final long until;
-
+  private final long floor;
   private final Map<HeaderClass, Known<Use>> uses = new HashMap<>();
   private final Map<Outage, Long> made = new HashMap<>();
   private final Map<List<Outage>, Spell> spells = new HashMap<>();
@@ -61,7 +62,7 @@ public final class Outages {
     this.passing = passing;
     since = span.since();
     until = span.until();
-
+    floor = scope.paths().paths().stream().mapToLong(PathHistory::floor).reduce(0, Math::max);
     for (Forwarding each :
         RecordedForwarding.of(scope.history(), scope.paths(), passing, since, until)) {
       all.addAll(shown(followedBack(new Timeline(each))));
@@ -75,8 +76,12 @@ public final class Outages {
     return traffic.computeIfAbsent(countedUntil, end -> new Traffic(scope.counts(), end));
   }
 
+  /** What a sweep has left of the window dates an outage, but shows none that ended there. */
   private List<Outage> shown(Timeline timeline) {
-    return timeline.outages().stream().filter(outage -> outage.to() > since).toList();
+    return timeline.outages().stream()
+        .filter(outage -> outage.to() > since)
+        .filter(outage -> outage.to() > floor || !spell(List.of(outage)).leaks().isEmpty())
+        .toList();
   }
 
   /** As far as the last delivery. A port that nobody uses is not worth that. */

@@ -251,17 +251,21 @@ final class SpellCheck {
    */
   private List<Double> lastChanges(double moment, Predicate<Leak> among) {
     Predicate<Leak> own = among.and(timeline.leaksAt(moment)::contains);
+    Set<Walk.Headers> headers =
+        timeline.lostAt(moment, own).stream().map(Way::headers).collect(Collectors.toSet());
     List<Double> changes = new ArrayList<>();
     double at = moment;
     do {
       changes.add(timeline.steady(at).from());
       at = Math.nextDown(changes.getLast());
-    } while (at > Seconds.INITIAL && shares(at, own).equals(shares(moment, own)));
+    } while (at > Seconds.INITIAL && shares(at, own, headers).equals(shares(moment, own, headers)));
     return changes;
   }
 
-  private Map<Leak.Site, Map<Walk.Headers, Double>> shares(double moment, Predicate<Leak> among) {
+  /** Other headers that were lost at the same place had an outage of their own. */
+  private Map<Leak.Site, Map<Walk.Headers, Double>> shares(double moment, Predicate<Leak> among, Set<Walk.Headers> headers) {
     return timeline.lostAt(moment, among).stream()
+        .filter(way -> headers.contains(way.headers()))
         .collect(
             Collectors.groupingBy(
                 Leak.Site::of,

@@ -263,7 +263,8 @@ final class SpellCheck {
   }
 
   /** Other headers that were lost at the same place had an outage of their own. */
-  private Map<Leak.Site, Map<Walk.Headers, Double>> shares(double moment, Predicate<Leak> among, Set<Walk.Headers> headers) {
+  private Map<Leak.Site, Map<Walk.Headers, Double>> shares(
+      double moment, Predicate<Leak> among, Set<Walk.Headers> headers) {
     return timeline.lostAt(moment, among).stream()
         .filter(way -> headers.contains(way.headers()))
         .collect(

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Old lines may end a loss by themselves, as default denies do, while each change that began the
@@ -47,7 +48,10 @@ final class WhatBeganIt {
         : found;
   }
 
-  /** A second fault for packets that are lost anyway begins nothing. */
+  /**
+   * A second fault for packets that are lost anyway begins nothing. The first began their loss,
+   * though it takes the undoing of the later ones to show that.
+   */
   private static boolean eachBeganSome(Trial all, Trials trials) {
     return all.undone().stream()
         .collect(
@@ -55,7 +59,20 @@ final class WhatBeganIt {
                 undo -> DeviceKey.of(undo.change().record()), TreeMap::new, Collectors.toList()))
         .values()
         .stream()
-        .allMatch(line -> savesSomeHeaders(trials.root(), trials.run(line)));
+        .allMatch(
+            line ->
+                savesSomeHeaders(trials.root(), trials.run(line))
+                    || savesSomeWithoutLaterOnes(line, all, trials));
+  }
+
+  private static boolean savesSomeWithoutLaterOnes(
+      List<Trial.Undo> line, Trial all, Trials trials) {
+    long made = line.stream().mapToLong(undo -> undo.change().time()).max().orElseThrow();
+    List<Trial.Undo> later =
+        all.undone().stream().filter(undo -> undo.change().time() > made).toList();
+    return !later.isEmpty()
+        && savesSomeHeaders(
+            trials.run(later), trials.run(Stream.concat(later.stream(), line.stream()).toList()));
   }
 
   private static boolean savesSomeHeaders(Trial parent, Trial child) {

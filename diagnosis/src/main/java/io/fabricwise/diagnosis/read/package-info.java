@@ -1,8 +1,7 @@
 /**
  * The first stage: the inventory, the switches' tables over time, and the provenance graph, each
  * with how far it can be trusted. A trace gets tables only through {@link
- * io.fabricwise.diagnosis.trace.TableSource}, so a mirror of the forwarding state can stand in for
- * these reads.
+ * io.fabricwise.diagnosis.read.TableHistory}, whether they come from the index or the store.
  */
 @NullMarked
 package io.fabricwise.diagnosis.read;

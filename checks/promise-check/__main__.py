@@ -23,6 +23,7 @@ from phase_agents import agents, spools
 from phase_commands import commands
 from phase_credentials import credentials
 from phase_edges import edges, interfaces
+from phase_indexed import indexed
 from phase_limits import citations, heaps
 from phase_members import members, small_disks
 from phase_outages import outages, returns
@@ -83,6 +84,7 @@ QUIET = {
         overlaps,
         overlaps_by_key,
         overlaps_without_rules,
+        indexed,
         edges,
         interfaces,
     )

@@ -34,15 +34,20 @@ class Findings:
         self.cases.clear()
 
 
+def lines_of(device, stream):
+    """With a last mark for each incarnation that ends."""
+    lines = [entry.line for entry in stream]
+    for before, after in zip(stream, stream[1:], strict=False):
+        if after.line["incarnation"] != before.line["incarnation"]:
+            mark = progress(device, after.t - 1, before.line["incarnation"])
+            lines.insert(lines.index(after.line), mark)
+    return lines
+
+
 def load(cluster, fabric):
     book, script = Book(cluster), fabric.script
     for device, stream in script.streams.items():
-        lines = [entry.line for entry in stream]
-        for before, after in zip(stream, stream[1:], strict=False):
-            if after.line["incarnation"] != before.line["incarnation"]:
-                mark = progress(device, after.t - 1, before.line["incarnation"])
-                lines.insert(lines.index(after.line), mark)
-        book.save(lines)
+        book.save(lines_of(device, stream))
     book.save([progress(d, now(), script.next[d][0]) for d in script.streams])
 
 

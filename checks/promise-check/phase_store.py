@@ -57,7 +57,9 @@ def late_record(part):
     cluster = part.deploy("abc").up()
     book, t = Book(cluster), now()
     book.save([book.line("app", t - 100 * SECOND, {"k": 1}), progress("app", t - 91 * SECOND)])
-    book.save([book.line("app", t - 90 * SECOND, {"k": 2}, incarnation=2), progress("app", t, 2)])
+    first = book.line("app", t - 90 * SECOND, {"k": 2}, incarnation=2)
+    restated = progress("app", t - 90 * SECOND, 2) | {"seq": 2, "op": "restated"}
+    book.save([first, restated, progress("app", t, 2)])
     window = {"since": t - 80 * SECOND, "until": t - 10 * SECOND}
     need(lambda: listed(cluster, "a", "app", **window), "a complete listing")
     part.fact(

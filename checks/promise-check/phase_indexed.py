@@ -1,6 +1,6 @@
 """Overlapping faults in a fabric that is large and recent enough to be answered from memory.
 
-Its history is recorded round by round. A node misses some rounds, and is asked as soon as it can be.
+Its history is recorded round by round. A node misses some rounds, and is asked as it comes back.
 """
 
 import random

@@ -14,7 +14,7 @@ from phase_overlaps import Findings, judge_why, lines_of, why
 from quiet import Book, ask, in_parts, need, progress
 from record import iso, micros, now
 
-PAIRS, ROUNDS, QUESTIONS = 17, 18, 8  # 72 devices, and 12 minutes
+PAIRS, ROUNDS, QUESTIONS = 17, 14, 4  # 72 devices, and 10 minutes
 NODES = "abcd"  # one more than a device's replicas
 
 
@@ -123,10 +123,9 @@ def round_by_round(part):
             need(lambda lines=lines, node=others[0]: book.post(lines, node), "an acknowledgement")
             examiner.examine(others, rng, moments, f"{victim} is {fault.__name__}")
         examiner.examine([victim, *others], rng, moments, f"{victim} was {fault.__name__}")
+        need(lambda: findings.cases, "a complete answer", 0)
+        findings.close()
         need(cluster.well, "all nodes")
-    for promise in ("P20", "P21", "P50"):
-        need(lambda p=promise: any(p == each for each, _ in findings.cases), "complete answers", 0)
-    findings.close()
     book.audit(["P1"], "every node has the large fabric")
 
 

@@ -3,6 +3,7 @@
 import json
 import random
 import time
+from bisect import bisect
 from collections import defaultdict
 from fnmatch import fnmatch
 from itertools import combinations
@@ -60,6 +61,31 @@ def named(answer):
     return sorted(cause["vertex"] for cause in answer["causes"])
 
 
+def outages(lost, during):
+    """Each header that is lost after one of these steps, with the range of its unbroken loss."""
+    headers, found = [{flow[:2] for flow in flows} for flows in lost] + [set()], {}
+    for step in during:
+        for header in headers[step]:
+            arrives = [n for n, gone in enumerate(headers) if header not in gone]
+            place = bisect(arrives, step)
+            found[header] = range(arrives[place - 1] + 1, arrives[place])
+    return found
+
+
+def last_end(pair, lost, repaired, first):
+    """Leaves out outages that were total before the window and the newest outage began."""
+    before = min(first, max(span.start for span in repaired.values()) - 1)
+    return max(
+        span.stop
+        for header, span in repaired.items()
+        if before not in span or any((*header, spine) not in lost[before] for spine in pair.spines)
+    )
+
+
+def is_during(step, text):
+    return step.began <= (micros(text) or 0) <= step.ended
+
+
 def judge_why(fabric, question, answer, swept):
     """Yields claims, each with its problem if it has one."""
     pair, since, until = question
@@ -72,25 +98,28 @@ def judge_why(fabric, question, answer, swept):
     if not lossy or answer["verdict"] != "cause":
         return
     last, loss, causes = lossy[-1], answer["loss"], named(answer)
-    over = last + 1 < len(steps)
-    ended = micros(loss["ended"])
-    right = steps[last + 1].began <= (ended or 0) <= steps[last + 1].ended if over else not ended
-    yield "why has the true end", not right and loss["ended"]
+    over, spells = last + 1 < len(steps), [loss, *answer["context"]["earlier"]]
     start = max(n for n in range(last) if not lost[n]) + 1
     if over:  # it is described as it was just before its repair first lessened it
         repair = [
             n for n in range(start, last + 1) if steps[n + 1].commit == steps[last + 1].commit
         ]
+        end = steps[last_end(pair, lost, outages(lost, repair), first)]
+        yield "why has the true end", not is_during(end, loss["ended"]) and str(loss["ended"])
+        ends = [spell["ended"] for spell in spells]
+        shown = any(is_during(steps[last + 1], ended) for ended in ends)
+        yield "the true end of all the pair's loss is in the answer", not shown and ends
         last = next(n for n in repair if len(lost[n + 1]) < len(lost[n]))
+    else:
+        yield "why has the true end", loss["ended"]
     whole = start > first  # an older loss may be set apart, as a spell of its own
     if whole:
-        began = micros(loss["began"])
-        right = not began or steps[start].began <= began <= steps[start].ended
+        earliest = steps[min(span.start for span in outages(lost, [last]).values())]
+        right = not loss["began"] or is_during(earliest, loss["began"])
         yield "why has the true beginning", not right and loss["began"]
         share = len(lost[last]) / len(pair.flows)
         problem = abs(loss["share"] - share) > 1e-3 and f"{loss['share']}, not {share}"
         yield "why has the true share", problem
-    spells = [loss, *answer["context"]["earlier"]]
     worst = max(len(lost[n]) for n in lossy if n >= first) / len(pair.flows)
     if worst == 1 and not lost[first] and not (swept and since < now() - DAY):
         shares = [spell["share"] for spell in spells]

@@ -122,7 +122,7 @@ def judge_why(fabric, question, answer, swept):
         yield "why has the true share", problem
     worst = max(len(lost[n]) for n in lossy if n >= first) / len(pair.flows)
     if worst == 1 and not lost[first] and not (swept and since < now() - DAY):
-        shares = [spell["share"] for spell in spells]
+        shares = [spell.get("total_share", spell["share"]) for spell in spells]
         yield "a total outage is in the answer", max(shares) < 0.999 and f"shares {shares}"
     strange = [cause for cause in causes if cause not in fabric.changes]
     yield "each cause is a change", strange

@@ -112,6 +112,8 @@ def progress(device, t, incarnation=1):
 
 
 def content(line):
+    if line["op"] == "restated":  # an export fills in what a writer may leave out
+        line = {"relation": "restated", "key": {}, "value": {}} | line
     return micros(line["time"]), *(line.get(field) for field in ("op", "relation", "key", "value"))
 
 

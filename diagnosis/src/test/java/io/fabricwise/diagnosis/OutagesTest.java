@@ -26,11 +26,32 @@ class OutagesTest extends FilterCase {
 
   private RecordId filter(double seconds, int line, Prefix dst, int priority, String action) {
     RecordId id = fabric.at(seconds).addLine(line);
+    fabric.derive("tor-2", entry(line, dst, priority, action), id);
+    return id;
+  }
+
+  private static Tuple entry(int line, Prefix dst, int priority, String action) {
     Map<String, Object> key =
         Map.of(
             "name", "l" + line, "priority", priority, "src", Prefix.ANY_V4, "dst", dst, "port", 0);
-    fabric.derive("tor-2", Tuple.of("acl", key, Map.of("action", action)), id);
-    return id;
+    return Tuple.of("acl", key, Map.of("action", action));
+  }
+
+  /** W360. */
+  @Test
+  void aRepairThatRemovesAPermitBeforeItsDenyIsNotWhatTheAnswerIsAbout() {
+    Prefix half = rack(2).withLength(25);
+    filter(8, 11, half, 200, "permit");
+    RecordId deny = filter(10, 12, rack(2), 100, "deny");
+    RecordId permitWent = fabric.at(60).removeLine(11);
+    RecordId denyWent = fabric.removeLine(12);
+    fabric.at(60.015).underive("tor-2", entry(11, half, 200, "permit"), permitWent);
+    fabric.at(60.030).underive("tor-2", entry(12, rack(2), 100, "deny"), denyWent);
+
+    Answer answer = whySince(5);
+
+    assertThat(answer.loss().began()).isEqualTo(instant(10));
+    assertComplete(answer, SINGLE, deny);
   }
 
   @ParameterizedTest

@@ -144,10 +144,12 @@ record Choice(
     /**
      * Whether the change that began the older ones would have taken the next too, but for a permit
      * that has now gone. No relation fits both: that change ends all the loss, the permit its own.
+     * A permit that goes while the repair is on its way is only a step of that.
      */
-    private static boolean werePermittedPast(List<List<Outage>> older, List<Outage> next) {
+    private boolean werePermittedPast(List<List<Outage>> older, List<Outage> next) {
       return next.stream()
           .filter(outage -> !Incidents.unpermitted(outage).isEmpty())
+          .filter(outage -> !outages.beganDuringItsRepair(outage))
           .anyMatch(
               last -> older.stream().flatMap(List::stream).allMatch(it -> wouldTake(it, last)));
     }

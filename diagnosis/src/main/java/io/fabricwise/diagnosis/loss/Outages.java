@@ -281,6 +281,13 @@ public final class Outages {
     return outage.headerClass().timeline().changesAt(outage.from());
   }
 
+  boolean beganDuringItsRepair(Outage outage) {
+    return !outage.isOpen()
+        && Origins.madeAt(ancestry, outage.headerClass().timeline().changesAt(outage.to()))
+                .orElse(outage.to())
+            <= outage.from();
+  }
+
   public Known<Spell.Ending> ending(Spell spell) {
     return endings.computeIfAbsent(spell, _ -> spell.ending(ancestry, until));
   }

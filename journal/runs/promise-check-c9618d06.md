@@ -21,7 +21,7 @@ The whole virtual machine also stood still several times, once for 95 s: no clie
 | Promise | Cases | Explained by |
 |---|---|---|
 | P21 | In `indexed`, a complete answer was about 15 ms of a repair, and blamed the repair's own line | The product, and new since a7a8fd48: [W360](../bugs/W360-step-of-a-repair.md). Mended |
-| P21 | In `without_rules`, 40 s of total loss were listed as two outages of 0.5, with no `total_share` | The product, and the same at a7a8fd48: W361. `Descriptions.at` compares two sums that are each capped at 1, so it misses the rest once a whole pair of prefixes is lost. The causes were right |
+| P21 | In `without_rules`, 40 s of total loss were listed as two outages of 0.5, with no `total_share` | The product, and the same at a7a8fd48: W361. `Descriptions.at` compared two sums that were each capped at 1, so it missed the rest once a whole pair of prefixes was lost. The causes were right. Mended after the run |
 | P21 | One `began` in `with_rules`; one total outage in `indexed` | The checker: below |
 | P71 | After a sweep, one `why` in 96 got status 500, also in a restored copy | The product: C95, which had just been mended. On one real node it fails at 039c364e and passes at c9618d06 |
 | P1 | `indexed` called 7 records missing on every node | The checker. They were its 7 `restated` lines: below |

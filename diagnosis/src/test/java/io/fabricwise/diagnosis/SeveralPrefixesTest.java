@@ -5,6 +5,7 @@ import static io.fabricwise.diagnosis.TinyFabric.rack;
 import static io.fabricwise.diagnosis.TinyFabric.route;
 import static io.fabricwise.model.answer.CauseRelation.EACH_SUFFICIENT;
 import static io.fabricwise.model.answer.CauseRelation.SINGLE;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.model.Op;
 import io.fabricwise.model.Prefix;
@@ -96,6 +97,16 @@ class SeveralPrefixesTest extends CauseCase {
     fabric.at(20.1).underive("tor-0", TinyFabric.member(2, "agg-0-1"), failure);
 
     assertComplete(why(), SINGLE, pinned);
+  }
+
+  /** W361. */
+  @Test
+  void anOutageOfOneWholePrefixHasTheTotalWithTheOther() {
+    fabric.derive("tor-2", TinyFabric.deny(second, 0), fabric.at(10).addLine(7));
+    fabric.derive("tor-0", TinyFabric.deny(first, 0), fabric.at(15).addLine(8));
+    fabric.underive("tor-0", TinyFabric.deny(first, 0), fabric.at(20).removeLine(8));
+
+    assertThat(why().context().earlier()).extracting(it -> it.totalShare()).containsExactly(1.0);
   }
 
   private RecordId unblock(double at, int line, String on, Prefix dst) {

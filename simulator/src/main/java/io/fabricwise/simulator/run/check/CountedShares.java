@@ -5,11 +5,15 @@ import io.fabricwise.simulator.scenario.Span;
 import io.fabricwise.simulator.traffic.TrueCounts.Drop;
 import io.fabricwise.simulator.traffic.TrueCounts.Interval;
 import io.fabricwise.simulator.traffic.TrueCounts.Lost;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The part of one pair's packets that a run really lost, which an observed share must equal. */
@@ -89,12 +93,28 @@ public final class CountedShares {
    */
   public List<Count> between(Span begins, Span ends, Predicate<Drop> taken) {
     List<Count> counts = new ArrayList<>();
-    for (double from : edges(begins)) {
-      for (double to : edges(ends)) {
-        counts.add(during(from, to, taken));
+    NavigableSet<Double> beginnings = edges(begins).descendingSet();
+    for (double to : edges(ends).descendingSet()) {
+      // Each stretch adds to the one before, since an old fault has a beginning in every second.
+      Deque<Interval> left =
+          intervals.stream()
+              .filter(each -> run.seconds(each.to()) <= to)
+              .sorted(Comparator.comparingLong(Interval::from))
+              .collect(Collectors.toCollection(ArrayDeque::new));
+      long lost = 0;
+      long sent = 0;
+      for (double from : beginnings) {
+        while (!left.isEmpty() && from <= run.seconds(left.getLast().from())) {
+          Interval interval = left.removeLast();
+          sent += interval.sent();
+          for (Lost some : interval.lost()) {
+            lost += taken.test(some.drop()) ? some.packets() : 0;
+          }
+        }
+        counts.add(new Count(lost, sent));
       }
     }
-    return counts.stream().distinct().toList();
+    return counts.reversed().stream().distinct().toList();
   }
 
   private NavigableSet<Double> edges(Span span) {
@@ -104,19 +124,5 @@ public final class CountedShares {
       edges.add(run.seconds(interval.to()));
     }
     return edges.subSet(span.from(), true, span.to(), true);
-  }
-
-  private Count during(double from, double to, Predicate<Drop> taken) {
-    long lost = 0;
-    long sent = 0;
-    for (Interval interval : intervals) {
-      if (from <= run.seconds(interval.from()) && run.seconds(interval.to()) <= to) {
-        sent += interval.sent();
-        for (Lost some : interval.lost()) {
-          lost += taken.test(some.drop()) ? some.packets() : 0;
-        }
-      }
-    }
-    return new Count(lost, sent);
   }
 }

@@ -41,3 +41,6 @@ The README's command is now `scripts/test`: one checked build, and then three mo
 
 We expected 620 s, from the sum of the classes' times. That was wrong: the cores were then 97% busy throughout, and CI used 118 minutes of CPU, which is 590 s on 12 cores however it is arranged.
 What is left to gain is CPU, and not order.
+
+Beside the tests, the install check ran 2.4 times slower, and once found the panel of lagging devices empty while one node of three was dead. A node empties that gauge when it does not hear a majority, or is behind.
+The logs were not kept, so starvation is the likely cause and is not shown. That check now runs last, on idle cores.

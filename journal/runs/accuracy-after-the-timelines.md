@@ -32,3 +32,18 @@ A model that wrote none of it read the changes.
 - An observed share is now the counted one, and neither `SpellCheck` nor `Scorer` has the run's counts. Both allow the sampling error: 0.53 over 3 s in the first, and 0.23 in place of 0.02 for half of 1,000 packets a second over 10 s in the second. Only the filters' judge holds it exactly.
 - `PairTruth` allows in an impact every change of the last step before a rise, and never requires the trigger.
 - `MixedFiltersTest.straysThatVaryBlameNoRemoval` went from confirmed to incomplete, and one check of `AllowListTest` ignores further entries of `earlier`.
+
+## After the next fixes
+
+| Run | Commit | Wrong | Incomplete |
+|---|---|--:|--:|
+| `sim generate`, 100 from 94200000: 4,000 answers | e448237e | 10, in 2 incidents (W391, W392) | 245 |
+| Filters, 3,000 from 9420000: `why` | 55fb756c | 8 | 105 |
+| The same seeds, by that commit's own judge | a7a8fd4 | 3 | 105 |
+| Their `impact`: 6,759 answers | 55fb756c | 3 | 1,155 |
+| The same | a7a8fd4 | 0 | 1,154 |
+
+**On the filters the fixes did more harm than good.** Two of the old three histories are now right, and eight others are wrong (W390). One of those, 9420750, fails a check that the old judge lacked.
+All eight were already wrong at 0361255e. Which rule broke them has not been traced. The fixes had been checked on 500 and 1,000 seeds, too few for a rate of 3 in 1,000.
+
+Two runs of `sim generate`, 30 seeds from 93100000 and 300 from 94200000, were stopped unfinished. The one stack sample of a stuck run was in the judge's new count of shares, which went through all intervals for each second of a fault. It now makes one pass.

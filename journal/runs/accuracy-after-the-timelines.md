@@ -38,6 +38,7 @@ A model that wrote none of it read the changes.
 | Run | Commit | Wrong | Incomplete |
 |---|---|--:|--:|
 | `sim generate`, 100 from 94200000: 4,000 answers | e448237e | 10, in 2 incidents (W391, W392) | 245 |
+| The next 100 | e448237e | 18, in 2 (W392, W393) | 208 |
 | Filters, 3,000 from 9420000: `why` | 55fb756c | 8 | 105 |
 | The same seeds, by that commit's own judge | a7a8fd4 | 3 | 105 |
 | Their `impact`: 6,759 answers | 55fb756c | 3 | 1,155 |

@@ -7,7 +7,7 @@
   <parent>
     <groupId>io.fabricwise</groupId>
     <artifactId>fabricwise-parent</artifactId>
-    <version>0.2.0-dev</version>
+    <version>0.2.0</version>
   </parent>
 
   <artifactId>fabricwise-diagnosis</artifactId>
@@ -30,6 +30,10 @@
     <dependency>
       <groupId>com.github.ben-manes.caffeine</groupId>
       <artifactId>caffeine</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.roaringbitmap</groupId>
+      <artifactId>RoaringBitmap</artifactId>
     </dependency>
   </dependencies>
 

@@ -55,3 +55,15 @@ tests:
           - {labels: '{alertname="FabricwiseSlowAcknowledgements"}', value: 1}
           - {labels: '{alertname="FabricwiseOverloaded"}', value: 1}
           - {labels: '{alertname="FabricwiseCredentialExpiring"}', value: 1}
+
+  - name: an incident that several nodes list pages once, with its cause
+    interval: 1m
+    input_series:
+      - {series: 'fabricwise_incident_pairs{cluster="c", node="a"}', values: 0x3}
+      - {series: 'fabricwise_incident_pairs{cluster="c", node="a", id="f00", cause="acl.conf:12 was added"}', values: 47x3}
+      - {series: 'fabricwise_incident_pairs{cluster="c", node="b", id="f00", cause="acl.conf:12 was added"}', values: 47x3}
+    promql_expr_test:
+      - expr: count by (cause) (ALERTS{alertname="FabricwiseIncident", alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{cause="acl.conf:12 was added"}', value: 1}

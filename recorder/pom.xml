@@ -7,7 +7,7 @@
   <parent>
     <groupId>io.fabricwise</groupId>
     <artifactId>fabricwise-parent</artifactId>
-    <version>0.2.0-dev</version>
+    <version>0.2.0</version>
   </parent>
 
   <artifactId>fabricwise-recorder</artifactId>
@@ -42,6 +42,17 @@
     <dependency>
       <groupId>com.linecorp.armeria</groupId>
       <artifactId>armeria-grpc</artifactId>
+    </dependency>
+    <!-- Armeria brings these for the run only. Keep them at its version of Netty. -->
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport-classes-epoll</artifactId>
+      <version>4.2.7.Final</version>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport-classes-kqueue</artifactId>
+      <version>4.2.7.Final</version>
     </dependency>
     <dependency>
       <groupId>org.apache.ratis</groupId>

@@ -94,7 +94,9 @@ def check(site: Site, cleanup: ExitStack) -> None:
     wait_for(
         "three nodes in Prometheus", lambda: len(prometheus.query("fabricwise_ready == 1")) == 3
     )
-    assert not prometheus.query('ALERTS{alertstate="firing"}'), "alerts fire while all is well"
+    wait_for("the demo's fault to page", lambda: prometheus.firing("FabricwiseIncident", "cause"))
+    firing = prometheus.query('ALERTS{alertstate="firing"}')
+    assert len(firing) == 1, f"other alerts fire while the recorders are well: {firing}"
 
     # The examples' repositories exit, and no list of changes is complete from then on.
     edits = api.call("/v1/why", src=17, dst=903)["window"]

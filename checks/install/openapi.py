@@ -56,6 +56,10 @@ class Api:
         self.call("/v1/explain", id=self.call("/v1/packets", **pair)["packets"][0]["id"])
         self.call("/v1/evidence", **pair)
         assert self.call("/v1/trace", **pair)["forward"][0]["outcome"] == answer["loss"]["symptom"]
+        incidents = self.call("/v1/incidents")["incidents"]
+        assert [incident["causes"] for incident in incidents] == [answer["causes"]]
+        assert cause["file"].encode() in self.call("/v1/incidents/metrics")
+        assert self.call("/v1/check", b"")["pairs_lost"] == 0
         assert self.call("/v1/traffic", **pair)["spans"]
         assert self.call("/v1/tuples", device="tor-17", relation="route")["records"]
         assert self.call("/v1/lines", device=device, file=cause["file"], line=cause["line"])[

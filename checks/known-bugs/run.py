@@ -33,7 +33,7 @@ def mismatches() -> set[str]:
     listed = re.findall(
         rf"^- \*\*({ID})\*\*", (CHECKOUT / "docs/known-issues.md").read_text(), re.MULTILINE
     )
-    tested = {script.name[:3] for script in scripts()}
+    tested = {script.name.partition("-")[0] for script in scripts()}
     for source in CHECKOUT.glob("*/src/test/**/*.java"):
         tested.update(re.findall(rf'@ExpectedToFail\(\s*value = "({ID})', source.read_text()))
     for source in CHECKOUT.glob("page/src/test/ts/*.ts"):

@@ -1,78 +1,88 @@
-"""A run on a cluster elsewhere, whose faults someone else makes. Its commands share a folder."""
+"""A trial of a cluster elsewhere, whose faults someone else makes.
 
-import contextlib
+`drive` keeps the record. The other commands leave it requests in its folder.
+"""
+
 import json
 import time
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from .api import READY, SERVING, Api
-from .audit import is_even
-from .load import Load, await_room
-from .record import COMMAND_S, RECOVERY_S, SECOND, Fault, Run, add_fault, eventually, now
-from .workload import running
+from .clients.load import Load
+from .frames.operator import terms_of
+from .frames.trial import Stuck, Trial
+from .machines.cluster import Nodes, is_even
+from .record import COMMAND_SECONDS, Json, Record, wait_for
 
-_CLUSTER, _OPEN_FAULT, _FINISHED = "cluster", "open-fault.json", "finished"
+LONGEST_SECONDS = 4 * 3600
+REQUEST, REPLY = "request.json", "reply.json"
 
 
-def drive(cluster: Path, folder: Path, load: Load, retention_s: int | None) -> None:
-    folder.mkdir(parents=True)
-    (folder / _CLUSTER).write_text(str(cluster.resolve()))
-    with running(cluster, folder, None if retention_s else load, retention_s=retention_s) as work:
+def put(path: Path, message: Json) -> None:
+    path.with_suffix(".new").write_text(json.dumps(message))
+    path.with_suffix(".new").rename(path)
+
+
+def take(path: Path) -> Json:
+    while not path.exists():
+        time.sleep(0.1)
+    message: Json = json.loads(path.read_text())
+    path.unlink()
+    return message
+
+
+def request(folder: Path, **message: object) -> str | None:
+    """Returns what went wrong."""
+    if not wait_for((folder / "record.jsonl").exists, 10):
+        return f"`drive` was not started in {folder}"
+    put(folder / REQUEST, message)
+    return take(folder / REPLY).get("problem")
+
+
+class Driver:
+    def __init__(self, admin: Path, folder: Path, load: Load | None, age: int) -> None:
+        folder.mkdir(parents=True)
+        nodes = json.loads((admin / "cluster.json").read_text())["nodes"]
+        addresses = {node["name"]: f"{node['host']}:{node['port']}" for node in nodes}
+        self.cluster = Nodes(folder, admin, addresses, Record(folder / "record.jsonl"))
+        self.folder, self.trial = folder, Trial(self.cluster, 1, load, age, longest=LONGEST_SECONDS)
+        self.trial.every(0.5, self.meet_new_nodes)
+
+    def meet_new_nodes(self) -> None:
+        for member in self.cluster.members():
+            if member["name"] not in self.cluster.addresses:
+                self.cluster.addresses[member["name"]] = member["address"]
+                self.cluster.client.members.append(member["name"])
+                self.trial.probe(member["name"])
+
+    def next_request(self, *allowed: str) -> Json:
+        while (message := take(self.folder / REQUEST))["command"] not in allowed:
+            put(self.folder / REPLY, {"problem": f"next comes `{'` or `'.join(allowed)}`"})
+        return message
+
+    def fault(self, kind: str, nodes: list[str], longest: int) -> None:
+        terms, members = terms_of(kind, nodes), self.cluster.client.members
+        if terms.get("keeps") == "P2" and len(nodes) < len(members):
+            terms = {}
+        with self.trial.fault(kind, nodes, longest, False, **terms), ExitStack() as flood:
+            if kind == "overload":
+                flood.enter_context(self.trial.flood())
+            put(self.folder / REPLY, {})
+            self.next_request("end")
+            if kind == "remove":
+                members[:] = [member for member in members if member not in nodes]
+            elif kind == "add":
+                even = wait_for(lambda: is_even(self.cluster.members()), COMMAND_SECONDS)
+                self.trial.require("P38", "the new node gets its share", True, even)
+
+    def run(self) -> None:
         print("Running. Make each fault between `begin` and `end`, then `finish`.", flush=True)
-        while not (folder / _FINISHED).exists():
-            if _is_overloaded(folder):
-                with work.flood():
-                    while _is_overloaded(folder):
-                        time.sleep(0.2)
-            time.sleep(0.2)
-    print(f"Done. Now run: judge {folder}")
-
-
-def begin(folder: Path, kind: str, nodes: list[str], longest_s: int) -> None:
-    if _open_fault(folder):
-        raise SystemExit(f"`end` the fault {_open_fault(folder)} first")
-    if Run.read(folder).loaded:
-        await_room(folder, longest_s)
-    draft = folder / f"{_OPEN_FAULT}.new"
-    draft.write_text(json.dumps(vars(Fault(kind, nodes, now(), 0))))
-    draft.rename(folder / _OPEN_FAULT)
-
-
-def end(folder: Path) -> bool:
-    fault = _open_fault(folder)
-    if not fault:
-        raise SystemExit("no fault has begun")
-    (folder / _OPEN_FAULT).unlink()
-    cluster = Path((folder / _CLUSTER).read_text())
-    api = Api(cluster, on_reply=lambda _: None)
-    seconds = COMMAND_S if fault.kind == "add" else RECOVERY_S
-    if not eventually(lambda: _is_over(fault, api, SERVING), seconds):
-        fault.failure = f"its nodes did not serve within {seconds} s"
-    fault.ended = now()
-    if not fault.failure and not eventually(lambda: _is_over(fault, api, READY)):
-        fault.failure = f"its nodes were not ready within {RECOVERY_S} s more"
-    add_fault(folder, fault)
-    print(f"{fault}: {fault.failure or 'over'} after {(fault.ended - fault.began) / SECOND:.1f} s")
-    return not fault.failure
-
-
-def finish(folder: Path) -> None:
-    (folder / _FINISHED).touch()
-
-
-def _is_over(fault: Fault, api: Api, probe: str) -> bool:
-    members = api.learn_members()
-    if fault.kind == "add":
-        return is_even(members)
-    return all(api.is_ok(name, probe) for name in fault.nodes if name in api.nodes)
-
-
-def _is_overloaded(folder: Path) -> bool:
-    fault = _open_fault(folder)
-    return fault is not None and fault.kind == "overload"
-
-
-def _open_fault(folder: Path) -> Fault | None:
-    with contextlib.suppress(FileNotFoundError):
-        return Fault(**json.loads((folder / _OPEN_FAULT).read_text()))
-    return None
+        while (message := self.next_request("begin", "finish"))["command"] == "begin":
+            reply = {"problem": "its nodes did not come back in time"}
+            with suppress(Stuck):
+                self.fault(message["kind"], message["nodes"], message["longest"])
+                reply = {}
+            put(self.folder / REPLY, reply)
+        put(self.folder / REPLY, {})
+        self.trial.finish()
+        print(f"Done. Now run: judge {self.folder}")

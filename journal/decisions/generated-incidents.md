@@ -110,7 +110,7 @@ published figures for `why` do not rest on it, as no answer used the excuse. For
 change, with a test that the wider rule fails: accepted.
 
 **A steering line in place of one undo (3ba4290): accepted, though it allows more.** The old truth was wrong for seed 16009969. Its route was removed
-0.26 s before the loss, and the [definition](../../docs/causes.md) names such a line. A rerun must confirm the swap, and a whole smallest set must still be named.
+0.26 s before the loss, and the [definition](../../docs/answers.md#causes) names such a line. A rerun must confirm the swap, and a whole smallest set must still be named.
 But the oracle, old and new, accepts a removal of any age, where the definition allows one second. It cannot catch an answer that blames an old one.
 It now allows one second too, except for a route on the switch that loses the packets, and no answer has been caught by that.
 

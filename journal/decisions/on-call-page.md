@@ -41,7 +41,7 @@ On a 32-core machine with a load average between 100 and 200, in headless Chromi
 On the Tallgrass fabric I expected the lists to be slow: 5,376 racks to complete, 6,120 devices lagging. They were not, since
 both are cut before they are drawn. The wide proof was: 540 to 750 ms, of which the answer took 130, and 2,000 rows buried
 the other switches. Drawing 20 causes, and always those on the way to the guilty one, made it 210 to 330 ms.
-A virtual list would have kept the rows in the way. [Today's figures](../../docs/page.md#speed).
+A virtual list would have kept the rows in the way. [Today's figures](../runs/costs-of-parts.md#the-page).
 
 ## Which pairs losses and impact list
 

@@ -48,3 +48,25 @@ A model that wrote none of it read the changes.
 All eight were already wrong at 0361255e. Which rule broke them has not been traced. The fixes had been checked on 500 and 1,000 seeds, too few for a rate of 3 in 1,000.
 
 Two runs of `sim generate`, 30 seeds from 93100000 and 300 from 94200000, were stopped unfinished. The one stack sample of a stuck run was in the judge's new count of shares, which went through all intervals for each second of a fault. It now makes one pass.
+
+## After replay decides the split
+
+[These](../bugs/outages-that-fit-no-relation.md) and [these](../bugs/slow-repairs.md) are the fixes. Each run was on a draft of its commit, with an earlier tracer and search.
+
+| Run | Commit | Wrong | Incomplete |
+|---|---|--:|--:|
+| Filters, 3,000 from 12000000: `why` | 9503f8d8 | 3 (W405 twice, W406) | 86 |
+| Their `impact`: 6,761 answers | 9503f8d8 | 0 | 1,133 |
+| Filters, 3,000 from 12003000: `why` | ac2195cc | 1 (W405) | 87 |
+| Their `impact`: 6,763 answers | ac2195cc | 0 | 1,126 |
+| `sim generate`, 120 from 121000000: 4,800 answers | 0715448a | 59, in 6 incidents (W407, W408, W409, and three by the judge's error) | 218 |
+| 30 from 93100000: 1,200 answers | ac2195cc | 14, in 1 (W410) | 54 |
+
+All four histories, and six of the seven incidents, were asked of 1c5b57d too and are wrong there. The seventh, 121000117, was not.
+The run from 93100000 that had been stopped takes 6 minutes on one core.
+50 seeds from 94200200 were stopped after 10 minutes on one core, in seed 94200205. All three stack samples were in the product, in different steps of its replays for other timings. That is slow work and no deadlock: each search may take a minute.
+
+## After the faster tracer and search (b93bdad8)
+
+`sim generate`, 200 from 133000000 in four runs of 50: 19 of 8,000 answers wrong, in 3 incidents (W411 to W413), and 504 incomplete. 1c5b57d gives as many wrong answers on each of the three.
+Filters, 3,000 from 13300000: none wrong; 90 of 3,000 answers of `why` incomplete, and 1,076 of 6,660 of `impact`.

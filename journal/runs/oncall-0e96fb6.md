@@ -72,3 +72,36 @@ These are of all five recorders, over the later half of each run. A blank is a t
 | Syncs | 0.51 | 0.54 | 0.42 | | | |
 
 Both commits take 12 to 15 cores in the first 15 s, at 20,000 changes a second and before any question.
+
+## The whole scenario, at 55fb756
+
+These are three consecutive runs of all 240 s, with the kill and the pause, on the same kind of machine. Each has 21,776 questions. 8018822 was not run beside them.
+
+| Measure | Must | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|--:|
+| Right | All | 14,335 | 14,805 | 14,656 |
+| Refused or failed | 0 | 6,066 | 5,414 | 5,255 |
+| Incomplete, excused | | 1,375 | 1,556 | 1,865 |
+| Incomplete needlessly | 0 | 0 | 1 | 0 |
+| Wrong | 0 | 0 | 0 | 0 |
+| Wait, p50, ms | 10 | 570 | 558 | 594 |
+| Wait, p99: all, one recorder down, first about a pair | 50 | Endless | Endless | Endless |
+| The slowest reply, s | 0.5 | 28.8 | 21.0 | 23.3 |
+| Fault to first right answer, s | 2 | Endless | Endless | Endless |
+| Acknowledgement, p50, ms | | 238 | 224 | 233 |
+| Acknowledgement, p99, ms | 40 | 24,658 | 8,262 | 9,576 |
+| Restart, s | | 29.3 | 27.5 | 26.9 |
+| Catching up, s | 30 | 104 | 82.5 | 84.8 |
+| Changes recorded a second | 400,000 | 218,095 | 233,414 | 225,892 |
+| Packets recorded a second, millions | 40 | 7.1 | 7.4 | 5.8 |
+| `recorded_share` | 1 | 0.358 | 0.340 | 0.303 |
+| State records dropped | 0 | 0 | 0 | 0 |
+| Packets dropped, billions | 0 | 4.67 | 5.14 | 5.43 |
+| The simulator's lag, s | | 101 | 93 | 97 |
+| Recorder cores | 7 | 18.8 | 19.1 | 19.1 |
+| In the later half: questions, garbage collection | | 3.6, 3.0 | 3.6, 3.2 | 3.9, 3.0 |
+| Simulator cores | | 9.7 | 9.5 | 9.6 |
+| Memory, the largest node, GiB | 8 | 6.1 | 6.0 | 6.0 |
+| Disk for a state record, B | 20 | 19.6 | 18.3 | 17.6 |
+
+At second 210, during the pause, the median wait of answered questions was 5.3 to 6.4 s. The killed node came back at 159 s, so it had not yet caught up.

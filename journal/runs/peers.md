@@ -1,6 +1,6 @@
 # What the comparison with databases showed
 
-[docs/peers.md](../../docs/peers.md) has the method and the figures. This is what went wrong on the way, and what the misses are made of.
+[docs/peers.md](databases-before-0.1.0.md) has the method and the figures. This is what went wrong on the way, and what the misses are made of.
 
 **The wrong guess.** The aim of a tenth of the better peer's walk came from a test of ClickHouse alone, where a walk took 200 ms. PostgreSQL answers the whole walk in one
 recursive query, from memory on one node, in 3 ms. It pays with 23 to 87 times the disk, so 30 days of history would not be in memory. Cold walks were not measured for any store.

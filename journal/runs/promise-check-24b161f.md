@@ -1,6 +1,6 @@
 # The check of all 89 promises at 24b161f
 
-A model that wrote none of the product ran [the check](../../checks/promise-check/README.md) at 24b161f, with seed 60613. **19 promises were broken, 66 held and 4 were not exercised.**
+A model that wrote none of the product ran [the check](../../checks/promises/README.md) at 24b161f, with seed 60613. **19 promises were broken, 66 held and 4 were not exercised.**
 Of 585,244 acknowledged records that were audited none was missing, and all 1.1 million of a flood were kept. The simulator got no wrong answer.
 
 The ten phases under load had 12 cores to themselves, on a machine of 32 whose load average reached 116. The phases that were added for this run, and `adapters`, `commands` and `releases`,

@@ -1,6 +1,6 @@
 # A check of the promises at 4f75f642
 
-A model that wrote none of the product ran [the check](../../checks/promise-check/README.md) at 4f75f642, with seed 90417, each phase once. **8 promises were broken, 63 held and 18 were not exercised.**
+A model that wrote none of the product ran [the check](../../checks/promises/README.md) at 4f75f642, with seed 90417, each phase once. **8 promises were broken, 63 held and 18 were not exercised.**
 Of 379,985 acknowledged records that were audited none was missing, nor any of a flood's 2.3 million. The simulator got no wrong answer to 1,700 questions. 57 of the 61 kinds of doctored record were caught, so this run does not vouch for the checkers of the other four.
 
 23 of the 32 usual phases ran, in several invocations whose results were added up. **`small_disks`, `zones`, `clocks`, `credentials`, `adapters`, `runbook`, `replacements`, `commands` and `interfaces` did not run**, for lack of time, nor did the three extra phases.

@@ -1,6 +1,6 @@
 # The check of all 89 promises at 8bb561c
 
-A model that wrote none of the product ran [the check](../../checks/promise-check/README.md) at 8bb561c, with seed 7106. **6 promises were broken, 79 held and 4 were not exercised.**
+A model that wrote none of the product ran [the check](../../checks/promises/README.md) at 8bb561c, with seed 7106. **6 promises were broken, 79 held and 4 were not exercised.**
 Of 554,633 acknowledged records that were audited one was missing, an expired gap record. The simulator got no wrong answer, and all 61 kinds of doctored record were caught.
 Parts that were added afterwards broke eight more, and P49 in another way: [below](#new-parts).
 
@@ -41,7 +41,7 @@ P84 and P86 held, and so did P85's half about sFlow. Its captures, and P82, are 
 `impact` timed out after a minute on the first form of this fabric, whose pairs had no routes to each other, and also on 50 racks that deny by default, after 48 s of CPU. That is against P28.
 The check asks for lists on four racks only, so it does not show this.
 
-The new checker was itself corrected three times, since it asked for more than [diagnosis.md](../../docs/answers.md#fields) says. It now follows each line of a commit to its switch, takes only one author's lines for one repair,
+The new checker was itself corrected three times, since it asked for more than [the manual](../../docs/answers.md#fields) says. It now follows each line of a commit to its switch, takes only one author's lines for one repair,
 and does not look in `context.earlier` for an outage that has expired.
 
 ## The two corrections to P60

@@ -1,6 +1,6 @@
 # A check of the promises at 9b135df, without five phases
 
-A model that wrote none of the product ran [the check](../../checks/promise-check/README.md) at 9b135df, with seed 2718. **4 promises were broken, 82 held and 3 were not exercised.**
+A model that wrote none of the product ran [the check](../../checks/promises/README.md) at 9b135df, with seed 2718. **4 promises were broken, 82 held and 3 were not exercised.**
 Of 353,452 acknowledged records that were audited none was missing. The simulator got no wrong answer to 1,244 questions. 53 of the 61 kinds of doctored record were caught, so this run does not vouch for the checkers of the other eight.
 
 27 of the 32 usual phases ran, in several invocations that were judged together. **`small_disks`, `links`, `members`, `clocks` and `credentials` did not run**, for lack of time, nor did the three extra phases.

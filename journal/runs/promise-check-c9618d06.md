@@ -1,6 +1,6 @@
 # A check of the promises around c9618d06
 
-A model that wrote none of the changes under test ran [the check](../../checks/promise-check/README.md) with seed 61129, in batches, each on the newest commit. It was the first independent test of direct links, direct journal writes,
+A model that wrote none of the changes under test ran [the check](../../checks/promises/README.md) with seed 61129, in batches, each on the newest commit. It was the first independent test of direct links, direct journal writes,
 catching up by sealed blocks, the feed, the forwarding index and `trace`. **9 promises were reported broken, 65 held and 15 were not exercised.**
 Of 316,137 acknowledged records that were audited none was missing, leaving out the run with the faulty audit, below. The simulator got no wrong answer to 1,647 questions. 58 of the 61 kinds of doctored record were caught.
 
@@ -40,7 +40,7 @@ Someone else has yet to agree to these.
 | Change | Why |
 |---|---|
 | `began` is the first beginning of the headers that are lost at the moment described | [answers.md](../../docs/answers.md#fields). It was that of the pair's whole loss |
-| `ended` leaves out outages that were total before the window and the newest outage began. The pair's last end must still be listed. A null end of a loss that is over passed, and now fails | [diagnosis.md](../../docs/diagnosis.md#outages). The three cases of seed 90417 are of this kind |
+| `ended` leaves out outages that were total before the window and the newest outage began. The pair's last end must still be listed. A null end of a loss that is over passed, and now fails | [the manual](../../docs/answers.md#outages). The three cases of seed 90417 are of this kind |
 | A total outage may show as `total_share` | answers.md |
 | `late_record` sends `restated` | A restart without it is a gap |
 | The audit fills in a `restated` line's relation, key and value | An export does. No earlier audit had such a line |

@@ -1,6 +1,6 @@
 # The check of all 89 promises at e6c1751
 
-A model that wrote none of the product ran [the check](../../checks/promise-check/README.md) at e6c1751, with seed 1701. **4 promises were broken, 84 held and 1 was not exercised.** One part stopped early.
+A model that wrote none of the product ran [the check](../../checks/promises/README.md) at e6c1751, with seed 1701. **4 promises were broken, 84 held and 1 was not exercised.** One part stopped early.
 Of 500,503 acknowledged records that were audited none was missing. The simulator got no wrong answer to 2,302 questions, and all 61 kinds of doctored record were caught.
 
 All 32 usual phases ran, in several invocations whose results were added up. The three extra phases were not run. The machine had 32 cores, and a load average of up to 355.
@@ -13,7 +13,7 @@ Seven phases under load and eight quiet ones had 12 cores to themselves. `zones`
 | P71 | In `long_proofs`, 48 long `explain`s at once ran all three nodes out of their 192 MiB of heap | The product: C60 |
 | P29 | 4 questions of 1.1 to 1.6 s in `crashes`, and 8 of 1.0 to 3.4 s in `zones` | The product: [C56](../bugs/C56-cold-cluster-answers-slowly.md). All came in a new cluster, before any fault. Shared cores may have added to those in `zones` |
 | P31 | In `zones`, the cluster was not well 60 s after a killed zone was started again | Probably starved cores: six nodes shared ten with other work, and kept losing sight of each other. It recovered from the next fault, and lost nothing. The phase was not run again, so this is not shown |
-| P21 | `outage_after_a_quarantine`: a total loss has the `began` of an earlier quarantine | Probably the checker, which has not been changed. Asked again, the answer also has `grew` at the second fault, as [diagnosis.md](../../docs/answers.md#fields) says, and both times are true. The part does not read that field. See [W04](../bugs/W04-standing-deny.md) |
+| P21 | `outage_after_a_quarantine`: a total loss has the `began` of an earlier quarantine | Probably the checker, which has not been changed. Asked again, the answer also has `grew` at the second fault, as [the manual](../../docs/answers.md#fields) says, and both times are true. The part does not read that field. See [W04](../bugs/W04-standing-deny.md) |
 
 P82 and the captures of P85 are not exercised.
 

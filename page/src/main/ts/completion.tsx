@@ -18,7 +18,9 @@ export function Completing(props: {
 }) {
   const [typed, setTyped] = useState(props.given ?? "");
   const offered = props.choices
-    .filter(({ value, note }) => `${value} ${note ?? ""}`.includes(typed.trim()))
+    .filter(({ value, note }) =>
+      `${value} ${note ?? ""}`.toLowerCase().includes(typed.trim().toLowerCase()),
+    )
     .slice(0, OFFERED);
   return (
     <label>

@@ -3,6 +3,7 @@ package io.fabricwise.agent;
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.DirectLink;
+import io.fabricwise.client.LinkThreads;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.wire.Frame;
@@ -11,13 +12,21 @@ import io.fabricwise.wire.IngestGrpc;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reaches a cluster over {@link DirectLink}s, and nodes of earlier releases over gRPC. */
 public final class DirectTransport implements Transport {
   private final GrpcTransport grpc;
 
+  private final Function<StreamKind, LinkThreads> threads;
+
   public DirectTransport(ClusterFolder cluster) {
+    this(cluster, kind -> kind == StreamKind.STATE ? LinkThreads.PROMPT : LinkThreads.BULK);
+  }
+
+  DirectTransport(ClusterFolder cluster, Function<StreamKind, LinkThreads> threads) {
+    this.threads = threads;
     grpc = new GrpcTransport(cluster);
   }
 
@@ -61,7 +70,7 @@ public final class DirectTransport implements Transport {
                 folder.tls(),
                 IngestGrpc.getAppendMethod().getFullMethodName(),
                 Map.of(ClusterApi.REVOKED_HEADER, grpc.revokedCount()),
-                kind != StreamKind.STATE,
+                threads.apply(kind),
                 this);
       }
     }

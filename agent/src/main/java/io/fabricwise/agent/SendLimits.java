@@ -26,9 +26,6 @@ final class SendLimits {
   /** A link that has not answered for this long says nothing of the delay: it is an outage. */
   static final long DELAY_STALE_AFTER = 2 * SECOND;
 
-  /** Counts and packets wait in memory for this long, so a cold start or a burst costs none. */
-  static final long SHED_AFTER = 10 * SECOND;
-
   static {
     check(PROBE_BYTES < LARGE_BATCH_BYTES, "a probe must not wait for a ration");
     check(
@@ -36,7 +33,6 @@ final class SendLimits {
         "windows are in order");
     check(FRAME_BYTES <= MOST_WINDOW_BYTES, "a frame fits a window");
     check(MOST_PATIENCE < GIVE_UP_AFTER, "another node is tried before a frame is given up");
-    check(DELAY_STALE_AFTER < SHED_AFTER, "an outage must not pass for overload");
   }
 
   private SendLimits() {}

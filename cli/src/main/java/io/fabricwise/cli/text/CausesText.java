@@ -2,7 +2,7 @@ package io.fabricwise.cli.text;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fabricwise.model.Tuple;
+import io.fabricwise.model.Suspect;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.CauseRelation;
 import io.fabricwise.model.answer.RootCause;
@@ -14,7 +14,6 @@ import java.util.Optional;
 /** The changes that an answer names: its causes, its trigger and its guesses. */
 final class CausesText {
   private final Answer answer;
-  private final List<String> lines = new ArrayList<>();
 
   CausesText(Answer answer) {
     this.answer = answer;
@@ -30,21 +29,7 @@ final class CausesText {
   }
 
   private String headline(RootCause cause) {
-    return switch (cause) {
-      case RootCause.Config line ->
-          line.file() + ":" + line.line() + " was " + line.change().word();
-      case RootCause.Controller app ->
-          "version "
-              + app.version()
-              + " of "
-              + app.app()
-              + (app.rule().isEmpty() ? "" : ", in its rule " + app.rule());
-      case RootCause.Event event ->
-          event.event()
-              + " of "
-              + (event.app() != null ? event.app() : String.join(" and ", event.devices()));
-      case RootCause.Entry entry -> entry(entry);
-    };
+    return cause instanceof RootCause.Entry entry ? entry(entry) : cause.headline();
   }
 
   /** The inventory and the clock are never causes, but a change of either may be the trigger. */
@@ -52,40 +37,41 @@ final class CausesText {
     Optional<Vertex> vertex =
         answer.vertices().stream().filter(each -> each.id().equals(entry.vertex())).findFirst();
     return (vertex.filter(each -> each.op().removes()).isPresent() ? "the removal of " : "")
-        + "the entry "
-        + Tuple.Key.of(entry.relation(), entry.key())
-        + " on "
-        + entry.device()
-        + (vertex.map(Vertex::source).isPresent() ? "" : ", whose origin was not recorded");
+        + entry.headline()
+        + (vertex.map(Vertex::source).isPresent() || entry.relation().equals(Suspect.RELATION)
+            ? ""
+            : ", whose origin was not recorded");
   }
 
   /** What follows the heading. */
   List<String> details() {
+    List<String> lines = new ArrayList<>();
     for (RootCause cause : answer.causes()) {
       if (answer.relation() != CauseRelation.SINGLE) {
         lines.add("  " + headline(cause));
       }
-      detail(cause);
+      lines.addAll(detail(cause));
     }
     RootCause trigger = answer.trigger();
     if (trigger != null && !answer.causes().equals(List.of(trigger))) {
       lines.add((answer.complete() ? "Trigger: " : "Likely trigger: ") + headline(trigger));
       if (!answer.causes().contains(trigger)) {
-        detail(trigger);
+        lines.addAll(detail(trigger));
       }
     }
     for (RootCause guess : answer.possible()) {
       lines.add("Possibly: " + headline(guess));
-      detail(guess);
+      lines.addAll(detail(guess));
     }
     return lines;
   }
 
-  private void detail(RootCause cause) {
+  static List<String> detail(RootCause cause) {
+    List<String> lines = new ArrayList<>();
     String when = Words.time(cause.time());
     switch (cause) {
       case RootCause.Config line -> {
-        quote("| ", line.text());
+        quote(lines, "| ", line.text());
         lines.add(
             "    "
                 + when
@@ -94,20 +80,21 @@ final class CausesText {
       }
       case RootCause.Controller app -> {
         if (!app.textBefore().equals(app.textAfter())) {
-          quote("- ", app.textBefore());
-          quote("+ ", app.textAfter());
+          quote(lines, "- ", app.textBefore());
+          quote(lines, "+ ", app.textAfter());
         } else if (!app.textAfter().isEmpty()) {
           lines.add("    The app no longer does what it declares:");
-          quote("| ", app.textAfter());
+          quote(lines, "| ", app.textAfter());
         }
         lines.add("    deployed " + when);
       }
       case RootCause.Event _ -> lines.add("    " + when);
       case RootCause.Entry _ -> lines.add("    first seen " + when);
     }
+    return lines;
   }
 
-  private void quote(String margin, String text) {
+  private static void quote(List<String> lines, String margin, String text) {
     text.lines().forEach(line -> lines.add("    " + margin + line.replace('\t', ' ')));
   }
 }

@@ -36,7 +36,11 @@ final class IdleEdits {
       return false;
     }
     List<Trial.Undo> withNewText = withOldText.stream().filter(each -> !each.equals(edit)).toList();
-    Trace now = trials.run(withNewText).trace();
+    // The recorded trace has unused headers, which a replay leaves out.
+    Trace now =
+        withNewText.isEmpty()
+            ? trials.trace(trials.root().world())
+            : trials.run(withNewText).trace();
     // Only an entry that drops the packets shows all that the new text does to them.
     return now.failing().stream()
             .allMatch(

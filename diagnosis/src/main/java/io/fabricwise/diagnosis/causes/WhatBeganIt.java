@@ -1,13 +1,14 @@
 package io.fabricwise.diagnosis.causes;
 
+import io.fabricwise.diagnosis.control.Change;
 import io.fabricwise.diagnosis.control.DeviceKey;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.model.answer.CauseRelation;
-import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.HeaderSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -21,8 +22,7 @@ final class WhatBeganIt {
   private WhatBeganIt() {}
 
   static Solution inPlaceOf(Solution found, Trials trials, LossOnset onset) {
-    Predicate<Trial.Undo> beganIt = undo -> onset.includes(undo.change(), undo.branch());
-    if (!onset.mayHaveWorked() || found.size() != 1 || found.causes().stream().anyMatch(beganIt)) {
+    if (!onset.mayHaveWorked() || !isOneOldChange(found, trials, onset)) {
       return found;
     }
     List<Trial> steps = new ArrayList<>(found.steps());
@@ -32,7 +32,7 @@ final class WhatBeganIt {
       Branch branch = parent.trace().failing().getFirst();
       Optional<Trial> better =
           trials.extend(parent, change -> onset.includes(change, branch)).stream()
-              .filter(child -> savesSomeHeaders(parent, child) || passesTheDeny(parent, child))
+              .filter(child -> savesSomeHeaders(parent, child) || passesTheFault(parent, child))
               .findFirst();
       if (better.isEmpty()) {
         return found;
@@ -46,6 +46,15 @@ final class WhatBeganIt {
     return latest.undone().size() > 1 && latest.delivered() && eachBeganSome(latest, trials)
         ? new Solution(latest.undone(), CauseRelation.EACH_SUFFICIENT, List.of(latest), steps)
         : found;
+  }
+
+  private static boolean isOneOldChange(Solution found, Trials trials, LossOnset onset) {
+    Set<Change> idle = IdleEdits.among(found, trials);
+    Predicate<Trial.Undo> counts = undo -> !idle.contains(undo.change());
+    return found.proofs().stream().anyMatch(it -> it.undone().stream().filter(counts).count() == 1)
+        && found.causes().stream()
+            .filter(counts)
+            .noneMatch(undo -> onset.includes(undo.change(), undo.branch()));
   }
 
   /**
@@ -80,10 +89,9 @@ final class WhatBeganIt {
   }
 
   /** The packets may still be lost further on, or on the other paths. */
-  private static boolean passesTheDeny(Trial parent, Trial child) {
+  private static boolean passesTheFault(Trial parent, Trial child) {
     Branch branch = child.last().branch();
-    return branch.outcome() == Outcome.ACL_DENY
-        && Steering.reaches(child.trace(), branch)
+    return Steering.reaches(child.trace(), branch)
         && Branch.sent(parent.trace().failing()).contains(Branch.sent(child.trace().failing()))
         && losesFewer(parent, child, other -> other.site().equals(branch.site()));
   }

@@ -52,7 +52,8 @@ record Stages(Spell spell, Ancestry ancestry, long until) {
   }
 
   /** Whether a change set off any of the spell's changes of tables, or an entry on its way. */
-  boolean hasShown(NamedChange change, List<Branch> lost) {
+  boolean hasShown(NamedChange change, long moment) {
+    List<Branch> lost = spell.citedAt(moment);
     Stream<StateRecord> entries =
         Ancestry.found(
             ancestry.records(lost.stream().flatMap(each -> each.records().stream()).toList()))

@@ -3,14 +3,16 @@ package io.fabricwise.diagnosis.loss;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.fabricwise.diagnosis.loss.counts.Use;
+import io.fabricwise.diagnosis.loss.tables.Spell;
 import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.diagnosis.timeline.Outage;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Site;
+import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.packet.Outcome;
-import io.fabricwise.rules.forwarding.HeaderSet;
+import io.fabricwise.rules.forwarding.HeaderSpace;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -33,13 +35,14 @@ record Choice(
   /** So many doubtful beginnings are passed over, in search of one that the counts bear out. */
   private static final int MOST_PASSED_OVER = 10;
 
-  static Choice among(Outages outages, Scope scope, Scope.Span span) {
+  static Choice among(Outages outages, Incidents incidents, Scope scope, Scope.Span span) {
     return outages.faults().isEmpty()
         ? new Choice(List.of(), List.of(), List.of(), List.of())
-        : new Chooser(outages, scope, span.since(), span.until()).choose();
+        : new Chooser(outages, incidents, scope, span.since(), span.until()).choose();
   }
 
-  private record Chooser(Outages outages, Scope scope, long since, long until) {
+  private record Chooser(
+      Outages outages, Incidents incidents, Scope scope, long since, long until) {
     Choice choose() {
       List<Outage> among = new ArrayList<>(outages.faults());
       Set<Outage> superseded = new HashSet<>();
@@ -51,7 +54,9 @@ record Choice(
         List<List<Outage>> groups = outages.byBeginning(subject);
         List<Outage> doubtful =
             groups.reversed().stream()
-                .filter(group -> !use(group).lacks().isEmpty())
+                .filter(this::mayBeIdle)
+                // An answer that spans it would seem to end its loss too.
+                .filter(it -> it.equals(groups.getFirst()) || !isFollowed(it, groups))
                 .findFirst()
                 .orElse(null);
         if (doubtful == null) {
@@ -62,11 +67,7 @@ record Choice(
           }
           break;
         }
-        boolean followed =
-            groups.stream()
-                .dropWhile(it -> !it.equals(doubtful))
-                .anyMatch(it -> use(it).value() == Use.IN_USE);
-        if (!followed) {
+        if (!isFollowed(doubtful, groups)) {
           doubts.addAll(use(doubtful).lacks());
           passedOver.addAll(doubtful);
         }
@@ -78,6 +79,21 @@ record Choice(
       }
       outages.byBeginning(first).forEach(group -> doubts.addAll(use(group).lacks()));
       return choice(first, superseded, List.of(), doubts);
+    }
+
+    /** Whether a later one is shown to lose packets. */
+    private boolean isFollowed(List<Outage> group, List<List<Outage>> groups) {
+      return groups.stream()
+          .dropWhile(it -> !it.equals(group))
+          .anyMatch(it -> use(it).value() == Use.IN_USE);
+    }
+
+    /** What takes all of a host's ports is meant for somebody, though nobody has tried them. */
+    private boolean mayBeIdle(List<Outage> group) {
+      Known<Use> use = use(group);
+      return !use.lacks().isEmpty()
+          || (use.value() == Use.UNUSED
+              && Branch.sent(lost(group)).parts().stream().noneMatch(HeaderSpace::isEveryService));
     }
 
     private Choice choice(
@@ -93,18 +109,22 @@ record Choice(
 
     /** A switch counts all its denies together, so its drops may be none of these outages'. */
     private Known<Use> use(List<Outage> group) {
-      long moment = Math.min(until, Collections.max(group, Outage.BY_END).to() - 1);
-      List<Branch> lost = outages.branches(group, outages.unhidden(group, moment));
+      List<Branch> lost = lost(group);
       if (scope.namesPort()) {
         return Known.fully(Use.UNKNOWN);
       }
-      Known<Use> use = outages.use(group, Branch.sent(lost));
+      Known<Use> use = outages.use(group, Branch.sent(lost).intersection(Outage.headers(group)));
       return new Known<>(
           use.value(),
           use.lacks().stream()
               .filter(lack -> lack.missing().reason() == Reason.UNRECORDED)
               .filter(_ -> lost.stream().allMatch(branch -> branch.outcome() == Outcome.ACL_DENY))
               .toList());
+    }
+
+    private List<Branch> lost(List<Outage> group) {
+      long moment = Math.min(until, Collections.max(group, Outage.BY_END).to() - 1);
+      return outages.branches(group, outages.unhidden(group, moment));
     }
 
     private List<Outage> latest(List<Outage> among, Set<Outage> superseded) {
@@ -116,10 +136,11 @@ record Choice(
       List<List<Outage>> groups = outages.byBeginning(last);
       long moment = Math.min(until, last.getFirst().to() - 1);
       int old = groups.size() - 1;
-      while (old > 0
-          && !wereThereAlready(groups.subList(0, old), groups.get(old), moment)
-          && !werePermittedPast(groups.subList(0, old), groups.get(old))) {
+      while (old > 0 && !wereThereAlready(groups.subList(0, old), groups.get(old), moment)) {
         old--;
+      }
+      while (!fitOneAnswer(groups.subList(old, groups.size()))) {
+        old++;
       }
       List<Outage> newer = groups.stream().skip(old).flatMap(List::stream).toList();
       // The window shows nothing of a fault that has gone, if a newer one is charged with all its
@@ -142,23 +163,25 @@ record Choice(
     }
 
     /**
-     * Whether the change that began the older ones would have taken the next too, but for a permit
-     * that has now gone. No relation fits both: that change ends all the loss, the permit its own.
-     * A permit that goes while the repair is on its way is only a step of that.
+     * False if one undo ends them all, and a permit's return only the later ones: no relation says
+     * that. A permit that goes while the repair is on its way is only a step of that.
      */
-    private boolean werePermittedPast(List<List<Outage>> older, List<Outage> next) {
-      return next.stream()
-          .filter(outage -> !Incidents.unpermitted(outage).isEmpty())
-          .filter(outage -> !outages.beganDuringItsRepair(outage))
-          .anyMatch(
-              last -> older.stream().flatMap(List::stream).allMatch(it -> wouldTake(it, last)));
-    }
-
-    private static boolean wouldTake(Outage older, Outage next) {
-      HeaderSet unpermitted = Incidents.unpermitted(older);
-      return Outages.sitesAt(List.of(next), next.from())
-              .containsAll(Outages.sitesAt(List.of(older), next.from()))
-          && (unpermitted.isEmpty() || unpermitted.overlaps(next.headerClass().headers()));
+    private boolean fitOneAnswer(List<List<Outage>> groups) {
+      List<StateRecord> removals =
+          groups.stream()
+              .skip(1)
+              .flatMap(List::stream)
+              .flatMap(
+                  it -> Incidents.lostPermits(it).filter(_ -> !outages.beganDuringItsRepair(it)))
+              .toList();
+      if (removals.isEmpty()) {
+        return true;
+      }
+      List<Outage> all = groups.stream().flatMap(List::stream).sorted(Outage.BY_END).toList();
+      Spell spell = outages.spell(all);
+      var beginning =
+          new Losses.Beginning(Outage.beginning(all), true, outages.harmless(List.of()));
+      return incidents.canName(removals, spell, spell.moment(until), beginning);
     }
 
     /** Whether they took all their packets all through the window, and before the next began. */

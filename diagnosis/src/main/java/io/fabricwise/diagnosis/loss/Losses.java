@@ -66,7 +66,7 @@ public final class Losses {
     until = span.until();
     passing = new PassingLoss(scope, ancestry, incidents, span);
     outages = new Outages(scope, ancestry, span, passing);
-    choice = Choice.among(outages, scope, span);
+    choice = Choice.among(outages, incidents, scope, span);
     subject = choice.subject().isEmpty() ? null : outages.spell(choice.subject());
     // A fault that is open is the answer whatever the counts say, so it waits for none of them.
     countedUntil = subject != null && subject.isOpen() ? PairCounts.closedBy(until) : until;

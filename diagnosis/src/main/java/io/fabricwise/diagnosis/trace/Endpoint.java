@@ -58,6 +58,9 @@ public record Endpoint(
 
   /** All that it hangs off in the span that is asked about, the rack's own first. */
   public List<String> switches() {
+    if (attachments.size() == 1 && further.isEmpty()) {
+      return List.of(attachments.getFirst().at().device());
+    }
     return Stream.concat(
             attachments.stream().map(each -> each.at().device()),
             further.stream().flatMap(some -> some.switches().stream()))

@@ -5,10 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.fabricwise.client.Channels;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.DirectLink;
+import io.fabricwise.client.LinkThreads;
 import io.fabricwise.client.access.Tls;
+import io.fabricwise.recorder.streams.replica.FlatBatches;
 import io.fabricwise.wire.peer.Closed;
 import io.fabricwise.wire.peer.Envelope;
 import io.fabricwise.wire.peer.PeerGrpc;
+import io.fabricwise.wire.peer.PeerMessage;
 import io.grpc.ManagedChannel;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
@@ -38,9 +41,9 @@ sealed interface PeerCall {
     private final DirectLink<Envelope> link;
     private volatile @Nullable State end;
 
-    Direct(ClusterFolder.Node peer, Tls tls, boolean bulk) {
+    Direct(ClusterFolder.Node peer, Tls tls, LinkThreads threads) {
       String method = PeerGrpc.getSendMethod().getFullMethodName();
-      link = new DirectLink<>(peer, tls, method, Map.of(), bulk, this);
+      link = new DirectLink<>(peer, tls, method, Map.of(), threads, this);
     }
 
     @Override
@@ -96,7 +99,13 @@ sealed interface PeerCall {
 
     @Override
     public void write(Envelope envelope) {
-      requireNonNull(out).onNext(envelope);
+      Envelope.Builder plain = envelope.toBuilder();
+      for (PeerMessage.Builder message : plain.getMessagesBuilderList()) {
+        if (message.hasPropose()) {
+          message.setPropose(FlatBatches.unpacked(message.getPropose()));
+        }
+      }
+      requireNonNull(out).onNext(plain.build());
     }
 
     @Override

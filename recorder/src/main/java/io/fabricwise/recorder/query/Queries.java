@@ -1,10 +1,8 @@
 package io.fabricwise.recorder.query;
 
-import io.fabricwise.client.Channels;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.recorder.store.LocalHistory;
 import io.fabricwise.recorder.streams.Streams;
-import io.grpc.BindableService;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -32,20 +30,21 @@ public final class Queries implements AutoCloseable {
       return Replica.GONE;
     }
     return peers.computeIfAbsent(
-        cluster.node(name), _ -> new RemoteReplica(Channels.open(cluster, name)));
+        cluster.node(name), node -> new RemoteReplica(node, cluster.tls()));
   }
 
   public ClusterHistory history() {
     return history;
   }
 
-  public BindableService peerService() {
+  public PeerReadService peerService() {
     return new PeerReadService(local, readers);
   }
 
   /** Returns when no read is using the store any more. */
   @Override
   public void close() {
+    var _ = history.inventoryChecks.last().join();
     peers.values().forEach(RemoteReplica::close);
     readers.close();
   }

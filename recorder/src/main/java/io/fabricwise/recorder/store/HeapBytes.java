@@ -40,7 +40,7 @@ public final class HeapBytes {
         : bytes + 128 + source.toString().length();
   }
 
-  private static int of(Value value) {
+  public static int of(Value value) {
     return switch (value) {
       case Value.Text(String text) -> 56 + text.length();
       case Value.Json(String json) -> 56 + json.length();

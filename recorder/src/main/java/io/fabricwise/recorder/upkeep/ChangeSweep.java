@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.hash.Hashing;
 import io.fabricwise.model.Placement;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.recorder.query.ClusterHistory;
@@ -109,7 +110,11 @@ final class ChangeSweep {
           taken.putAll(reply.taken());
         });
     long old = doomed.size() + stubs.size();
-    long thisTime = 31 * old + List.of(sound, behind, spent).hashCode();
+    // A sum of counts can come out the same for other work, which would then never be done.
+    long thisTime =
+        Hashing.farmHashFingerprint64()
+            .hashBytes(Nodes.JSON.writeValueAsBytes(List.of(old, sound, behind, spent, freeable)))
+            .asLong();
     if (old == 0 || thisTime == lastTime) {
       markNanos = System.nanoTime() - began;
       return thisTime;

@@ -66,8 +66,50 @@ class FollowedHistoryTest {
     assertThat(markOf("samples", SECOND)).isEqualTo(2 * SECOND);
   }
 
+  @Test
+  void aLateDeviceIsReadFromTheFeedWhileItsHomeMovesItsMark() {
+    long told = recordLate("tor-0");
+    mark("tor-0", told + 1);
+
+    assertThat(markOf("tor-0", now)).isEqualTo(told);
+    assertThat(cluster.followed().inMemory("tor-0")).isNotNull();
+    assertThat(cluster.read(ClusterHistory.coverageOf("tor-0", now)).coverage().completeThrough())
+        .isEqualTo(told + 1);
+  }
+
+  @Test
+  void aMarkThatHasStoppedIsTakenFromTheFeedOnlyJustAfterThePeersConfirmIt() {
+    long told = recordLate("tor-0");
+    pass(2 * SECOND);
+    assertThat(cluster.followed().inMemory("tor-0")).isNull();
+    assertThat(markOf("tor-0", now)).isEqualTo(told);
+
+    pass(SECOND);
+    assertThat(cluster.followed().inMemory("tor-0")).isNotNull();
+
+    pass(SECOND);
+    mark("tor-0", now);
+    assertThat(markOf("tor-0", now)).isEqualTo(now);
+  }
+
+  /** Returns the last mark that the feed has told of. */
+  private long recordLate(String device) {
+    long through = 0;
+    for (int step = 0; step < 20; step++) {
+      through = now - 2 * SECOND;
+      mark(device, through);
+      pass(SECOND / 5);
+    }
+    return through;
+  }
+
+  private void pass(long micros) {
+    now += micros;
+    tick();
+  }
+
   private void tick() {
-    FrameWriter writer = new FrameWriter(store.history(() -> now), _ -> true);
+    FrameWriter writer = new FrameWriter(store.history(() -> now), _ -> true, _ -> null);
     new FrameReader(cluster.copies(), _ -> new byte[0])
         .take(writer.next(_ -> true, ForwardingFilter.NO_RACKS), now);
   }

@@ -4,17 +4,11 @@ import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.fabricwise.recorder.store.StreamStore.Lane;
 import io.fabricwise.recorder.streams.catchup.Pace;
-import io.fabricwise.wire.Batch;
-import java.util.Collections;
 import org.junit.jupiter.api.Test;
 
 class PaceTest {
-  private static final Batch MEGABYTE =
-      Batch.newBuilder().addEntries(ByteString.copyFrom(new byte[1_000_000])).build();
-
   @Test
   void aNodeCopiesAtFullSpeedWhileChangesAreNotDelayedHoweverBusyItIs() {
     for (Lane lane : Lane.values()) {
@@ -32,7 +26,7 @@ class PaceTest {
 
   private static long megabytesFromFourPeers(Lane lane, int megabytesWritten, long delay) {
     Pace pace = new Pace(lane, 0);
-    pace.onProposed(Collections.nCopies(megabytesWritten, MEGABYTE));
+    pace.onProposed(megabytesWritten * 1_000_000L);
     pace.tick(SECOND, false, delay);
     return 4 * pace.bytesASecond() / 1_000_000;
   }

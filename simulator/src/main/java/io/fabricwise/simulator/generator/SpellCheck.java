@@ -362,12 +362,24 @@ final class SpellCheck {
                             .anyMatch(origin -> made < origin && origin < heard));
     return complain(
         !arrivedLast
-            && DoubleStream.of(stated + Judge.STAMP_SECONDS, beganAsThisSort())
+            && DoubleStream.of(
+                    stated + Judge.STAMP_SECONDS, beganAsThisSort(), beganAfterATransient())
                 .mapToObj(from -> timeline.at(from).origins())
                 .flatMap(Set::stream)
                 .noneMatch(step -> judge.isAt(made, step)),
         "the change made at %s did not begin the loss",
         made);
+  }
+
+  /** When the loss began, if a failure's own leak that ran into it is taken for a transient. */
+  private double beganAfterATransient() {
+    List<Double> failures =
+        scenario.changes().stream().filter(Transients::isFailure).map(Change::at).toList();
+    Predicate<Leak> lasts =
+        leak -> timeline.isSure(leak) || Collections.disjoint(leak.begunBy(), failures);
+    return timeline.leaksAt(finding.moment()).stream().anyMatch(counts.and(lasts))
+        ? timeline.spell(finding.moment(), counts.and(this::isSameSort).and(lasts)).from()
+        : beganAsThisSort();
   }
 
   /** When each cause is taken back. */

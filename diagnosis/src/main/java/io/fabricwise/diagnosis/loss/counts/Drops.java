@@ -200,8 +200,11 @@ final class Drops {
       } else if (!rivals.overlaps(fed)) {
         return DropBounds.exactly(counted);
       }
-      long least = Math.min(counted, seen(own, rivals));
-      return new DropBounds(least, Math.max(least, counted - seen(rivals, own)));
+      // Packets near an edge are recorded in another interval than they count in, so either of
+      // these may be the larger. One that was seen was dropped all the same.
+      long its = Math.min(counted, seen(own, rivals));
+      long left = Math.max(Math.min(1, its), counted - seen(rivals, own));
+      return new DropBounds(Math.min(its, left), Math.max(its, left));
     }
 
     private long seen(HeaderSet among, HeaderSet butNot) {

@@ -3,7 +3,6 @@ package io.fabricwise.diagnosis.loss.counts;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import io.fabricwise.diagnosis.loss.tables.PairPaths;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.model.packet.Counts;
@@ -18,7 +17,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /** A pair's counts laid beside its tables: each counter as a series of {@link Stretch}es. */
 final class Ledger {
@@ -41,17 +39,14 @@ final class Ledger {
   }
 
   private void addTables(PairCounts counts) {
-    PairPaths paths = counts.paths();
-    TreeSet<Long> changes = new TreeSet<>();
-    paths.during(0, Long.MAX_VALUE - 1).forEach(phase -> changes.add(phase.from()));
-    paths.paths().forEach(path -> changes.add(path.flow().to()));
-    tables.tailMap(changes.first()).clear();
-    for (long time : changes.headSet(Long.MAX_VALUE)) {
-      Feeders next = new Feeders(paths, time, counts.probes());
-      if (tables.isEmpty() || !tables.lastEntry().getValue().all().equals(next.all())) {
-        tables.put(time, next);
-      }
-    }
+    NavigableMap<Long, Feeders> states = counts.feeders();
+    tables.tailMap(states.firstKey()).clear();
+    states.forEach(
+        (time, next) -> {
+          if (tables.isEmpty() || !tables.lastEntry().getValue().all().equals(next.all())) {
+            tables.put(time, next);
+          }
+        });
   }
 
   private void cut() {
@@ -81,8 +76,7 @@ final class Ledger {
   private static Map<Counter, Map<Site, HeaderSet>> together(List<Feeders> states) {
     Map<Counter, Map<Site, HeaderSet>> all = new LinkedHashMap<>();
     for (Feeders state : states) {
-      state
-          .byCounter()
+      (state.equals(states.getFirst()) ? state.byCounter() : state.gained())
           .forEach(
               (counter, feeders) -> {
                 Map<Site, HeaderSet> known =

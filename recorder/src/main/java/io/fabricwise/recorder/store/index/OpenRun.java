@@ -4,6 +4,7 @@ import io.fabricwise.model.codec.Wire;
 import io.fabricwise.recorder.store.block.Rows;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntIterator;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -22,6 +23,22 @@ final class OpenRun implements Terms.Sink {
 
   OpenRun(long firstSeq) {
     this.firstSeq = firstSeq;
+  }
+
+  /**
+   * The run after this one, which has been written. It takes over the lists that were well used:
+   * they live for a minute, and new ones would be copied as they grow and by every collection.
+   */
+  OpenRun next() {
+    OpenRun next = new OpenRun(firstSeq + rows);
+    for (Int2ObjectMap.Entry<LongArrayList> column : columns.int2ObjectEntrySet()) {
+      LongArrayList postings = column.getValue();
+      if (postings.size() >= postings.elements().length / 3) {
+        postings.clear();
+        next.columns.put(column.getIntKey(), postings);
+      }
+    }
+    return next;
   }
 
   long firstSeq() {
@@ -132,7 +149,9 @@ final class OpenRun implements Terms.Sink {
     int[] ids = columns.keySet().toIntArray();
     Arrays.sort(ids);
     for (int id : ids) {
-      writer.addColumn(id, columns.get(id));
+      if (!columns.get(id).isEmpty()) {
+        writer.addColumn(id, columns.get(id));
+      }
     }
   }
 }

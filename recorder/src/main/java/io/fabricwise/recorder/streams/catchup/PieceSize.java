@@ -21,10 +21,11 @@ final class PieceSize {
     return bytes;
   }
 
-  /** It doubles at most. */
+  /** It doubles at most, and a quick piece that was not full says nothing against the size. */
   void onMoved(int movedBytes, long micros) {
     quickest = Math.min(quickest, micros);
     long next = movedBytes * TIME / Math.max(micros - quickest, TIME / 2);
-    bytes = Math.clamp(next, LEAST_BYTES, MOST_BYTES);
+    boolean quick = micros - quickest <= TIME / 2;
+    bytes = Math.clamp(quick ? Math.max(next, bytes) : next, LEAST_BYTES, MOST_BYTES);
   }
 }

@@ -208,6 +208,7 @@ final class Heartbeat {
             .setWallTime(host.clocks().wall())
             .setClusterTime(clock.now())
             .setYourGeneration(witness.remember(from, ping.getGeneration()))
+            .setYourGenerationUnsaved(!witness.hasSavedGenerationOf(from))
             .setMyGeneration(witness.generation())
             .setCaughtUp(told.getCaughtUp())
             .setRestored(host.store().origin().isPresent())

@@ -38,6 +38,10 @@ public final class DiskWitness {
   private final Host host;
   private final Replica replica;
   private final Map<String, Long> peerGenerations = new TreeMap<>();
+
+  /** The peers that have a generation in the note on the disk. */
+  private final Set<String> savedPeers = new HashSet<>();
+
   private final Set<String> blank = new HashSet<>();
   private final Set<String> answered = new HashSet<>();
   private final Set<String> absent = new TreeSet<>();
@@ -54,6 +58,7 @@ public final class DiskWitness {
   private boolean changed;
   private boolean saving;
   private boolean vouchedFor;
+  private boolean remembered;
   private long newestMap;
   private boolean wroteElsewhere;
   private boolean news;
@@ -66,6 +71,8 @@ public final class DiskWitness {
     this.host = host;
     this.replica = replica;
     roseAt = host.now();
+
+    remembered = host.peers().isEmpty();
     try {
       DiskNote note = DiskNote.parseFrom(host.store().note());
       generation = note.getGeneration();
@@ -92,6 +99,7 @@ public final class DiskWitness {
       probation = note.getProbationMap();
       losses = note.getLostBeforeMap();
       peerGenerations.putAll(note.getPeerGenerationsMap());
+      savedPeers.addAll(peerGenerations.keySet());
     } catch (IOException e) {
       throw new UncheckedIOException("the disk's note is damaged", e);
     }
@@ -103,7 +111,27 @@ public final class DiskWitness {
 
   /** Whether its pings have yet to give the other founders something to remember it by. */
   public boolean isFounding() {
-    return syncedGeneration == 0 && host.map().version() == 1;
+    return (syncedGeneration == 0 || !isRemembered()) && host.map().version() == 1;
+  }
+
+  /**
+   * Whether a peer has saved that this node's disk has been in use. A founder casts no vote before
+   * that.
+   */
+  public boolean isRemembered() {
+    return remembered || host.map().version() > 1;
+  }
+
+  /** Whether no vote can have been lost with an earlier disk, since nobody remembers one. */
+  public boolean hasNeverVoted() {
+    return generation == 0
+        && highestRemembered == 0
+        && host.map().version() == 1
+        && haveAllNeighboursAnswered();
+  }
+
+  public boolean hasSavedGenerationOf(String peer) {
+    return savedPeers.contains(peer);
   }
 
   /** The highest generation that each peer has announced. */
@@ -207,6 +235,7 @@ public final class DiskWitness {
     highestRemembered = Math.max(highestRemembered, pong.getYourGeneration());
     noteIfBlank(peer, pong.getMyGeneration());
     answered.add(peer);
+    remembered |= closest && pong.getYourGeneration() > 0 && !pong.getYourGenerationUnsaved();
     boolean wouldKnow =
         closest
             && ((pong.getMyGeneration() > 0 && !absent.contains(peer))
@@ -229,6 +258,8 @@ public final class DiskWitness {
   /** Goes to the disk with the first vote, so that a disk that has voted never looks emptied. */
   public void saveFirstGeneration(BooleanSupplier caughtUp) {
     if (generation == 0) {
+      // A founder has written nothing for that vote, and waits to be remembered.
+      wroteElsewhere |= !isRemembered();
       save(caughtUp.getAsBoolean());
     }
   }
@@ -267,11 +298,13 @@ public final class DiskWitness {
       absent.retainAll(host.map().names());
       upAtACrash.retainAll(host.map().names());
       long written = generation;
+      Set<String> peers = Set.copyOf(peerGenerations.keySet());
       writeNote();
       host.afterSync(
           Lane.STATE,
           () -> {
             syncedGeneration = Math.max(syncedGeneration, written);
+            savedPeers.addAll(peers);
             news |= concernsAll;
             saving = false;
           });

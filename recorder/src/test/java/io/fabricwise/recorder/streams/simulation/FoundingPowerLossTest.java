@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.wire.Batch;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A founder loses power, and two clones split the other replicas while it is away. */
 class FoundingPowerLossTest extends Story {
@@ -22,11 +21,29 @@ class FoundingPowerLossTest extends Story {
   }
 
   @Test
-  @ExpectedToFail(value = "C70", withExceptions = AssertionError.class)
   void likewiseIfItsDiskHadYetToSyncAnything() {
     foundAnewWithSyncsOfC(HOUR);
 
     assertThat(isDecidedOnceCIsBack()).isTrue();
+  }
+
+  @Test
+  void aFounderCastsNoVoteUntilAPeerWouldNoticeThatItsDiskWasEmptied() {
+    cluster.network.filter =
+        (from, _, message) ->
+            from.equals(c.name) && message.hasPing()
+                ? message.toBuilder()
+                    .setPing(message.getPing().toBuilder().clearGeneration())
+                    .build()
+                : message;
+    foundAnewWithSyncsOfC(c.syncTime);
+    c.start();
+    time.runFor(2 * SECOND);
+    b.kill();
+
+    assertThat(isBusy(attempt(a, original))).isTrue();
+    cluster.network.filter = (_, _, message) -> message;
+    save(a, original);
   }
 
   private void foundAnewWithSyncsOfC(long syncTime) {

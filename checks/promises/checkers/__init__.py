@@ -1,0 +1,1 @@
+"""They hold a record to the promises, once its phase is over."""

@@ -1,0 +1,1 @@
+"""Those who write and ask while nodes fail. They judge nothing."""

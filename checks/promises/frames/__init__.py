@@ -1,0 +1,1 @@
+"""What each kind of phase is made of."""

@@ -1,0 +1,1 @@
+"""The nodes, and the cables, clocks and disks that they see."""

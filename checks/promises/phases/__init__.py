@@ -1,0 +1,1 @@
+"""What is done to a cluster. Each phase has a record of its own."""

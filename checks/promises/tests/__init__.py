@@ -1,0 +1,1 @@
+"""Each checker passes an honest record, and catches a doctored one."""

@@ -1,0 +1,1 @@
+"""What the writers will send, made ahead, and what is therefore true when."""

@@ -69,7 +69,7 @@ record BlindSpots(
           scope
               .counts()
               .firstArrival(losses.span().since(), run.began())
-              .orElse(scope.latest().from());
+              .orElse(scope.paths().began());
       listed.addAll(
           at.apply(until).changes(worked, Math.min(until, run.began() + Durations.PULL_BACK)));
     }
@@ -153,7 +153,7 @@ record BlindSpots(
   }
 
   private static boolean isRecent(Scope scope, @Nullable Instant time) {
-    return time != null && Times.of(time) > scope.latest().from();
+    return time != null && Times.of(time) > scope.paths().began();
   }
 
   /**
@@ -169,7 +169,7 @@ record BlindSpots(
     Instant ended = loss == null ? null : loss.ended();
     Instant known = loss == null || ended != null ? ended : loss.began();
     boolean recent = isRecent(scope, known);
-    long after = recent ? Times.of(requireNonNull(known)) : scope.latest().from();
+    long after = recent ? Times.of(requireNonNull(known)) : scope.paths().began();
     List<Answer.Unmodelled> later = caveats.changes(after + Durations.PULL_BACK, until);
     return new Known<>(
         new BlindSpots(unseen, later, List.of()),

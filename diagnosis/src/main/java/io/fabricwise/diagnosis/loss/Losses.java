@@ -148,13 +148,13 @@ public final class Losses {
             && !counts.areProbes()
             && SomeHeaders.mayBeLost(
                 scope.history(), scope.pair(), scope.paths(), unexplained.stray(), until)) {
-          lacks.add(Lack.of(scope.latest().src().tor(), Reason.UNRECORDED));
+          lacks.add(scope.uncounted());
         }
         yield lacks;
       }
       case Latest.Unexplained(Run run) -> {
         List<Lack> lacks = lacksFrom(unexplained.shownSince(run));
-        Lack untold = Lack.of(scope.latest().src().tor(), Reason.UNRECORDED);
+        Lack untold = scope.uncounted();
         unexplained.returned(run).ifPresent(time -> lacks.add(untold.avoidedBy(time - 1)));
         // Counts do not say which of the pair's packets were lost.
         if (unexplained.mayBeOver(run) || !scope.isWholePair()) {
@@ -204,8 +204,7 @@ public final class Losses {
         && latest() instanceof Latest.Unexplained(Run run)
         && !unexplained.isInside(run)
         && unmodelledFrom(run.lastBegan()).isEmpty()) {
-      Missing when = new Missing(scope.latest().src().tor(), Reason.UNRECORDED);
-      lacks.add(new Lack(when, run.lastBegan(), true));
+      lacks.add(new Lack(scope.uncounted().missing(), run.lastBegan(), true));
     }
     return lacks;
   }

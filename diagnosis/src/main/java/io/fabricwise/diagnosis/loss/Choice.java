@@ -116,9 +116,7 @@ record Choice(
       List<List<Outage>> groups = outages.byBeginning(last);
       long moment = Math.min(until, last.getFirst().to() - 1);
       int old = groups.size() - 1;
-      while (old > 0
-          && !wereThereAlready(groups.subList(0, old), groups.get(old), moment)
-          && !werePermittedPast(groups.subList(0, old), groups.get(old))) {
+      while (old > 0 && !standApart(groups.subList(0, old), groups.get(old), moment)) {
         old--;
       }
       List<Outage> newer = groups.stream().skip(old).flatMap(List::stream).toList();
@@ -139,6 +137,22 @@ record Choice(
         }
       }
       return newer.stream().sorted(Outage.BY_END).toList();
+    }
+
+    private boolean standApart(List<List<Outage>> older, List<Outage> next, long moment) {
+      return !onlyJoin(older, next)
+          && (wereThereAlready(older, next, moment) || werePermittedPast(older, next));
+    }
+
+    /** Whether the next are of addresses that a rack was given, and that met the older fault. */
+    private static boolean onlyJoin(List<List<Outage>> older, List<Outage> next) {
+      List<Outage> before = older.stream().flatMap(List::stream).toList();
+      return next.stream()
+          .allMatch(
+              it ->
+                  it.neverWorked()
+                      && Outages.sitesAt(before, it.from())
+                          .containsAll(Outages.sitesAt(List.of(it), it.from())));
     }
 
     /**

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class RackEnds {
   private final Question question;
   private final List<List<Rack>> pairs;
+ private final long since;
 
   RackEnds(Question question, List<Rack> sources, List<Rack> destinations) {
     this.question = question;
@@ -41,6 +42,16 @@ final class RackEnds {
         "%s and %s have no address family in common",
         question.src(),
         question.dst());
+    since = Math.max(handedOver(sources, pair().src()), handedOver(destinations, pair().dst()));
+  }
+
+  private static long handedOver(List<Rack> found, int number) {
+    return found.stream().filter(rack -> rack.number() != number).mapToLong(Rack::to).reduce(0, Math::max);
+  }
+
+  /** Before this an address of the question was another rack's, and its packets another pair's. */
+  long since() {
+    return since;
   }
 
   /** An address that moved belongs to the rack that had it last. */
@@ -82,7 +93,7 @@ final class RackEnds {
   }
 
   List<String> sources() {
-    return pairs.stream().flatMap(both -> both.getFirst().switches().stream()).distinct().toList();
+    return pairs.stream().flatMap(both -> both.getFirst().everySwitch()).distinct().toList();
   }
 
   /** Each from when its source was recording and both of its prefixes were listed. */

@@ -25,7 +25,7 @@ record Listed(StateRecord record, long from, long to) {
 
   /** Each key's listings are in order. */
   static List<Listed> in(
-      Result<StateRecord> found, long since, long until, BiPredicate<Tuple, Tuple> saySame) {
+      Result<StateRecord> found, long since, long until) {
     Coverage coverage = found.coverage();
     List<Listed> all = new ArrayList<>();
     Map<Tuple.Key, StateRecord> live = new LinkedHashMap<>();
@@ -34,10 +34,12 @@ record Listed(StateRecord record, long from, long to) {
     for (StateRecord record : found.items()) {
       Tuple.Key key = record.tuple().key();
       StateRecord before = record.op().adds() ? live.put(key, record) : live.remove(key);
-      if (before != null && record.op().adds() && saySame.test(before.tuple(), record.tuple())) {
-        continue;
-      } else if (before != null) {
-        all.add(new Listed(before, requireNonNull(from.get(key)), record.time()));
+      if (before != null) {
+        long to = Math.min(record.time(), lostAt(before, coverage, record.time() - 1));
+        if (to == record.time() && record.op().adds() && before.tuple().equals(record.tuple())) {
+          continue;
+        }
+        all.add(new Listed(before, requireNonNull(from.get(key)), to));
       }
       // What was restated by a restart that began before the span was listed for some unknown
       // time before that.
@@ -51,6 +53,30 @@ record Listed(StateRecord record, long from, long to) {
             all.add(
                 new Listed(last, requireNonNull(from.get(key)), lostAt(last, coverage, until))));
     return all;
+  }
+
+  /**
+   * One listing for as long as a key is listed, whatever its value. An inventory that is emptied and
+   * written again takes a moment, which is no break.
+   */
+  static List<Listed> unbroken(List<Listed> listings) {
+    List<Listed> all = new ArrayList<>();
+    Map<Tuple.Key, Listed> last = new LinkedHashMap<>();
+    for (Listed next : listings) {
+      Listed before = last.put(next.tuple().key(), next);
+      if (before != null && next.from - Durations.PULL_BACK <= before.to) {
+        last.put(next.tuple().key(), new Listed(next.record, before.from, next.to));
+      } else if (before != null) {
+        all.add(before);
+      }
+    }
+    all.addAll(last.values());
+    return all;
+  }
+
+  /** Whether it is listed at some moment of {@code [since, until]}. */
+  boolean overlaps(long since, long until) {
+    return from <= until && since < to;
   }
 
   /** When the incarnation of a moment had restated its tuples; 0 if it is the first. */

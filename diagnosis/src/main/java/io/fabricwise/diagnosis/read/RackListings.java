@@ -44,6 +44,7 @@ final class RackListings {
   private final long since;
   private final long until;
   private final Remarks remarks;
+  private final List<KeyFilter> wanted;
   private final List<List<Listed>> found = new ArrayList<>();
   private final List<Coverage> coverages = new ArrayList<>();
   private final TreeMap<Prefix, List<Listed>> byPrefix = new TreeMap<>();
@@ -64,7 +65,8 @@ final class RackListings {
     this.history = history;
     this.since = since;
     this.until = until;
-    remarks = new Remarks(history);
+    this.wanted = wanted;
+ remarks = new Remarks(history);
     for (int i = 0; i < wanted.size(); i++) {
       coverages.add(results.get(i).coverage());
       found.add(holding(wanted.get(i).overlapping("prefix"), racks(results.get(i), since)));
@@ -84,7 +86,7 @@ final class RackListings {
 
     List<Result<StateRecord>> near = more.subList(0, rackReads);
     near.stream()
-        .flatMap(result -> racks(result, earliest).stream())
+        .flatMap(result -> racks(result, earliest).stream()).distinct()
         .forEach(rack -> byPrefix.computeIfAbsent(prefix(rack), _ -> new ArrayList<>()).add(rack));
     versions =
         Multimaps.index(
@@ -94,18 +96,18 @@ final class RackListings {
         Multimaps.index(
             more.stream()
                 .skip(rackReads)
-                .flatMap(result -> Listed.in(result, earliest, until, Tuple::equals).stream())
+                .flatMap(result -> Listed.in(result, earliest, until).stream())
                 .filter(each -> each.tuple().find("rack") != null)
                 .iterator(),
             RackListings::number);
   }
 
   private List<Listed> racks(Result<StateRecord> result, long from) {
-    return Listed.in(result, from, until, (one, other) -> tor(one).equals(tor(other)));
+    return Listed.unbroken(Listed.in(result, from, until));
   }
 
-  /** Of the racks that hold an address, not those with a shorter prefix than another. */
-  private static List<Listed> holding(@Nullable Prefix address, List<Listed> racks) {
+  /** Of the racks that hold an address, not those that another keeps it from throughout. */
+  private List<Listed> holding(@Nullable Prefix address, List<Listed> racks) {
     if (address == null) {
       return racks;
     }
@@ -114,7 +116,7 @@ final class RackListings {
         .filter(
             outer ->
                 holders.stream()
-                    .noneMatch(inner -> isInside(inner, outer) && inner.to() >= outer.to()))
+                    .noneMatch(inner -> isInside(inner, outer) && outlasts(inner, outer)))
         .toList();
   }
 
@@ -139,18 +141,30 @@ final class RackListings {
 
   /** For each filter, by prefix. */
   List<List<Rack>> racks() {
-    return found.stream()
-        .map(
-            listed ->
-                listed.stream()
-                    .flatMap(each -> rack(each).stream())
-                    .sorted(Comparator.comparing(Rack::prefix).thenComparingLong(Rack::from))
-                    .toList())
+    return IntStream.range(0, wanted.size())
+        .mapToObj(i -> racks(found.get(i), wanted.get(i).overlapping("prefix")))
         .toList();
   }
 
-  /** Empty if other racks have all its addresses. */
-  private Optional<Rack> rack(Listed listed) {
+  private List<Rack> racks(List<Listed> listed, @Nullable Prefix address) {
+    return listed.stream()
+        .map(this::whole)
+        .flatMap(each -> parts(each).stream())
+        .filter(rack -> address == null || rack.endpoint().addresses().overlaps(address))
+        .sorted(Comparator.comparing(Rack::prefix).thenComparingLong(Rack::from))
+        .toList();
+  }
+
+  /** The span shows only when a listing was last recorded, and not when it began. */
+  private Listed whole(Listed inSpan) {
+    return byPrefix.getOrDefault(prefix(inSpan), List.of()).stream()
+        .filter(each -> each.record().id().equals(inSpan.record().id()))
+        .findFirst()
+        .orElse(inSpan);
+  }
+
+  /** The addresses that it has all through the span, and those that it has for a part of it. */
+  private List<Rack> parts(Listed listed) {
     Prefix prefix = prefix(listed);
     List<Unclear> doubts = new ArrayList<>();
     List<Listed> further = new ArrayList<>();
@@ -181,26 +195,55 @@ final class RackListings {
       remarks.doubt(each.record().id(), each.tuple().relation(), unknown).ifPresent(doubts::add);
     }
 
-    Endpoint.Further changing =
-        new Endpoint.Further(
-            new Probe(Relations.INVENTORY_DEVICE, Relations.ATTACHMENT, byNumber(listed)),
-            switches,
-            Math.max(listed.from(), coverages.getFirst().began()) + Durations.PULL_BACK);
-    return AddressSet.of(prefix)
-        .without(inside(listed))
+    long writtenBy = Math.max(listed.from(), coverages.getFirst().began()) + Durations.PULL_BACK;
+    Probe changing = new Probe(Relations.INVENTORY_DEVICE, Relations.ATTACHMENT, byNumber(listed));
+    List<Prefix> enclosing = around(listed);
+    List<StateRecord> moves = moves(listed);
+    return AddressTenure.of(listed, inside(listed), writtenBy).stream()
+        .filter(part -> part.from() <= until && since < part.to())
         .map(
-            addresses ->
+            part ->
                 new Rack(
                     Ints.saturatedCast(listed.tuple().number("rack")),
                     prefix,
                     new Endpoint(
-                        addresses,
-                        around(listed),
+                        part.addresses(),
+                        enclosing,
                         List.copyOf(throughout),
-                        Optional.of(changing).filter(_ -> !further.isEmpty())),
-                    listed.from(),
-                    listed.to(),
-                    List.copyOf(doubts)));
+                        Optional.of(new Endpoint.Changing(changing, switches, writtenBy))
+                            .filter(_ -> !further.isEmpty()),
+                        moving(listed, moves)),
+                    part.from(),
+                    part.to(),
+                    moves.stream().map(move -> tor(move.tuple())).distinct().toList(),
+                    List.copyOf(doubts)))
+        .toList();
+  }
+
+  /** A listing's first record, and each that gave it another switch. */
+  private List<StateRecord> moves(Listed rack) {
+    List<StateRecord> moves = new ArrayList<>();
+    for (StateRecord version : versions.get(rack.tuple().key())) {
+      if (version.op().adds()
+          && rack.overlaps(version.time(), version.time())
+          && (moves.isEmpty() || !tor(moves.getLast().tuple()).equals(tor(version.tuple())))) {
+        moves.add(version);
+      }
+    }
+    return moves;
+  }
+
+  private Optional<Endpoint.Changing> moving(Listed rack, List<StateRecord> moves) {
+    if (moves.size() < 2) {
+      return Optional.empty();
+    }
+    long before = moves.stream().skip(1).filter(move -> move.time() <= since).count();
+    KeyFilter key = byNumber(rack).where("prefix", rack.tuple().get("prefix"));
+    return Optional.of(
+        new Endpoint.Changing(
+            new Probe(Relations.INVENTORY_DEVICE, Relations.RACK, key),
+            moves.stream().skip(before).map(move -> tor(move.tuple())).toList(),
+            moves.getFirst().time()));
   }
 
   /** Why an attachment that may be for some of these addresses cannot be followed. */
@@ -248,12 +291,13 @@ final class RackListings {
         || (!own.items().isEmpty() && own.coverage().completeThrough() >= since);
   }
 
-  private List<Prefix> inside(Listed rack) {
+  /** The listings of other racks that have some of its prefix at some time of the span. */
+  private List<Listed> inside(Listed rack) {
     return byPrefix.tailMap(prefix(rack), false).entrySet().stream()
         .takeWhile(each -> prefix(rack).contains(each.getKey()))
         .flatMap(each -> each.getValue().stream())
-        .filter(other -> isInside(other, rack) && isListedAtTheEndOf(rack, other))
-        .map(RackListings::prefix)
+        .filter(other -> isInside(other, rack))
+        .filter(other -> other.overlaps(Math.max(since, rack.from()), rack.to() - 1))
         .toList();
   }
 
@@ -263,13 +307,16 @@ final class RackListings {
         .filter(
             wider ->
                 byPrefix.getOrDefault(wider, List.of()).stream()
-                    .anyMatch(other -> isInside(rack, other) && isListedAtTheEndOf(rack, other)))
+                    .anyMatch(
+                        other ->
+                            isInside(rack, other)
+                                && other.overlaps(Math.max(since, rack.from()), rack.to() - 1)))
         .toList();
   }
 
-  private boolean isListedAtTheEndOf(Listed rack, Listed other) {
-    long end = Math.min(until, rack.to() - 1);
-    return other.from() <= end && end < other.to();
+  /** Whether one is listed at each moment of the span at which the other is. */
+  private boolean outlasts(Listed one, Listed other) {
+    return one.from() <= Math.max(since, other.from()) && other.to() <= one.to();
   }
 
   /** Whether it is another rack, with a part of this one's prefix. */

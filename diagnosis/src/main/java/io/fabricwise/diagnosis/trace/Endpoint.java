@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.trace;
 
+import java.util.ArrayList;
 import static io.fabricwise.model.Checks.check;
 
 import io.fabricwise.model.Prefix;
@@ -22,12 +23,13 @@ import java.util.stream.Stream;
  * @param enclosing the prefixes of the racks that it lies inside, such as an outside of 0.0.0.0/0
  * @param attachments those that it has throughout
  * @param further those that come and go, if it has ever had any
+ * @param moves what takes the place of the first of the {@code attachments}, if it was ever moved
  */
 public record Endpoint(
     AddressSet addresses,
     List<Prefix> enclosing,
     List<Attachment> attachments,
-    Optional<Further> further) {
+    Optional<Changing> further, Optional<Changing> moves) {
 
   /** Those that are up share the rack's packets by their weights. */
   public record Attachment(Location at, double weight) {
@@ -37,13 +39,13 @@ public record Endpoint(
   }
 
   /**
-   * A rack's {@code attachment} tuples. A trace reads them as a table, so that a loss is followed
+   * A rack's {@code attachment} tuples, or its {@code rack} tuple. A trace reads them as a table, so that a loss is followed
    * across a change to them as across any other.
    *
    * @param switches those that they name in the span that is asked about
    * @param writtenBy those recorded by then were written with the rack, and are as old as it is
    */
-  public record Further(Probe listing, List<String> switches, long writtenBy) {}
+  public record Changing(Probe listing, List<String> switches, long writtenBy) {}
 
   public Endpoint {
     check(!attachments.isEmpty(), "a rack hangs off at least one switch");
@@ -60,25 +62,34 @@ public record Endpoint(
   public List<String> switches() {
     return Stream.concat(
             attachments.stream().map(each -> each.at().device()),
-            further.stream().flatMap(some -> some.switches().stream()))
+            changing().flatMap(some -> some.switches().stream()))
         .distinct()
         .toList();
   }
 
-  /** Its attachments while these are the entries of {@link Further#listing}. */
-  List<Attachment> attachmentsWith(List<Entry> listed) {
-    return listed.isEmpty()
-        ? attachments
-        : Stream.concat(
-                attachments.stream(),
-                listed.stream()
-                    .map(Entry::tuple)
-                    .filter(tuple -> attaches(tuple, addresses.prefix()))
-                    .map(tuple -> tuple.text("switch"))
-                    .sorted()
-                    .map(Attachment::to))
-            .distinct()
-            .toList();
+  public Stream<Changing> changing() {
+    return Stream.concat(moves.stream(), further.stream());
+  }
+
+  /** Its attachments at the moment of these tables. */
+  List<Attachment> attachmentsIn(TableSource tables) {
+    if (moves.isEmpty() && further.isEmpty()) {
+      return attachments;
+    }
+    List<Attachment> all = new ArrayList<>(attachments);
+    listedIn(moves, tables).forEach(own -> all.set(0, own));
+    listedIn(further, tables).forEach(all::add);
+    return all.stream().distinct().toList();
+  }
+
+  private Stream<Attachment> listedIn(Optional<Changing> some, TableSource tables) {
+    return some.stream()
+        .flatMap(each -> tables.read(List.of(each.listing())).getFirst().stream())
+        .map(Entry::tuple)
+        .filter(tuple -> attaches(tuple, addresses.prefix()))
+        .map(tuple -> tuple.text("switch"))
+        .sorted()
+        .map(Attachment::to);
   }
 
   /** Whether a switch delivers packets for this rack to one that it lies inside. */

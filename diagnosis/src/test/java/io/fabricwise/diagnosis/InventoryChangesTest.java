@@ -1,0 +1,216 @@
+package io.fabricwise.diagnosis;
+
+import io.fabricwise.model.Op;
+import java.util.List;
+import org.junit.jupiter.params.provider.CsvSource;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.Prefix;
+import io.fabricwise.model.answer.Question;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
+import io.fabricwise.model.answer.Verdict;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.fabricwise.model.answer.CauseRelation;
+import java.util.Map;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.Source;
+import static io.fabricwise.diagnosis.TinyFabric.route;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.fabricwise.diagnosis.TinyFabric.rack;
+import static io.fabricwise.diagnosis.TinyFabric.member;
+import static io.fabricwise.diagnosis.TinyFabric.instant;
+import static io.fabricwise.diagnosis.TinyFabric.deny;
+/** What the inventory says later changes nothing of what it said before. */
+class InventoryChangesTest extends FilterCase {
+  private static Tuple listing(int rack, Prefix prefix, String tor) {
+    return Tuple.of("rack", Map.of("rack", rack, "prefix", prefix), Map.of("switch", tor));
+  }
+
+  private static Tuple attached(Prefix prefix) {
+    return Tuple.of("attached", Map.of("prefix", prefix), Map.of());
+  }
+
+  private void list(double second, int rack, Prefix prefix, String tor) {
+    fabric.at(second).insert("inventory", listing(rack, prefix, tor), Source.INVENTORY);
+  }
+
+  private void unlist(double second, int rack) {
+    Tuple listing = listing(rack, rack(rack), "tor-" + rack);
+    fabric.at(second).add("inventory", Op.DELETE, listing, Source.INVENTORY);
+  }
+
+  /** Rack 0's subnet goes to tor-1, or rack 2's to tor-3. */
+  private void rewire(double second, int rack) {
+    String from = "tor-" + rack;
+    String to = "tor-" + (rack + 1);
+    fabric.at(second).add(from, Op.DELETE, attached(rack(rack)), Source.INVENTORY);
+    fabric.insert(to, attached(rack(rack)), Source.INVENTORY);
+    fabric.insert(to, route("main", rack(rack), "local", ""), Source.INVENTORY);
+    for (String agg : List.of("agg-" + rack / 2 + "-0", "agg-" + rack / 2 + "-1")) {
+      fabric.insert(agg, member(rack, to), Source.INVENTORY);
+      fabric.add(agg, Op.DELETE, member(rack, from), Source.INVENTORY);
+    }
+  }
+
+  private RecordId block(double second, String device, Prefix dst) {
+    RecordId line = fabric.at(second).addLine(12);
+    fabric.derive(device, deny(dst, 0), line);
+    return line;
+  }
+
+  private void listTheOutsideAsRack99() {
+    list(0, 99, Prefix.ANY_V4, "agg-0-0");
+    fabric.insert("agg-0-0", attached(Prefix.ANY_V4), Source.INVENTORY);
+    fabric.insert("agg-0-0", route("main", Prefix.ANY_V4, "local", ""), Source.INVENTORY);
+    fabric.insert("tor-0", route("main", Prefix.ANY_V4, "next", "agg-0-0"), Source.INVENTORY);
+  }
+
+  private Answer ask(String dst, double since) {
+    return new Diagnoser()
+        .why(fabric.through(110), Question.of("0", dst).during(instant(since), instant(100)));
+  }
+
+  private static void assertBegan(Answer answer, double second, RecordId line) {
+    assertComplete(answer, CauseRelation.SINGLE, line);
+    assertThat(answer.verdict()).isEqualTo(Verdict.CAUSE);
+    assertThat(answer.loss().began()).isEqualTo(instant(second));
+    assertThat(answer.trigger().vertex()).isEqualTo(line);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 35, 50})
+  void aRackThatIsRecordedAgainKeepsTheDropsOfClientsThatGaveUp(int since) {
+    RecordId line = shut(10, "tor-2", 443);
+    drop("tor-2", 0, 10, 0);
+    drop("tor-2", 10, 30, 500);
+    drop("tor-2", 30, 105, 0);
+    list(40, 2, rack(2), "tor-2");
+
+    assertBegan(whySince(since), 10, line);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 35, 50})
+  void norDoesAnOutageBeginAgainWhenItsRackIsRemovedAndWrittenBack(int since) {
+    RecordId line = block(10, "tor-2", rack(2));
+    unlist(40, 0);
+    list(40.2, 0, rack(0), "tor-0");
+
+    assertBegan(whySince(since), 10, line);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 5", "0, 15", "0, 35", "2, 5", "2, 15", "2, 35"})
+  void anOutageIsFollowedBackAcrossAMove(int rack, int since) {
+    RecordId line = block(10, "agg-0-0", rack(2));
+    rewire(20, rack);
+    list(20, rack, rack(rack), "tor-" + (rack + 1));
+
+    assertBegan(whySince(since), 10, line);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 15, 35})
+  void aMoveToASwitchThatDeniesBeginsAnOutage(int since) {
+    RecordId line = block(10, "tor-1", rack(2));
+    rewire(20, 0);
+    list(20, 0, rack(0), "tor-1");
+
+    Answer answer = whySince(since);
+
+    assertComplete(answer, CauseRelation.SINGLE, line);
+    assertThat(answer.verdict()).isEqualTo(Verdict.CAUSE);
+    assertThat(answer.loss().began()).isEqualTo(instant(20));
+  }
+
+  @Test
+  void aMoveAwayFromOneEndsIt() {
+    block(10, "tor-0", rack(2));
+    rewire(20, 0);
+    list(20, 0, rack(0), "tor-1");
+
+    assertThat(whySince(5).loss().ended()).isEqualTo(instant(20));
+    assertThat(whySince(35).verdict()).isEqualTo(Verdict.NO_FAULT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {15, 40})
+  void aRackThatCameAfterARestartOfTheInventoryHadNoOutageBefore(int since) {
+    unlist(1, 2);
+    fabric.at(4).restate("inventory", _ -> true);
+    block(10, "tor-0", rack(2));
+    list(30, 2, rack(2), "tor-2");
+
+    assertThat(whySince(since).loss().began()).isEqualTo(instant(30));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {15, 40})
+  void norHadOneThatTheRestartLeftOut(int since) {
+    fabric.at(4).restate("inventory", tuple -> !tuple.equals(listing(2, rack(2), "tor-2")));
+    block(10, "tor-0", rack(2));
+    list(30, 2, rack(2), "tor-2");
+
+    assertThat(whySince(since).loss().began()).isEqualTo(instant(30));
+  }
+
+  @Test
+  void theOutageOfARackThatHasLeftWasNotTheOutsides() {
+    listTheOutsideAsRack99();
+    block(10, "tor-0", rack(2));
+    fabric.underive("tor-0", deny(rack(2), 0), fabric.at(20).removeLine(12));
+    unlist(30, 2);
+
+    assertThat(ask("99", 5).verdict()).isEqualTo(Verdict.NO_FAULT);
+  }
+
+  @Test
+  void theOutsidesOutageStaysItsOwnWhenARackTakesThoseAddresses() {
+    listTheOutsideAsRack99();
+    RecordId line = block(10, "tor-0", rack(7));
+    list(30, 7, rack(7), "tor-3");
+
+    Answer answer = ask("99", 5);
+
+    assertBegan(answer, 10, line);
+    assertThat(answer.loss().ended()).isEqualTo(instant(30));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 20, 50})
+  void racksThatComeAndGoInsideItDoNotRestartAnOutageOfAllTheOutside(int since) {
+    listTheOutsideAsRack99();
+    RecordId line = block(10, "tor-0", Prefix.ANY_V4);
+    list(30, 7, rack(7), "tor-3");
+    unlist(40, 2);
+
+    Answer answer = ask("99", since);
+
+    assertBegan(answer, 10, line);
+    assertThat(answer.loss().share()).isEqualTo(1);
+  }
+
+  @Test
+  void theWindowOfAnAddressBeginsWhenItsRackGotIt() {
+    block(10, "tor-0", rack(2));
+    fabric.underive("tor-0", deny(rack(2), 0), fabric.at(20).removeLine(12));
+    unlist(30, 2);
+    rewire(30, 2);
+    list(30, 3, rack(2), "tor-3");
+
+    Answer answer = ask("10.0.2.9", 5);
+
+    assertThat(answer.verdict()).isEqualTo(Verdict.NO_FAULT);
+    assertThat(answer.window().since()).isEqualTo(instant(30));
+  }
+
+  @Test
+  void alsoIfItWasTheOutsidesBefore() {
+    listTheOutsideAsRack99();
+    unlist(1, 2);
+    list(30, 2, rack(2), "tor-2");
+
+    assertThat(ask("10.0.2.9", 5).window().since()).isEqualTo(instant(30));
+  }
+}

@@ -36,9 +36,9 @@ final class FilterHistory {
       """;
   private static final List<Integer> PORTS = List.of(443, 80, 22, 8080, 5432);
   private static final int UNNAMED_PORT = 9999;
-  private static final int SERVER = 2;
+  static final int SERVER = 2;
   private static final int IDLE_HOST = 200;
-  private static final int LONE_HOST = 77;
+  static final int LONE_HOST = 77;
 
   /** The packets to one port of one host. */
   record Kind(int host, int port) {
@@ -92,15 +92,25 @@ final class FilterHistory {
   private final SplittableRandom random;
   private final RuleApp app;
   private final boolean packetsRecorded;
+  private final NeutralChange neutral;
+  private int neutralAt;
   private int linkFails = Integer.MAX_VALUE;
 
   FilterHistory(long seed) {
+    this(seed, NeutralChange.NONE);
+  }
+
+  /** The same edits and packets as without that change. */
+  FilterHistory(long seed, NeutralChange neutral) {
+    this.neutral = neutral;
+    neutralAt = neutral.isOld() ? 0 : 3 + 10 * new SplittableRandom(~seed).nextInt(9);
     random = new SplittableRandom(seed);
     filteredFromTheStart = random.nextBoolean();
     counted = random.nextInt(4) > 0;
     packetsRecorded = counted && random.nextBoolean();
     fabric = new TinyFabric(filteredFromTheStart ? 0 : 10);
-    app = new RuleApp(fabric, PROGRAM);
+    app = new RuleApp(fabric, neutral.program());
+    passTo(0);
     chooseLoad();
     List<String> leaves =
         pick(List.of(List.of("tor-2"), List.of("tor-2"), List.of("tor-0", "tor-2"), List.of()));
@@ -117,8 +127,17 @@ final class FilterHistory {
         .boxed()
         .toList()
         .forEach(tenth -> change(10 * tenth, leaves.isEmpty() ? "tor-2" : pick(leaves)));
+    passTo(END);
     for (int second = 0; counted && second < END + 5; second++) {
       send(second);
+    }
+  }
+
+  /** A device records in order of time. */
+  private void passTo(int second) {
+    if (neutralAt <= second) {
+      neutral.apply(fabric.at(neutralAt), app, neutralAt);
+      neutralAt = Integer.MAX_VALUE;
     }
   }
 
@@ -145,6 +164,7 @@ final class FilterHistory {
   }
 
   private void change(int second, String leaf) {
+    passTo(second);
     List<Line> permits =
         linesAt(second).values().stream().filter(line -> line.action().equals("permit")).toList();
     List<Edit> later =
@@ -189,6 +209,7 @@ final class FilterHistory {
   }
 
   private void edit(int second, String name, Line after) {
+    passTo(second);
     Line before = linesAt(second).get(name);
     boolean again = edits.stream().anyMatch(e -> e.second() == second && e.name().equals(name));
     if (!again && second != linkFails && (after == null ? before != null : !after.equals(before))) {

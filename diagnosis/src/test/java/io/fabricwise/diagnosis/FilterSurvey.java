@@ -44,11 +44,15 @@ final class FilterSurvey {
     return String.join("\n", lines);
   }
 
+  static int windowStart(long seed) {
+    return seed % 3 == 0 ? 5 : (int) (5 + 10 * (seed / 3 % 9));
+  }
+
   static List<Ruling> ask(long seed) {
     FilterHistory edits = new FilterHistory(seed);
     History history = edits.fabric.through(END + 10);
     List<String> devices = edits.fabric.history.devices();
-    int since = seed % 3 == 0 ? 5 : (int) (5 + 10 * (seed / 3 % 9));
+    int since = windowStart(seed);
     FilterJudge judge = new FilterJudge(edits, since);
     String story = "seed %s, from %s: %s".formatted(seed, since, edits);
 

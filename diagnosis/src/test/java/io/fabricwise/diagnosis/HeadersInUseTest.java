@@ -171,8 +171,8 @@ class HeadersInUseTest extends FilterCase {
 
   @Test
   void aQuarantineAboveADenyOfPartOfARackMakesNoAllowList() {
-    app.put(0, entry("tor-2", 600, rack(2).host(9), 0, "deny"));
-    app.put(0, entry("tor-2", 1, Prefix.parse("10.0.2.0/25"), 0, "deny"));
+    app.put(2, entry("tor-2", 600, rack(2).host(9), 0, "deny"));
+    app.put(2, entry("tor-2", 1, Prefix.parse("10.0.2.0/25"), 0, "deny"));
     drop("tor-2", 0, 105, 0);
 
     assertThat(whySince(5).context().unused()).isEmpty();

@@ -1,26 +1,28 @@
 package io.fabricwise.diagnosis;
 
-import io.fabricwise.model.Op;
-import java.util.List;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.fabricwise.model.RecordId;
-import io.fabricwise.model.answer.Answer;
-import io.fabricwise.model.Prefix;
-import io.fabricwise.model.answer.Question;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
-import io.fabricwise.model.answer.Verdict;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.fabricwise.model.answer.CauseRelation;
-import java.util.Map;
-import io.fabricwise.model.Tuple;
-import io.fabricwise.model.Source;
+import static io.fabricwise.diagnosis.TinyFabric.deny;
+import static io.fabricwise.diagnosis.TinyFabric.instant;
+import static io.fabricwise.diagnosis.TinyFabric.member;
+import static io.fabricwise.diagnosis.TinyFabric.rack;
 import static io.fabricwise.diagnosis.TinyFabric.route;
 import static org.assertj.core.api.Assertions.assertThat;
-import static io.fabricwise.diagnosis.TinyFabric.rack;
-import static io.fabricwise.diagnosis.TinyFabric.member;
-import static io.fabricwise.diagnosis.TinyFabric.instant;
-import static io.fabricwise.diagnosis.TinyFabric.deny;
+
+import io.fabricwise.model.Op;
+import io.fabricwise.model.Prefix;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Source;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.CauseRelation;
+import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.answer.Verdict;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** What the inventory says later changes nothing of what it said before. */
 class InventoryChangesTest extends FilterCase {
   private static Tuple listing(int rack, Prefix prefix, String tor) {

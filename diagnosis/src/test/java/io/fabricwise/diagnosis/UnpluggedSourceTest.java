@@ -1,23 +1,25 @@
 package io.fabricwise.diagnosis;
 
-import io.fabricwise.model.Source;
-import io.fabricwise.model.RecordId;
-import java.util.Map;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.fabricwise.model.answer.RootCause;
-import org.junit.jupiter.api.Test;
-import io.fabricwise.model.answer.Answer;
-import io.fabricwise.model.Prefix;
-import io.fabricwise.model.answer.Question;
-import java.util.List;
-import io.fabricwise.model.answer.Verdict;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.fabricwise.model.answer.CauseRelation;
-import io.fabricwise.model.Tuple;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
-import static io.fabricwise.diagnosis.TinyFabric.rack;
 import static io.fabricwise.diagnosis.TinyFabric.portDown;
+import static io.fabricwise.diagnosis.TinyFabric.rack;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.model.Prefix;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Source;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.CauseRelation;
+import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.answer.RootCause;
+import io.fabricwise.model.answer.Verdict;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** A rack whose ports are down sends nothing into the fabric. */
 class UnpluggedSourceTest extends CauseCase {
   UnpluggedSourceTest() {

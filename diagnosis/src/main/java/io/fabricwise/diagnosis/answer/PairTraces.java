@@ -2,6 +2,7 @@ package io.fabricwise.diagnosis.answer;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multimaps;
 import io.fabricwise.diagnosis.loss.Scope;
@@ -29,7 +30,9 @@ import io.fabricwise.rules.forwarding.HeaderSet;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -68,15 +71,17 @@ public final class PairTraces {
   private static Known<PairTrace> trace(Scope scope, long time) {
     List<PathHistory> there =
         scope.paths().paths().stream().filter(path -> !path.during(time, time).isEmpty()).toList();
-    List<PathHistory> back =
-        there.stream()
-            .map(path -> new PathHistory(scope.history(), path.flow().reversed(), time, time))
-            .toList();
+    Known<List<WayBack.Replies>> replies = WayBack.of(scope, there, time);
+    Map<PathHistory, Double> back = new LinkedHashMap<>();
+    for (WayBack.Replies some : replies.value()) {
+      back.put(new PathHistory(scope.history(), some.flow(), time, time), some.share());
+    }
     PairPaths both =
         new PairPaths(
-            Stream.concat(there.stream(), back.stream()).toList(), scope.paths().unrouted());
-
+            Stream.concat(there.stream(), back.keySet().stream()).toList(),
+            scope.paths().unrouted());
     List<Lack> lacks = new ArrayList<>(both.lacks(time, time));
+    lacks.addAll(replies.lacks());
     both.during(time, time)
         .flatMap(phase -> phase.unmodelled().stream())
         .forEach(place -> lacks.add(Lack.of(place.device(), Reason.UNMODELLED)));
@@ -95,23 +100,23 @@ public final class PairTraces {
             scope.lagging(switches, missing, time),
             Times.instant(time),
             scope.pair(),
-            ways(there, time),
+            ways(Maps.toMap(there, _ -> 1.0 / there.size()), time),
             ways(back, time),
             new CaveatRecords(scope, new Ancestry(scope.history()), switches, time).unseen()),
         lacks);
   }
 
   /** Losses come first, and within them the largest. */
-  private static List<Way> ways(List<PathHistory> paths, long time) {
-    return paths.stream()
-        .flatMap(path -> ways(path, time, paths.size()))
+  private static List<Way> ways(Map<PathHistory, Double> shares, long time) {
+    return shares.entrySet().stream()
+        .flatMap(each -> ways(each.getKey(), time, each.getValue(), shares.size()))
         .sorted(
             Comparator.comparing((Way way) -> way.outcome() == Outcome.DELIVERED)
                 .thenComparing(Way::share, Comparator.reverseOrder()))
         .toList();
   }
 
-  private static Stream<Way> ways(PathHistory path, long time, int classes) {
+  private static Stream<Way> ways(PathHistory path, long time, double weight, int classes) {
     Endings endings = new Endings(path.flow().tracer(path.tablesAt(time)).trace());
     // The rest only seem lost: they leave the fabric, or meet tables that were never recorded.
     Set<Site> losing =
@@ -133,7 +138,7 @@ public final class PairTraces {
               List<String> devices =
                   new ArrayList<>(Lists.transform(first.hops(), Decision::device));
               like.loop().stream().limit(1).forEach(devices::add);
-              double share = group.getValue().stream().mapToDouble(Branch::share).sum() / classes;
+              double share = group.getValue().stream().mapToDouble(Branch::share).sum() * weight;
               return new Way(
                   devices,
                   like.outcome(),

@@ -9,7 +9,6 @@ import io.fabricwise.diagnosis.timeline.Outage;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.model.history.Reason;
-import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.HeaderSet;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -51,7 +50,7 @@ record Choice(
         List<List<Outage>> groups = outages.byBeginning(subject);
         List<Outage> doubtful =
             groups.reversed().stream()
-                .filter(group -> !use(group).lacks().isEmpty())
+                .filter(group -> !use(group).lacks().isEmpty() || isIdle(group))
                 .findFirst()
                 .orElse(null);
         if (doubtful == null) {
@@ -91,6 +90,10 @@ record Choice(
           doubts);
     }
 
+    private boolean isIdle(List<Outage> group) {
+      return group.size() < outages.faults().size() && group.stream().allMatch(outages::isIdle);
+    }
+
     /** A switch counts all its denies together, so its drops may be none of these outages'. */
     private Known<Use> use(List<Outage> group) {
       long moment = Math.min(until, Collections.max(group, Outage.BY_END).to() - 1);
@@ -103,14 +106,14 @@ record Choice(
           use.value(),
           use.lacks().stream()
               .filter(lack -> lack.missing().reason() == Reason.UNRECORDED)
-              .filter(_ -> lost.stream().allMatch(branch -> branch.outcome() == Outcome.ACL_DENY))
+              .filter(_ -> lost.stream().allMatch(Branch::isBlocked))
               .toList());
     }
 
     private List<Outage> latest(List<Outage> among, Set<Outage> superseded) {
       List<Outage> last = outages.last(among);
       List<Outage> broke = among.stream().filter(Outage::onceWorked).toList();
-      if (!broke.isEmpty() && last.stream().allMatch(it -> isBackground(it, since, until))) {
+      if (!broke.isEmpty() && last.stream().allMatch(outages::isStanding)) {
         last = outages.last(broke);
       }
       List<List<Outage>> groups = outages.byBeginning(last);
@@ -185,12 +188,5 @@ record Choice(
                   (it.from() <= since || it.neverWorked())
                       && it.headerClass().isAllLost(Math.max(it.from(), before), moment));
     }
-  }
-
-  /** Whether it has taken all its class's packets since the records began. */
-  static boolean isBackground(Outage outage, long since, long until) {
-    return outage.isOpen()
-        && outage.neverWorked()
-        && outage.headerClass().isAllLost(Math.max(since, outage.from()), until);
   }
 }

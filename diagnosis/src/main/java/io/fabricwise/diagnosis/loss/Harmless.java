@@ -40,7 +40,7 @@ public record Harmless(
 
   private static HeaderSet forAllHosts(List<Branch> denies) {
     List<HeaderSpace> parts = new ArrayList<>();
-    for (Branch deny : denies) {
+    for (Branch deny : denies.stream().filter(Branch::isFiltered).toList()) {
       Tuple entry = deny.last().matched().getLast().tuple();
       deny.sent().parts().stream()
           .filter(part -> !part.isEveryService())

@@ -5,15 +5,15 @@ import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.counts.Run;
 import io.fabricwise.diagnosis.loss.counts.SomeHeaders;
 import io.fabricwise.diagnosis.loss.counts.UnexplainedLoss;
+import io.fabricwise.diagnosis.loss.tables.FlowClass;
 import io.fabricwise.diagnosis.loss.tables.Leak;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.loss.tables.Spell;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.diagnosis.timeline.Outage;
-import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.history.Reason;
-import io.fabricwise.model.packet.Outcome;
+import io.fabricwise.rules.forwarding.HeaderSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -132,11 +132,9 @@ public final class Losses {
         : unexplained.outlasts(run, fault.ended());
   }
 
-  /** Whether filters have shut the same headers from the start, and so must hide no outage. */
+  /** Whether it is as old as the records, and so must hide no outage. */
   private boolean isBackground(Spell fault) {
-    return scope.isWholePair()
-        && outages.faults().stream().allMatch(Outage::neverWorked)
-        && fault.failingAt(until).stream().allMatch(branch -> branch.outcome() == Outcome.ACL_DENY);
+    return scope.isWholePair() && fault.outages().stream().allMatch(outages::isStanding);
   }
 
   /** What could hide a later loss, or change the latest. What came before it cannot. */
@@ -298,6 +296,13 @@ public final class Losses {
         .filter(path -> !path.during(time, time).isEmpty())
         .filter(path -> !path.at(time).passing().isEmpty() || !passing.isStarting(path, time))
         .toList();
+  }
+
+  /** What a question about some other pair's flow classes would call unused at the window's end. */
+  public HeaderSet unusedAmong(List<FlowClass> flows) {
+    Scope other = scope.about(flows, span());
+    Outages theirs = new Outages(other, ancestry, other.span(), (_, _, _) -> false);
+    return Outage.headers(theirs.unused().stream().filter(Outage::isOpen).toList());
   }
 
   public Scope scope() {

@@ -1,6 +1,8 @@
 package io.fabricwise.diagnosis.loss;
 
-import io.fabricwise.diagnosis.loss.counts.PairCounts;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import io.fabricwise.diagnosis.loss.counts.Traffic;
 import io.fabricwise.diagnosis.loss.counts.Use;
 import io.fabricwise.diagnosis.loss.tables.Origins;
@@ -17,11 +19,8 @@ import io.fabricwise.diagnosis.timeline.Timeline;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.model.StateRecord;
-import io.fabricwise.model.Tuple;
 import io.fabricwise.model.history.Reason;
-import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.HeaderSet;
-import io.fabricwise.rules.forwarding.HeaderSpace;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -34,6 +33,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -41,20 +41,25 @@ import java.util.stream.Stream;
  * The outages that a window shows, each followed back to its beginning, and which belong together.
  */
 public final class Outages {
+  /** So many of the outages that ended before the window are asked whether they did harm. */
+  private static final int MOST_PAST = 16;
+
   private final Scope scope;
   private final Ancestry ancestry;
   private final RecordedForwarding.Passing passing;
   private final long since;
   private final long until;
   private final long floor;
-  private final Map<HeaderClass, Known<Use>> uses = new HashMap<>();
+  private final HeaderUse headerUse;
+  private final List<Timeline> timelines = new ArrayList<>();
   private final Map<Outage, Long> made = new HashMap<>();
   private final Map<List<Outage>, Spell> spells = new HashMap<>();
   private final IdentityHashMap<Spell, Known<Spell.Ending>> endings = new IdentityHashMap<>();
-  private final Map<Long, Traffic> traffic = new HashMap<>();
+
   private final List<Outage> all = new ArrayList<>();
   private final List<Outage> faults = new ArrayList<>();
   private final List<Outage> unused = new ArrayList<>();
+  private final Supplier<List<Outage>> unusedBefore = Suppliers.memoize(this::findUnusedBefore);
 
   Outages(Scope scope, Ancestry ancestry, Scope.Span span, RecordedForwarding.Passing passing) {
     this.scope = scope;
@@ -62,21 +67,32 @@ public final class Outages {
     this.passing = passing;
     since = span.since();
     until = span.until();
+    headerUse = new HeaderUse(scope, until);
     floor =
         scope.paths().paths().stream()
             .mapToLong(it -> it.keptFrom(span.until()))
             .reduce(0, Math::max);
     for (Forwarding each :
         RecordedForwarding.of(scope.history(), scope.paths(), passing, since, until)) {
-      all.addAll(shown(followedBack(new Timeline(each))));
+      timelines.add(followedBack(new Timeline(each)));
+      all.addAll(shown(timelines.getLast()));
     }
     all.sort(Outage.BY_END);
-    all.forEach(outage -> (isUnused(outage.headerClass()) ? unused : faults).add(outage));
+    all.forEach(it -> (isUnused(it.headerClass()) && !leavesNothing(it) ? unused : faults).add(it));
+  }
+
+  /** Whether filters, each of which may be routine, shut all that is asked about while it lasts. */
+  private boolean leavesNothing(Outage outage) {
+    List<Outage> beside =
+        at(outage.from()).stream()
+            .filter(it -> it.to() >= outage.to() && isUnused(it.headerClass()))
+            .toList();
+    return Outage.headers(beside).contains(scope.headers());
   }
 
   /** What the intervals show that begin before a time. */
   public Traffic traffic(long countedUntil) {
-    return traffic.computeIfAbsent(countedUntil, end -> new Traffic(scope.counts(), end));
+    return headerUse.traffic(countedUntil);
   }
 
   /** What a sweep has left of the window dates an outage, but shows none that ended there. */
@@ -117,87 +133,34 @@ public final class Outages {
     return use(some).value() == Use.UNUSED;
   }
 
-  /** Without this, one rule against telnet would make every pair's answer "never worked". */
   private Known<Use> use(HeaderClass some) {
-    return uses.computeIfAbsent(some, this::findUse);
-  }
-
-  private Known<Use> findUse(HeaderClass some) {
-    if (scope.namesPort() || shutting(some).isEmpty()) {
-      return Known.fully(Use.UNKNOWN);
-    }
-    List<Outage> own =
-        shown(some.timeline()).stream().filter(it -> it.headerClass().equals(some)).toList();
-    Known<Use> counted = use(own, some.headers());
-    // What has always been shut broke nothing. It takes no long silence to clear it, only a pair
-    // that works and has lost no packet to it.
-    return counted.equals(Known.fully(Use.UNKNOWN))
-            && own.stream()
-                .allMatch(
-                    it ->
-                        it.neverWorked()
-                            && traffic(PairCounts.closedBy(until))
-                                .showsDelivery(it.from(), it.to()))
-        ? Known.fully(Use.UNUSED)
-        : counted;
+    return headerUse.of(
+        shown(some.timeline()).stream().filter(it -> it.headerClass().equals(some)).toList());
   }
 
   /** What the counts show of some headers, while they were lost in these outages. */
   Known<Use> use(List<Outage> outages, HeaderSet headers) {
-    long from = outages.stream().mapToLong(Outage::earliest).min().orElseThrow();
-    return traffic(PairCounts.closedBy(until))
-        .use(headers, from, Collections.max(outages, Outage.BY_END).to());
+    return headerUse.counted(outages, headers);
   }
 
-  /** The denies by which a filter first shut a class's service, or left it off an allow-list. */
+  /** See {@link HeaderUse#isIdle}. */
+  boolean isIdle(Outage outage) {
+    return headerUse.isIdle(outage);
+  }
+
+  /** Whether it has taken all its class's packets, or blocked some, since the records began. */
+  boolean isStanding(Outage outage) {
+    HeaderClass own = outage.headerClass();
+    return outage.isOpen()
+        && outage.neverWorked()
+        && (own.isAllLost(Math.max(since, outage.from()), until)
+            || (outage.from() == own.segments().getFirst().from()
+                && lost(own, until).stream().allMatch(Branch::isBlocked)));
+  }
+
+  /** The routine entries that first shut a class. */
   public List<Branch> shutting(HeaderClass some) {
-    return denials(some).findFirst().orElse(List.of());
-  }
-
-  /** The same for each time that the denies changed. */
-  private static Stream<List<Branch>> denials(HeaderClass some) {
-    Timeline timeline = some.timeline();
-    HeaderSet others = timeline.headersBut(Set.of(some));
-    return some.segments().stream()
-        .filter(segment -> !segment.fate().sites().isEmpty())
-        .map(
-            segment ->
-                lost(some, segment.from()).stream()
-                    .filter(it -> isSelective(it, timeline, segment.from()))
-                    .toList())
-        .filter(denies -> !denies.isEmpty())
-        .map(denies -> Spell.without(others, denies));
-  }
-
-  /**
-   * A deny is an allow-list's if its switch lets through some of the pair's headers between its
-   * prefixes, or did until its last permit went. One that takes them all is meant for somebody.
-   */
-  private static boolean isSelective(Branch branch, Timeline timeline, long time) {
-    return branch.outcome() == Outcome.ACL_DENY
-        && (!hasAllServicesOf(timeline.headers(), branch.headers())
-            || sparesSome(branch, timeline, time)
-            || sparesSome(branch, timeline, time - 1));
-  }
-
-  /** A question about one protocol is about all that a deny of that protocol takes. */
-  private static boolean hasAllServicesOf(HeaderSpace asked, HeaderSpace denied) {
-    return denied.protocols().equals(asked.protocols()) && denied.ports().equals(asked.ports());
-  }
-
-  private static boolean sparesSome(Branch deny, Timeline timeline, long time) {
-    Tuple entry = deny.last().matched().getLast().tuple();
-    HeaderSet covered =
-        new HeaderSet(List.of(timeline.headers()))
-            .intersection(
-                new HeaderSet(
-                    List.of(timeline.headers().between(entry.prefix("src"), entry.prefix("dst")))));
-    List<Branch> denied =
-        timeline.lostAt(time).stream()
-            .filter(it -> it.outcome() == Outcome.ACL_DENY && it.at().equals(deny.at()))
-            .toList();
-    return denied.stream().anyMatch(it -> it.site().equals(deny.site()))
-        && !Branch.sent(denied).contains(covered);
+    return Iterables.getFirst(headerUse.routineBlocks(some), List.of());
   }
 
   static List<Branch> lost(HeaderClass some, long time) {
@@ -206,29 +169,41 @@ public final class Outages {
         .toList();
   }
 
-  /** The filters of unused headers, and those of some outages that are taken to be of such. */
+  /**
+   * The filters of unused headers, and those of some outages that are taken to be of such. An undo
+   * may bring back one that went before the window began.
+   */
   Harmless harmless(List<Outage> supposed) {
     List<Branch> idle =
-        Stream.concat(unused.stream(), supposed.stream())
+        Streams.concat(unused.stream(), supposed.stream(), unusedBefore.get().stream())
             .map(Outage::headerClass)
             .distinct()
-            .flatMap(some -> denials(some).flatMap(List::stream))
+            .flatMap(some -> headerUse.routineBlocks(some).stream().flatMap(List::stream))
             .toList();
     // That a class is in use does not say on which of its ports.
     List<Branch> used =
         shutting(faults.stream().filter(it -> use(it.headerClass()).value() == Use.IN_USE)).stream()
             .filter(_ -> !idle.isEmpty())
             .filter(
-                deny ->
-                    traffic(PairCounts.closedBy(until)).use(deny.sent(), since, until).value()
-                        == Use.IN_USE)
+                deny -> headerUse.traffic().use(deny.sent(), since, until).value() == Use.IN_USE)
             .toList();
     Map<HeaderSet, Boolean> asked = new HashMap<>();
-    return Harmless.of(idle, used, part -> asked.computeIfAbsent(part, this::isIdle));
+    return Harmless.of(idle, used, part -> asked.computeIfAbsent(part, this::isUnusedPart));
+  }
+
+  private List<Outage> findUnusedBefore() {
+    Set<HeaderClass> judged = all.stream().map(Outage::headerClass).collect(Collectors.toSet());
+    return timelines.stream()
+        .flatMap(timeline -> timeline.outages().stream())
+        .filter(outage -> !judged.contains(outage.headerClass()))
+        .sorted(Outage.BY_END.reversed())
+        .limit(MOST_PAST)
+        .filter(headerUse::wasUnused)
+        .toList();
   }
 
   /** Whether nobody uses a part of what is lost, though somebody uses the rest. */
-  private boolean isIdle(HeaderSet part) {
+  private boolean isUnusedPart(HeaderSet part) {
     List<Outage> theirs =
         faults.stream().filter(it -> it.headerClass().headers().overlaps(part)).toList();
     return theirs.stream().anyMatch(it -> use(it.headerClass()).value() == Use.IN_USE)

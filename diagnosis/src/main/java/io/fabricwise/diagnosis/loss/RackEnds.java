@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class RackEnds {
   private final Question question;
   private final List<List<Rack>> pairs;
- private final long since;
+  private final long since;
 
   RackEnds(Question question, List<Rack> sources, List<Rack> destinations) {
     this.question = question;
@@ -46,7 +46,10 @@ final class RackEnds {
   }
 
   private static long handedOver(List<Rack> found, int number) {
-    return found.stream().filter(rack -> rack.number() != number).mapToLong(Rack::to).reduce(0, Math::max);
+    return found.stream()
+        .filter(rack -> rack.number() != number)
+        .mapToLong(Rack::to)
+        .reduce(0, Math::max);
   }
 
   /** Before this an address of the question was another rack's, and its packets another pair's. */

@@ -1,22 +1,24 @@
 package io.fabricwise.diagnosis.read;
 
-import io.fabricwise.model.Prefix;
-import com.google.common.collect.TreeRangeSet;
-import io.fabricwise.rules.forwarding.AddressSet;
-import java.util.ArrayList;
-import java.util.NavigableMap;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.fabricwise.model.Prefix;
+import io.fabricwise.rules.forwarding.AddressSet;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import com.google.common.collect.RangeSet;
+import java.util.NavigableMap;
 import java.util.TreeMap;
-import static java.util.Objects.requireNonNull;
+
 /** Some addresses of a rack's prefix that no rack with a longer one has over {@code [from, to)}. */
 record AddressTenure(AddressSet addresses, long from, long to) {
   /**
-   * The addresses that none of the inner racks ever has come first, and last as long as the listing.
-   * So racks that come and go do not cut an outage of the rest.
+   * The addresses that none of the inner racks ever has come first, and last as long as the
+   * listing. So racks that come and go do not cut an outage of the rest.
    *
    * @param writtenBy the inner racks that were listed by then are as old as this one
    */
@@ -37,7 +39,8 @@ record AddressTenure(AddressSet addresses, long from, long to) {
       holders.forEach(each -> free.removeAll(requireNonNull(taken.get(each))));
       for (Range<Long> span : free.asRanges()) {
         AddressSet.of(prefix)
-            .without(taken.tailMap(prefix, false).keySet().stream().takeWhile(prefix::contains).toList())
+            .without(
+                taken.tailMap(prefix, false).keySet().stream().takeWhile(prefix::contains).toList())
             .map(own -> new AddressTenure(own, span.lowerEndpoint(), span.upperEndpoint()))
             .ifPresent(all::add);
       }

@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiPredicate;
 
 /** A tuple that the inventory lists over {@code [from, to)}, with its last record in that time. */
 record Listed(StateRecord record, long from, long to) {
@@ -24,8 +23,7 @@ record Listed(StateRecord record, long from, long to) {
   }
 
   /** Each key's listings are in order. */
-  static List<Listed> in(
-      Result<StateRecord> found, long since, long until) {
+  static List<Listed> in(Result<StateRecord> found, long since, long until) {
     Coverage coverage = found.coverage();
     List<Listed> all = new ArrayList<>();
     Map<Tuple.Key, StateRecord> live = new LinkedHashMap<>();
@@ -56,8 +54,8 @@ record Listed(StateRecord record, long from, long to) {
   }
 
   /**
-   * One listing for as long as a key is listed, whatever its value. An inventory that is emptied and
-   * written again takes a moment, which is no break.
+   * One listing for as long as a key is listed, whatever its value. An inventory that is emptied
+   * and written again takes a moment, which is no break.
    */
   static List<Listed> unbroken(List<Listed> listings) {
     List<Listed> all = new ArrayList<>();

@@ -17,7 +17,6 @@ import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Result;
-import io.fabricwise.rules.forwarding.AddressSet;
 import io.fabricwise.rules.forwarding.EntryCheck;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -66,7 +65,7 @@ final class RackListings {
     this.since = since;
     this.until = until;
     this.wanted = wanted;
- remarks = new Remarks(history);
+    remarks = new Remarks(history);
     for (int i = 0; i < wanted.size(); i++) {
       coverages.add(results.get(i).coverage());
       found.add(holding(wanted.get(i).overlapping("prefix"), racks(results.get(i), since)));
@@ -86,7 +85,8 @@ final class RackListings {
 
     List<Result<StateRecord>> near = more.subList(0, rackReads);
     near.stream()
-        .flatMap(result -> racks(result, earliest).stream()).distinct()
+        .flatMap(result -> racks(result, earliest).stream())
+        .distinct()
         .forEach(rack -> byPrefix.computeIfAbsent(prefix(rack), _ -> new ArrayList<>()).add(rack));
     versions =
         Multimaps.index(

@@ -51,4 +51,7 @@ public interface Forwarding {
    * Whether a branch's packets would be lost from its last switch on, were it not for some sites.
    */
   boolean wouldLose(Branch branch, long time, Set<Site> without);
+
+  /** Whether a switch's entries would drop all of some headers at a moment, were they to arrive. */
+  boolean blocksAll(String device, HeaderSpace arriving, long time);
 }

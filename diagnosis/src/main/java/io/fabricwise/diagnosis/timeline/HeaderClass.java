@@ -46,6 +46,10 @@ public final class HeaderClass {
     return segments;
   }
 
+  public boolean wasDeliveredBefore(long time) {
+    return firstDelivery < time;
+  }
+
   /** Unknown outside the timeline. */
   public Fate at(long time) {
     int index = indexAt(time);

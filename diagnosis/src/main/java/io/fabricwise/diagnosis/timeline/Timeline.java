@@ -79,6 +79,16 @@ public final class Timeline {
     return forwarding.wouldLose(branch, time, without);
   }
 
+  /** See {@link Forwarding#blocksAll}. */
+  public boolean blocksAll(String device, HeaderSpace arriving, long time) {
+    return forwarding.blocksAll(device, arriving, time);
+  }
+
+  /** Whether nothing can be known of the time before it. */
+  public boolean isLongest() {
+    return forwarding.isWhole() || forwarding.longer().isEmpty();
+  }
+
   private Optional<Forwarding.Step> stepAt(long time) {
     int found = Collections.binarySearch(Lists.transform(steps, Forwarding.Step::from), time);
     int index = found >= 0 ? found : -found - 2;

@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.trace;
 
-import java.util.ArrayList;
 import static io.fabricwise.model.Checks.check;
 
 import io.fabricwise.model.Prefix;
@@ -11,6 +10,7 @@ import io.fabricwise.rules.forwarding.AddressSet;
 import io.fabricwise.rules.forwarding.Decision;
 import io.fabricwise.rules.forwarding.Entry;
 import io.fabricwise.rules.forwarding.Location;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -29,7 +29,8 @@ public record Endpoint(
     AddressSet addresses,
     List<Prefix> enclosing,
     List<Attachment> attachments,
-    Optional<Changing> further, Optional<Changing> moves) {
+    Optional<Changing> further,
+    Optional<Changing> moves) {
 
   /** Those that are up share the rack's packets by their weights. */
   public record Attachment(Location at, double weight) {
@@ -39,8 +40,8 @@ public record Endpoint(
   }
 
   /**
-   * A rack's {@code attachment} tuples, or its {@code rack} tuple. A trace reads them as a table, so that a loss is followed
-   * across a change to them as across any other.
+   * A rack's {@code attachment} tuples, or its {@code rack} tuple. A trace reads them as a table,
+   * so that a loss is followed across a change to them as across any other.
    *
    * @param switches those that they name in the span that is asked about
    * @param writtenBy those recorded by then were written with the rack, and are as old as it is

@@ -2,13 +2,14 @@ package io.fabricwise.diagnosis.trace;
 
 import com.google.common.collect.Lists;
 import io.fabricwise.model.Prefix;
-import java.util.ArrayList;
 import io.fabricwise.model.Relations;
-import io.fabricwise.rules.forwarding.Entry;
 import io.fabricwise.model.Tuple;
-import java.util.List;
 import io.fabricwise.model.history.KeyFilter;
+import io.fabricwise.rules.forwarding.Entry;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
+
 /** The ports by which a rack's packets enter a switch: its outlets to those addresses. */
 final class SourcePorts {
   private SourcePorts() {}
@@ -32,7 +33,13 @@ final class SourcePorts {
       List<Prefix> longer = known.stream().filter(it -> it.length() > own.length()).toList();
       // A port to the outside also has the source's addresses, but another way is closer to them.
       if (!rack.enclosing().contains(own)
-          && start.arrival.headers().sources().without(longer).filter(it -> it.overlaps(own)).isPresent()) {
+          && start
+              .arrival
+              .headers()
+              .sources()
+              .without(longer)
+              .filter(it -> it.overlaps(own))
+              .isPresent()) {
         Entry port = start.portDownTo(outlet.text("name"));
         if (port == null) {
           return List.of();
@@ -41,14 +48,22 @@ final class SourcePorts {
       }
     }
     // Hosts that have no outlet enter by a port that is not recorded.
-    boolean all = start.arrival.headers().sources().without(Lists.transform(outlets, it -> it.prefix("prefix")))
-        .isEmpty();
+    boolean all =
+        start
+            .arrival
+            .headers()
+            .sources()
+            .without(Lists.transform(outlets, it -> it.prefix("prefix")))
+            .isEmpty();
     return all ? down.stream().distinct().toList() : List.of();
   }
 
   private static List<Tuple> toSource(Stop start, String relation, TableSource tables) {
     KeyFilter source = KeyFilter.ALL.overlaps("prefix", start.arrival.headers().src());
-    return tables.read(List.of(new Probe(start.arrival.device(), relation, source))).getFirst().stream()
+    return tables
+        .read(List.of(new Probe(start.arrival.device(), relation, source)))
+        .getFirst()
+        .stream()
         .map(Entry::tuple)
         .toList();
   }

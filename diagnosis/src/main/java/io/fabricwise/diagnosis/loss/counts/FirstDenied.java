@@ -9,7 +9,6 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
-import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.HeaderSet;
 import java.util.List;
 import java.util.Optional;
@@ -45,8 +44,9 @@ final class FirstDenied {
         new Read.Select(
             deny.last().device(),
             deny.last().matched().getLast().tuple().relation(),
-            KeyFilter.ALL
-                .overlaps("src", flow.headers().src())
+            (deny.isFiltered()
+                    ? KeyFilter.ALL.overlaps("src", flow.headers().src())
+                    : KeyFilter.ALL)
                 .overlaps("dst", flow.headers().dst()),
             flow.from(),
             time);
@@ -73,7 +73,7 @@ final class FirstDenied {
 
   private static List<Branch> denies(List<Branch> failing, HeaderSet headers) {
     return failing.stream()
-        .filter(branch -> branch.outcome() == Outcome.ACL_DENY && branch.sent().overlaps(headers))
+        .filter(branch -> branch.isBlocked() && branch.sent().overlaps(headers))
         .toList();
   }
 }

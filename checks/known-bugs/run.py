@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Runs the scripts that show the issues of docs/known-issues.md, and lists each outcome.
+"""Runs the scripts that show the README's known issues, and lists each outcome.
 
 Each script is expected to fail: it exits 1 while its bug is there, 0 once it is gone, and 2 if it
 could not set up. This command fails if a bug is gone, so that its fix removes the script, or if a
-known issue has no test. Many scripts need root, and those named frr or ovs need those programs.
+known issue has no test. Many scripts need root, and some need FRR or Open vSwitch.
 """
 
 import argparse
@@ -19,7 +19,8 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 CHECKOUT = HERE.parents[1]
 LIMIT_SECONDS = 420
-ID = r"[CLNTW]\d{2,3}"
+ID = r"\b[CKLNSTW]\d+\b"
+RELEASES = ["285e041", "8018822", "1c5b57d"]
 EXPECTED = "fails, as expected"
 OUTCOMES = {0: "PASSES", 1: EXPECTED}
 
@@ -30,15 +31,29 @@ def scripts() -> list[Path]:
 
 def mismatches() -> set[str]:
     """The bugs that are a known issue or have a test that is expected to fail, but not both."""
-    listed = re.findall(
-        rf"^- \*\*({ID})\*\*", (CHECKOUT / "docs/known-issues.md").read_text(), re.MULTILINE
-    )
-    tested = {script.name[:3] for script in scripts()}
+    issues = (CHECKOUT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+    listed = re.findall(ID, " ".join(re.findall(r"^- \*\*(.+?)\*\*", issues, re.MULTILINE)))
+    tested = {script.name.partition("-")[0] for script in scripts()}
     for source in CHECKOUT.glob("*/src/test/**/*.java"):
         tested.update(re.findall(rf'@ExpectedToFail\(\s*value = "({ID})', source.read_text()))
     for source in CHECKOUT.glob("page/src/test/ts/*.ts"):
         tested.update(re.findall(rf'test\.fail\(\s*(?:true, )?"({ID})', source.read_text()))
     return tested.symmetric_difference(listed)
+
+
+def output_of(command: str) -> str:
+    return subprocess.check_output(command, shell=True, cwd=CHECKOUT, text=True).strip()
+
+
+def environment(script: Path) -> dict[str, str]:
+    """Names the JDK, and a built checkout of each earlier release that the script mentions."""
+    releases = {
+        f"FABRICWISE_{commit.upper()}": output_of(f"scripts/build-release {commit}")
+        for commit in RELEASES
+        if commit in script.read_text().lower()
+    }
+    jdk = output_of('. scripts/find-jdk.sh && find_jdk && echo "$JAVA_HOME"')
+    return {**os.environ, **releases, "JAVA_HOME": jdk, "PYTHONDONTWRITEBYTECODE": "1"}
 
 
 def run(script: Path) -> tuple[str, str]:
@@ -48,7 +63,7 @@ def run(script: Path) -> tuple[str, str]:
         process = subprocess.Popen(
             [*command, str(script)],
             cwd=CHECKOUT,
-            env={**os.environ, "PYTHONDONTWRITEBYTECODE": "1"},
+            env=environment(script),
             stdin=subprocess.DEVNULL,
             stdout=output,
             stderr=output,
@@ -78,6 +93,7 @@ def main() -> int:
     if odd := mismatches():
         sys.exit(f"each needs both a known issue and a failing test: {', '.join(sorted(odd))}")
 
+    output_of("./fabricwise --version")  # So that no script's time goes to the build.
     steady = (HERE / "steady.txt").read_text().split()
     surprises = 0
     for script in [HERE / name for name in steady] if options.steady else scripts():

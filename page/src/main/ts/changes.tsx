@@ -1,6 +1,6 @@
 import { type Parameters, useReply } from "./cluster";
 import { Limits, Shown } from "./notices";
-import { Go, go, submitting } from "./place";
+import { Form, Go } from "./place";
 import type { ChangeList, Line, Vertex } from "./replies";
 import { Row, Table } from "./table";
 import { When } from "./when";
@@ -13,11 +13,8 @@ export function Changes({ place }: { place: Parameters }) {
   const loaded = useReply("changes", { ...asked, before, limit: "500" });
   return (
     <>
-      <form
-        aria-label="Changes"
-        onSubmit={submitting((typed) => go({ view: "changes", ...typed }))}
-      >
-        <When since={since} until={until} when={when} otherwise="15m" />
+      <Form name="Changes" view="changes">
+        <When asked={asked} answered={loaded.reply?.window} otherwise="15m" />
         {(["File", "App", "Author", "Device"] as const).map((label) => (
           <label key={label} class="filter">
             {label}
@@ -29,8 +26,10 @@ export function Changes({ place }: { place: Parameters }) {
           </label>
         ))}
         <button type="submit">List changes</button>
-      </form>
-      <Shown loaded={loaded}>{(changes) => <Page changes={changes} asked={asked} />}</Shown>
+      </Form>
+      <Shown loaded={loaded}>
+        {(changes) => <Page changes={changes} asked={{ ...asked, before }} />}
+      </Shown>
     </>
   );
 }
@@ -41,7 +40,9 @@ function Page({ changes, asked }: { changes: ChangeList; asked: Parameters }) {
     <>
       <Limits of={changes} what="this list" />
       <section>
-        <h1>{counted(changes, "The latest", records.length, "change")}</h1>
+        <h1>
+          {counted(changes, asked.before ? "The next" : "The latest", records.length, "change")}
+        </h1>
         <p class="quiet">
           {time(window.since)} to {time(window.until)}, newest first.{" "}
           {!all_devices &&

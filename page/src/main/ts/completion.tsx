@@ -1,4 +1,5 @@
 import { useState } from "preact/hooks";
+import { holds } from "./words";
 
 export interface Choice {
   value: string;
@@ -18,7 +19,7 @@ export function Completing(props: {
 }) {
   const [typed, setTyped] = useState(props.given ?? "");
   const offered = props.choices
-    .filter(({ value, note }) => `${value} ${note ?? ""}`.includes(typed.trim()))
+    .filter(({ value, note }) => holds(`${value} ${note ?? ""}`, typed))
     .slice(0, OFFERED);
   return (
     <label>
@@ -29,7 +30,6 @@ export function Completing(props: {
         value={typed}
         placeholder={props.example}
         required
-        autocomplete="off"
         spellcheck={false}
         onFocus={props.onFocus}
         onInput={(event) => setTyped(event.currentTarget.value)}

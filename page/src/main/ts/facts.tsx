@@ -4,6 +4,7 @@ import type { ComponentChildren } from "preact";
 import type { Parameters } from "./cluster";
 import { Go, here } from "./place";
 import type { Answer, Vertex } from "./replies";
+import { ends } from "./when";
 import { change, count, entry, lasted, list, lost, outcomes, plural, share, time } from "./words";
 
 function repair({ context: { repair }, vertices }: Answer): string | undefined {
@@ -112,7 +113,7 @@ export function Facts({ answer }: { answer: Answer }) {
           "Way back",
           <>
             <b>BROKEN:</b> {lost(context.way_back)}.{" "}
-            <Go to={{ ...reversed(here()), ...window }}>Ask why</Go>
+            <Go to={{ ...reversed(here()), ...ends(window) }}>Ask why</Go>
           </>,
         )}
       {context.traffic?.stopped_sending &&
@@ -138,7 +139,7 @@ export function Facts({ answer }: { answer: Answer }) {
         "Window",
         <>
           {time(window.since)} to {time(window.until)} ·{" "}
-          <Go to={{ view: "changes", ...window }}>all changes in it</Go>
+          <Go to={{ view: "changes", ...ends(window) }}>all changes in it</Go>
         </>,
       )}
     </dl>

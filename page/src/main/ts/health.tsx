@@ -1,9 +1,9 @@
 import { useRef } from "preact/hooks";
 import { useReply } from "./cluster";
 import { Shown } from "./notices";
-import type { Status } from "./replies";
+import type { NodeStatus, Status } from "./replies";
 import { Row, Table } from "./table";
-import { count, plural, span, time } from "./words";
+import { count, overloads, plural, span, time } from "./words";
 
 const EVERY_MILLIS = 3000;
 const LISTED = 20;
@@ -25,6 +25,29 @@ function useRate(status: Status): number | null {
   const rate = before ? Math.max(0, ((records - before.records) * 1000) / (at - before.at)) : null;
   last.current = { at, records, rate };
   return rate;
+}
+
+function warnings({ damaged_blocks: damaged, load }: NodeStatus): string {
+  const gaveWay = Object.entries(load?.overloads ?? {})
+    .map(([what, amount]) => `${count(amount)} ${overloads[what] ?? what}`)
+    .join(", ");
+  const damage = damaged > 0 ? `${plural(damaged, "damaged block")}: see its log. ` : "";
+  const overload =
+    gaveWay &&
+    `Overload in the last 5 minutes: ${gaveWay}. Changes are now delayed by ${load?.delay_ms} ms.`;
+  return damage + overload;
+}
+
+function State({ node }: { node: NodeStatus }) {
+  const warned = warnings(node);
+  const words = `▲ ${node.state.replace("_", " ")}`;
+  return warned ? (
+    <>
+      <b>{words}.</b> {warned}
+    </>
+  ) : (
+    <b class={node.state}>{STATES[node.state] ?? words}</b>
+  );
 }
 
 function Report({ status, stale }: { status: Status; stale: boolean }) {
@@ -49,6 +72,7 @@ function Report({ status, stale }: { status: Status; stale: boolean }) {
   const well =
     status.complete &&
     up === status.nodes.length &&
+    !status.nodes.some(warnings) &&
     lagging.length === 0 &&
     gaps.every((gap) => gap.to);
   const more = (all: unknown[]) =>
@@ -73,6 +97,7 @@ function Report({ status, stale }: { status: Status; stale: boolean }) {
             {up === status.nodes.length
               ? `${status.copies} of each record`
               : `as few as ${Math.max(0, status.copies - (status.nodes.length - up))} of a record's ${status.copies} are on nodes that are up`}
+            {status.copies < 3 && ", so the cluster cannot record while a node is down"}
           </dd>
           <dt>As of</dt>
           <dd>{time(status.time)}</dd>
@@ -82,16 +107,8 @@ function Report({ status, stale }: { status: Status; stale: boolean }) {
         <section aria-label="Nodes">
           <h2>Nodes</h2>
           <Table heads={["Node", "State"]}>
-            {status.nodes.map(({ name, state }) => (
-              <Row
-                key={name}
-                cells={[
-                  name,
-                  <b key="state" class={state}>
-                    {STATES[state] ?? `▲ ${state.replace("_", " ")}`}
-                  </b>,
-                ]}
-              />
+            {status.nodes.map((node) => (
+              <Row key={node.name} cells={[node.name, <State key="state" node={node} />]} />
             ))}
           </Table>
         </section>

@@ -2,14 +2,20 @@
 
 import { type Parameters, useReply } from "./cluster";
 import { Limits, Shown } from "./notices";
-import { Go, go, submitting } from "./place";
+import { Form, Go } from "./place";
 import type { LossList } from "./replies";
 import { Row, Table } from "./table";
-import { When } from "./when";
+import { asLongAs, ends, When } from "./when";
 import { count, counted, list, outcomes, time } from "./words";
 
+type Pair = LossList["pairs"][number];
+
+/** A counter that several entries feed gives only bounds. */
+const lostAtMost = ({ lost, drops }: Pick<Pair, "lost" | "drops">) =>
+  drops.reduce((all, drop) => all + (drop.packets_at_most ?? drop.packets) - drop.packets, lost);
+
 function headline(losses: LossList): string {
-  const idle = losses.pairs.filter(({ lost }) => lost === 0).length;
+  const idle = losses.pairs.filter((pair) => lostAtMost(pair) === 0).length;
   const part = losses.truncated || losses.missing.length > 0 ? "at least " : "";
   const more = idle > 0 ? ` and ${part}${count(idle)} more would have` : "";
   // Idle pairs come last, so a list that reaches them has all the others.
@@ -21,16 +27,24 @@ function headline(losses: LossList): string {
 export function Losses({ place: { since, until, when, change } }: { place: Parameters }) {
   const asked = { since, until, when, change, limit: "200" };
   const loaded = useReply(change ? "impact" : "losses", asked);
+  const listed = loaded.reply?.window;
+  // The more devices, the shorter a window must be. Only a change's own life may be longer.
+  const choices = listed && (!change || since || when) ? asLongAs(listed) : [];
   return (
     <>
-      <form aria-label="Losses" onSubmit={submitting((typed) => go({ view: "losses", ...typed }))}>
-        <When since={since} until={until} when={when} />
+      <Form name="Losses" view="losses">
+        <When
+          asked={asked}
+          answered={listed}
+          example="the latest, or 03:10:00 to 03:10:15"
+          choices={choices}
+        />
         <label>
           Because of
           <input name="change" defaultValue={change} placeholder="any, or FILE:LINE" />
         </label>
         <button type="submit">List losses</button>
-      </form>
+      </Form>
       <Shown loaded={loaded}>{(losses) => <Pairs losses={losses} change={change} />}</Shown>
     </>
   );
@@ -56,10 +70,10 @@ function Pairs({ losses, change }: { losses: LossList; change?: string }) {
               <Row
                 key={`${src} ${dst}`}
                 cells={[
-                  <Go key="why" to={{ src: `${src}`, dst: `${dst}`, ...window }}>
+                  <Go key="why" to={{ src: `${src}`, dst: `${dst}`, ...ends(window) }}>
                     rack {src} to rack {dst}
                   </Go>,
-                  count(lost),
+                  [...new Set([lost, lostAtMost({ lost, drops })])].map(count).join(" to "),
                   count(sent),
                   drops
                     .map(

@@ -1,6 +1,7 @@
 // The session's token. It is kept for this origin only, and shared by its tabs.
 
 const KEY = "fabricwise.session";
+const AWAITED = "fabricwise.awaited";
 
 export const token = () => localStorage.getItem(KEY);
 
@@ -9,11 +10,19 @@ export function signOut() {
   dispatchEvent(new Event("storage"));
 }
 
+/** Keeps this tab's place, since a sign-in link that is opened here takes it away. */
+export function awaitSignIn() {
+  if (location.search) sessionStorage.setItem(AWAITED, location.search);
+  return () => sessionStorage.removeItem(AWAITED);
+}
+
 /** Trades a sign-in link's ticket for a session, and says what went wrong, if anything. */
 export async function redeemTicket(): Promise<string | undefined> {
   const ticket = new URLSearchParams(location.hash.slice(1)).get("ticket");
   if (!ticket) return undefined;
-  history.replaceState(null, "", location.pathname + location.search);
+  const place = location.search || (sessionStorage.getItem(AWAITED) ?? "");
+  sessionStorage.removeItem(AWAITED);
+  history.replaceState(null, "", location.pathname + place);
   try {
     const reply = await fetch("/v1/session", {
       method: "POST",

@@ -2,7 +2,7 @@
 
 import { type Parameters, useReply } from "./cluster";
 import { Limits, Shown } from "./notices";
-import { Go, go, submitting } from "./place";
+import { Form, Go } from "./place";
 import type { TracedWay } from "./replies";
 import { Row, Table } from "./table";
 import { list, outcomes, share, time } from "./words";
@@ -10,7 +10,7 @@ import { list, outcomes, share, time } from "./words";
 const FIELDS = [
   ["src", "Source", "rack or address"],
   ["dst", "Destination", "rack or address"],
-  ["at", "At", "now"],
+  ["at", "At (UTC)", "now"],
   ["port", "Port", "any"],
   ["protocol", "Protocol", "any"],
 ] as const;
@@ -18,7 +18,7 @@ const FIELDS = [
 export function Trace({ place }: { place: Parameters }) {
   return (
     <>
-      <form aria-label="Trace" onSubmit={submitting((fields) => go({ view: "trace", ...fields }))}>
+      <Form name="Trace" view="trace">
         {FIELDS.map(([name, label, example]) => (
           <label key={name} class={example === "any" ? "narrow" : undefined}>
             {label}
@@ -26,7 +26,7 @@ export function Trace({ place }: { place: Parameters }) {
           </label>
         ))}
         <button type="submit">Trace</button>
-      </form>
+      </Form>
       {place.src && place.dst && <Ways question={place} />}
     </>
   );

@@ -5,13 +5,13 @@ import { type Parameters, useReply } from "./cluster";
 import { Completing } from "./completion";
 import { Limits, Shown } from "./notices";
 import { Path } from "./path";
-import { address, go, submitting } from "./place";
+import { address, Form } from "./place";
 import { Proof } from "./proof";
-import type { Answer } from "./replies";
+import type { Answer, Window } from "./replies";
 import { Timeline } from "./timeline";
 import { Ways } from "./trace";
 import { Verdict } from "./verdict";
-import { When } from "./when";
+import { ends, When } from "./when";
 
 export function Why({ place }: { place: Parameters }) {
   const { src, dst, since, until, when, port, protocol, src_host, dst_host } = place;
@@ -19,7 +19,7 @@ export function Why({ place }: { place: Parameters }) {
   const loaded = useReply("why", src && dst ? question : null);
   return (
     <>
-      <Ask question={question} />
+      <Ask question={question} answered={loaded.reply?.window} />
       {src && dst ? (
         <Shown loaded={loaded}>
           {(answer) => <Answered question={question} answer={answer} />}
@@ -38,7 +38,7 @@ export function Why({ place }: { place: Parameters }) {
   );
 }
 
-function Ask({ question }: { question: Parameters }) {
+function Ask({ question, answered }: { question: Parameters; answered?: Window }) {
   const [wanted, setWanted] = useState(false);
   const inventory = { device: "inventory", relation: "rack", limit: "100000" };
   const racks = (useReply("tuples", wanted ? inventory : null).reply?.records ?? []).map(
@@ -49,10 +49,10 @@ function Ask({ question }: { question: Parameters }) {
   }, [question.src]);
   const rack = { choices: racks, example: "rack or address", onFocus: () => setWanted(true) };
   return (
-    <form aria-label="Ask" onSubmit={submitting(go)}>
+    <Form name="Ask">
       <Completing label="Source" name="src" given={question.src} {...rack} />
       <Completing label="Destination" name="dst" given={question.dst} {...rack} />
-      <When {...question} otherwise="15m" />
+      <When asked={question} answered={answered} otherwise="15m" />
       <label class="narrow">
         Port
         <input name="port" inputMode="numeric" placeholder="any" defaultValue={question.port} />
@@ -70,13 +70,13 @@ function Ask({ question }: { question: Parameters }) {
           </label>
         ))}
       <button type="submit">Ask why</button>
-    </form>
+    </Form>
   );
 }
 
 function Answered({ question, answer }: { question: Parameters; answer: Answer }) {
   // With the answer's own window in it, the address gives everyone this same answer.
-  const pinned = { ...question, ...answer.window, when: undefined };
+  const pinned = { ...question, ...ends(answer.window), when: undefined };
   const link = address(pinned);
   useEffect(() => {
     history.replaceState(null, "", link);

@@ -7,6 +7,7 @@ import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.model.api.SignInLink;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
@@ -67,6 +68,7 @@ final class SignIn {
         headers ->
             headers
                 .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
+                .set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, ClusterApi.CUT_OFF_HEADER)
                 .set(HttpHeaderNames.X_CONTENT_TYPE_OPTIONS, "nosniff")
                 .set(HttpHeaderNames.CACHE_CONTROL, "no-store"));
     return sessions.holderOf(secret(request));
@@ -77,7 +79,7 @@ final class SignIn {
     return HttpResponse.of(
         ResponseHeaders.builder(HttpStatus.NO_CONTENT)
             .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
-            .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "authorization")
+            .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "authorization, " + ClusterApi.HELD_HEADER)
             .build());
   }
 

@@ -17,11 +17,11 @@ import java.util.stream.LongStream;
  */
 final class FilterSurvey {
   /** One answer, and what is false in it. */
-  record Ruling(String question, boolean complete, List<String> faults) {}
+  record Ruling(long seed, String question, boolean complete, List<String> faults) {}
 
   private FilterSurvey() {}
 
-  /** A line of rates for each question, and then the wrong answers. */
+  /** A line for each answer that is incomplete or wrong, and then the rates for each question. */
   static String report(long first, long count) {
     List<Ruling> all =
         LongStream.range(first, first + count)
@@ -30,7 +30,13 @@ final class FilterSurvey {
             .flatMap(List::stream)
             .toList();
     List<String> lines = new ArrayList<>();
-    all.forEach(ruling -> lines.addAll(ruling.faults()));
+    for (Ruling ruling : all) {
+      String asked = ruling.question() + " " + ruling.seed();
+      ruling.faults().forEach(fault -> lines.add("wrong " + asked + ": " + fault));
+      if (ruling.faults().isEmpty() && !ruling.complete()) {
+        lines.add("incomplete " + asked);
+      }
+    }
     for (String question : List.of("why", "losses", "impact")) {
       List<Ruling> own = all.stream().filter(each -> each.question().equals(question)).toList();
       lines.add(
@@ -57,23 +63,24 @@ final class FilterSurvey {
     LossList losses =
         new Diagnoser().lossSearch(history, devices).losses(instant(since), instant(END), 100);
     List<Ruling> rulings = new ArrayList<>();
-    rulings.add(ruling("why", answer.complete(), judge.faultsOf(answer), story));
-    rulings.add(ruling("losses", losses.complete(), judge.faultsOfLosses(losses), story));
+    rulings.add(ruling(seed, "why", answer.complete(), judge.faultsOf(answer), story));
+    rulings.add(ruling(seed, "losses", losses.complete(), judge.faultsOfLosses(losses), story));
     for (FilterHistory.Edit edit : edits.edits) {
       if (edit.second() > 10) {
         LossList impact =
             new Diagnoser()
                 .lossSearch(history, devices)
                 .impact(edit.id().toString(), instant(since), instant(END), 100);
-        rulings.add(ruling("impact", impact.complete(), judge.faultsOfImpact(edit, impact), story));
+        rulings.add(
+            ruling(seed, "impact", impact.complete(), judge.faultsOfImpact(edit, impact), story));
       }
     }
     return rulings;
   }
 
   private static Ruling ruling(
-      String question, boolean complete, List<String> faults, String story) {
+      long seed, String question, boolean complete, List<String> faults, String story) {
     return new Ruling(
-        question, complete, faults.isEmpty() ? faults : List.of(faults + " in " + story));
+        seed, question, complete, faults.isEmpty() ? faults : List.of(faults + " in " + story));
   }
 }

@@ -27,9 +27,10 @@ The work that followed was to fix bugs only, and every known bug had been shown 
 | C120 | `cluster down` says "Stopped" beside a paused node |
 | | The share of `sim generate --seed 1000150000043 --moment 13` is wrong, and a recorder test once ran out of heap |
 
-**Why CI refused it.** The first time, `TestBedTest` and `DemoTest` met W490. The second time,
+**Why CI refused it.** The first time, `TestBedTest` and `DemoTest` met [W490](../bugs/W490-index-denied-a-switchs-routes.md), whose cause came with that work. The second time,
 `ChoiceOfNodeTest.noQuestionWaitsForAFailingNodeAgainUntilItHasAnsweredCopies` timed out. Neither that test nor `Probation`, which it tests, is in this tree.
 By reading: the test loops until the failing node is the *first* to be asked. On a loaded machine a hedge reaches that node sooner, it fails, and probation then ranks it last
 until a healthy node has lapsed as often. The test ended by itself after 137 s, 17 s past its limit, which fits a loop of answered questions and not a hung one.
 
-**What was brought over.** The fix of W490, the stored data of 285e041 and 8018822 as fixtures, and the tests of those wrong answers that 1c5b57d has too.
+**What was brought over.** The test of W490, the stored data of 285e041 and 8018822 as fixtures, and the tests of those wrong answers that 1c5b57d has too: W400, W405 and W410 to W413.
+W414 and W461 are about `incidents`, and T32, T33 and W510 need that work's generator or checker, so they were not tried here.

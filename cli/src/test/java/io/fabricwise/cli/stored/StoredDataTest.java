@@ -24,11 +24,13 @@ import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.codec.Json;
+import io.fabricwise.model.packet.Counts;
 import io.fabricwise.recorder.backup.Restore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -230,11 +232,13 @@ class StoredDataTest {
     }
   }
 
-  /** The chart of 0.1.0 left out the intervals that the window's edges cut. */
-  private static JsonNode withoutCutIntervals(JsonNode reply) {
-    if (reply.get("spans") instanceof ArrayNode spans) {
+  /** The chart of 0.1.0 left out the intervals that the window cut, or ended before they closed. */
+  private JsonNode withoutCutIntervals(JsonNode reply) {
+    boolean ofFirstRelease = zip.endsWith("0.1.0.zip") || zip.endsWith("285e041.zip");
+    if (ofFirstRelease && reply.get("spans") instanceof ArrayNode spans) {
       String since = reply.at("/window/since").asText();
-      String until = reply.at("/window/until").asText();
+      long end = Times.of(Instant.parse(reply.at("/window/until").asText()));
+      String until = Times.format(end - Counts.GRACE_MICROS);
       spans.removeIf(
           span ->
               span.get("from").asText().compareTo(since) < 0

@@ -49,9 +49,9 @@ record BeforeRepairs(
       return Optional.empty();
     }
     Known<Explained> earlier = last;
-    for (Optional<Long> first = firstSignOfRepair(findings);
+    for (Optional<Long> first = firstSignOfRepair(findings, Long.MAX_VALUE);
         first.isPresent();
-        first = firstSignOfRepair(earlier.value().findings())) {
+        first = firstSignOfRepair(earlier.value().findings(), first.get())) {
       earlier = explainer.apply(first.get() - 1);
     }
     Findings then = earlier.value().findings();
@@ -69,11 +69,14 @@ record BeforeRepairs(
     return same && then.moment() < findings.moment() ? Optional.of(earlier) : Optional.empty();
   }
 
-  private Optional<Long> firstSignOfRepair(Findings findings) {
+  /**
+   * Findings may be of a later moment than was asked for, so only {@code before} ends the search.
+   */
+  private Optional<Long> firstSignOfRepair(Findings findings, long before) {
     return Stream.concat(
             findings.takenBack().stream().map(StateRecord::time),
             passing(findings).stream().map(entry -> Times.of(entry.time())))
-        .filter(time -> time <= findings.moment() && !spell.at(time - 1).isEmpty())
+        .filter(time -> time < before && time <= findings.moment() && !spell.at(time - 1).isEmpty())
         .min(Long::compare);
   }
 

@@ -79,7 +79,9 @@ final class SignIn {
     return HttpResponse.of(
         ResponseHeaders.builder(HttpStatus.NO_CONTENT)
             .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
-            .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "authorization, " + ClusterApi.HELD_HEADER)
+            .set(
+                HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
+                "authorization, " + ClusterApi.HELD_HEADER)
             .build());
   }
 

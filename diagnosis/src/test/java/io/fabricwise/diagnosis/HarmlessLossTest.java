@@ -187,7 +187,7 @@ class HarmlessLossTest extends FilterCase {
     }
 
     for (Answer answer : List.of(why(), ask(Question.of("2001:db8::5", "2001:db8:2::9")))) {
-      assertThat(answer.loss().evidence()).isEqualTo(Loss.Evidence.OBSERVED);
+      assertThat(answer.loss().symptom()).isEqualTo(Outcome.NO_ROUTE);
       assertThat(answer.context().traffic().dropped()).isPositive();
       assertThat(answer.context().unexplained()).isNull();
       assertThat(answer.context().unused()).isEmpty();

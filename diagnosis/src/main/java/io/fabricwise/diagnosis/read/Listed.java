@@ -1,7 +1,10 @@
 package io.fabricwise.diagnosis.read;
 
+import java.util.Comparator;
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.history.Coverage;
@@ -14,7 +17,9 @@ import java.util.Map;
 
 /** A tuple that the inventory lists over {@code [from, to)}, with its last record in that time. */
 record Listed(StateRecord record, long from, long to) {
-  Tuple tuple() {
+  private static final Comparator<Listed> BY_END = Comparator.comparingLong(Listed::to).thenComparing(each -> each.record.id());
+
+ Tuple tuple() {
     return record.tuple();
   }
 
@@ -54,16 +59,17 @@ record Listed(StateRecord record, long from, long to) {
   }
 
   /**
-   * One listing for as long as a key is listed, whatever its value. An inventory that is emptied
-   * and written again takes a moment, which is no break.
+   * Joins those of one thing that follow on each other. An inventory that is emptied and written
+   * again takes a moment, which is no break.
    */
-  static List<Listed> unbroken(List<Listed> listings) {
+  static List<Listed> unbroken(List<Listed> listings, Function<Listed, Object> thing) {
     List<Listed> all = new ArrayList<>();
-    Map<Tuple.Key, Listed> last = new LinkedHashMap<>();
-    for (Listed next : listings) {
-      Listed before = last.put(next.tuple().key(), next);
+    Map<Object, Listed> last = new LinkedHashMap<>();
+    for (Listed next : listings.stream().sorted(Comparator.comparingLong(Listed::from)).toList()) {
+      Listed before = last.put(thing.apply(next), next);
       if (before != null && next.from - Durations.PULL_BACK <= before.to) {
-        last.put(next.tuple().key(), new Listed(next.record, before.from, next.to));
+        Listed later = Comparators.max(before, next, BY_END);
+        last.put(thing.apply(next), new Listed(later.record, before.from, later.to));
       } else if (before != null) {
         all.add(before);
       }

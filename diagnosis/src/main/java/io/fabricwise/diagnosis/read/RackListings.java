@@ -103,7 +103,9 @@ final class RackListings {
   }
 
   private List<Listed> racks(Result<StateRecord> result, long from) {
-    return Listed.unbroken(Listed.in(result, from, until));
+    List<Listed> byKey = Listed.unbroken(Listed.in(result, from, until), it -> it.tuple().key());
+    // A prefix that is written with a host's address, as 10.0.2.1/24, makes another key.
+    return Listed.unbroken(byKey, it -> List.of(number(it), prefix(it), tor(it.tuple())));
   }
 
   /** Of the racks that hold an address, not those that another keeps it from throughout. */

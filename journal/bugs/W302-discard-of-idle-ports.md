@@ -6,7 +6,7 @@
 
 **Cause.** A newer outage was passed over only if the counts left its use open, and not if they showed that it had none.
 
-**Fix.** An entry to which older outages leave only services that nobody uses is passed over for an outage that is shown to lose packets. See [the decision](../decisions/harmless-loss.md).
+**Fix.** A deny or discard that is shown to drop nothing is passed over for an outage that lasts as long, and is shown to lose packets. See [the decision](../decisions/harmless-loss.md).
 
 **Test.** `RandomFiltersTest.aDiscardOfIdlePortsHidesNoDenyOfThePortInUse`.
 

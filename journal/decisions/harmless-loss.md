@@ -14,4 +14,5 @@ That gave W748, W749, W750, W754, W755, W756, W758, W302 and K15.
 | | Whenever it has dropped nothing | Not built. Cutting off a standby server would be `no_fault` |
 | | Only if they were never reachable | **Chosen** |
 | Does an outage that drops nothing give way to one that does? | Always | Tried. Three tests failed: a new quarantine was hidden by an older loss, or by one that was over |
-| | Only if it takes just services, of all the hosts | **Chosen.** That is a shut port by another name |
+| | Only if it takes just services, of all the hosts | Tried. 2 of 1,500 random filters turned wrong: an idle quarantine hid real loss. They had been right only through W758's mistake |
+| | Only to an outage of headers that once worked, which lasts as long | **Chosen.** None of 3,000 turned wrong. One test had asserted the opposite of the random filters' judge, and was changed |

@@ -320,9 +320,14 @@ class MixedFiltersTest extends FilterCase {
     drop(FAR, 0, 20, 0);
     drop(FAR, 20, 105, 900);
 
-    assertThat(whySince(60).context().earlier())
+    Answer answer = whySince(60);
+
+    assertThat(answer.loss())
         .extracting(Loss::evidence, Loss::share)
-        .containsExactly(tuple(Loss.Evidence.OBSERVED, 0.9));
+        .containsExactly(Loss.Evidence.OBSERVED, 0.9);
+    assertThat(answer.context().earlier())
+        .extracting(Loss::evidence, Loss::share)
+        .containsExactly(tuple(Loss.Evidence.PREDICTED, 1.0 / 256));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.causes;
 
+import io.fabricwise.rules.forwarding.HeaderSpace;
 import io.fabricwise.diagnosis.control.Change;
 import io.fabricwise.diagnosis.control.DeviceKey;
 import io.fabricwise.diagnosis.trace.Branch;
@@ -14,7 +15,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Edits of a faulty line that leave the same packets lost in the same way, as a new priority may. A
+ * Edits of a faulty line that leave the same packets lost in the same way, as a new priority or its removal may. A
  * replay has to undo them to get back past the fault, but they are no part of it.
  */
 final class IdleEdits {
@@ -36,7 +37,8 @@ final class IdleEdits {
       return false;
     }
     List<Trial.Undo> withNewText = withOldText.stream().filter(each -> !each.equals(edit)).toList();
-    Trace now = trials.run(withNewText).trace();
+    // The recorded trace has the unused headers too, which every replay leaves out.
+    Trace now = withNewText.isEmpty() ? trials.trace(trials.root().world()) : trials.run(withNewText).trace();
     // Only an entry that drops the packets shows all that the new text does to them.
     return now.failing().stream()
             .allMatch(
@@ -47,7 +49,7 @@ final class IdleEdits {
 
   private static boolean isEarlierText(Trial.Undo one, Trial.Undo edit) {
     return writesALine(one.change())
-        && writesALine(edit.change())
+        && edit.change().record().source() instanceof Source.Line
         && DeviceKey.of(one.change().record()).equals(DeviceKey.of(edit.change().record()))
         && Change.ORDER.compare(one.change(), edit.change()) < 0;
   }
@@ -59,7 +61,9 @@ final class IdleEdits {
   private static boolean loseAlike(Trace one, Trace other) {
     Map<List<Object>, HeaderSet> first = lost(one);
     Map<List<Object>, HeaderSet> second = lost(other);
-    return Math.abs(one.lostShare() - other.lostShare()) < EPSILON
+    // A port's share depends on how many others the filters name.
+    boolean weighAlike = Branch.sent(one.failing()).parts().stream().allMatch(HeaderSpace::isEveryService);
+    return (!weighAlike || Math.abs(one.lostShare() - other.lostShare()) < EPSILON)
         && first.keySet().equals(second.keySet())
         && first.entrySet().stream()
             .allMatch(

@@ -1,5 +1,9 @@
 package io.fabricwise.diagnosis.causes;
 
+import io.fabricwise.model.Source;
+import io.fabricwise.diagnosis.control.Change;
+import io.fabricwise.model.StateRecord;
+import java.util.Set;
 import io.fabricwise.diagnosis.control.DeviceKey;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.model.answer.CauseRelation;
@@ -21,8 +25,7 @@ final class WhatBeganIt {
   private WhatBeganIt() {}
 
   static Solution inPlaceOf(Solution found, Trials trials, LossOnset onset) {
-    Predicate<Trial.Undo> beganIt = undo -> onset.includes(undo.change(), undo.branch());
-    if (!onset.mayHaveWorked() || found.size() != 1 || found.causes().stream().anyMatch(beganIt)) {
+    if (!onset.mayHaveWorked() || !isOneOldChange(found, trials, onset)) {
       return found;
     }
     List<Trial> steps = new ArrayList<>(found.steps());
@@ -31,9 +34,7 @@ final class WhatBeganIt {
       Trial parent = latest;
       Branch branch = parent.trace().failing().getFirst();
       Optional<Trial> better =
-          trials.extend(parent, change -> onset.includes(change, branch)).stream()
-              .filter(child -> savesSomeHeaders(parent, child) || passesTheDeny(parent, child))
-              .findFirst();
+          progress(parent, parent, change -> onset.includes(change, branch), trials);
       if (better.isEmpty()) {
         return found;
       } else if (!parent.undone().isEmpty()) {
@@ -46,6 +47,27 @@ final class WhatBeganIt {
     return latest.undone().size() > 1 && latest.delivered() && eachBeganSome(latest, trials)
         ? new Solution(latest.undone(), CauseRelation.EACH_SUFFICIENT, List.of(latest), steps)
         : found;
+  }
+
+  private static boolean isOneOldChange(Solution found, Trials trials, LossOnset onset) {
+    Set<Change> idle = IdleEdits.among(found, trials);
+    Predicate<Trial.Undo> counts = undo -> !idle.contains(undo.change());
+    return found.proofs().stream().anyMatch(proof -> proof.undone().stream().filter(counts).count() == 1)
+        && found.causes().stream().filter(counts).noneMatch(undo -> onset.includes(undo.change(), undo.branch()));
+  }
+
+  /** One more undo that helps, or else several of one line: it may have been edited, then removed. */
+  private static Optional<Trial> progress(Trial start, Trial parent, Predicate<Change> wanted, Trials trials) {
+    List<Trial> children = trials.extend(parent, wanted);
+    Optional<Trial> better =
+        children.stream().filter(child -> savesSomeHeaders(start, child) || passesTheDeny(start, child)).findFirst();
+    for (Trial child : children) {
+      StateRecord undone = child.last().change().record();
+      if (better.isEmpty() && undone.source() instanceof Source.Line && !child.trace().failing().isEmpty()) {
+        better = progress(start, child, wanted.and(change -> DeviceKey.of(change.record()).equals(DeviceKey.of(undone))), trials);
+      }
+    }
+    return better;
   }
 
   /**

@@ -90,8 +90,14 @@ record Choice(
           doubts);
     }
 
+    /** Whether they lose no packet, while another outage that lasts as long does. */
     private boolean isIdle(List<Outage> group) {
-      return group.size() < outages.faults().size() && group.stream().allMatch(outages::isIdle);
+      long end = Collections.max(group, Outage.BY_END).to();
+      List<Outage> others =
+          outages.faults().stream().filter(it -> it.to() >= end && !group.contains(it)).toList();
+      return !others.isEmpty()
+          && group.stream().allMatch(outages::isIdle)
+          && others.stream().anyMatch(it -> it.onceWorked() && outages.use(List.of(it), it.headerClass().headers()).value() == Use.IN_USE);
     }
 
     /** A switch counts all its denies together, so its drops may be none of these outages'. */
@@ -144,7 +150,7 @@ record Choice(
 
     private boolean standApart(List<List<Outage>> older, List<Outage> next, long moment) {
       return !onlyJoin(older, next)
-          && (wereThereAlready(older, next, moment) || werePermittedPast(older, next));
+          && older.reversed().stream().flatMap(List::stream).allMatch(it -> wasThereAlready(it, next, moment) || wasPermittedPast(it, next));
     }
 
     /** Whether the next are of addresses that a rack was given, and that met the older fault. */
@@ -159,16 +165,16 @@ record Choice(
     }
 
     /**
-     * Whether the change that began the older ones would have taken the next too, but for a permit
+     * Whether the change that began the older one would have taken the next too, but for a permit
      * that has now gone. No relation fits both: that change ends all the loss, the permit its own.
      * A permit that goes while the repair is on its way is only a step of that.
      */
-    private boolean werePermittedPast(List<List<Outage>> older, List<Outage> next) {
+    private boolean wasPermittedPast(Outage older, List<Outage> next) {
       return next.stream()
           .filter(outage -> !Incidents.unpermitted(outage).isEmpty())
           .filter(outage -> !outages.beganDuringItsRepair(outage))
           .anyMatch(
-              last -> older.stream().flatMap(List::stream).allMatch(it -> wouldTake(it, last)));
+              last -> wouldTake(older, last));
     }
 
     private static boolean wouldTake(Outage older, Outage next) {
@@ -178,15 +184,11 @@ record Choice(
           && (unpermitted.isEmpty() || unpermitted.overlaps(next.headerClass().headers()));
     }
 
-    /** Whether they took all their packets all through the window, and before the next began. */
-    private boolean wereThereAlready(List<List<Outage>> older, List<Outage> next, long moment) {
+    /** Whether it took all its packets all through the window, and before the next began. */
+    private boolean wasThereAlready(Outage older, List<Outage> next, long moment) {
       long before = Math.min(since, next.getFirst().from() - 1);
-      return older.reversed().stream()
-          .flatMap(List::stream)
-          .allMatch(
-              it ->
-                  (it.from() <= since || it.neverWorked())
-                      && it.headerClass().isAllLost(Math.max(it.from(), before), moment));
+      return (older.from() <= since || older.neverWorked())
+          && older.headerClass().isAllLost(Math.max(older.from(), before), moment);
     }
   }
 }

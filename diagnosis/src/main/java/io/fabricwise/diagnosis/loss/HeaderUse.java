@@ -104,17 +104,10 @@ final class HeaderUse {
     return use == Use.UNUSED;
   }
 
-  /** Whether older outages left an entry only some services to take, and nobody uses those. */
+  /** Whether entries took all its class's packets, and the counts show that there were none. */
   boolean isIdle(Outage outage) {
     long moment = lastMoment(outage);
-    HeaderSpace asked = outage.headerClass().timeline().headers();
-    HeaderSet ofItsHosts =
-        HeaderSet.of(
-            Lists.transform(
-                outage.headerClass().headers().parts(),
-                it -> asked.between(it.sources(), it.destinations())));
     return !scope.namesPort()
-        && ofItsHosts.contains(new HeaderSet(List.of(asked)))
         && outage.headerClass().isAllLost(moment, moment)
         && lostIn(outage).allMatch(Branch::isBlocked)
         && counted(List.of(outage), outage.headerClass().headers()).value() == Use.UNUSED;

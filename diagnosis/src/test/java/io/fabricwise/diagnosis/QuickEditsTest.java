@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** W187: a switch cites a line by key, and the line is edited again within the clocks' skew. */
@@ -92,6 +93,53 @@ class QuickEditsTest extends CauseCase {
     assertThat(explain(fabric.through(110), entry).vertices())
         .extracting(Vertex::id)
         .containsExactlyInAnyOrder(edit, entry);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10.0.0.0/16, 49.99", "10.0.0.0/16, 20", "all, 49.99"})
+  void aLineThatIsLaterNarrowedToTheEntrysValueIsNotTakenForItsCause(String wide, double written) {
+    RecordId first = write(written, Map.of("dst", wide));
+    RecordId entry = place(50, "deny");
+    write(52, Map.of("dst", rack(2)));
+
+    Explanation found = explain(fabric.through(110), entry);
+    assertThat(shows(found, first)).isTrue();
+    assertThat(found.complete()).isFalse();
+  }
+
+  @Test
+  void butALineForAnotherRackCannotBeIt() {
+    write(49.99, Map.of("dst", rack(1)));
+    RecordId entry = place(50, "deny");
+    RecordId edit = write(50.1, Map.of("dst", rack(2)));
+
+    Explanation found = explain(fabric.through(110), entry);
+    assertThat(shows(found, edit)).isTrue();
+    assertThat(found.complete()).isTrue();
+  }
+
+  @Test
+  void aWithdrawalAfterALineWentWithARestartIsNotPutDownToItsRepair() {
+    write(5, Map.of("action", "permit"));
+    place(5.01, "permit");
+    fabric.at(30).restart("config", 20);
+    fabric.add("config", Op.RESTATED, Gaps.RESTATED, null);
+    RecordId withdrawal = fabric.at(45).underive("tor-2", entry("permit"), BY_KEY);
+    RecordId repair = write(47, Map.of("action", "permit"));
+
+    Explanation found = explain(fabric.through(110), withdrawal);
+    assertThat(shows(found, repair)).isFalse();
+    assertThat(found.complete()).isFalse();
+  }
+
+  @Test
+  void orderSettlesNothingAgainstTheValues() {
+    write(49.3, Map.of("action", "deny"));
+    write(49.8, Map.of("action", "permit"));
+    // The second edit never reaches the switch.
+    RecordId entry = place(50, "deny");
+
+    assertThat(explain(fabric.through(110), entry).complete()).isFalse();
   }
 
   private static Tuple note(String name, int number) {

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Streams;
 import io.fabricwise.diagnosis.memory.WorkingMemory;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Op;
@@ -14,7 +15,6 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Vertex;
-import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Lookup;
@@ -27,12 +27,12 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -66,6 +66,10 @@ public final class Ancestry {
   private final Map<Cited, Link> settled = new HashMap<>();
 
   private final Map<Cited, List<StateRecord>> rivals = new HashMap<>();
+
+  // A version that a sweep has taken could have given these citations another meaning.
+  private final Set<Citation> nearSweptEdits = new HashSet<>();
+  private final Map<Cited, String> nearSweptEffects = new HashMap<>();
 
   private final Map<RecordId, Node> nodes = new HashMap<>();
   private final Map<RecordId, Link> origins = new HashMap<>();
@@ -118,34 +122,36 @@ public final class Ancestry {
   /** For each record, its causes, the trigger first. The whole level is read at once. */
   public List<List<Link>> causes(List<StateRecord> level) {
     List<RecordId> ids = new ArrayList<>();
-    List<Citation> citations = new ArrayList<>();
+    List<Map.Entry<Citation, StateRecord>> citations = new ArrayList<>();
     for (StateRecord record : level) {
       for (Cause cause : record.causes()) {
         switch (cause) {
           case RecordId id -> ids.add(id);
-          case Cause.ByKey key -> citations.add(new Citation(key, record));
+          case Cause.ByKey key -> citations.add(Map.entry(new Citation(key, record), record));
         }
       }
     }
     records(ids);
-    resolve(citations);
-    resolveWithinTheInstant(level);
-    resolveNearEdits(level);
+    settle(citations);
     return level.stream()
         .map(record -> record.causes().stream().map(cause -> known(cause, record)).toList())
         .toList();
   }
 
+  /** Resolves citations, each with the record that makes it, so that they are {@link #known}. */
+  void settle(List<Map.Entry<Citation, StateRecord>> citations) {
+    resolve(Lists.transform(citations, Map.Entry::getKey));
+    resolveWithinTheInstant(citations);
+    resolveNearEdits(citations);
+  }
+
   /** A time alone cannot tell a cause from what came later in the same instant. */
-  private void resolveWithinTheInstant(List<StateRecord> level) {
+  private void resolveWithinTheInstant(List<Map.Entry<Citation, StateRecord>> citations) {
     List<Map.Entry<Citation, StateRecord>> late = new ArrayList<>();
-    for (StateRecord record : level) {
-      for (Cause cause : record.causes()) {
-        if (cause instanceof Cause.ByKey key
-            && known(key, record) instanceof Link.To(StateRecord found)
-            && Citation.comesAfter(found, record)) {
-          late.add(Map.entry(new Citation(key, record), record));
-        }
+    for (var each : citations) {
+      if (known(each.getKey().cause(), each.getValue()) instanceof Link.To(StateRecord found)
+          && Citation.comesAfter(found, each.getValue())) {
+        late.add(each);
       }
     }
     for (var batch : Iterables.partition(late, MAX_READS_OF_AN_INSTANT)) {
@@ -163,38 +169,57 @@ public final class Ancestry {
     }
   }
 
-  private void resolveNearEdits(List<StateRecord> level) {
+  private void resolveNearEdits(List<Map.Entry<Citation, StateRecord>> citations) {
     List<Map.Entry<Citation, StateRecord>> open = new ArrayList<>();
-    for (StateRecord record : nearEdits.isEmpty() ? List.<StateRecord>of() : level) {
-      for (Cause cause : record.causes()) {
-        if (cause instanceof Cause.ByKey key
-            && nearEdits.containsKey(new Citation(key, record))
-            && rivals.putIfAbsent(new Cited(key, record.id()), List.of()) == null) {
-          open.add(Map.entry(new Citation(key, record), record));
-        }
+    for (var each : citations) {
+      Cited cited = new Cited(each.getKey().cause(), each.getValue().id());
+      if (nearEdits.containsKey(each.getKey()) && rivals.putIfAbsent(cited, List.of()) == null) {
+        open.add(each);
       }
     }
     for (var batch : Iterables.partition(open, CITATIONS_AT_ONCE)) {
-      Iterator<Result<StateRecord>> results =
-          history
-              .<StateRecord>read(
-                  batch.stream().map(each -> NearbyEdits.effects(each.getValue())).toList())
-              .iterator();
-      for (var each : batch) {
-        Cited cited = new Cited(each.getKey().cause(), each.getValue().id());
-        requireNonNull(nearEdits.get(each.getKey()))
-            .choose(each.getValue(), results.next())
-            .ifPresent(
-                choice -> {
-                  remember(choice.version());
-                  settled.put(cited, new Link.To(choice.version()));
-                  rivals.put(cited, choice.rivals());
-                });
-      }
+      choose(batch);
     }
   }
 
-  private Link known(Cause cause, StateRecord by) {
+  private void choose(List<Map.Entry<Citation, StateRecord>> batch) {
+    List<Read.Select> reads =
+        batch.stream()
+            .flatMap(it -> requireNonNull(nearEdits.get(it.getKey())).reads(it.getValue()).stream())
+            .toList();
+    Map<Read.Select, Result<StateRecord>> results = new HashMap<>();
+    Streams.forEachPair(reads.stream(), history.<StateRecord>read(reads).stream(), results::put);
+    Function<Read.Select, Result<StateRecord>> read = select -> requireNonNull(results.get(select));
+    List<SweptVersions.Span> spans = new ArrayList<>();
+    for (var each : batch) {
+      StateRecord citing = each.getValue();
+      Cited cited = new Cited(each.getKey().cause(), citing.id());
+      NearbyEdits edits = requireNonNull(nearEdits.get(each.getKey()));
+      edits
+          .choose(citing, read)
+          .ifPresent(
+              choice -> {
+                remember(choice.version());
+                settled.put(cited, new Link.To(choice.version()));
+                rivals.put(cited, choice.rivals());
+              });
+      Result<StateRecord> effects = read.apply(NearbyEdits.effects(citing));
+      spans.add(NearbyEdits.effectsThatMatter(citing, effects));
+      if (edits.lacksEarlierEdits(citing, read)) {
+        nearSweptEffects.put(cited, cited.cause().device());
+      }
+    }
+    new SweptVersions(history)
+        .broken(spans).stream()
+            .mapToObj(batch::get)
+            .forEach(
+                each ->
+                    nearSweptEffects.put(
+                        new Cited(each.getKey().cause(), each.getValue().id()),
+                        each.getValue().device()));
+  }
+
+  Link known(Cause cause, StateRecord by) {
     Link link =
         requireNonNull(
             switch (cause) {
@@ -225,54 +250,29 @@ public final class Ancestry {
                     unread.stream().map(each -> select(each.cause(), each.time())),
                     foreign.stream().map(NearbyEdits::around))
                 .toList());
-    for (int i = 0; i < foreign.size(); i++) {
-      Citation citation = foreign.get(i);
-      NearbyEdits.of(citation, results.get(places.get(i)), results.get(unread.size() + i))
-          .ifPresent(edits -> nearEdits.put(citation, edits));
-    }
-    List<Doubtful> doubtful = new ArrayList<>();
+    List<SweptVersions.Found> found = new ArrayList<>();
     for (int i = 0; i < unread.size(); i++) {
-      Citation citation = unread.get(i);
-      Coverage coverage = results.get(i).coverage();
-      Link link = current(citation, results.get(i));
-      byKey.put(citation, link);
-      if (link instanceof Link.To(StateRecord found) && citation.mayHaveBeenSwept(coverage)) {
-        doubtful.add(new Doubtful(citation, found, coverage));
+      Link link = current(unread.get(i), results.get(i));
+      byKey.put(unread.get(i), link);
+      if (link instanceof Link.To(StateRecord version)) {
+        found.add(new SweptVersions.Found(unread.get(i), version, results.get(i).coverage()));
       }
     }
-    if (!doubtful.isEmpty()) {
-      check(doubtful);
+    SweptVersions swept = new SweptVersions(history);
+    Map<Citation, Reason> doubts = swept.doubts(found);
+    doubts.forEach(
+        (citation, reason) ->
+            byKey.put(citation, new Link.Broken(new Missing(citation.cause().device(), reason))));
+    List<SweptVersions.Span> spans = new ArrayList<>();
+    for (int i = 0; i < foreign.size(); i++) {
+      Citation citation = foreign.get(i);
+      Result<StateRecord> around = results.get(unread.size() + i);
+      NearbyEdits.of(citation, results.get(places.get(i)), around)
+          .filter(_ -> !doubts.containsKey(citation))
+          .ifPresent(edits -> nearEdits.put(citation, edits));
+      spans.add(NearbyEdits.editsThatMatter(citation, around));
     }
-  }
-
-  private record Doubtful(Citation citation, StateRecord found, Coverage coverage) {}
-
-  private void check(List<Doubtful> doubtful) {
-    List<Result<StateRecord>> results =
-        history.read(
-            doubtful.stream()
-                .map(each -> each.citation().through(each.coverage().expiredBefore()))
-                .toList());
-    Map<Doubtful, Link> open = new LinkedHashMap<>();
-    for (int i = 0; i < doubtful.size(); i++) {
-      Doubtful each = doubtful.get(i);
-      each.citation()
-          .doubt(each.found(), each.coverage(), results.get(i))
-          .map(reason -> new Link.Broken(new Missing(each.found().device(), reason)))
-          .ifPresent(broken -> open.put(each, broken));
-    }
-    if (open.isEmpty()) {
-      return;
-    }
-    List<Read.Select> reads =
-        open.keySet().stream().map(each -> each.citation().lifetimeOf(each.found())).toList();
-    Iterator<Result<StateRecord>> lifetimes = history.<StateRecord>read(reads).iterator();
-    open.forEach(
-        (each, broken) -> {
-          if (!each.citation().isWithin(lifetimes.next())) {
-            byKey.put(each.citation(), broken);
-          }
-        });
+    swept.broken(spans).stream().mapToObj(foreign::get).forEach(nearSweptEdits::add);
   }
 
   /**
@@ -349,18 +349,27 @@ public final class Ancestry {
       for (StateRecord record : level) {
         all.add(requireNonNull(nodes.get(record.id())));
         links.addAll(all.getLast().causes());
-        noteRivals(record, ambiguous);
+        noteDoubts(record, ambiguous, missing);
       }
     }
     all.sort(Comparator.comparing(Node::record, StateRecord.ORDER));
     return new Proof(all.stream().map(Node::vertex).toList(), List.copyOf(missing), ambiguous);
   }
 
-  private void noteRivals(StateRecord record, SetMultimap<RecordId, StateRecord> ambiguous) {
+  private void noteDoubts(
+      StateRecord record, SetMultimap<RecordId, StateRecord> ambiguous, Set<Missing> missing) {
     for (Cause cause : record.causes()) {
       if (cause instanceof Cause.ByKey key
           && known(key, record) instanceof Link.To(StateRecord to)) {
-        ambiguous.putAll(to.id(), rivals.getOrDefault(new Cited(key, record.id()), List.of()));
+        Cited cited = new Cited(key, record.id());
+        ambiguous.putAll(to.id(), rivals.getOrDefault(cited, List.of()));
+        String swept =
+            nearSweptEdits.contains(new Citation(key, record))
+                ? key.device()
+                : nearSweptEffects.get(cited);
+        if (swept != null) {
+          missing.add(new Missing(swept, Reason.EXPIRED));
+        }
       }
     }
   }

@@ -1,10 +1,12 @@
 package io.fabricwise.diagnosis.read;
 
 import io.fabricwise.model.Cause;
+import io.fabricwise.model.Prefix;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.Value;
 import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Result;
 import java.util.ArrayList;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Order settles it first: each change of the citing entry that only the key explains needs an
  * edit of its own. Then a field in which they differ, and one alone has the entry's value. What is
  * left is ambiguous. Order only raises a doubt where edits may be missing, or where it points to a
- * version that the clocks say was already replaced and the values do not bear it out.
+ * version that the clocks say was already replaced and the values do not bear it out. Values
+ * overrule the clocks only where the clocks' version cannot have given the entry its value.
  */
 public final class NearbyEdits {
   private static final long SKEW = Durations.CLOCK_SKEW;
@@ -38,11 +42,12 @@ public final class NearbyEdits {
   private final Coverage coverage;
   private final List<StateRecord> versions;
   private final List<StateRecord> edits;
+  private final boolean hasCurrent;
 
   /**
    * @param found by {@link #around}
    */
-  private NearbyEdits(Citation citation, Result<StateRecord> found) {
+  private NearbyEdits(Citation citation, Result<StateRecord> current, Result<StateRecord> found) {
     this.citation = citation;
     coverage = found.coverage();
     versions =
@@ -50,6 +55,7 @@ public final class NearbyEdits {
             .filter(each -> each.tuple().key().equals(citation.cause().key()))
             .toList();
     edits = changes(found, citation.cause().key());
+    hasCurrent = !changes(current, citation.cause().key()).isEmpty();
   }
 
   /** Reaches far enough on to hold the edit behind any effect that is counted. */
@@ -59,33 +65,75 @@ public final class NearbyEdits {
   }
 
   /**
-   * What a sweep must keep: without a later edit, the citation would pass for a clear one. One is
-   * enough for that, and a busy key has thousands.
-   */
-  public static List<Read.Select> toKeep(Citation citation) {
-    Read.Select instant = citation.withinTheInstant();
-    long last = citation.time() + SKEW - 1;
-    return citation.own() ? List.of(instant) : List.of(instant, instant.during(last, last));
-  }
-
-  /**
-   * Empty if no edit but the one before the citation is near.
+   * Empty if no edit but the one before the citation is near, or can have been swept.
    *
    * @param current the version at the citation's time. Only that read shows whether it was swept
    */
   public static Optional<NearbyEdits> of(
       Citation citation, Result<StateRecord> current, Result<StateRecord> around) {
+    NearbyEdits nearby = new NearbyEdits(citation, current, around);
+    return (nearby.isCrowded() || nearby.mayLackEarlierEdits()) && !nearby.mayLackCurrent()
+        ? Optional.of(nearby)
+        : Optional.empty();
+  }
+
+  private boolean isCrowded() {
     long time = citation.time();
-    NearbyEdits nearby = new NearbyEdits(citation, around);
     List<StateRecord> near =
-        nearby.edits.stream().filter(edit -> Math.abs(edit.time() - time) < SKEW).toList();
-    boolean crowded = near.size() > 1 || (near.size() == 1 && near.getFirst().time() > time);
-    return crowded && !nearby.mayLackCurrent(current) ? Optional.of(nearby) : Optional.empty();
+        edits.stream().filter(edit -> Math.abs(edit.time() - time) < SKEW).toList();
+    return near.size() > 1 || (near.size() == 1 && near.getFirst().time() > time);
+  }
+
+  /** Nothing tells a key's first version from the first that a sweep has left. */
+  private boolean mayLackEarlierEdits() {
+    return Math.max(0, citation.time() - SKEW) < coverage.expiredBefore() && beginsNearby();
+  }
+
+  private boolean beginsNearby() {
+    return !edits.isEmpty() && edits.getFirst().time() > citation.time() - SKEW;
+  }
+
+  /** The versions, of those {@link #around} a citation, of which none may be missing. */
+  static SweptVersions.Span editsThatMatter(Citation citation, Result<StateRecord> around) {
+    boolean crowded = new NearbyEdits(citation, around, around).isCrowded();
+    return new SweptVersions.Span(
+        citation.cause(), around, citation.time() + (crowded ? 2 * SKEW + 1 : SKEW));
+  }
+
+  /** Whether the {@link #effects} are read too, now or once the floor has passed the citation. */
+  static boolean needsEffects(Citation citation, Result<StateRecord> around) {
+    NearbyEdits nearby = new NearbyEdits(citation, around, around);
+    return nearby.isCrowded() || nearby.beginsNearby();
+  }
+
+  static SweptVersions.Span effectsThatMatter(StateRecord citing, Result<StateRecord> effects) {
+    Cause.ByKey entry = new Cause.ByKey(citing.device(), citing.tuple().key());
+    return new SweptVersions.Span(entry, effects, citing.time() + SKEW + 1);
+  }
+
+  /** Whether the key shows signs of versions before the first that is left near the citation. */
+  boolean lacksEarlierEdits(StateRecord citing, Function<Read.Select, Result<StateRecord>> read) {
+    if (!mayLackEarlierEdits()) {
+      return false;
+    }
+    StateRecord first = edits.getFirst();
+    long incarnation = first.id().incarnation();
+    List<StateRecord> entry = changes(read.apply(effects(citing)), citing.tuple().key());
+    return inOrder(citing, entry).isEmpty()
+        || read.apply(wholePast()).items().stream()
+            .filter(each -> each.tuple().key().equals(citation.cause().key()))
+            .anyMatch(each -> each.time() < first.time() && each.id().incarnation() == incarnation)
+        || entry.stream()
+            .filter(each -> each.causes().contains(citation.cause()))
+            .filter(each -> each.time() <= first.time() - SKEW)
+            .anyMatch(each -> coverage.incarnationAt(each.time()) == incarnation);
   }
 
   private boolean mayLackEdits() {
     long time = citation.time();
+    // Below the floor, SweptVersions tells whether any is missing.
     return coverage.holes().stream()
+        .filter(hole -> !hole.isFloor())
         .anyMatch(hole -> hole.from() <= time + SKEW && time - SKEW < hole.to());
   }
 
@@ -96,19 +144,52 @@ public final class NearbyEdits {
         .through(time + SKEW);
   }
 
-  /**
-   * Empty if the version that was current by the clocks is the one.
-   *
-   * @param entry what {@link #effects} found
-   */
-  public Optional<Choice> choose(StateRecord citing, Result<StateRecord> entry) {
+  /** All that {@link #choose} reads. */
+  List<Read.Select> reads(StateRecord citing) {
+    return mayHaveGoneWithARestart() || mayLackEarlierEdits()
+        ? List.of(effects(citing), wholePast())
+        : List.of(effects(citing));
+  }
+
+  private Read.Select wholePast() {
+    return Read.Select.versions(citation.cause().device(), citation.cause().key(), citation.time());
+  }
+
+  /** A restart removes, without a record, every key that it does not state again. */
+  private boolean mayHaveGoneWithARestart() {
+    return !hasCurrent
+        && coverage.lives().stream().skip(1).anyMatch(life -> life.began() <= citation.time());
+  }
+
+  /** Empty if the version that was current by the clocks is the one, or if none can be named. */
+  public Optional<Choice> choose(
+      StateRecord citing, Function<Read.Select, Result<StateRecord>> read) {
+    List<StateRecord> gone =
+        mayHaveGoneWithARestart()
+            ? changes(read.apply(wholePast()), citation.cause().key())
+            : List.of();
+    Optional<Choice> choice = amongEdits(citing, read.apply(effects(citing)));
+    if (gone.isEmpty()) {
+      return choice;
+    }
+    // The clocks' version is a removal that no read finds, and a rival of every later edit.
+    return choice
+        .filter(later -> citing.op().adds() && later.version().time() > citation.time())
+        .map(
+            later ->
+                later.rivals().isEmpty() && !fits(citing, later.version(), List.of())
+                    ? new Choice(later.version(), List.of(gone.getLast()))
+                    : later);
+  }
+
+  private Optional<Choice> amongEdits(StateRecord citing, Result<StateRecord> entry) {
     List<StateRecord> changes = changes(entry, citing.tuple().key());
     List<StateRecord> ordered = inOrder(citing, changes);
     boolean pointsBack =
         !ordered.isEmpty()
             && current(edits).filter(now -> ordered.getLast().time() < now.time()).isPresent();
     List<StateRecord> candidates =
-        mayLackEdits() || (pointsBack && !wentBackTogether(citing, changes))
+        mayLackEdits() || ordered.isEmpty() || (pointsBack && !wentBackTogether(citing, changes))
             ? inOrder(citing, List.of())
             : ordered;
     if (candidates.isEmpty()) {
@@ -127,16 +208,75 @@ public final class NearbyEdits {
     }
     List<StateRecord> fitting = open.stream().filter(each -> fits(citing, each, open)).toList();
     Choice choice =
-        fitting.size() == 1
+        fitting.size() == 1 && prevails(fitting.getFirst(), nearest, citing, changes)
             ? new Choice(fitting.getFirst(), List.of())
             : new Choice(nearest, open.subList(1, open.size()));
+    List<StateRecord> rivals = new ArrayList<>(choice.rivals());
+    if (rivals.isEmpty()) {
+      boolean againstOrder =
+          mayLackEdits() && !ordered.isEmpty() && !ordered.contains(choice.version());
+      rivals.addAll(againstOrder ? ordered : fittingBetter(choice.version(), citing));
+    }
     if (!current(edits).equals(Optional.of(choice.version()))) {
-      return Optional.of(choice);
+      return Optional.of(new Choice(choice.version(), rivals));
     }
     // The edit may have been recorded again since, and a sweep keeps only that latest record.
     return current(versions.stream().filter(each -> !Citation.comesAfter(each, citing)).toList())
-        .filter(_ -> !choice.rivals().isEmpty())
-        .map(latest -> new Choice(latest, choice.rivals()));
+        .filter(_ -> !rivals.isEmpty())
+        .map(latest -> new Choice(latest, rivals));
+  }
+
+  /** Order miscounts where a device skips an edit, so it settles nothing against the values. */
+  private List<StateRecord> fittingBetter(StateRecord chosen, StateRecord citing) {
+    if (!isCrowded()) {
+      return List.of();
+    }
+    return inOrder(citing, List.of()).stream()
+        .filter(other -> !other.equals(chosen))
+        .filter(
+            other -> fits(citing, other, List.of(chosen)) && !fits(citing, chosen, List.of(other)))
+        .toList();
+  }
+
+  /**
+   * Whether the one version that has the entry's value rules out the nearest. A rule may narrow or
+   * expand what it reads, so a line for many racks gives the very entry that a line for one does.
+   */
+  private boolean prevails(
+      StateRecord fitting, StateRecord nearest, StateRecord citing, List<StateRecord> entry) {
+    if (fitting.equals(nearest) || nearest.op().removes()) {
+      return true;
+    }
+    Optional<Tuple> before =
+        entry.stream()
+            .filter(each -> each.id().compareTo(citing.id()) < 0 && each.op().adds())
+            .reduce((_, later) -> later)
+            .map(StateRecord::tuple);
+    boolean orderAgrees = fitting.time() < nearest.time();
+    for (Map.Entry<String, Value> field : fitting.tuple().valueFields().entrySet()) {
+      Value value = field.getValue();
+      Value other = nearest.tuple().valueFields().get(field.getKey());
+      if (other == null || other.equals(value) || !has(citing.tuple(), field.getKey(), value)) {
+        continue;
+      }
+      Prefix prefix = KeyFilter.prefixOf(value);
+      Prefix otherPrefix = KeyFilter.prefixOf(other);
+      boolean excluded =
+          prefix != null && otherPrefix != null ? !prefix.overlaps(otherPrefix) : orderAgrees;
+      // The entry took the other value as it stood, and has now given it up.
+      boolean copied =
+          before.filter(tuple -> has(tuple, field.getKey(), other)).isPresent()
+              && !has(citing.tuple(), field.getKey(), other);
+      // One version may give many entries, but those differ in their keys.
+      boolean isNewValue =
+          prefix == null
+              && nearest.time() <= citation.time() - SKEW
+              && citing.tuple().valueFields().containsValue(value);
+      if (excluded || copied || isNewValue) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -156,15 +296,14 @@ public final class NearbyEdits {
   }
 
   /** Whether even the version that was current by the clocks may be missing. */
-  private boolean mayLackCurrent(Result<StateRecord> current) {
-    long floor = coverage.expiredBefore();
-    boolean found = !changes(current, citation.cause().key()).isEmpty();
+  private boolean mayLackCurrent() {
     // A sweep takes an old removal, and the key's next edit would then pass for its first.
-    return (floor > 0 && !(found && current(edits).isPresent()))
-        || (mayLackEdits() && coverage.unknownToCitation(citation.time(), found).isPresent())
-        || (citation.mayHaveBeenSwept(coverage)
-            && versions.stream()
-                .anyMatch(each -> citation.time() < each.time() && each.time() <= floor));
+    boolean mayBeSwept =
+        Math.max(0, citation.time() - SKEW) < coverage.expiredBefore()
+            || coverage.forgotten().unlisted()
+            || coverage.forgotten().mayHide(around(citation));
+    return (mayBeSwept && !(hasCurrent && current(edits).isPresent()))
+        || (mayLackEdits() && coverage.unknownToCitation(citation.time(), hasCurrent).isPresent());
   }
 
   private Optional<StateRecord> current(List<StateRecord> among) {

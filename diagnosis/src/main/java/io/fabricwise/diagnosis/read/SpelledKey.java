@@ -6,33 +6,20 @@ import io.fabricwise.model.Tuple;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Read;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The versions of a key that was written in several spellings, as those of one key.
- *
- * <p>Spellings with the same value state one entry twice, and it lasts until each is removed. A
- * version with another value replaces them all. So does a removal in a spelling that is not held.
- */
+/** The versions of a key that was written in several spellings, as those of one key. */
 final class SpelledKey {
   /** From the record {@code by} on, {@code version} is the key's current one. */
   private record Turn(StateRecord by, StateRecord version) {}
 
   private final List<Turn> turns = new ArrayList<>();
   private final long expiredBefore;
-
-  /** The spellings that their writer has added and not removed, whether or not still in force. */
-  private final Set<Tuple.Key> held = new HashSet<>();
-
-  private final SequencedMap<Tuple.Key, StateRecord> inForce = new LinkedHashMap<>();
-  private long incarnation;
+  private final SpellingsInForce spellings = new SpellingsInForce();
   private @Nullable Long doubtfulFrom;
   private Coverage coverage;
 
@@ -44,30 +31,15 @@ final class SpelledKey {
 
   /** Takes the next version in stream order, in its plain spelling. */
   void add(Tuple.Key spelling, StateRecord plain) {
-    if (plain.id().incarnation() != incarnation) {
-      incarnation = plain.id().incarnation();
-      held.clear();
-      inForce.clear();
-    }
+    SpellingsInForce.Outcome outcome = spellings.add(spelling, plain);
     if (plain.op().adds()) {
       endDoubt(plain.time());
-      held.add(spelling);
-      inForce.values().removeIf(other -> !other.tuple().equals(plain.tuple()));
-      inForce.putLast(spelling, plain);
-      turns.add(new Turn(plain, plain));
-      return;
+    } else if (outcome.removesOthers() && plain.time() <= expiredBefore) {
+      // An earlier release may have swept the version in this very spelling, and the others stayed.
+      doubtfulFrom = plain.time();
     }
-    if (!held.remove(spelling)) {
-      if (!inForce.isEmpty() && plain.time() <= expiredBefore) {
-        // A sweep may have taken the version in this very spelling, and the others then stayed.
-        doubtfulFrom = plain.time();
-      }
-      inForce.clear();
-    }
-    inForce.remove(spelling);
-    StateRecord current = inForce.isEmpty() ? plain : inForce.lastEntry().getValue();
-    if (turns.isEmpty() || !current.equals(turns.getLast().version())) {
-      turns.add(new Turn(plain, current));
+    if (turns.isEmpty() || !outcome.current().equals(turns.getLast().version())) {
+      turns.add(new Turn(plain, outcome.current()));
     }
   }
 
@@ -86,8 +58,11 @@ final class SpelledKey {
   /**
    * What a select finds of it, by place in the stream. A version that outlives a later one comes
    * again, dated when that was removed.
+   *
+   * @param stored what the recorder found for that select. Below the floor only it knows which
+   *     versions a swept record may have ended
    */
-  Map<RecordId, StateRecord> foundBy(Read.Select select) {
+  Map<RecordId, StateRecord> foundBy(Read.Select select, Set<RecordId> stored) {
     Map<RecordId, StateRecord> found = new TreeMap<>();
     Turn opening = null;
     for (Turn turn : turns) {
@@ -107,7 +82,9 @@ final class SpelledKey {
         opening = turn;
       }
     }
-    if (opening != null && (opening.version().op().adds() || select.withRemoved())) {
+    if (opening != null
+        && (opening.version().op().adds() || select.withRemoved())
+        && (!select.needsOwnRead(coverage) || stored.contains(opening.version().id()))) {
       found.put(opening.version().id(), opening.version());
     }
     return found;

@@ -9,7 +9,7 @@ import io.fabricwise.client.access.Grant;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.api.ExportPage;
 import io.fabricwise.model.api.Recorded;
-import io.fabricwise.recorder.api.bulk.Exporter;
+import io.fabricwise.recorder.api.bulk.ExportCursor;
 import io.fabricwise.recorder.api.bulk.RecordLoader;
 import io.fabricwise.recorder.query.ClusterHistory;
 import io.fabricwise.recorder.store.ResentFeeds;
@@ -50,10 +50,9 @@ final class RecordsApi {
   private ExportPage export(Parameters given) {
     String device = given.device();
     RecordId from = RecordId.parse(given.text("from", device + "/1/1"));
-    require(from.device().equals(device), "'from' must be a record of %s", device);
     String expired = given.text("expired", "omit");
     require(Set.of("omit", "name").contains(expired), "'expired' is omit or name");
-    return Exporter.page(history, from, expired.equals("name"), given.time("began"));
+    return ExportCursor.page(history, device, from, expired.equals("name"), given.time("began"));
   }
 
   private HttpResponse seal() {

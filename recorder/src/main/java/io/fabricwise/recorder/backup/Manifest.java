@@ -133,7 +133,7 @@ record Manifest(
         checksum(), Times.of(takenAt), now, leastIncarnation, lengths, marks, restores, false);
   }
 
-  private String checksum() {
+  String checksum() {
     return CHECKSUM.hashString(Json.write(this), StandardCharsets.UTF_8).toString();
   }
 

@@ -1,6 +1,7 @@
 package io.fabricwise.recorder.backup;
 
 import static io.fabricwise.model.Checks.require;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -89,9 +90,12 @@ public final class Restore {
   /** Returns the tiers whose oldest entries did not fit into some node's budget. */
   public Set<StreamKind> into(ClusterFolder cluster, List<String> nodes) throws IOException {
     checkNeverStarted(cluster);
+    boolean wasInterrupted = nodes.stream().anyMatch(node -> isUnfinished(cluster, node));
     for (String node : nodes) {
       require(
-          isUnfinished(cluster, node) || Backup.isVacant(cluster.dataDir(node)),
+          isUnfinished(cluster, node)
+              || Backup.isVacant(cluster.dataDir(node))
+              || (wasInterrupted && holdsOnlyThisBackup(cluster.dataDir(node))),
           "%s already has data, in %s. Restore into a new cluster, before its first start",
           node,
           cluster.dataDir(node));
@@ -100,7 +104,11 @@ public final class Restore {
     // Until all are filled, none may start: some shards would be empty on all their nodes.
     for (String node : nodes) {
       if (!Files.exists(unfinished(cluster, node))) {
-        PrivateFiles.replace(unfinished(cluster, node), backup.toAbsolutePath() + "\n");
+        // In place: a temporary file that a kill left behind would pass for data.
+        Path data = PrivateFiles.createFolders(cluster.dataDir(node));
+        PrivateFiles.write(
+            unfinished(cluster, node), (backup.toAbsolutePath() + "\n").getBytes(UTF_8));
+        Disk.LOCAL.syncDirectory(data);
       }
     }
     Set<StreamKind> cut = EnumSet.noneOf(StreamKind.class);
@@ -125,6 +133,13 @@ public final class Restore {
       }
     }
     return cut;
+  }
+
+  /** The marks go one by one, so an interrupted restore may have finished some of its nodes. */
+  private boolean holdsOnlyThisBackup(Path data) throws IOException {
+    Origin origin = Origin.read(data);
+    boolean hasRun = Files.exists(data.resolve("OWNER"));
+    return !hasRun && origin != null && origin.backup().equals(manifest.checksum());
   }
 
   /** Restored replicas agree with each other, and not with any that has recorded by itself. */

@@ -10,10 +10,8 @@ import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
 import io.fabricwise.recorder.store.SweptCopies.Taken;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,23 +33,18 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
  * </ul>
  */
 public final class Withheld {
-  /** After this, a proposal's leader is taken to be gone, and can no longer decide. */
-  private static final Duration PROPOSAL_LASTS = Duration.ofMinutes(1);
-
   private static final Duration WAIT_FOR_DECISION = Gather.LIMIT;
 
   /** Lets a quick sweep finish, so that exports and floors agree with what a question is told. */
   private static final Duration WAIT_FOR_REMOVAL = Duration.ofMillis(500);
 
-  private static final long NONE = 0;
-
   private final Runnable forgetCaches;
-  private volatile long sweep = NONE;
+  private volatile boolean empty = true;
   private volatile long releases;
 
   // Guarded by this.
-  private final Map<StreamId, Roaring64NavigableMap> seqs = new HashMap<>();
-  private final Map<String, Taken> taken = new HashMap<>();
+  private Map<StreamId, Roaring64NavigableMap> seqs = Map.of();
+  private Map<String, Taken> taken = Map.of();
   private boolean decided;
   private long changedAtNanos;
 
@@ -59,53 +52,30 @@ public final class Withheld {
     this.forgetCaches = forgetCaches;
   }
 
-  /** Adds to a sweep's proposal, which replaces that of any other. Its id is not 0. */
-  public synchronized void propose(
-      long id, Map<StreamId, Roaring64NavigableMap> records, Map<String, Taken> floors) {
-    if (id != sweep) {
-      release(sweep);
-      sweep = id;
-    }
-    seqs.putAll(records);
-    taken.putAll(floors);
-    changedAtNanos = System.nanoTime();
-  }
-
-  /** Fails if this node has restarted or given up since the proposal, and may have shown them. */
-  public synchronized void decide(long id, Map<StreamId, Roaring64NavigableMap> spared)
-      throws IOException {
-    releaseIfAbandoned();
-    if (id != sweep) {
-      throw new IOException("this node no longer withholds what the sweep would remove");
-    }
-    spared.forEach(
-        (stream, some) -> seqs.getOrDefault(stream, new Roaring64NavigableMap()).andNot(some));
-    decided = true;
+  /** Withholds these, in place of any others. */
+  public synchronized void hold(
+      Map<StreamId, Roaring64NavigableMap> records, Map<String, Taken> floors, boolean isDecided) {
+    seqs = records;
+    taken = floors;
+    decided = isDecided;
+    empty = false;
     changedAtNanos = System.nanoTime();
     notifyAll();
   }
 
-  /** Also ends an earlier sweep that failed after its decision. */
-  public synchronized void release(long id) {
-    if (sweep != NONE && (id == sweep || decided)) {
+  public synchronized void release() {
+    if (!empty) {
       forgetCaches.run();
-      seqs.clear();
-      taken.clear();
-      decided = false;
+      seqs = Map.of();
+      taken = Map.of();
       releases++;
-      sweep = NONE;
+      empty = true;
       notifyAll();
     }
   }
 
   boolean isEmpty() {
-    return sweep == NONE;
-  }
-
-  private void releaseIfAbandoned() {
-    if (!decided && nanosLeftOf(PROPOSAL_LASTS) <= 0) {
-      release(sweep);
-    }
+    return empty;
   }
 
   private long nanosLeftOf(Duration limit) {
@@ -125,11 +95,11 @@ public final class Withheld {
     while (true) {
       long releasesBefore = releases;
       T found = read.get();
-      if (sweep == NONE && releases == releasesBefore) {
+      if (empty && releases == releasesBefore) {
         return found;
       }
       synchronized (this) {
-        for (releaseIfAbandoned(); releases == releasesBefore; ) {
+        while (releases == releasesBefore) {
           T shown = without.apply(found);
           long left = nanosLeftOf(decided ? WAIT_FOR_REMOVAL : WAIT_FOR_DECISION);
           if (left <= 0 || shown.equals(found)) {

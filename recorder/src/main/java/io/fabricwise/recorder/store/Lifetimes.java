@@ -4,7 +4,9 @@ import io.fabricwise.model.Expired;
 import io.fabricwise.model.Lifetime;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Spelling;
 import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Tuple;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.LifetimeReads;
 import io.fabricwise.model.history.Read;
@@ -119,7 +121,10 @@ final class Lifetimes {
     end = Math.min(end, view.stream().swept().endOf(seq));
     if (versions.isEmpty() || !versions.getFirst().id().equals(version.id())) {
       return Optional.of(0L);
-    } else if (versions.size() > 1 && end == Long.MAX_VALUE && versions.get(1).id().seq() <= last) {
+    } else if (versions.size() > 1
+        && end == Long.MAX_VALUE
+        && versions.get(1).id().seq() <= last
+        && versions.get(1).tuple().key().equals(version.tuple().key())) {
       return Optional.empty();
     } else if (versions.size() > 1) {
       end = Math.min(end, versions.get(1).time());
@@ -129,17 +134,18 @@ final class Lifetimes {
   }
 
   private List<StateRecord> versionsFrom(StateRecord version) {
+    Tuple.Key key = Spelling.plain(version.tuple()).key();
     Read.Select later =
         new Read.Select(
             version.device(),
             version.tuple().relation(),
-            KeyFilter.exactly(version.tuple().key()),
+            KeyFilter.exactly(key),
             version.time() - 1,
             horizon);
     try (Allowance scratch = allowance.part()) {
       return StateReader.select(List.of(view), later, Integer.MAX_VALUE, 0, scratch).stream()
           .filter(each -> each.id().seq() >= version.id().seq())
-          .filter(each -> each.tuple().key().equals(version.tuple().key()))
+          .filter(each -> Spelling.plain(each.tuple()).key().equals(key))
           .limit(2)
           .toList();
     }

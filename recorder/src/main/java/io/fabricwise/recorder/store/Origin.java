@@ -1,10 +1,11 @@
 package io.fabricwise.recorder.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
-import io.fabricwise.client.access.PrivateFiles;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
@@ -14,6 +15,7 @@ import io.fabricwise.model.history.Reason;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -62,13 +64,35 @@ public record Origin(
   }
 
   /** Null unless the folder is of a restored cluster. */
-  static @Nullable Origin read(Path data) throws IOException {
+  public static @Nullable Origin read(Path data) throws IOException {
+    if (!lacksChecksum(data)) {
+      return checked(data)
+          .read()
+          .map(json -> Json.read(json.getBytes(UTF_8), Origin.class))
+          .orElse(null);
+    }
     Path file = data.resolve(FILE);
     try {
-      return Files.notExists(file) ? null : Json.read(Files.readAllBytes(file), Origin.class);
+      return Json.read(Files.readAllBytes(file), Origin.class);
     } catch (BadInputException e) {
       throw new DamagedStoreException(file + " cannot be read: " + e.getMessage());
     }
+  }
+
+  /** Stores before format 6 hold the bare record. */
+  private static boolean lacksChecksum(Path data) throws IOException {
+    return Files.exists(file(data))
+        && new String(Files.readAllBytes(file(data)), UTF_8).startsWith("{\"backup\"");
+  }
+
+  static void addChecksum(Path data) throws IOException {
+    if (lacksChecksum(data)) {
+      Objects.requireNonNull(read(data)).write(data);
+    }
+  }
+
+  private static CheckedFile checked(Path data) {
+    return new CheckedFile(file(data), 1);
   }
 
   static Path file(Path data) {
@@ -76,11 +100,32 @@ public record Origin(
   }
 
   public void write(Path data) throws IOException {
-    PrivateFiles.replace(file(data), Json.write(this) + "\n");
+    checked(data).write(Json.write(this));
   }
 
   public Origin asAgreed() {
     return new Origin(backup, takenAt, restoredAt, leastIncarnation, lengths, marks, earlier, true);
+  }
+
+  /**
+   * What two hosts that were restored from one backup, each by its own clock, both go by. The order
+   * in which hosts meet does not matter.
+   */
+  public Origin with(Origin other) {
+    Origin later = other.restoredAt > restoredAt ? other : this;
+    if (!agreed || !other.agreed) {
+      return agreed ? this : other.agreed ? other : later;
+    }
+    // Earlier releases let both serve, so an agent may have the number of either.
+    Break last = later.breaks().getLast();
+    List<Break> both =
+        Stream.concat(breaks().stream(), other.breaks().stream())
+            .filter(each -> !each.equals(last))
+            .distinct()
+            .sorted(Comparator.comparingLong(Break::takenAt).thenComparingLong(Break::restoredAt))
+            .toList();
+    return new Origin(
+        backup, takenAt, later.restoredAt, later.leastIncarnation, lengths, marks, both, true);
   }
 
   /** The earlier restores and this one, which a backup of this cluster must pass on. */

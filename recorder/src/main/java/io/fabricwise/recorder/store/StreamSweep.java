@@ -25,7 +25,9 @@ final class StreamSweep {
   private final long waitsUntilNanos = System.nanoTime() + Edition.MOST_DELAY.toNanos();
   private final Roaring64NavigableMap kept = new Roaring64NavigableMap();
 
-  /** For each doomed version that directly follows a kept one of its key, that one. */
+  /**
+   * For each doomed version that directly follows a kept one of its key, in any spelling, that one.
+   */
   private final Long2LongOpenHashMap replaced = new Long2LongOpenHashMap();
 
   private final Roaring64NavigableMap swept = new Roaring64NavigableMap();
@@ -70,10 +72,10 @@ final class StreamSweep {
           }
           if (!doomed.contains(seq)) {
             kept.addLong(seq);
-            keptOfKey.put(row.keyFingerprint(), seq);
+            keptOfKey.put(row.plain().keyFingerprint(), seq);
             return;
           }
-          long before = keptOfKey.remove(row.keyFingerprint());
+          long before = keptOfKey.remove(row.plain().keyFingerprint());
           // The scan passes over stubs, one of which may have ended that version already.
           if (before != 0 && row.time() < view.stream().swept().endOf(before)) {
             replaced.put(seq, before);

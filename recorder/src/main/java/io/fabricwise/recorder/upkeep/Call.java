@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.upkeep;
 
+import static io.fabricwise.model.Checks.require;
+
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.fabricwise.model.StreamId;
@@ -17,11 +19,15 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Call.Entries.class),
   @JsonSubTypes.Type(Call.Health.class),
   @JsonSubTypes.Type(Call.Whole.class),
+  @JsonSubTypes.Type(Call.Progress.class),
+  @JsonSubTypes.Type(Call.Begin.class),
+  @JsonSubTypes.Type(Call.Decided.class),
   @JsonSubTypes.Type(Call.Cutoffs.class),
   @JsonSubTypes.Type(Call.Roots.class),
   @JsonSubTypes.Type(Call.Causes.class),
   @JsonSubTypes.Type(Call.Newer.class),
   @JsonSubTypes.Type(Call.Propose.class),
+  @JsonSubTypes.Type(Call.Withhold.class),
   @JsonSubTypes.Type(Call.Decide.class),
   @JsonSubTypes.Type(Call.Release.class),
   @JsonSubTypes.Type(Call.Sweep.class),
@@ -66,9 +72,59 @@ sealed interface Call<T> {
     }
   }
 
-  record Cutoffs() implements Call<Cutoffs.Reply> {
+  /** A call that a {@link SweepMember} answers. */
+  sealed interface OfSweep<T> extends Call<T> {}
+
+  /** How far a node has come in the sweeps, which are numbered upwards. 0 stands for none. */
+  record Progress() implements OfSweep<Progress.Reply> {
     /**
-     * @param latest the latest cutoff that the node's own retention allows
+     * The others are as in its {@link SweepLedger}.
+     *
+     * @param open the sweep whose orders it takes
+     */
+    record Reply(
+        SweepPace ages,
+        long open,
+        long settled,
+        long withholding,
+        boolean decided,
+        Map<String, SweepPace> heard,
+        boolean upgraded) {
+      long highest() {
+        return Math.max(open, Math.max(settled, withholding));
+      }
+    }
+
+    @Override
+    public Class<Progress.Reply> replyType() {
+      return Progress.Reply.class;
+    }
+  }
+
+  /** Has a node catch up on the sweep that is {@code settled}, and obey none but this one. */
+  record Begin(long sweep, long settled) implements OfSweep<Progress.Reply> {
+    @Override
+    public Class<Progress.Reply> replyType() {
+      return Progress.Reply.class;
+    }
+  }
+
+  /** What an interrupted sweep had decided to remove. */
+  record Decided(long sweep) implements OfSweep<SweepLedger.Going> {
+    @Override
+    public Class<SweepLedger.Going> replyType() {
+      return SweepLedger.Going.class;
+    }
+  }
+
+  /** What is old, by the ages that all have agreed on. */
+  record Cutoffs(SweepPace ages) implements OfSweep<Cutoffs.Reply> {
+    public Cutoffs {
+      require(ages != null, "sweeps wait until every node runs this node's release");
+    }
+
+    /**
+     * @param latest the latest cutoff that the node's own clock allows
      * @param byDevice every device that it holds
      * @param stayed the records that it has held for long enough
      * @param spent a hash of the streams that it could free if nothing cites their gaps
@@ -80,8 +136,8 @@ sealed interface Call<T> {
         Map<String, Long> byDevice,
         RecordSet stayed,
         int spent,
-        @Nullable Map<String, Integer> incarnations,
-        @Nullable RecordSet freeable) {}
+        Map<String, Integer> incarnations,
+        RecordSet freeable) {}
 
     @Override
     public Class<Cutoffs.Reply> replyType() {
@@ -91,9 +147,17 @@ sealed interface Call<T> {
 
   /** Parts the records of devices, given their cutoffs, into roots and the rest. */
   record Roots(Map<String, Long> cutoffs, RecordSet stayed, Destinations destinations)
-      implements Call<Roots.Reply> {
-    /** {@code taken} is what this sweep and the earlier ones that left the {@code stubs} take. */
-    record Reply(RecordSet roots, RecordSet rest, RecordSet stubs, Map<String, Taken> taken) {}
+      implements OfSweep<Roots.Reply> {
+    /**
+     * @param respelled the old versions, roots or not, of keys that have several spellings
+     * @param taken what this sweep and the earlier ones that left the {@code stubs} take
+     */
+    record Reply(
+        RecordSet roots,
+        RecordSet rest,
+        RecordSet stubs,
+        RecordSet respelled,
+        Map<String, Taken> taken) {}
 
     @Override
     public Class<Roots.Reply> replyType() {
@@ -101,15 +165,28 @@ sealed interface Call<T> {
     }
   }
 
-  /** What these records cite, of the devices' records that are {@code atRisk}. */
-  record Causes(RecordSet of, Map<String, Risk> atRisk, Destinations destinations)
-      implements Call<RecordSet> {
+  /**
+   * What these records cite, of the devices' records that are {@code atRisk}.
+   *
+   * @param withNeighbours also the versions that settle their citations by key
+   * @param respelled what {@link Roots} replied of their devices
+   */
+  record Causes(
+      RecordSet of,
+      boolean withNeighbours,
+      RecordSet respelled,
+      Map<String, Risk> atRisk,
+      Destinations destinations)
+      implements OfSweep<Causes.Reply> {
     /** A device's records up to a time, and up to a seq in each incarnation. */
     record Risk(long cutoff, Map<Long, Long> lastSeqs) {}
 
+    /** {@code neighbours} are no causes, but without them the records would be read otherwise. */
+    record Reply(RecordSet causes, RecordSet neighbours) {}
+
     @Override
-    public Class<RecordSet> replyType() {
-      return RecordSet.class;
+    public Class<Causes.Reply> replyType() {
+      return Causes.Reply.class;
     }
   }
 
@@ -117,47 +194,47 @@ sealed interface Call<T> {
    * All that was acknowledged of these devices, after the last that was {@code read} of each
    * stream.
    */
-  record Newer(List<String> devices, RecordSet read) implements Call<RecordSet> {
+  record Newer(List<String> devices, RecordSet read) implements OfSweep<RecordSet> {
     @Override
     public Class<RecordSet> replyType() {
       return RecordSet.class;
     }
   }
 
-  /** A call with nothing to reply. */
-  sealed interface Order extends Call<Boolean> {
+  /** Refused unless its sweep is the open one. It replies with the number of changes that went. */
+  sealed interface Order extends OfSweep<Long> {
+    long sweep();
+
     @Override
-    default Class<Boolean> replyType() {
-      return Boolean.class;
-    }
-  }
-
-  /** Has a node {@linkplain Withheld withhold} some of the records that a sweep would remove. */
-  record Propose(long sweep, RecordSet records, Map<String, Taken> taken) implements Order {}
-
-  /** What a sweep has proposed has expired, but for these. */
-  record Decide(long sweep, RecordSet spared) implements Order {}
-
-  record Release(long sweep) implements Order {}
-
-  /**
-   * What is left of ended incarnations from which, by this round's mark, nothing that stays cites.
-   */
-  record Uncited(RecordSet records) implements Order {}
-
-  /** A sweep is over, so what it removed is to be forgotten and its space given back. */
-  record Swept() implements Order {}
-
-  /** Replies with the number of records that went. */
-  record Sweep(RecordSet records, Map<String, Taken> taken) implements Call<Long> {
-    @Override
-    public Class<Long> replyType() {
+    default Class<Long> replyType() {
       return Long.class;
     }
   }
 
+  /** Names some of the records that the sweep would remove. */
+  record Propose(long sweep, SweepLedger.Going going) implements Order {}
+
+  /** Has a node {@linkplain Withheld withhold} all that was proposed. */
+  record Withhold(long sweep) implements Order {}
+
+  /** What was proposed has expired, but for these. */
+  record Decide(long sweep, RecordSet spared) implements Order {}
+
+  record Sweep(long sweep, RecordSet records, Map<String, Taken> taken) implements Order {}
+
+  /** What the sweep removed is to be forgotten, and its space given back. */
+  record Swept(long sweep) implements Order {}
+
+  /**
+   * What is left of ended incarnations from which, by this round's mark, nothing that stays cites.
+   */
+  record Uncited(long sweep, RecordSet records) implements Order {}
+
+  /** The sweep has been carried out on all its members, or was given up before any decision. */
+  record Release(long sweep) implements Order {}
+
   /** What has been swept from a node's copies of these devices. */
-  record Stubs(List<String> devices) implements Call<Stubs.Reply> {
+  record Stubs(List<String> devices) implements OfSweep<Stubs.Reply> {
     /** {@code mixed} are the devices of which the node has yet to compare its own. */
     record Reply(RecordSet stubs, Map<String, Taken> taken, Set<String> mixed) {}
 

@@ -2,19 +2,12 @@ package io.fabricwise.recorder.upkeep;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import io.fabricwise.client.ClusterApi;
-import io.fabricwise.diagnosis.read.Citation;
-import io.fabricwise.diagnosis.read.NearbyEdits;
-import io.fabricwise.model.Cause;
 import io.fabricwise.model.RecordId;
-import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.history.Forgotten;
-import io.fabricwise.model.history.Read;
-import io.fabricwise.model.history.Result;
 import io.fabricwise.recorder.query.ClusterHistory;
 import io.fabricwise.recorder.store.Expiry;
 import io.fabricwise.recorder.store.StateScan;
@@ -24,7 +17,6 @@ import io.fabricwise.recorder.store.SweptCopies.Taken;
 import io.fabricwise.recorder.streams.Streams;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +30,6 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
 /** One node's share of a mark. It throws rather than leave out anything that it cannot read. */
 final class Marker {
   private static final long REFRESH_MICROS = 10 * Times.SECOND;
-  private static final int SELECTS_AT_ONCE = 512;
 
   private final Store store;
   private final Expiry expiry;
@@ -55,7 +46,8 @@ final class Marker {
   Call.Roots.Reply roots(Call.Roots call) throws IOException {
     catchUpOn(call.cutoffs().keySet());
     Call.Roots.Reply reply =
-        new Call.Roots.Reply(new RecordSet(), new RecordSet(), new RecordSet(), new TreeMap<>());
+        new Call.Roots.Reply(
+            new RecordSet(), new RecordSet(), new RecordSet(), new RecordSet(), new TreeMap<>());
     for (String device : call.cutoffs().keySet()) {
       part(device, call, reply);
     }
@@ -132,10 +124,20 @@ final class Marker {
           });
     }
     RecordSet kept = roots.finish();
-    for (Map.Entry<StreamId, Roaring64NavigableMap> stream :
-        roots.templates().streams().entrySet()) {
-      expiry.scan(stream.getKey(), stream.getValue(), roots.templateReaderOf(stream.getKey()));
+    if (roots.hasRespelledKeys()) {
+      RespelledKeys keys = new RespelledKeys();
+      scan(
+          held,
+          stream ->
+              (seq, row) -> {
+                if (roots.isRespelled(row)) {
+                  reply.respelled().seqs(stream).addLong(seq);
+                  keys.add(stream, seq, row);
+                }
+              });
+      keys.addRootsTo(kept);
     }
+    scan(roots.templates(), roots::templateReaderOf);
     var _ = old.take(held);
     reply.stubs().addAll(old);
     reply.roots().addAll(held.take(kept));
@@ -159,68 +161,30 @@ final class Marker {
         .collect(Collectors.toMap(log -> log.id().incarnation(), log -> log.confirmed().length()));
   }
 
-  RecordSet causes(Call.Causes call) throws IOException {
-    RecordSet cited = new RecordSet();
-    List<Read.Select> byKey = new ArrayList<>();
-    Function<String, StateScan.Visitor> readerOf =
-        device ->
-            (_, row) -> {
-              for (Cause cause : row.causes()) {
-                Call.Causes.Risk risk = call.atRisk().get(cause.device());
-                if (risk == null) {
-                  continue;
-                }
-                if (cause instanceof RecordId id
-                    && id.seq() <= risk.lastSeqs().getOrDefault(id.incarnation(), 0L)) {
-                  cited.add(id);
-                } else if (cause instanceof Cause.ByKey key
-                    && (row.time() < risk.cutoff() || mayBeForgotten(key, call.destinations()))) {
-                  byKey.addAll(
-                      NearbyEdits.toKeep(
-                          new Citation(key, row.time(), key.device().equals(device))));
-                }
-              }
-              if (byKey.size() >= SELECTS_AT_ONCE) {
-                resolve(byKey, cited);
-              }
-            };
-    for (Map.Entry<StreamId, Roaring64NavigableMap> stream : call.of().streams().entrySet()) {
-      expiry.scan(stream.getKey(), stream.getValue(), readerOf.apply(stream.getKey().device()));
-    }
-    resolve(byKey, cited);
-    return cited;
-  }
-
-  /** Any other key's last old version is a root, so a young record that cites it is safe. */
-  private static boolean mayBeForgotten(Cause.ByKey cause, Destinations destinations) {
-    return destinations.excludes(cause.key().relation(), cause.key().fields().get(Forgotten.FIELD));
-  }
-
-  /** Empties the list. What does not fit into memory together is read in halves. */
-  private void resolve(List<Read.Select> selects, RecordSet cited) throws IOException {
-    List<Read.Select> left = resolveThoseThatFit(selects, cited);
-    for (List<Read.Select> half :
-        Lists.partition(left, Math.max(1, Math.ceilDiv(left.size(), 2)))) {
-      resolve(new ArrayList<>(half), cited);
-    }
-  }
-
-  /** Returns the others. */
-  private List<Read.Select> resolveThoseThatFit(List<Read.Select> selects, RecordSet cited)
+  private void scan(RecordSet records, Function<StreamId, StateScan.Visitor> readerOf)
       throws IOException {
-    List<Result<StateRecord>> results = cluster.readCertain(selects);
-    List<Read.Select> tooLarge = new ArrayList<>();
-    for (int i = 0; i < selects.size(); i++) {
-      // The mark does not matter: a version that is still to come is not at risk.
-      if (results.get(i).hasOverflowed() && selects.size() > 1) {
-        tooLarge.add(selects.get(i));
-      } else if (!results.get(i).coverage().reachable()) {
-        throw new IOException("cannot read what was cited of " + selects.get(i).device());
-      }
-      results.get(i).items().forEach(version -> cited.add(version.id()));
+    for (Map.Entry<StreamId, Roaring64NavigableMap> stream : records.streams().entrySet()) {
+      expiry.scan(stream.getKey(), stream.getValue(), readerOf.apply(stream.getKey()));
     }
-    selects.clear();
-    return tooLarge;
+  }
+
+  Call.Causes.Reply causes(Call.Causes call) throws IOException {
+    CitationMark mark = new CitationMark(cluster, call);
+    scan(call.of(), stream -> (seq, row) -> mark.add(stream, seq, row));
+    Call.Causes.Reply reply = mark.finish();
+    for (String device : call.respelled().devices()) {
+      RespelledKeys keys = new RespelledKeys();
+      scan(
+          call.respelled().of(List.of(device)),
+          stream ->
+              (seq, row) -> {
+                List<RecordId> restsOn = keys.add(stream, seq, row);
+                if (call.of().seqs(stream).contains(seq)) {
+                  restsOn.forEach(reply.neighbours()::add);
+                }
+              });
+    }
+    return reply;
   }
 
   static StreamLog confirmedThrough(Store store, StreamId id, long seq) throws IOException {

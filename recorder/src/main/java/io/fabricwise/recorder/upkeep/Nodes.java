@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.fabricwise.client.Channels;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.recorder.streams.Streams;
 import io.fabricwise.recorder.streams.Streams.NodeStatus;
@@ -26,7 +25,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** The cluster's nodes, this one included, as upkeep calls them. */
-final class Nodes implements AutoCloseable {
+final class Nodes {
   static final String PATH = "/v1/peer/upkeep";
 
   /** Without the limits that suit users' input: a set of records may be large. */
@@ -47,14 +46,30 @@ final class Nodes implements AutoCloseable {
 
   private static final int DOWN_SECONDS_TO_GIVE_UP = 5;
 
-  private final Supplier<ClusterFolder> folder;
-  private final Streams streams;
-  private final HttpClient http;
+  /** Carries a call to a node, and its reply back. */
+  interface Transport {
+    <T> T ask(String node, Call<T> call, BooleanSupplier isUp)
+        throws IOException, InterruptedException;
+  }
 
-  Nodes(Supplier<ClusterFolder> folder, Streams streams) {
-    this.folder = folder;
+  record OverHttp(Supplier<ClusterFolder> folder, HttpClient http) implements Transport {
+    @Override
+    public <T> T ask(String node, Call<T> call, BooleanSupplier isUp)
+        throws IOException, InterruptedException {
+      return Nodes.ask(http, folder.get().node(node).url().resolve(PATH), call, isUp, MOST_SILENCE);
+    }
+  }
+
+  private final Transport transport;
+  private final Streams streams;
+
+  Nodes(Transport transport, Streams streams) {
+    this.transport = transport;
     this.streams = streams;
-    http = Channels.http(folder.get());
+  }
+
+  String self() {
+    return streams.self();
   }
 
   /** Those that are up and have caught up, in the map's order. */
@@ -99,8 +114,7 @@ final class Nodes implements AutoCloseable {
   }
 
   <T> T ask(String node, Call<T> call) throws IOException, InterruptedException {
-    return ask(
-        http, folder.get().node(node).url().resolve(PATH), call, () -> isUp(node), MOST_SILENCE);
+    return transport.ask(node, call, () -> isUp(node));
   }
 
   /**
@@ -143,10 +157,5 @@ final class Nodes implements AutoCloseable {
     } finally {
       pending.cancel(true);
     }
-  }
-
-  @Override
-  public void close() {
-    http.shutdownNow();
   }
 }

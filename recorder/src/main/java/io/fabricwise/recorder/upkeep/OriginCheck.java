@@ -7,6 +7,7 @@ import io.fabricwise.recorder.store.Origin;
 import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.streams.member.StreamNode;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Each host is restored by itself, so only at their first start can the nodes see that they have
- * one backup between them, and all of it. A node that is added or emptied learns of it from the
- * others.
+ * one backup between them, and all of it, and settle on one time for the restore. A node that is
+ * added or emptied learns of it from the others.
  */
 final class OriginCheck {
   private final Store store;
@@ -24,7 +25,8 @@ final class OriginCheck {
   private final Consumer<Throwable> onFailure;
   private final Set<String> withSameBackup = new TreeSet<>();
   private final Set<String> notRestored = new TreeSet<>();
-  private boolean over;
+  private @Nullable Origin common;
+  private boolean refused;
 
   OriginCheck(Store store, StreamNode streams, Nodes nodes, Consumer<Throwable> onFailure) {
     this.store = store;
@@ -34,52 +36,58 @@ final class OriginCheck {
   }
 
   long pauseMicros() {
-    return over ? Times.HOUR : 50 * Times.MILLISECOND;
+    boolean settled = refused || store.origin().filter(Origin::agreed).isPresent();
+    return settled ? Times.SECOND : 50 * Times.MILLISECOND;
   }
 
   void step() throws IOException, InterruptedException {
-    Origin own = store.origin().orElse(null);
-    over |= own != null && own.agreed();
+    if (common == null) {
+      common = store.origin().orElse(null);
+    }
     // A node that waits for this check sees no peer as up.
-    for (String peer : own == null ? streams.restoredPeers() : nodes.others()) {
-      if (!over && !withSameBackup.contains(peer) && !notRestored.contains(peer)) {
-        hear(peer, own);
+    for (String peer : common == null ? streams.restoredPeers() : nodes.others()) {
+      if (!refused && !withSameBackup.contains(peer) && !notRestored.contains(peer)) {
+        hear(peer);
+        keepIfAgreed();
       }
     }
-    if (!over
-        && own != null
+    if (!refused
+        && common != null
+        && !common.agreed()
         && Sets.union(withSameBackup, notRestored).containsAll(nodes.others())) {
-      decide(own);
+      decide(common);
+    }
+    keepIfAgreed();
+  }
+
+  private void keepIfAgreed() throws IOException {
+    if (common != null && common.agreed() && !store.origin().equals(Optional.of(common))) {
+      store.agreeOn(common);
     }
   }
 
-  private void hear(String peer, @Nullable Origin own) throws IOException, InterruptedException {
+  private void hear(String peer) throws InterruptedException {
     Origin theirs;
     try {
       theirs = nodes.ask(peer, new Call.Restored()).origin();
     } catch (IOException downOrOlder) {
       return;
     }
-    if (own == null) {
-      if (theirs != null && theirs.agreed()) {
-        store.agreeOn(theirs);
-        over = true;
-      }
-    } else if (theirs == null) {
+    if (common == null) {
+      common = theirs != null && theirs.agreed() ? theirs : null;
+    } else if (theirs != null && theirs.backup().equals(common.backup())) {
+      withSameBackup.add(peer);
+      common = common.with(theirs);
+    } else if (theirs == null || common.agreed()) {
       notRestored.add(peer);
-    } else if (!theirs.backup().equals(own.backup())) {
+    } else {
       refuse(
           "%s was restored from the backup of %s, and %s from that of %s"
               .formatted(
                   streams.self(),
-                  Times.format(own.takenAt()),
+                  Times.format(common.takenAt()),
                   peer,
                   Times.format(theirs.takenAt())));
-    } else if (theirs.agreed()) {
-      store.agreeOn(theirs);
-      over = true;
-    } else {
-      withSameBackup.add(peer);
     }
   }
 
@@ -90,13 +98,12 @@ final class OriginCheck {
           String.join(", ", notRestored)
               + " have not been restored, so some devices are on no node");
     } else {
-      store.agreeOn(own);
-      over = true;
+      common = own.asAgreed();
     }
   }
 
   private void refuse(String reason) {
-    over = true;
+    refused = true;
     onFailure.accept(
         new BadInputException(
             reason

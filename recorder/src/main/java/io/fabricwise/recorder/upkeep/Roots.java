@@ -11,6 +11,7 @@ import io.fabricwise.model.Value;
 import io.fabricwise.model.history.Forgotten;
 import io.fabricwise.recorder.store.StateScan;
 import io.fabricwise.recorder.store.block.Row;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -23,7 +24,9 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
  *
  * <ul>
  *   <li>Of each key: its last version, even a removal; the first of the versions before that which
- *       say the same, since issuing an entry again is no change; and the one which that replaced.
+ *       say the same, since issuing an entry again is no change; and the one which that replaced. A
+ *       key is the same in every spelling, and one that has several keeps {@linkplain RespelledKeys
+ *       a few more}.
  *   <li>But of a switch's entry that has been removed, and was for no address that a rack's packets
  *       can have, only the removal. That goes too once nothing precedes it, a sweep later, so no
  *       copy that is made meanwhile can show the entry as live. A later question that needs it is
@@ -50,6 +53,11 @@ final class Roots {
 
   /** The keys, by number, whose last version is a removal that no question can need yet. */
   private final BitSet goneForGood = new BitSet();
+
+  /** The first spelling of each key, by number, unless that is the plain one. */
+  private final Int2LongOpenHashMap firstSpellings = new Int2LongOpenHashMap();
+
+  private final BitSet respelled = new BitSet();
 
   private final List<Forgotten.Range> forgotten = new ArrayList<>();
   private final List<StreamId> streams = new ArrayList<>();
@@ -81,12 +89,17 @@ final class Roots {
   }
 
   /** False if another key has this one's slots, so that it must keep every version. */
-  private boolean addVersion(long place, Row row) {
+  private boolean addVersion(long place, Row written) {
+    Row row = written.plain();
     isSwitch |= row.relation().equals(Relations.LINK);
     long content = row.op().adds() ? row.tupleFingerprint() | 1 : 0;
     long check = row.keyCheck();
     int at = slotsOfKey.computeIfAbsent(row.keyFingerprint(), _ -> slots.size());
+    long spelling = row == written || written.keyCheck() == check ? 0 : written.keyCheck();
     if (at == slots.size()) {
+      if (spelling != 0) {
+        firstSpellings.put(at / SLOTS, spelling);
+      }
       slots.addElements(at, new long[] {check, content, place, place, 0});
     } else if (slots.getLong(at + KEY_CHECK) != check) {
       return false;
@@ -96,6 +109,9 @@ final class Roots {
         slots.set(at + FIRST_ALIKE, place);
       }
       slots.set(at + LAST, place);
+      if (firstSpellings.get(at / SLOTS) != spelling) {
+        respelled.set(at / SLOTS);
+      }
     }
     Value dst = row.op().removes() ? row.keyField(Forgotten.FIELD) : null;
     boolean gone = dst != null && destinations.excludes(row.relation(), dst);
@@ -104,6 +120,17 @@ final class Roots {
       destinations.note(forgotten, row.relation(), requireNonNull(dst));
     }
     return true;
+  }
+
+  boolean hasRespelledKeys() {
+    return !respelled.isEmpty();
+  }
+
+  /** Whether this is a version of a key that has come in several spellings. */
+  boolean isRespelled(Row row) {
+    int at =
+        row.op().changesState() ? slotsOfKey.getOrDefault(row.plain().keyFingerprint(), -1) : -1;
+    return at >= 0 && respelled.get(at / SLOTS);
   }
 
   /** Bounds on the keys of which {@link #finish} keeps less than of the others. */

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.fabricwise.model.Placement;
+import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.store.SweptCopies;
+import io.fabricwise.recorder.store.SweptCopies.Taken;
 import io.fabricwise.recorder.streams.Streams;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -20,16 +22,16 @@ import java.util.stream.Collectors;
  * hold an entry without its removal, and so leaves some reads to the others.
  */
 final class StubComparison {
-  private static final int DEVICES_PER_CALL = 64;
-
+  private final Store store;
   private final SweptCopies copies;
   private final Streams streams;
   private final Nodes nodes;
   private final Marker marker;
   private final Ageing ageing;
 
-  StubComparison(SweptCopies copies, Streams streams, Nodes nodes, Marker marker, Ageing ageing) {
-    this.copies = copies;
+  StubComparison(Store store, Streams streams, Nodes nodes, Marker marker, Ageing ageing) {
+    this.store = store;
+    copies = store.sweptCopies();
     this.streams = streams;
     this.nodes = nodes;
     this.marker = marker;
@@ -51,18 +53,39 @@ final class StubComparison {
   }
 
   void step() throws IOException, InterruptedException {
+    forEachShare(copies.toCompare(), this::compare);
+  }
+
+  /** For a node that has missed a sweep, or a part of one. */
+  void takeOnAllStubs() throws IOException, InterruptedException {
+    forEachShare(
+        store.history(streams::now).allDevices(),
+        (devices, peers) -> {
+          List<Call.Stubs.Reply> replies = stubsOf(peers, devices);
+          if (replies.isEmpty() && !peers.isEmpty()) {
+            throw new IOException("no other replica of " + devices.getFirst() + " is up");
+          }
+          var _ = takeOn(replies, devices);
+        });
+  }
+
+  private interface Work {
+    void run(List<String> devices, List<String> peers) throws IOException, InterruptedException;
+  }
+
+  private void forEachShare(List<String> all, Work work) throws IOException, InterruptedException {
     Placement placement = streams.placement();
     Map<List<String>, List<String>> byHolders =
-        copies.toCompare().stream().collect(Collectors.groupingBy(placement::nodesOf));
+        all.stream().collect(Collectors.groupingBy(placement::nodesOf));
     IOException postponed = null;
     for (Map.Entry<List<String>, List<String>> share : byHolders.entrySet()) {
       List<String> peers = new ArrayList<>(share.getKey());
       if (!peers.remove(streams.self())) {
         continue;
       }
-      for (List<String> devices : Lists.partition(share.getValue(), DEVICES_PER_CALL)) {
+      for (List<String> devices : Lists.partition(share.getValue(), Shares.DEVICES_PER_CALL)) {
         try {
-          compare(devices, peers);
+          work.run(devices, peers);
         } catch (IOException failure) {
           postponed = failure;
         }
@@ -73,22 +96,38 @@ final class StubComparison {
     }
   }
 
-  private void compare(List<String> devices, List<String> peers)
+  private List<Call.Stubs.Reply> stubsOf(List<String> peers, List<String> devices)
       throws IOException, InterruptedException {
-    marker.catchUpOn(devices);
-    Map<String, Runnable> ends = Maps.toMap(devices, copies::beginComparing);
     List<Call.Stubs.Reply> replies = new ArrayList<>();
     for (String peer : peers.stream().filter(nodes::isUp).toList()) {
       replies.add(nodes.ask(peer, new Call.Stubs(devices)));
     }
+    return replies;
+  }
+
+  /** Returns the stubs that were here before. */
+  private RecordSet takeOn(List<Call.Stubs.Reply> replies, List<String> devices)
+      throws IOException {
     RecordSet own = stubs(devices).stubs();
+    RecordSet more = new RecordSet();
+    Map<String, Taken> taken = new TreeMap<>();
     for (Call.Stubs.Reply reply : replies) {
-      RecordSet more = reply.stubs().of(devices);
-      var _ = more.take(own);
-      if (ageing.sweep(new Call.Sweep(more, reply.taken())) > 0) {
-        ageing.sweepIsOver();
-      }
+      more.addAll(reply.stubs());
+      reply.taken().forEach((device, some) -> taken.merge(device, some, Taken::plus));
     }
+    var _ = more.take(own);
+    if (ageing.sweep(more, taken) > 0) {
+      ageing.sweepIsOver();
+    }
+    return own;
+  }
+
+  private void compare(List<String> devices, List<String> peers)
+      throws IOException, InterruptedException {
+    marker.catchUpOn(devices);
+    Map<String, Runnable> ends = Maps.toMap(devices, copies::beginComparing);
+    List<Call.Stubs.Reply> replies = stubsOf(peers, devices);
+    RecordSet own = takeOn(replies, devices);
     for (String device : devices) {
       // One peer will do if its copy is sound, and has lost all that this one had.
       if (replies.size() == peers.size()

@@ -2,8 +2,13 @@ package io.fabricwise.recorder.upkeep;
 
 import io.fabricwise.model.Times;
 
-/** How long the leader rests between two sweeps. */
+/** How long changes are kept, and so how long the leader rests between two sweeps. */
 record SweepPace(long ageMicros, long stayMicros) {
+  SweepPace longest(SweepPace other) {
+    return new SweepPace(
+        Math.max(ageMicros, other.ageMicros), Math.max(stayMicros, other.stayMicros));
+  }
+
   long leastRestMicros() {
     return Math.max(Times.SECOND, stayMicros / 8);
   }

@@ -23,6 +23,7 @@ import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.model.codec.RecordJson;
 import io.fabricwise.model.history.Forgotten;
 import io.fabricwise.model.history.Reason;
+import io.fabricwise.recorder.api.bulk.ExportCursor;
 import io.fabricwise.recorder.api.bulk.Exporter;
 import io.fabricwise.recorder.api.bulk.RecordLoader;
 import io.fabricwise.recorder.query.ClusterHistory;
@@ -47,6 +48,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** Of a device's three incarnations the second, which had two records, has been freed. */
@@ -119,8 +122,10 @@ class BulkAfterSweepsTest {
     assertThat(record(version(4, 1, 2_000)).refusal().reason()).doesNotContain("has expired");
   }
 
-  @Test
-  void anExportEndsWhereASweepMayHaveTakenTheRemovalOfAnEntryThatItGave() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anExportEndsWhereASweepMayHaveTakenTheRemovalOfAnEntryThatItGave(boolean passesBegan)
+      throws IOException {
     StreamId tor = new StreamId("tor", 1, StreamKind.STATE);
     int last = Expired.MOST_RECORDS + 1;
     Tuple route = Tuple.of("route", Map.of("dst", Prefix.parse("192.0.2.0/24")), Map.of());
@@ -140,7 +145,7 @@ class BulkAfterSweepsTest {
                         null))
             .toList(),
         1_000);
-    ExportPage first = page(new RecordId("tor", 1, 1), Times.instant(now));
+    ExportPage first = page(new RecordId("tor", 1, 1), passesBegan ? Times.instant(now) : null);
 
     Forgotten forgotten = Forgotten.parse("route=192.0.0.0/8").plus(Forgotten.sweep(++now, 0));
     store.expiry().sweep(tor, Roaring64NavigableMap.bitmapOf(1, last), FLOOR, forgotten);
@@ -151,7 +156,7 @@ class BulkAfterSweepsTest {
     assertThat(second.lines()).isEmpty();
     assertThat(second.next()).isNull();
 
-    ExportPage again = page(new RecordId("tor", 1, 1), Times.instant(now));
+    ExportPage again = page(new RecordId("tor", 1, 1), passesBegan ? Times.instant(now) : null);
     assertThat(Expired.isLine(again.lines().getFirst())).isTrue();
     assertThat(page(again.next(), again.began()).lines()).anyMatch(RecordJson::isProgress);
   }
@@ -218,7 +223,7 @@ class BulkAfterSweepsTest {
   }
 
   private ExportPage page(RecordId from, Instant began) {
-    return Exporter.page(FakeStreams.historyOf(store, streams), from, true, began);
+    return ExportCursor.page(FakeStreams.historyOf(store, streams), "tor", from, true, began);
   }
 
   private Stream<Expired> exported() {

@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** A store on a fake disk, with journal files so small that checkpoints come often. */
-final class StoreRig implements AutoCloseable {
+public final class StoreRig implements AutoCloseable {
   static final long RESERVE_BYTES = 1 << 20;
 
   final FakeDisk disk = new FakeDisk();
@@ -35,11 +35,15 @@ final class StoreRig implements AutoCloseable {
           RESERVE_BYTES,
           64 << 10,
           StoreOptions.DEFAULTS.streamsWithRoom());
-  Store store;
+  public Store store;
 
-  StoreRig(Path directory) throws IOException {
+  public StoreRig(Path directory) throws IOException {
     this.directory = directory;
     open();
+  }
+
+  public void leaveFree(double reserves) {
+    disk.freeBytes = (long) (reserves * RESERVE_BYTES);
   }
 
   void open() throws IOException {
@@ -51,12 +55,12 @@ final class StoreRig implements AutoCloseable {
     open();
   }
 
-  void killAndRestart() throws IOException {
+  public void killAndRestart() throws IOException {
     store.abandon();
     open();
   }
 
-  void cutPowerAndRestart() throws IOException {
+  public void cutPowerAndRestart() throws IOException {
     store.abandon();
     disk.cutPower();
     open();
@@ -68,7 +72,7 @@ final class StoreRig implements AutoCloseable {
     return synced;
   }
 
-  void sync() {
+  public void sync() {
     for (Lane lane : Lane.values()) {
       assertThat(whenSynced(lane)).as("sync; failures: %s", failures).succeedsWithin(60, SECONDS);
     }

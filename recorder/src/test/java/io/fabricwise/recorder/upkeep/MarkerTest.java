@@ -89,7 +89,11 @@ class MarkerTest {
     citing.add(new RecordId("tor", 1, 1));
     Call.Causes call =
         new Call.Causes(
-            citing, Map.of("app", new Call.Causes.Risk(CUTOFF, Map.of(2L, 9L))), Destinations.ANY);
+            citing,
+            true,
+            new RecordSet(),
+            Map.of("app", new Call.Causes.Risk(CUTOFF, Map.of(2L, 9L))),
+            Destinations.ANY);
 
     assertThatThrownBy(() -> marker(Set.of()).causes(call))
         .hasMessageContaining("cannot read what was cited of app");
@@ -107,7 +111,10 @@ class MarkerTest {
 
     RecordSet cited =
         marker(EnumSet.allOf(StreamKind.class))
-            .causes(new Call.Causes(citing, Map.of("app", all), Destinations.ANY));
+            .causes(
+                new Call.Causes(
+                    citing, true, new RecordSet(), Map.of("app", all), Destinations.ANY))
+            .neighbours();
 
     assertThat(cited.streams().keySet())
         .extracting(StreamId::incarnation)
@@ -132,13 +139,17 @@ class MarkerTest {
     citing.add(new RecordId("tor", 1, 1));
     Call.Causes call =
         new Call.Causes(
-            citing, Map.of("app", new Call.Causes.Risk(CUTOFF, Map.of(1L, 50L))), Destinations.ANY);
+            citing,
+            true,
+            new RecordSet(),
+            Map.of("app", new Call.Causes.Risk(CUTOFF, Map.of(1L, 50L))),
+            Destinations.ANY);
     Marker marker = marker(EnumSet.allOf(StreamKind.class));
 
     RecordSet cited =
         Allowance.current()
             .part(200_000)
-            .whileCurrent(() -> assertDoesNotThrow(() -> marker.causes(call)));
+            .whileCurrent(() -> assertDoesNotThrow(() -> marker.causes(call).causes()));
 
     assertThat(cited.size()).isEqualTo(50);
   }

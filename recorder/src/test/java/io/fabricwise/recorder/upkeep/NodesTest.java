@@ -22,7 +22,7 @@ class NodesTest {
       URI url = URI.create("http://127.0.0.1:" + silent.getLocalPort() + Nodes.PATH);
 
       assertThatThrownBy(
-              () -> Nodes.ask(http, url, new Call.Cutoffs(), () -> true, Duration.ofSeconds(1)))
+              () -> Nodes.ask(http, url, new Call.Progress(), () -> true, Duration.ofSeconds(1)))
           .hasMessageContaining("has stopped answering");
       http.shutdownNow();
     }
@@ -34,7 +34,7 @@ class NodesTest {
     for (long needed = 1; needed < 130_000_000; needed += 30) {
       doomed.addRange(new StreamId("routing", 1, StreamKind.STATE), needed + 1, needed + 30);
     }
-    byte[] call = Nodes.JSON.writeValueAsBytes(new Call.Sweep(doomed, Map.of()));
+    byte[] call = Nodes.JSON.writeValueAsBytes(new Call.Sweep(1, doomed, Map.of()));
 
     assertThat(((Call.Sweep) Nodes.JSON.readValue(call, Call.class)).records().size())
         .isEqualTo(doomed.size());

@@ -3,9 +3,14 @@ package io.fabricwise.recorder.store.block;
 import com.google.common.hash.Hashing;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Op;
+import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Shape;
 import io.fabricwise.model.Source;
+import io.fabricwise.model.Spelling;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Tuple;
 import io.fabricwise.model.Value;
+import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.model.codec.Wire;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Row {
   private final byte[] bytes;
+  private final int start;
   private final int end;
   private final Op op;
   private final long time;
@@ -27,6 +33,7 @@ public final class Row {
 
   public Row(byte[] bytes, int from, int to) {
     this.bytes = bytes;
+    start = from;
     end = to;
     Wire.In in = at(from);
     op = Rows.op(in);
@@ -38,8 +45,8 @@ public final class Row {
     tupleEnd = skipValues(in, shape.valueNames().size());
   }
 
-  private Wire.In at(int start) {
-    return new Wire.In(bytes, start, end - start);
+  private Wire.In at(int position) {
+    return new Wire.In(bytes, position, end - position);
   }
 
   private static int skipValues(Wire.In in, int count) {
@@ -47,6 +54,42 @@ public final class Row {
       Rows.skipValue(in);
     }
     return in.position();
+  }
+
+  public StateRecord decode(RecordId id) {
+    return RecordCodec.decode(id, bytes, start, end - start);
+  }
+
+  /** This very row, unless its tuple is in other than the {@linkplain Spelling plain} spelling. */
+  public Row plain() {
+    if (!mayHoldAnAddressAsText()) {
+      return this;
+    }
+    Tuple written = at(tupleStart).tuple();
+    Tuple plain = Spelling.plain(written);
+    if (plain.equals(written)) {
+      return this;
+    }
+    Wire.Out out = new Wire.Out();
+    out.raw(bytes, start, tupleStart - start);
+    out.tuple(plain);
+    out.raw(bytes, tupleEnd, end - tupleEnd);
+    return new Row(out.toBytes(), 0, out.size());
+  }
+
+  /** Spares nearly every row its decoding. */
+  private boolean mayHoldAnAddressAsText() {
+    Wire.In in = at(keyStart);
+    while (in.position() < tupleEnd) {
+      int from = in.position();
+      Rows.skipValue(in);
+      for (int i = from + 1; bytes[from] == Wire.TEXT && i < in.position(); i++) {
+        if (bytes[i] == '.' || bytes[i] == ':') {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   public Op op() {

@@ -1,0 +1,137 @@
+package io.fabricwise.recorder.upkeep;
+
+import com.google.common.collect.Lists;
+import io.fabricwise.diagnosis.read.CitedVersions;
+import io.fabricwise.model.Cause;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.StreamId;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.history.Forgotten;
+import io.fabricwise.model.history.ForwardingHistory;
+import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Result;
+import io.fabricwise.recorder.query.ClusterHistory;
+import io.fabricwise.recorder.store.block.Row;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers what some records cite, of those that a sweep would remove. For one call. */
+final class CitationMark {
+  private static final int CITATIONS_AT_ONCE = 256;
+
+  private final ClusterHistory cluster;
+  private final Call.Causes call;
+  private final Call.Causes.Reply reply = new Call.Causes.Reply(new RecordSet(), new RecordSet());
+
+  // Citations by key that have yet to be resolved.
+  private final List<Map.Entry<Cause.ByKey, StateRecord>> withNeighbours = new ArrayList<>();
+  private final List<Map.Entry<Cause.ByKey, StateRecord>> alone = new ArrayList<>();
+
+  CitationMark(ClusterHistory cluster, Call.Causes call) {
+    this.cluster = cluster;
+    this.call = call;
+  }
+
+  void add(StreamId stream, long seq, Row row) throws IOException {
+    StateRecord citing = null;
+    for (Cause cause : row.causes()) {
+      if (cause instanceof RecordId id && isAtRisk(id)) {
+        reply.causes().add(id);
+      } else if (cause instanceof Cause.ByKey key && isAtRisk(key, stream.device(), row.time())) {
+        if (citing == null) {
+          citing = row.decode(new RecordId(stream.device(), stream.incarnation(), seq));
+        }
+        // Such a removal would keep its own entry as a neighbour, and so neither would ever go.
+        boolean isToGo = row.op().removes() && mayBeForgotten(citing.tuple().key());
+        (call.withNeighbours() && !isToGo ? withNeighbours : alone).add(Map.entry(key, citing));
+      }
+    }
+    if (withNeighbours.size() + alone.size() >= CITATIONS_AT_ONCE) {
+      resolveAll();
+    }
+  }
+
+  Call.Causes.Reply finish() throws IOException {
+    resolveAll();
+    return reply;
+  }
+
+  private boolean isAtRisk(RecordId id) {
+    Call.Causes.Risk risk = call.atRisk().get(id.device());
+    return risk != null && id.seq() <= risk.lastSeqs().getOrDefault(id.incarnation(), 0L);
+  }
+
+  /** A key's last old version is a root, so a young record is safe unless that may be forgotten. */
+  private boolean isAtRisk(Cause.ByKey cause, String citingDevice, long time) {
+    return reachesOldRecords(cause.device(), time)
+        || (call.withNeighbours() && reachesOldRecords(citingDevice, time))
+        || (call.atRisk().containsKey(cause.device()) && mayBeForgotten(cause.key()));
+  }
+
+  private boolean reachesOldRecords(String device, long time) {
+    Call.Causes.Risk risk = call.atRisk().get(device);
+    return risk != null && time - CitedVersions.REACH_MICROS < risk.cutoff();
+  }
+
+  private boolean mayBeForgotten(Tuple.Key key) {
+    return call.destinations().excludes(key.relation(), key.fields().get(Forgotten.FIELD));
+  }
+
+  private void resolveAll() throws IOException {
+    resolve(withNeighbours, reply.neighbours()::add);
+    resolve(alone, _ -> {});
+    withNeighbours.clear();
+    alone.clear();
+  }
+
+  /** What does not fit into memory together is read in halves. */
+  private void resolve(
+      List<Map.Entry<Cause.ByKey, StateRecord>> citations, Consumer<RecordId> neighbours)
+      throws IOException {
+    if (citations.isEmpty()) {
+      return;
+    }
+    CertainHistory history = new CertainHistory(cluster);
+    CitedVersions cited = CitedVersions.of(history, citations);
+    if (history.unreadable != null) {
+      throw new IOException("cannot read what was cited of " + history.unreadable);
+    } else if (history.hasOverflowed && citations.size() > 1) {
+      for (var half : Lists.partition(citations, Math.ceilDiv(citations.size(), 2))) {
+        resolve(half, neighbours);
+      }
+    } else if (history.hasOverflowed && cited.causes().isEmpty()) {
+      throw new IOException(citations.getFirst().getKey() + " has too many versions to read");
+    } else {
+      cited.causes().forEach(reply.causes()::add);
+      cited.neighbours().forEach(neighbours);
+    }
+  }
+
+  /** The mark does not matter to these reads: a version that is still to come is not at risk. */
+  private static final class CertainHistory extends ForwardingHistory<ClusterHistory> {
+    @Nullable String unreadable;
+    boolean hasOverflowed;
+
+    CertainHistory(ClusterHistory cluster) {
+      super(cluster);
+    }
+
+    @Override
+    public <T> List<Result<T>> read(List<? extends Read<? extends T>> reads) {
+      List<Result<T>> results = history.readCertain(reads);
+      for (int i = 0; i < reads.size(); i++) {
+        if (results.get(i).hasOverflowed()) {
+          hasOverflowed = true;
+        } else if (!results.get(i).coverage().reachable()) {
+          unreadable = reads.get(i).device();
+        }
+      }
+      return results;
+    }
+  }
+}

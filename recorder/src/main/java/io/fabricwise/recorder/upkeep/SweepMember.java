@@ -1,0 +1,210 @@
+package io.fabricwise.recorder.upkeep;
+
+import io.fabricwise.recorder.query.ClusterHistory;
+import io.fabricwise.recorder.store.Store;
+import io.fabricwise.recorder.streams.Streams;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's part in the sweeps, whoever leads them.
+ *
+ * <p>It takes orders only from the sweep with the highest number that has begun here since the node
+ * started, so a leader that was paused can do nothing once another has taken over. What it
+ * withholds is on disk before it replies, and stays withheld until the removals are on disk too. A
+ * node that has missed any part of a sweep takes on its peers' stubs before it lets go, or joins
+ * another.
+ */
+final class SweepMember {
+  private final Path data;
+  private final Store store;
+  private final Nodes nodes;
+  private final ClusterHistory cluster;
+  private final Ageing ageing;
+  private final Marker marker;
+  private final StubComparison comparison;
+  private final Object catchingUp = new Object();
+
+  // Written under this.
+  private volatile SweepLedger ledger;
+  private volatile long open;
+
+  // Guarded by this.
+  private SweepLedger.Going proposed = SweepLedger.Going.nothing();
+
+  SweepMember(
+      Path data, Store store, Streams streams, Nodes nodes, ClusterHistory cluster, Ageing ageing)
+      throws IOException {
+    this.data = data;
+    this.store = store;
+    this.nodes = nodes;
+    this.cluster = cluster;
+    this.ageing = ageing;
+    marker = new Marker(store, streams, cluster);
+    comparison = new StubComparison(store, streams, nodes, marker, ageing);
+    ledger = SweepLedger.read(data, !store.recovered().isEmpty());
+    show(ledger.held());
+  }
+
+  Object answer(Call.OfSweep<?> asked) throws IOException, InterruptedException {
+    return switch (asked) {
+      case Call.Progress _ -> progress();
+      case Call.Begin call -> begin(call);
+      case Call.Decided call -> decided(call.sweep());
+      case Call.Cutoffs call -> ageing.cutoffs(call.ages());
+      case Call.Roots call -> marker.roots(call);
+      case Call.Causes call -> marker.causes(call);
+      case Call.Newer call -> marker.newer(call);
+      case Call.Stubs call -> comparison.stubs(call.devices());
+      case Call.Order order -> carryOut(order);
+    };
+  }
+
+  private Call.Progress.Reply progress() {
+    SweepLedger now = ledger;
+    SweepLedger.Held held = now.held();
+    return new Call.Progress.Reply(
+        ageing.agesOfChanges(),
+        open,
+        now.settled(),
+        held == null ? 0 : held.sweep(),
+        held != null && held.decided(),
+        now.heard(),
+        now.upgraded());
+  }
+
+  private Call.Progress.Reply begin(Call.Begin call) throws IOException, InterruptedException {
+    catchUpWith(call.settled());
+    synchronized (this) {
+      if (call.sweep() < progress().highest()) {
+        throw new IOException("a later sweep has begun");
+      }
+      open = call.sweep();
+      proposed = SweepLedger.Going.nothing();
+      return progress();
+    }
+  }
+
+  private void checkOpen(long sweep) throws IOException {
+    if (sweep == 0 || sweep != open) {
+      throw new IOException(
+          "this node has restarted, or joined another sweep, since this one began");
+    }
+  }
+
+  private synchronized SweepLedger.Going decided(long sweep) throws IOException {
+    SweepLedger.Held held = ledger.held();
+    if (held == null || held.sweep() != sweep) {
+      throw new IOException("that sweep is over");
+    }
+    return held.going().copy();
+  }
+
+  /** A removal may outlast its sweep. That is safe, since the next one upholds the decision. */
+  private long carryOut(Call.Order order) throws IOException, InterruptedException {
+    checkOpen(order.sweep());
+    switch (order) {
+      case Call.Propose call -> propose(call);
+      case Call.Withhold call -> hold(call.sweep(), false, new RecordSet());
+      case Call.Decide call -> hold(call.sweep(), true, call.spared());
+      case Call.Sweep call -> {
+        return ageing.sweep(call.records(), call.taken());
+      }
+      case Call.Uncited call -> ageing.freeUncited(call.records());
+      case Call.Swept _ -> {
+        cluster.forgetRecords();
+        ageing.sweepIsOver();
+      }
+      case Call.Release call -> settle(call.sweep());
+    }
+    return 0;
+  }
+
+  private synchronized void propose(Call.Propose call) throws IOException {
+    checkOpen(call.sweep());
+    proposed.addAll(call.going());
+  }
+
+  private synchronized void hold(long sweep, boolean decided, RecordSet spared) throws IOException {
+    checkOpen(sweep);
+    if (sweep <= ledger.settled()) {
+      throw new IOException("that sweep is over");
+    }
+    SweepLedger.Going going = proposed.copy();
+    var _ = going.changes().take(spared);
+    var _ = going.ended().take(spared);
+    save(ledger.holding(new SweepLedger.Held(sweep, decided, going)));
+    show(ledger.held());
+  }
+
+  private void settle(long sweep) throws IOException, InterruptedException {
+    store.expiry().saveSweeps();
+    synchronized (this) {
+      save(ledger.settling(sweep));
+      if (ledger.held() == null) {
+        show(null);
+      }
+    }
+  }
+
+  private synchronized void save(SweepLedger next) throws IOException {
+    next.write(data);
+    ledger = next;
+  }
+
+  private void show(SweepLedger.@Nullable Held held) {
+    if (held == null) {
+      cluster.withheld().release();
+    } else {
+      cluster.withheld().hold(held.going().all().streams(), held.going().taken(), held.decided());
+    }
+  }
+
+  /** Brings this node to where a peer is that has settled a sweep. */
+  private void catchUpWith(long sweep) throws IOException, InterruptedException {
+    synchronized (catchingUp) {
+      if (sweep > ledger.settled()) {
+        // A sweep is released only when all that began it have carried out all its other orders.
+        if (sweep != open) {
+          comparison.takeOnAllStubs();
+          cluster.forgetRecords();
+        }
+        settle(sweep);
+      }
+    }
+  }
+
+  /**
+   * Learns the peers' ages, and catches up on the sweeps that they have settled.
+   *
+   * @return whether a node still withholds records
+   */
+  boolean hearPeers() throws IOException, InterruptedException {
+    long settled = 0;
+    long withholding = 0;
+    for (String peer : nodes.up()) {
+      Call.Progress.Reply reply;
+      try {
+        reply = peer.equals(nodes.self()) ? progress() : nodes.ask(peer, new Call.Progress());
+      } catch (IOException downOrOlder) {
+        continue;
+      }
+      remember(peer, reply.ages());
+      settled = Math.max(settled, reply.settled());
+      withholding = Math.max(withholding, reply.withholding());
+    }
+    catchUpWith(settled);
+    return withholding > settled;
+  }
+
+  private synchronized void remember(String peer, SweepPace ages) throws IOException {
+    if (!ages.equals(ledger.heard().get(peer))) {
+      save(ledger.hearing(peer, ages));
+    }
+  }
+
+  void compareMixedCopies() throws IOException, InterruptedException {
+    comparison.step();
+  }
+}

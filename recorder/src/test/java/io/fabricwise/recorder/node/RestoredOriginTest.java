@@ -1,0 +1,151 @@
+package io.fabricwise.recorder.node;
+
+import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fabricwise.client.ClusterFolder;
+import io.fabricwise.client.local.LocalCluster;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.codec.Json;
+import io.fabricwise.model.history.Coverage;
+import io.fabricwise.recorder.backup.Backup;
+import io.fabricwise.recorder.backup.Restore;
+import io.fabricwise.recorder.store.DamagedStoreException;
+import io.fabricwise.recorder.store.Origin;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the nodes know of their restore is one and the same, and is checked when it is read. */
+@Timeout(value = 10, unit = TimeUnit.MINUTES)
+class RestoredOriginTest {
+  private static final String A = "recorder-0";
+  private static final String C = "recorder-2";
+
+  @TempDir static Path shared;
+  @TempDir Path directory;
+  private ClusterFolder target;
+
+  @BeforeAll
+  static void takeBackup() throws Exception {
+    try (SupervisedCluster source =
+        new SupervisedCluster(LocalCluster.create(shared.resolve("source"), 1))) {
+      Lines lines = new Lines(Times.of(Instant.now()) - Times.HOUR);
+      lines.derive("app", Tuple.of("note", Map.of(), Map.of()));
+      source.record(A, lines.take());
+      new Backup(source.folder, shared.resolve("backup"), Set.of(StreamKind.STATE), (_, _) -> {})
+          .take();
+    }
+  }
+
+  @BeforeEach
+  void restoreHostByHost() throws Exception {
+    target = LocalCluster.create(directory, 3);
+    for (String node : target.names()) {
+      restore(List.of(node));
+    }
+  }
+
+  @Test
+  void hostsThatWereRestoredOneByOneGoByTheLast() throws Exception {
+    Origin last = originOf(C).asAgreed();
+
+    try (SupervisedCluster cluster = new SupervisedCluster(target)) {
+      target.names().forEach(node -> assertThat(cluster.store(node).origin()).contains(last));
+    }
+  }
+
+  @Test
+  void hostsThatAnEarlierReleaseLeftAtOddsKnowAnAgentByTheNumberOfAny() throws Exception {
+    Origin first = originOf(A);
+    for (int i = 0; i < 3; i++) {
+      Origin own =
+          new Origin(
+              first.backup(),
+              first.takenAt(),
+              first.restoredAt() + i,
+              first.leastIncarnation() + i,
+              first.lengths(),
+              first.marks(),
+              List.of(),
+              true);
+      Path data = target.dataDir(target.names().get(i));
+      Files.writeString(data.resolve("restored.json"), Json.write(own) + "\n");
+      Files.writeString(data.resolve("FORMAT"), "fabricwise store 5\n");
+    }
+
+    try (SupervisedCluster _ = new SupervisedCluster(target)) {
+      eventually()
+          .until(() -> originOf(A).equals(originOf(C)) && originOf(C).earlier().size() == 2);
+    }
+
+    Coverage.Life agent = new Coverage.Life(first.leastIncarnation(), Long.MAX_VALUE, 0, 1);
+    assertThat(originOf(C).unknownBefore("new", agent))
+        .extracting(Coverage.Hole::from)
+        .containsExactly(first.takenAt());
+    // Earlier releases would take the file for damage, so the label has to keep them out.
+    assertThat(target.dataDir(C).resolve("FORMAT")).content().doesNotContain("store 4", "store 5");
+  }
+
+  @Test
+  void anyFlippedBitIsNoticed() throws Exception {
+    Path file = target.dataDir(C).resolve("restored.json");
+    byte[] sound = Files.readAllBytes(file);
+    for (int bit = 0; bit < 8 * sound.length; bit++) {
+      byte[] flipped = sound.clone();
+      flipped[bit / 8] ^= (byte) (1 << (bit % 8));
+      Files.write(file, flipped);
+
+      assertThatThrownBy(() -> originOf(C))
+          .isInstanceOf(DamagedStoreException.class)
+          .hasMessageContaining("restored.json");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aRestoreThatHadFinishedSomeOfItsNodesCanBeRepeated(int finished) throws Exception {
+    for (String node : target.names().subList(finished, 3)) {
+      Files.writeString(target.dataDir(node).resolve("restore.unfinished"), "");
+    }
+
+    restore(target.names());
+
+    for (String node : target.names()) {
+      Restore.checkNotInterrupted(target, node);
+      assertThat(originOf(node)).isEqualTo(originOf(A));
+    }
+  }
+
+  @Test
+  void butNotOverANodeThatHasRun() throws Exception {
+    new SupervisedCluster(target).close();
+    Files.writeString(target.dataDir(C).resolve("restore.unfinished"), "");
+
+    assertThatThrownBy(() -> restore(target.names())).hasMessageContaining("already has data");
+  }
+
+  private void restore(List<String> nodes) throws IOException {
+    new Restore(shared.resolve("backup"), (_, _) -> {}).into(target, nodes);
+  }
+
+  private Origin originOf(String node) throws IOException {
+    return requireNonNull(Origin.read(target.dataDir(node)));
+  }
+}

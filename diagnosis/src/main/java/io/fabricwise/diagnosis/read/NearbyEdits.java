@@ -262,7 +262,7 @@ public final class NearbyEdits {
       Prefix prefix = KeyFilter.prefixOf(value);
       Prefix otherPrefix = KeyFilter.prefixOf(other);
       boolean excluded =
-          prefix != null && otherPrefix != null ? !prefix.overlaps(otherPrefix) : orderAgrees;
+          (prefix != null && otherPrefix != null) ? !prefix.overlaps(otherPrefix) : orderAgrees;
       // The entry took the other value as it stood, and has now given it up.
       boolean copied =
           before.filter(tuple -> has(tuple, field.getKey(), other)).isPresent()

@@ -74,7 +74,7 @@ final class OriginCheck {
       return;
     }
     if (common == null) {
-      common = theirs != null && theirs.agreed() ? theirs : null;
+      common = (theirs != null && theirs.agreed()) ? theirs : null;
     } else if (theirs != null && theirs.backup().equals(common.backup())) {
       withSameBackup.add(peer);
       common = common.with(theirs);

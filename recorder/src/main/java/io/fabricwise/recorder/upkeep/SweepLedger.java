@@ -94,7 +94,7 @@ record SweepLedger(
   SweepLedger settling(long sweep) {
     return new SweepLedger(
         Math.max(settled, sweep),
-        held != null && held.sweep > sweep ? held : null,
+        (held != null && held.sweep > sweep) ? held : null,
         heard,
         upgraded);
   }

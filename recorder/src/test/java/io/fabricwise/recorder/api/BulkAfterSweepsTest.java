@@ -223,7 +223,8 @@ class BulkAfterSweepsTest {
   }
 
   private ExportPage page(RecordId from, Instant began) {
-    return ExportCursor.page(FakeStreams.historyOf(store, streams), "tor", from, true, began);
+    String device = from.device().replaceFirst("@.*", "");
+    return ExportCursor.page(FakeStreams.historyOf(store, streams), device, from, true, began);
   }
 
   private Stream<Expired> exported() {

@@ -113,7 +113,11 @@ final class SweepRig implements AutoCloseable {
       } finally {
         // A sweep that fails does not wait for its last call.
         calling.lock();
-        calling.unlock();
+        try {
+          onItsCalls = (_, _) -> {};
+        } finally {
+          calling.unlock();
+        }
       }
     }
   }

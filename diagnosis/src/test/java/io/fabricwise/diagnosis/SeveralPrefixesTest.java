@@ -12,6 +12,13 @@ import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.packet.Flow;
+import io.fabricwise.model.packet.Header;
+import io.fabricwise.model.packet.Hop;
+import io.fabricwise.model.packet.Outcome;
+import io.fabricwise.model.packet.Packet;
+import io.fabricwise.model.packet.PacketId;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -69,6 +76,27 @@ class SeveralPrefixesTest extends CauseCase {
     RecordId edit = block(at, line, "tor-2", to);
     fabric.add("tor-2", Op.UNDERIVE, deny(from, 0), null, edit, rule);
     return edit;
+  }
+
+  @Test
+  void aQuestionAboutAPortIsAboutEveryPrefix() {
+    List<Prefix> prefixes = List.of(TinyFabric.rack(2), second);
+    for (int i = 0; i < 4; i++) {
+      Header header =
+          new Header(
+              TinyFabric.rack(0).host(1), prefixes.get(i % 2).host(1), 6, 9, i < 2 ? 443 : 80);
+      Hop hop = new Hop(new RecordId("tor-2", 1, 1), List.of());
+      Flow flow = new Flow(TinyFabric.PAIR, header, List.of(hop), Outcome.DELIVERED);
+      fabric.history.addPacket(
+          new Packet(new PacketId("tor-2", 1, 1, i), TinyFabric.micros(5), 66, 1, flow));
+    }
+    fabric.traffic(5, 4, 4);
+    var history = fabric.through(20);
+    Question https = Question.of("0", "2").narrowed(443, null, null);
+
+    assertThat(new Diagnoser().packets(history, history.devices(), https, 9).packets()).hasSize(2);
+    assertThat(new Diagnoser().why(history, https).context().only())
+        .contains("10.0.2.0/24", "10.1.0.0/24");
   }
 
   @Test

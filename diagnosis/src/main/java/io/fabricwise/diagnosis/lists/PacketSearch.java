@@ -20,9 +20,11 @@ import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
 import io.fabricwise.model.packet.Counts;
 import io.fabricwise.model.packet.Packet;
+import io.fabricwise.rules.forwarding.HeaderSet;
 import io.fabricwise.rules.forwarding.HeaderSpace;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableSet;
@@ -46,6 +48,14 @@ public final class PacketSearch {
 
   /** One device's latest wanted packets. It may have more before {@code siftedFrom}. */
   private record Found(String device, List<Packet> packets, Coverage coverage, long siftedFrom) {}
+
+  /**
+   * The devices off the way that may have ended some of the pair's packets.
+   *
+   * @param since from when on each may have
+   * @param needed those that counted some, or whose counts alone could account for some
+   */
+  private record Others(SortedMap<String, Long> since, Set<String> needed) {}
 
   private static final Comparator<Packet> ORDER =
       Comparator.comparingLong(Packet::time)
@@ -78,20 +88,15 @@ public final class PacketSearch {
                 List.of()));
   }
 
-  private static boolean areAllAccountedFor(Scope scope, Scope.Span span) {
-    return scope.counts().areKept()
-        && !scope.counts().areProbes()
-        && scope.counts().lacks(span.since(), span.until()).isEmpty()
-        && scope.counts().spans(span.since(), span.until(), 0).stream()
-            .allMatch(each -> each.sent() == each.delivered() + each.dropped());
-  }
-
-  /**
-   * From when on each device may have ended some of the pair's packets. Blocks of packets have no
-   * index by pair, so the counts, which do, rule out what they can.
-   */
-  private static SortedMap<String, Long> mayHaveSome(
-      Scope scope, List<String> devices, Scope.Span span) {
+  /** Blocks of packets have no index by pair, so the counts, which do, rule out what they can. */
+  private static Others mayHaveSome(Scope scope, List<String> devices, Scope.Span span) {
+    SortedMap<String, Long> since = new TreeMap<>();
+    Set<String> needed = new HashSet<>();
+    if (scope.counts().addUp(span.since(), span.until())) {
+      return new Others(since, needed);
+    }
+    Lack.missing(scope.counts().everywhere(span.since(), span.until()).lacks())
+        .forEach(missing -> needed.add(missing.device()));
     Iterator<Result<Counts.PairRow>> results =
         scope
             .history()
@@ -106,9 +111,11 @@ public final class PacketSearch {
                                 span.until()))
                     .toList())
             .iterator();
-    SortedMap<String, Long> since = new TreeMap<>();
     for (String device : devices) {
       Result<Counts.PairRow> counts = results.next();
+      if (!counts.items().isEmpty()) {
+        needed.add(device);
+      }
       long closed =
           Math.min(span.until() + 1, PairCounts.closedBy(counts.coverage().completeThrough()));
       boolean noneSoFar =
@@ -119,12 +126,13 @@ public final class PacketSearch {
         since.put(device, noneSoFar ? closed : span.since());
       }
     }
-    return since;
+    return new Others(since, needed);
   }
 
   /** The store cannot narrow to a port or host, so each device is read backwards, page by page. */
   private static List<Found> find(
       Scope scope, SortedMap<String, Long> since, Scope.Span span, int limit) {
+    HeaderSet headers = scope.headers();
     int each = scope.isWholePair() ? limit + 1 : MAX_PACKETS;
     List<Read.Packets> reads =
         since.entrySet().stream()
@@ -146,10 +154,8 @@ public final class PacketSearch {
             .filter(
                 packet ->
                     scope.isWholePair()
-                        || scope
-                            .latest()
-                            .headers()
-                            .overlaps(HeaderSpace.of(packet.flow().header())))
+                        || headers.parts().stream()
+                            .anyMatch(HeaderSpace.of(packet.flow().header())::overlaps))
             .forEach(wanted::add);
         sifted += page.items().size();
         if (page.items().size() < each || wanted.size() > limit) {
@@ -173,17 +179,12 @@ public final class PacketSearch {
 
   /**
    * Whether a running device gave up packets. Unlike a dead one, it may have ended some of the
-   * pair's wherever the tables put their way.
+   * pair's wherever the tables put their way. The record of that can overtake the packets' mark.
    */
   private static Optional<Reason> shed(Coverage coverage, long from, long until) {
     return coverage.holes().stream()
         .filter(hole -> hole.reason() == Reason.GAP && hole.from() <= until && from < hole.to())
-        .filter(
-            hole ->
-                coverage.lives().stream()
-                    .anyMatch(
-                        life ->
-                            life.began() <= hole.from() && hole.from() <= life.completeThrough()))
+        .filter(hole -> coverage.lives().stream().noneMatch(next -> next.began() == hole.to()))
         .findFirst()
         .map(Coverage.Hole::reason);
   }
@@ -192,8 +193,8 @@ public final class PacketSearch {
       Scope scope, List<String> devices, Scope.Span span, int limit) {
     // A packet can end some time after the tables chose its way.
     Set<String> switches = scope.paths().switches(span.since() - Durations.PULL_BACK, span.until());
-    SortedMap<String, Long> asked =
-        areAllAccountedFor(scope, span) ? new TreeMap<>() : mayHaveSome(scope, devices, span);
+    Others others = mayHaveSome(scope, devices, span);
+    SortedMap<String, Long> asked = others.since();
     switches.forEach(device -> asked.put(device, span.since()));
     List<Found> found = find(scope, asked, span, limit);
     List<Packet> packets =
@@ -220,7 +221,11 @@ public final class PacketSearch {
                   .unknown(device, coverage, PathHistory.Phase::switches, from, span.until())
               : coverage
                   .unknownDuring(from, span.until())
-                  .filter(_ -> !coverage.reachable() || !each.packets().isEmpty());
+                  .filter(
+                      _ ->
+                          !coverage.reachable()
+                              || !each.packets().isEmpty()
+                              || others.needed().contains(device));
       unknown
           .or(() -> shed(coverage, from, span.until()))
           .ifPresent(reason -> lacks.add(Lack.of(device, reason, coverage.completeThrough())));

@@ -74,9 +74,6 @@ final class PairImpact {
               found.put(change, counted.value());
             }
           });
-      losses.doubtsOfLast().stream()
-          .filter(lack -> lack.missing().reason() != Reason.UNRECORDED)
-          .forEach(lacks::add);
     }
     return new Known<>(found, lacks);
   }

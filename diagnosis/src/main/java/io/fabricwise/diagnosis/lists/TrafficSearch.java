@@ -1,6 +1,7 @@
 package io.fabricwise.diagnosis.lists;
 
 import io.fabricwise.diagnosis.loss.Scope;
+import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.diagnosis.read.Marks;
@@ -11,12 +12,12 @@ import io.fabricwise.model.answer.TrafficChart;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Read;
-import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
-/** A pair's counts over a window, from the same devices that a diagnosis would ask. */
+/** A pair's counts over a window, wherever its packets were counted. */
 public final class TrafficSearch {
   private static final int MAX_SPANS = 600;
 
@@ -27,30 +28,28 @@ public final class TrafficSearch {
     return Scope.resolve(
         new Marks(new Spellings(history)),
         question,
-        scope -> scope.settle(span -> lacks(scope, span), found -> chart(scope, found)).value(),
+        scope -> scope.settle(span -> chart(scope, span), Function.identity()).value(),
         unplaced ->
             new TrafficChart(List.of(unplaced.missing()), unplaced.window(), List.of(), List.of()));
   }
 
-  private static Known<Scope.Span> lacks(Scope scope, Scope.Span span) {
-    List<Lack> lacks = new ArrayList<>(scope.paths().lacks(span.since(), span.until()));
-    lacks.addAll(scope.counts().lacks(span.since(), span.until()));
-    if (!scope.counts().areKept()) {
-      lacks.add(Lack.of(scope.latest().src().tor(), Reason.UNRECORDED));
+  private static Known<TrafficChart> chart(Scope scope, Scope.Span span) {
+    long since = span.since();
+    long until = span.until();
+    Known<PairCounts> all = scope.counts().everywhere(since, until);
+    PairCounts counts = all.value();
+    List<Lack> lacks = new ArrayList<>(scope.paths().lacks(since, until));
+    lacks.addAll(all.lacks());
+    if (!counts.areKept()) {
+      lacks.add(scope.uncounted());
     }
-    return new Known<>(span, lacks);
-  }
-
-  private static Known<TrafficChart> chart(Scope scope, Known<Scope.Span> found) {
-    long since = found.value().since();
-    long until = found.value().until();
     List<Read<?>> reads = new ArrayList<>();
     for (String device : scope.paths().switches(since, until)) {
       reads.add(Marks.of(device, until));
       reads.add(new Read.Traffic(device, scope.pair(), until, until));
     }
     List<Result<Object>> results = scope.history().read(reads);
-    List<TrafficChart.Gap> gaps = new ArrayList<>(scope.counts().unknown(since, until));
+    List<TrafficChart.Gap> gaps = new ArrayList<>(counts.unknown(since, until));
     for (int i = 0; i < reads.size(); i++) {
       for (Coverage.Hole hole : results.get(i).coverage().holes()) {
         long from = Math.max(hole.from(), since);
@@ -61,11 +60,12 @@ public final class TrafficSearch {
         }
       }
     }
-    return Known.fully(
+    return new Known<>(
         new TrafficChart(
-            Lack.missing(found.lacks()),
-            found.value().window(),
-            scope.counts().spans(since, until, (until - since) / MAX_SPANS),
-            gaps.stream().distinct().toList()));
+            Lack.missing(lacks),
+            span.window(),
+            counts.spans(since, until, (until - since) / MAX_SPANS),
+            gaps.stream().distinct().toList()),
+        lacks);
   }
 }

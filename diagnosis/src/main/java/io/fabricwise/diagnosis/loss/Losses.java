@@ -11,7 +11,6 @@ import io.fabricwise.diagnosis.loss.tables.Spell;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.diagnosis.timeline.Outage;
-import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.packet.Outcome;
 import java.util.ArrayList;

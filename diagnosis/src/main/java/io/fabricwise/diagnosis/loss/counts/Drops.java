@@ -135,9 +135,12 @@ final class Drops {
     if (rest.counted == 0) {
       return bounds;
     }
-    // A packet outweighs what silence suggests.
+    // A packet outweighs what silence suggests, and so might one that is withheld.
     HeaderSet left = suspects.get().of(stretch);
-    boolean upheld = left.contains(whole.headers()) && left.contains(rest.headers());
+    boolean upheld =
+        left.contains(whole.headers())
+            && left.contains(rest.headers())
+            && seen.values().stream().noneMatch(RecordedDrops.Seen::withheld);
     return bounds.plus(rest.divide(own, rivals, upheld ? left : stretch.headers));
   }
 
@@ -174,13 +177,15 @@ final class Drops {
             .anyMatch(step -> !owner.rivals(step.higher()).overlaps(step.headers()));
   }
 
-  /** Packets that were recorded at its edges leave nothing for a step to suggest. */
+  /**
+   * Packets that were recorded at its edges, or are withheld, leave nothing for a step to suggest.
+   */
   private boolean hasPackets(Stretch stretch) {
     return recorded
             .in(stretch.counter, stretch.dropping(0, Long.MAX_VALUE), Effort.GLANCE)
             .values()
             .stream()
-            .allMatch(RecordedDrops.Seen::whole)
+            .allMatch(seen -> seen.whole() || seen.withheld())
         && !stretch.counter.device().isEmpty();
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
+import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;
@@ -56,8 +57,9 @@ final class RecordedDrops {
    * The dropped packets of one interval.
    *
    * @param whole whether there were none with any other header
+   * @param withheld whether the switch has shed some, or is late with them
    */
-  record Seen(Multiset<HeaderSpace> headers, boolean whole) {}
+  record Seen(Multiset<HeaderSpace> headers, boolean whole, boolean withheld) {}
 
   private record Key(Counter counter, long from) {}
 
@@ -153,10 +155,14 @@ final class RecordedDrops {
       if (lacking != null) {
         shortfalls.putIfAbsent(counter, lacking);
       }
+      boolean withheld =
+          lacking == Reason.GAP
+              || (lacking == Reason.LAGGING
+                  && result.coverage().completeThrough() < history.now() - Durations.PULL_BACK);
       // A writer may record counts alone, and then no packet is no news.
       read.put(
           new Key(counter, interval.from),
-          new Seen(headers, lacking == null && !headers.isEmpty()));
+          new Seen(headers, lacking == null && !headers.isEmpty(), withheld));
       spent += cost(interval);
     }
   }

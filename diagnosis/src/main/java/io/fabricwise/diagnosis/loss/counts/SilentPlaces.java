@@ -2,6 +2,7 @@ package io.fabricwise.diagnosis.loss.counts;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Read;
@@ -156,9 +157,17 @@ final class SilentPlaces {
         .sum();
   }
 
-  /** The same over some intervals, however few at each switch. */
-  long vanished(List<Interval> intervals) {
-    return onTheWay(intervals).stream().mapToLong(each -> Math.max(0, each.vanished)).sum();
+  /** The same for each of some intervals, however few at each switch. */
+  Map<Interval, Long> vanishedInEach(List<Interval> intervals) {
+    Map<Interval, Long> vanished = new HashMap<>();
+    for (List<Interval> some : Lists.partition(intervals, INTERVALS_TO_PLACE)) {
+      List<Transit> all = onTheWay(some).stream().filter(each -> each.vanished != 0).toList();
+      for (Interval interval : some) {
+        vanished.put(
+            interval, all.stream().mapToLong(each -> Math.max(0, each.vanishedIn(interval))).sum());
+      }
+    }
+    return vanished;
   }
 
   /** What these switches received, from the first interval to the last, if that is known. */

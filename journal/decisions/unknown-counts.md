@@ -1,0 +1,22 @@
+# Unknown counts: one rule for what is left out and what is lacking
+
+## The problem
+
+An answer was complete if nobody had added a lack. `PairCounts` dropped intervals by one rule and reported lacks by another, and each caller chose
+a span to ask about. Eight wrong answers came from the places where those disagreed: W740, C745, W800 to W804 and W672.
+
+## The design
+
+`Uncounted` says when one device's counts are unknown, and why. `PairCounts` leaves out an interval only for such a span, and keeps the two together, so
+its lacks are a list that it filters. Each conclusion asks for the spans that could hide its own evidence: silence for the counter's switch, a beginning
+for the time up to the run's end, and a symptom for the packets that `OtherSwitches` cannot account for.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Every interval that is left out makes every answer incomplete | By reading: a switch's death always takes a second's counts, so no answer about a dead switch would be complete. The same holds for the second in which recording begins. Those spans are marked as excused, and only `traffic` lacks them |
+| Any gap on the way puts a standing filter in doubt | By reading: one restart of the source would do that for an hour, though the filter's own counter is known to be zero |
+| **A gap counts where it could hide the evidence** | Built. The ten scripts and their controls pass |
+
+A wrong guess: that a gap matters to a silent loss's beginning only if it comes before the run. Runs are found among the known intervals, so they join across a gap that may hide a recovery.

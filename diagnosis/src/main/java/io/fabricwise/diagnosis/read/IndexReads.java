@@ -9,63 +9,110 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Decides, for one question, which devices are read from the index. Not thread-safe. */
+/**
+ * Decides, for one question, which devices are read from the index. Not thread-safe.
+ *
+ * <p>The index gives only entries. What is known of a device is always a replica's word: that of
+ * its home, if it has just been heard, or else a read's. The index serves a span if it has all that
+ * this word vouches for there.
+ */
 public final class IndexReads {
-  /** A device's tables, with one coverage for the whole question. */
+  /** By so much, at most, a home's word may move an end that was not stated. */
+  private static final long MOST_BEHIND = Times.SECOND;
+
+  /** A device's tables, with a replica's coverage. */
   record Source(TableIndex.Device tables, Coverage coverage) {}
 
+  /** What a replica said of a device, and up to when it was asked about it. */
+  private record Word(Coverage coverage, long askedThrough) {}
+
   private final TableIndex index;
+  private final long now;
   private final long freshEnough;
-  private final Map<String, Source> used = new HashMap<>();
+  private final Map<String, Word> words = new HashMap<>();
+
+  /** Of each device that it has served, as it was then. */
+  private final Map<String, Long> floors = new HashMap<>();
 
   /** For a question that reads only the store. */
   public static IndexReads none() {
-    return new IndexReads(TableIndex.NONE, Long.MAX_VALUE);
+    return new IndexReads(TableIndex.NONE, 0, Long.MAX_VALUE);
   }
 
   /**
-   * A window with no stated end stops at the least mark that it meets, so an index that is a little
-   * behind only makes it end that much sooner. A stated end must not move for the index's sake.
+   * A window with no stated end stops at the least mark that it meets, so a feed that is a little
+   * behind only makes it end that much sooner. A stated end must not move for the feed's sake.
    */
   public static IndexReads of(TableIndex index, Question question, long now) {
     long stated = question.until() == null ? 0 : Times.of(question.until());
-    return new IndexReads(index, Math.max(stated, now - Durations.PULL_BACK / 2));
+    return new IndexReads(index, now, Math.max(stated, now - MOST_BEHIND));
   }
 
-  private IndexReads(TableIndex index, long freshEnough) {
+  private IndexReads(TableIndex index, long now, long freshEnough) {
     this.index = index;
+    this.now = now;
     this.freshEnough = freshEnough;
   }
 
-  /** Whether it holds a device, but will do only if the store's mark is no further. */
-  boolean isBehind(String device, long until) {
-    TableIndex.Device tables = used.containsKey(device) ? null : index.device(device);
-    return tables != null && tables.coverage().completeThrough() < Math.min(until, freshEnough);
+  /** Whether it holds a device, but only a read can show whether that copy will do. */
+  boolean needsARead(String device, long until, @Nullable Coverage known) {
+    return told(device, until, known) == null && index.device(device) != null;
+  }
+
+  /** Takes the coverage that came with such a read. */
+  void onRead(String device, long until, Coverage coverage) {
+    words.put(device, new Word(coverage, until));
+  }
+
+  /**
+   * What a read up to a time would be told; null if that takes one. A replica that is behind still
+   * answers for earlier times, so a mark that is short counts only if that much was asked for.
+   */
+  private @Nullable Coverage told(String device, long until, @Nullable Coverage known) {
+    long needed = Math.min(until, freshEnough);
+    Word word = words.computeIfAbsent(device, this::heard);
+    if (word != null
+        && (word.askedThrough() >= until || word.coverage().completeThrough() >= needed)
+        && (known == null || addsNothing(known, word.coverage()))) {
+      return word.coverage();
+    }
+    return known != null && known.completeThrough() >= needed ? known : null;
+  }
+
+  private @Nullable Word heard(String device) {
+    Coverage said = index.justHeard(device, now);
+    return said != null && said.completeThrough() >= freshEnough ? new Word(said, 0) : null;
   }
 
   /**
    * Null if the store might say more of this span.
    *
-   * @param known what the question has been told of the device so far
+   * @param known what replicas have told the question of the device so far
    */
   @Nullable Source source(String device, long since, long until, @Nullable Coverage known) {
-    Source source = used.get(device);
-    if (source == null) {
-      TableIndex.Device tables = index.device(device);
-      if (tables == null) {
-        return null;
-      }
-      source = new Source(tables, tables.coverage());
-    }
-    Coverage coverage = source.coverage();
-    long needed = known == null ? until : Math.min(until, known.completeThrough());
-    if (coverage.completeThrough() < Math.min(needed, freshEnough)
-        || !isPlain(coverage, since)
-        || (known != null && !isPlain(known, since))) {
+    TableIndex.Device tables = index.device(device);
+    if (tables == null) {
       return null;
     }
-    used.put(device, source);
-    return source;
+    Coverage told = told(device, until, known);
+    if (told == null || !isPlain(told, since) || !hasAll(tables.coverage(), told, since, until)) {
+      return null;
+    }
+    floors.putIfAbsent(device, told.expiredBefore());
+    return new Source(tables, told);
+  }
+
+  /** Whether other reads have told of nothing that a word has not, but for their marks. */
+  private static boolean addsNothing(Coverage others, Coverage word) {
+    return others.hasSameLives(word)
+        && others.holes().equals(word.holes())
+        && others.forgotten().equals(word.forgotten());
+  }
+
+  private static boolean hasAll(Coverage copy, Coverage told, long since, long until) {
+    return copy.hasSameLives(told)
+        && copy.completeThrough() >= Math.min(until, told.completeThrough())
+        && isPlain(copy, since);
   }
 
   /** Only further reads show what is known below a floor, or after a silent restart. */
@@ -82,8 +129,8 @@ public final class IndexReads {
 
   /** A step that has been told that a device's past is known must not then find it swept. */
   void checkFloor(Read<?> read, Coverage stored) {
-    Source source = read.since() < stored.expiredBefore() ? used.get(read.device()) : null;
-    if (source != null && source.coverage().expiredBefore() < stored.expiredBefore()) {
+    if (read.since() < stored.expiredBefore()
+        && floors.getOrDefault(read.device(), Long.MAX_VALUE) < stored.expiredBefore()) {
       throw new TableIndex.OutOfStep();
     }
   }

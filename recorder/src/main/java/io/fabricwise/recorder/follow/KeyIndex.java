@@ -21,6 +21,7 @@ final class KeyIndex {
   /** In this order, those inside a prefix follow it. */
   private final NavigableMap<Prefix, List<List<StateRecord>>> byPrefix = new TreeMap<>();
 
+  private final List<List<StateRecord>> without = new ArrayList<>(0);
   private final BitSet lengths = new BitSet();
 
   KeyIndex(String field, List<List<StateRecord>> keys) {
@@ -32,6 +33,7 @@ final class KeyIndex {
     Tuple tuple = versions.getFirst().tuple();
     int place = tuple.shape().keyNames().indexOf(field);
     if (place < 0) {
+      without.add(versions);
       return;
     }
     Prefix prefix = KeyFilter.prefixOf(tuple.get(place));
@@ -51,8 +53,8 @@ final class KeyIndex {
   }
 
   List<List<StateRecord>> overlapping(Prefix prefix) {
-    List<List<StateRecord>> found = new ArrayList<>();
-    // A switch's entry whose address cannot be read may match anything.
+    // A switch's entry whose address is missing, or cannot be read, may match anything.
+    List<List<StateRecord>> found = new ArrayList<>(without);
     byValue.values().forEach(found::addAll);
     for (int length = lengths.nextSetBit(0);
         length >= 0 && length < prefix.length();

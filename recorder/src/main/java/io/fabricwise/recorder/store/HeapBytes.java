@@ -3,6 +3,7 @@ package io.fabricwise.recorder.store;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.TupleBytes;
 import io.fabricwise.model.Value;
 import java.util.List;
 
@@ -21,31 +22,19 @@ public final class HeapBytes {
   }
 
   public static int of(StateRecord record) {
-    int bytes = 160 + record.rule().length();
+    int bytes = 112 + record.rule().length() + TupleBytes.of(record.tuple());
     for (Cause cause : record.causes()) {
       bytes += 48 + cause.device().length();
       if (cause instanceof Cause.ByKey byKey) {
         bytes += 160;
         for (Value field : byKey.key().fields().values()) {
-          bytes += 40 + of(field);
+          bytes += 40 + TupleBytes.of(field);
         }
       }
-    }
-    for (int i = 0; i < record.tuple().shape().size(); i++) {
-      bytes += of(record.tuple().get(i));
     }
     Source source = record.source();
     return source == null || source instanceof Source.Inventory || source instanceof Source.Clock
         ? bytes
-        : bytes + 128 + source.toString().length();
-  }
-
-  private static int of(Value value) {
-    return switch (value) {
-      case Value.Text(String text) -> 56 + text.length();
-      case Value.Json(String json) -> 56 + json.length();
-      case Value.Items(List<Value> items) -> 56 + items.stream().mapToInt(HeapBytes::of).sum();
-      default -> 40;
-    };
+        : bytes + 64 + TupleBytes.of(source.toString());
   }
 }

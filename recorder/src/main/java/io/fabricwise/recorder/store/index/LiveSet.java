@@ -1,5 +1,9 @@
 package io.fabricwise.recorder.store.index;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import io.fabricwise.model.codec.Wire;
 import io.fabricwise.recorder.store.block.Compression;
 import io.fabricwise.recorder.store.shelf.Key;
@@ -7,6 +11,9 @@ import io.fabricwise.recorder.store.shelf.Shelf;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /**
  * A checkpoint of a stream's state: the seqs of the records that were live just after one seq. It
@@ -53,13 +60,14 @@ final class LiveSet implements Shelf.Cached {
         });
   }
 
-  static void write(Shelf shelf, int stream, long seq, long[] sortedLive) {
+  static void write(Shelf shelf, int stream, long seq, Roaring64NavigableMap live) {
     LongArrayList chunks = new LongArrayList();
-    for (int at = 0; at < sortedLive.length; ) {
-      long chunk = sortedLive[at] >>> CHUNK_BITS;
+    for (PeekingIterator<Long> seqs = Iterators.peekingIterator(live.iterator());
+        seqs.hasNext(); ) {
+      long chunk = requireNonNull(seqs.peek()) >>> CHUNK_BITS;
       BitSet bits = new BitSet();
-      for (; at < sortedLive.length && sortedLive[at] >>> CHUNK_BITS == chunk; at++) {
-        bits.set(bit(sortedLive[at]));
+      while (seqs.hasNext() && requireNonNull(seqs.peek()) >>> CHUNK_BITS == chunk) {
+        bits.set(bit(seqs.next()));
       }
       chunks.add(chunk);
       shelf.put(key(stream, seq, chunks.size()), Compression.compress(bits.toByteArray()));
@@ -100,13 +108,17 @@ final class LiveSet implements Shelf.Cached {
     return lastSeq <= seq && (next == chunks.length || chunks[next] > lastSeq >>> CHUNK_BITS);
   }
 
-  long[] seqs() {
-    LongArrayList seqs = new LongArrayList();
-    for (int i = 0; i < chunks.length; i++) {
-      long base = chunks[i] << CHUNK_BITS;
-      Chunk.decode(shelf.get(key(stream, seq, i + 1))).bits().stream()
-          .forEach(bit -> seqs.add(base + bit));
-    }
-    return seqs.toLongArray();
+  long seq() {
+    return seq;
+  }
+
+  /** The live seqs in order, a chunk at a time. */
+  Stream<long[]> chunks() {
+    return IntStream.range(0, chunks.length)
+        .mapToObj(
+            i ->
+                Chunk.decode(shelf.get(key(stream, seq, i + 1))).bits().stream()
+                    .mapToLong(bit -> (chunks[i] << CHUNK_BITS) + bit)
+                    .toArray());
   }
 }

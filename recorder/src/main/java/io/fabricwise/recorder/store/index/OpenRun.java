@@ -2,8 +2,6 @@ package io.fabricwise.recorder.store.index;
 
 import io.fabricwise.model.codec.Wire;
 import io.fabricwise.recorder.store.block.Rows;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntIterator;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -14,9 +12,12 @@ import java.util.function.LongConsumer;
 
 /** The postings of a stream's newest rows, in memory and not yet sorted. Not thread-safe. */
 final class OpenRun implements Terms.Sink {
+  private static final int EMPTY_BYTES = 512;
+  private static final int COLUMN_BYTES = 64;
+
   private final long firstSeq;
   private final Int2ObjectOpenHashMap<LongArrayList> columns = new Int2ObjectOpenHashMap<>();
-  private final Int2IntOpenHashMap rowsOfRelation = new Int2IntOpenHashMap(4);
+  private int heapBytes = EMPTY_BYTES;
   private int rows;
   private long lastCode;
 
@@ -24,29 +25,19 @@ final class OpenRun implements Terms.Sink {
     this.firstSeq = firstSeq;
   }
 
-  long firstSeq() {
-    return firstSeq;
-  }
-
   int rows() {
     return rows;
   }
 
-  int rowsOf(int relation) {
-    return rowsOfRelation.get(relation);
+  int heapBytes() {
+    return heapBytes;
   }
 
-  /** Also notes the row's time under its relation. */
-  void addRow(byte[] bytes, int from, int to, Int2LongMap timeOfRelation) {
+  void addRow(byte[] bytes, int from, int to) {
     Wire.In in = new Wire.In(bytes, from, to - from);
     if (Rows.op(in).changesState()) {
-      long time = Rows.time(in);
-      KeyColumns key = KeyColumns.read(in, bytes);
-      if (timeOfRelation.get(key.relation) < time) {
-        timeOfRelation.put(key.relation, time);
-      }
-      rowsOfRelation.addTo(key.relation, 1);
-      addKey(key, in, bytes);
+      Rows.time(in);
+      addKey(KeyColumns.read(in, bytes), in, bytes);
     }
     rows++;
   }
@@ -78,8 +69,11 @@ final class OpenRun implements Terms.Sink {
     if (postings == null) {
       postings = new LongArrayList();
       columns.put(column, postings);
+      heapBytes += COLUMN_BYTES;
     }
+    int room = postings.elements().length;
     postings.add(code << Terms.OFFSET_BITS | rows);
+    heapBytes += Long.BYTES * (postings.elements().length - room);
   }
 
   boolean has(Probe probe) {

@@ -6,6 +6,7 @@ import java.util.Locale;
 public enum Overload {
   REFUSED_QUESTIONS("questions refused"),
   REFUSED_BULK_READS("bulk reads refused"),
+  REFUSED_WRITES("writes refused"),
   SHED_COUNTS("blocks of counts shed by agents"),
   SHED_PACKETS("blocks of packets shed by agents"),
   SKIPPED_REPLICAS("s of leaving a slow replica to catch up");

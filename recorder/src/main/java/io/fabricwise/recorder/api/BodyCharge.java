@@ -2,6 +2,7 @@ package io.fabricwise.recorder.api;
 
 import com.google.common.primitives.Bytes;
 import com.linecorp.armeria.common.AggregatedHttpRequest;
+import com.linecorp.armeria.common.ContentTooLargeException;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpRequest;
 import java.util.ArrayList;
@@ -12,10 +13,13 @@ import java.util.concurrent.Semaphore;
 
 /** Charges one request's body to a budget as it arrives, so a slow one holds only what it sent. */
 final class BodyCharge {
+  static final int MAX_BYTES = 16 << 20;
+
   private final Semaphore budget;
 
   // Guarded by this.
   private final List<byte[]> pieces = new ArrayList<>();
+  private long length;
   private int charged;
   private boolean refused;
 
@@ -34,7 +38,8 @@ final class BodyCharge {
   }
 
   private synchronized void take(HttpData piece) {
-    if (!refused && budget.tryAcquire(piece.length())) {
+    length += piece.length();
+    if (!refused && length <= MAX_BYTES && budget.tryAcquire(piece.length())) {
       charged += piece.length();
       pieces.add(piece.array());
     } else {
@@ -44,7 +49,9 @@ final class BodyCharge {
   }
 
   private synchronized HttpData whole() {
-    if (refused) {
+    if (length > MAX_BYTES) {
+      throw ContentTooLargeException.builder().maxContentLength(MAX_BYTES).build();
+    } else if (refused) {
       throw new RejectedExecutionException();
     }
     byte[] body = Bytes.concat(pieces.toArray(byte[][]::new));

@@ -18,23 +18,43 @@ import java.io.OutputStreamWriter;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * JSON that may take more heap than the answer behind it. It is written in pieces, as part of its
- * question's {@link WorkingMemory}, and never copied whole.
+ * question's {@link WorkingMemory}, and never copied whole. The pieces go out only as fast as the
+ * reader takes them, and count among the {@link UnsentReplies} until then.
  */
 final class LargeReply extends OutputStream {
   private static final int PIECE_BYTES = 64 << 10;
 
   private final List<HttpObject> pieces = new ArrayList<>();
   private final ByteArrayOutputStream open = new ByteArrayOutputStream();
+  private final UnsentReplies.Charge charge;
   private long length;
 
-  private LargeReply() {}
+  private LargeReply(UnsentReplies.Charge charge) {
+    this.charge = charge;
+  }
 
-  /** Bytes are taken as JSON that is already written. */
-  static HttpResponse of(Object body) {
-    LargeReply reply = new LargeReply();
+  /**
+   * Bytes are taken as JSON that is already written. A reply of one piece is never refused.
+   *
+   * @param over completes when the reply has been sent, or never will be
+   */
+  static HttpResponse of(Object body, UnsentReplies.Charge charge, CompletableFuture<?> over) {
+    try {
+      return write(body, new LargeReply(charge));
+    } catch (RuntimeException failed) {
+      // The question may wait for its turn, and start again.
+      charge.release();
+      throw failed;
+    } finally {
+      var _ = over.whenComplete((_, _) -> charge.release());
+    }
+  }
+
+  private static HttpResponse write(Object body, LargeReply reply) {
     try {
       if (body instanceof byte[] written) {
         reply.write(written);
@@ -58,6 +78,7 @@ final class LargeReply extends OutputStream {
   public void write(byte[] bytes, int offset, int count) {
     for (int done = 0, step; done < count; done += step) {
       if (open.size() == PIECE_BYTES) {
+        charge.add(PIECE_BYTES);
         endPiece();
         WorkingMemory.check();
       }

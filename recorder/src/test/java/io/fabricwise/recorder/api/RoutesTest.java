@@ -8,6 +8,7 @@ import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
+import io.fabricwise.client.ClusterApi;
 import io.fabricwise.recorder.query.FakeStreams;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -51,6 +52,8 @@ class RoutesTest {
         await().atMost(Duration.ofMinutes(1)).until(() -> reply.isDone() || queued.get() > before);
         if (queued.get() == before) {
           assertThat(reply.join().status()).isEqualTo(HttpStatus.SERVICE_UNAVAILABLE);
+          assertThat(reply.join().headers().get(ClusterApi.BUSY_HEADER)).isEqualTo("true");
+          assertThat(reply.join().headers().getInt("retry-after")).isPositive();
           return before;
         }
       }

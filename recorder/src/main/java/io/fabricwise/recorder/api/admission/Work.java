@@ -58,7 +58,7 @@ public enum Work {
     }
   }
 
-  Overload refusal() {
+  public Overload refusal() {
     return priority == Priority.QUESTIONS
         ? Overload.REFUSED_QUESTIONS
         : Overload.REFUSED_BULK_READS;

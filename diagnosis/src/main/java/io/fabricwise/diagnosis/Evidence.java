@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.answer.Answer;
@@ -34,12 +36,13 @@ import org.jspecify.annotations.Nullable;
 /** All that one question read, so that the same diagnosis can be repeated with no cluster. */
 public final class Evidence implements History {
   private static final int FORMAT = 1;
+  private static final String PART_MISSING = "a part of this evidence is missing";
 
   /**
    * A saved question's answer.
    *
    * @param repeated false if it is the answer that was saved, because this release's diagnosis
-   *     reads something that the saving one did not
+   *     reads something that the saving one did not, or does not know all of its fields
    * @param saved the answer that was given then
    */
   public record Outcome(Question question, Answer answer, boolean repeated, Answer saved) {}
@@ -61,6 +64,8 @@ public final class Evidence implements History {
     }
   }
 
+  private record Gist(Question question, SavedAnswer answer) {}
+
   /** It is shown without a diagnosis, so only its checksum stands between damage and the user. */
   record SavedAnswer(String json, long crc) {
     static SavedAnswer of(Answer answer) {
@@ -70,7 +75,7 @@ public final class Evidence implements History {
 
     Answer read() {
       require(json != null && crcOf(json) == crc, "the answer in this evidence is damaged");
-      return Json.read(json.getBytes(UTF_8), Answer.class);
+      return Json.readReply(json.getBytes(UTF_8), Answer.class);
     }
 
     private static long crcOf(String json) {
@@ -98,7 +103,19 @@ public final class Evidence implements History {
 
   /** Repeats the diagnosis in a file that {@link #gather} made. */
   public static Outcome repeat(byte[] file) {
-    Evidence evidence = load(file);
+    Evidence evidence;
+    try {
+      evidence = load(file);
+    } catch (BadInputException unread) {
+      if (!(unread.getCause() instanceof UnrecognizedPropertyException)) {
+        throw unread;
+      }
+      // A later release wrote it. A diagnosis that passed over what that added could be wrong.
+      Gist gist = Json.readReply(file, Gist.class);
+      require(gist.question() != null && gist.answer() != null, PART_MISSING);
+      Answer saved = gist.answer().read();
+      return new Outcome(gist.question(), saved, false, saved);
+    }
     Question question = requireNonNull(evidence.contents.question());
     Answer again = new Diagnoser().why(evidence, question);
     Answer saved = requireNonNull(evidence.contents.answer()).read();
@@ -156,7 +173,7 @@ public final class Evidence implements History {
                 contents.traffic(),
                 contents.transit())
             .allMatch(Objects::nonNull),
-        "a part of this evidence is missing");
+        PART_MISSING);
     contents
         .records()
         .forEach(

@@ -3,13 +3,16 @@ package io.fabricwise.recorder.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.reflect.Reflection;
 import com.linecorp.armeria.client.WebClient;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
 import io.fabricwise.client.ClusterApi;
+import io.fabricwise.model.BadInputException;
 import io.fabricwise.recorder.query.FakeStreams;
+import io.fabricwise.recorder.streams.Streams;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -27,6 +30,40 @@ class RoutesTest {
     assertThat(loadsThatFit()).isEqualTo(atFirst).isPositive();
   }
 
+  /** K5. */
+  @Test
+  void aQuestionThatComesWhileTheTimeIsInDoubtIsAnsweredAsOfTheRightTime() {
+    AtomicInteger looks = new AtomicInteger();
+    Streams stepping = new FakeStreams(List.of("a"), () -> looks.get() < 3 ? 1000 : 2000, Set.of());
+    Streams doubting =
+        Reflection.newProxy(
+            Streams.class,
+            (_, method, arguments) ->
+                method.getName().equals("isTimeInDoubt")
+                    ? looks.incrementAndGet() < 3
+                    : method.invoke(stepping, arguments));
+    ServerBuilder builder = Server.builder().http(new InetSocketAddress("127.0.0.1", 0));
+    new Routes(builder, doubting, Runnable::run)
+        .get(
+            "status",
+            Set.of(),
+            given -> {
+              throw new BadInputException("as of " + given.arrived());
+            });
+    try (Server server = builder.build()) {
+      assertThat(clientOf(server).get("/v1/status").aggregate().join().contentUtf8())
+          .contains("as of 2000");
+    }
+  }
+
+  private static WebClient clientOf(Server server) {
+    server.start().join();
+    return WebClient.builder("http://127.0.0.1:" + server.activeLocalPort())
+        .responseTimeoutMillis(0)
+        .writeTimeoutMillis(0)
+        .build();
+  }
+
   /** The workers drop what they are given, as a pool does with its queue when it is shut down. */
   private static int loadsThatFit() {
     AtomicInteger queued = new AtomicInteger();
@@ -40,12 +77,7 @@ class RoutesTest {
         .heavy()
         .post("records", (_, _) -> HttpResponse.of(HttpStatus.OK));
     try (Server server = builder.build()) {
-      server.start().join();
-      WebClient client =
-          WebClient.builder("http://127.0.0.1:" + server.activeLocalPort())
-              .responseTimeoutMillis(0)
-              .writeTimeoutMillis(0)
-              .build();
+      WebClient client = clientOf(server);
       while (true) {
         int before = queued.get();
         var reply = client.post("/v1/records", LOAD).aggregate();

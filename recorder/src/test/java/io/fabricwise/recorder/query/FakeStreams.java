@@ -133,6 +133,11 @@ public record FakeStreams(
   }
 
   @Override
+  public boolean isTimeInDoubt() {
+    return false;
+  }
+
+  @Override
   public CompletableFuture<Boolean> wasThePresent(long time) {
     return CompletableFuture.completedFuture(true);
   }

@@ -61,6 +61,14 @@ public final class ClusterClock {
   private volatile long offset = UNSET;
   private long tickedAt;
   private long levelAt;
+  private volatile boolean mostAreAhead;
+
+  /**
+   * This node's own wall clock at the last tick, as in a sample, and when that last leapt ahead.
+   */
+  private volatile long ownWall;
+
+  private volatile long leaptAt = Long.MIN_VALUE;
 
   /** {@code reached} is a cluster time from before this start, or 0. */
   public ClusterClock(Host host, long reached) {
@@ -70,6 +78,7 @@ public final class ClusterClock {
     complainedAt = host.now();
     tickedAt = complainedAt;
     levelAt = complainedAt;
+    ownWall = host.clocks().wall() - complainedAt;
   }
 
   /** Safe on any thread. Never goes back, and is 0 until it is known. */
@@ -84,6 +93,19 @@ public final class ClusterClock {
    */
   public boolean isConfirmedSince(long time) {
     return confirmedAt >= time;
+  }
+
+  /**
+   * Whether the present may be well after {@link #now}, as when all nodes were frozen and their
+   * wall clocks have just been set right. That lasts until the time steps, or most nodes have shown
+   * that only this one's wall clock has leapt. Safe on any thread.
+   */
+  public boolean isInDoubt() {
+    long wall = host.clocks().wall();
+    long now = host.now();
+    boolean hasJustLeapt =
+        wall - now - ownWall > AGREEMENT || (confirmedAt < leaptAt && now < leaptAt + PATIENCE);
+    return mostAreAhead || (hasJustLeapt && wall - now() > AGREEMENT);
   }
 
   public void onPong(String peer, Pong pong) {
@@ -117,7 +139,12 @@ public final class ClusterClock {
     long now = host.now();
     long elapsed = now - tickedAt;
     tickedAt = now;
-    samples.put(host.name(), new Sample(host.clocks().wall() - now, 0, now));
+    long wall = host.clocks().wall() - now;
+    if (wall - ownWall > AGREEMENT) {
+      leaptAt = now;
+    }
+    ownWall = wall;
+    samples.put(host.name(), new Sample(wall, 0, now));
     long[] offsets = ofHolders(samples).mapToLong(Sample::offset).sorted().toArray();
     int nodes = counted.size();
     long current = offset;
@@ -142,6 +169,7 @@ public final class ClusterClock {
     long limit = Math.min(elapsed, AGREEMENT) / SLEW_DIVISOR;
     offset = current + (now - levelAt >= PATIENCE ? error : Math.clamp(error, -limit, limit));
     compareWithMajority(now, nodes / 2 + 1);
+    mostAreAhead = current + error - offset > AGREEMENT;
   }
 
   private long firstMedian(long[] sorted, long now) {

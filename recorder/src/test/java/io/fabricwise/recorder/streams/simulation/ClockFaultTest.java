@@ -121,6 +121,28 @@ class ClockFaultTest extends Story {
     assertThat(takesItsTimeForThePresent(a)).isTrue();
   }
 
+  /** K5. */
+  @Test
+  void afterAllWereFrozenNoneIsSureOfItsTimeUntilThatIsRight() {
+    cluster.machines.forEach(Machine::freeze);
+    time.runFor(20 * SECOND);
+    cluster.machines.forEach(Machine::resume);
+
+    for (int step = 0; step < 800; step++, time.runFor(10 * MILLISECOND)) {
+      assertThat(cluster.machines)
+          .allMatch(it -> it.node().isTimeInDoubt() || time.now() - it.node().now() < SECOND);
+    }
+    assertThat(cluster.machines).noneMatch(it -> it.node().isTimeInDoubt());
+  }
+
+  @Test
+  void oneWrongWallClockLeavesNoLastingDoubt() {
+    a.wallError = HOUR;
+    time.runFor(500 * MILLISECOND);
+
+    assertThat(cluster.machines).noneMatch(it -> it.node().isTimeInDoubt());
+  }
+
   private boolean takesItsTimeForThePresent(Machine machine) {
     return outcome(machine.node().wasThePresent(machine.node().now()));
   }

@@ -17,10 +17,10 @@ import java.util.function.LongSupplier;
 /**
  * The queues for one kind of work: one for each credential, served in turn. Safe for many threads.
  *
- * <p>A credential is <em>ordinary</em> until the node is crowded and one of its several requests
- * would wait over {@link Work#BEGIN_WITHIN}. It is then a <em>flood</em>, until none has been
- * refused for a while. An ordinary request is patient. A flood's is refused unless it begins within
- * that time, and at once if it is not expected to.
+ * <p>A credential is <em>ordinary</em> until the node is crowded and its several requests do not
+ * {@linkplain Work#DRAINS_WITHIN drain}. It is then a <em>flood</em>, until none has been refused
+ * for a while. An ordinary request is patient. A flood's is refused unless it begins within {@link
+ * Work#BEGIN_WITHIN}, and at once if it is not expected to.
  */
 final class Admission {
   private record Waiting(Request request, long askedAt, CompletableFuture<Turn> turn) {}
@@ -53,6 +53,9 @@ final class Admission {
 
   private final List<Running> running = new ArrayList<>();
   private int waiting;
+
+  // Moving averages, over so many requests.
+  private int timed;
   private long usualMicros;
   private long usualMicrosOnACore;
 
@@ -112,9 +115,7 @@ final class Admission {
     }
     long wait = expectedWait(caller);
     boolean late = one.request().heldMicros() + wait > Work.BEGIN_WITHIN;
-    boolean many = caller.running + caller.queue.size() >= Work.FEW;
-    boolean crowded = running.size() + waiting >= work.crowd || wait > work.patience;
-    if (late && (floods(caller) || (many && crowded))) {
+    if (late && (floods(caller) || isStuck(caller, one) || isSurging(caller, wait))) {
       caller.floodsUntil = ticker.getAsLong() + Work.FLOOD_LASTS;
       refuse(caller, one);
     } else if (waiting >= Work.MOST_WAITING && !caller.queue.isEmpty()) {
@@ -123,6 +124,19 @@ final class Admission {
       caller.queue.add(one);
       waiting++;
     }
+  }
+
+  private boolean isStuck(Caller caller, Waiting one) {
+    return isAmong(caller, work.crowd) && ticker.getAsLong() - one.askedAt() > Work.DRAINS_WITHIN;
+  }
+
+  /** A node that is cold or has stalled expects far too long a wait, so this takes many more. */
+  private boolean isSurging(Caller caller, long expectedWait) {
+    return isAmong(caller, work.surge) && expectedWait > Work.DRAINS_WITHIN;
+  }
+
+  private boolean isAmong(Caller caller, int requests) {
+    return caller.running + caller.queue.size() >= Work.FEW && running.size() + waiting >= requests;
   }
 
   /** Before each of its own, every other credential begins one. */
@@ -140,6 +154,9 @@ final class Admission {
 
   private void expire(Caller caller) {
     long now = ticker.getAsLong();
+    if (!caller.queue.isEmpty() && isStuck(caller, caller.queue.element())) {
+      caller.floodsUntil = now + Work.FLOOD_LASTS;
+    }
     for (Iterator<Waiting> all = caller.queue.iterator(); all.hasNext(); ) {
       Waiting one = all.next();
       // A client may have spent long on connecting, or on a dead node.
@@ -206,9 +223,10 @@ final class Admission {
     over.caller.running--;
     // One request of a minute must not have the next hundred refused.
     long took = ticker.getAsLong() - over.beganAt;
-    usualMicros += (Math.min(took, Work.LONG_RUNNING) - usualMicros) / 8;
+    timed = Math.min(timed + 1, 8);
+    usualMicros += (Math.min(took, Work.LONG_RUNNING) - usualMicros) / timed;
     usualMicrosOnACore +=
-        (Math.min(took - over.pausedMicros, Work.LONG_RUNNING) - usualMicrosOnACore) / 8;
+        (Math.min(took - over.pausedMicros, Work.LONG_RUNNING) - usualMicrosOnACore) / timed;
   }
 
   private void refuse(Caller caller, Waiting one) {

@@ -20,6 +20,9 @@ public enum Work {
   /** In a flood, from when a request was asked. Its refusal is then back within a second. */
   static final long BEGIN_WITHIN = 600 * MILLISECOND;
 
+  /** A queue that takes no longer is no flood. People would rather wait so long than ask again. */
+  static final long DRAINS_WITHIN = 6 * SECOND;
+
   /** After the last refusal. */
   static final long FLOOD_LASTS = 2 * SECOND;
 
@@ -34,8 +37,11 @@ public enum Work {
   final Priority priority;
   final int threads;
 
-  /** So many, running or waiting, are more than a cold start or a moment's burst explains. */
+  /** With fewer running or waiting, there is no flood, however slow they are. */
   final int crowd;
+
+  /** So many are more than a cold start or a moment's burst explains. */
+  final int surge;
 
   /** How long a request may wait to begin, unless it is part of a flood. */
   final long patience;
@@ -44,6 +50,7 @@ public enum Work {
     this.priority = priority;
     this.threads = threads;
     this.crowd = crowd;
+    surge = 3 * crowd;
     this.patience = patience;
   }
 
@@ -52,7 +59,7 @@ public enum Work {
       check(work.threads < work.crowd && FEW < work.crowd, "%s: some may always wait", work);
       check(work.crowd < ClusterApi.CONNECTIONS_TO_A_NODE, "%s: a client's queue must show", work);
       check(
-          BEGIN_WITHIN < work.patience && work.patience < ClusterApi.TIMEOUT.toSeconds() * SECOND,
+          DRAINS_WITHIN < work.patience && work.patience < ClusterApi.TIMEOUT.toSeconds() * SECOND,
           "%s: a refusal comes before the timeout",
           work);
     }

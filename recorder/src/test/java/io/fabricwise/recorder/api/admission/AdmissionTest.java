@@ -131,6 +131,36 @@ class AdmissionTest {
     assertThat(asked).allMatch(Question::began);
   }
 
+  /** C830. The first are slow, as on a node that has yet to compile its code. */
+  @Test
+  void aQueueThatDrainsInAFewSecondsIsNoFlood() {
+    for (int i = 0; i < 200; i++, run(100 * MILLISECOND)) {
+      ask("people", i < 4 ? 2 * SECOND : 100 * MILLISECOND);
+    }
+    run(SECOND);
+
+    assertThat(asked).allMatch(Question::began);
+  }
+
+  @Test
+  void norIsAMomentsBurst() {
+    flood(500 * MILLISECOND);
+    run(6 * SECOND);
+
+    assertThat(asked).allMatch(Question::began);
+  }
+
+  @Test
+  void aSlowlyGrowingQueueBecomesOne() {
+    for (int i = 0; i < 200; i++, run(200 * MILLISECOND)) {
+      ask("script", SECOND);
+    }
+    run(SECOND);
+
+    assertThat(asked).allMatch(each -> each.turn != null && each.waited() < 7 * SECOND);
+    assertThat(asked.subList(100, 200)).allMatch(each -> each.waited() < SECOND);
+  }
+
   @Test
   void soonAfterAFloodItsCredentialMayWaitAgain() {
     flood(3 * SECOND);
@@ -148,7 +178,7 @@ class AdmissionTest {
       ask("script", STEP);
     }
 
-    assertThat(new Question("script", STEP, SECOND, false).turn).isInstanceOf(Turn.Busy.class);
+    assertThat(new Question("script", STEP, 7 * SECOND, false).turn).isInstanceOf(Turn.Busy.class);
   }
 
   @Test

@@ -67,7 +67,7 @@ final class LiveSet implements Shelf.Cached {
       long chunk = requireNonNull(seqs.peek()) >>> CHUNK_BITS;
       BitSet bits = new BitSet();
       while (seqs.hasNext() && requireNonNull(seqs.peek()) >>> CHUNK_BITS == chunk) {
-        bits.set(bit(seqs.next()));
+        bits.set(bit(requireNonNull(seqs.next())));
       }
       chunks.add(chunk);
       shelf.put(key(stream, seq, chunks.size()), Compression.compress(bits.toByteArray()));

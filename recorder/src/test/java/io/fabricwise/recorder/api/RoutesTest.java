@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
 import com.linecorp.armeria.client.WebClient;
+import com.linecorp.armeria.common.ClosedSessionException;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.server.Server;
@@ -28,6 +29,13 @@ class RoutesTest {
     int atFirst = loadsThatFit();
 
     assertThat(loadsThatFit()).isEqualTo(atFirst).isPositive();
+  }
+
+  /** C935. */
+  @Test
+  void aCallerWhoHangsUpIsNoErrorOfTheNode() {
+    assertThat(Routes.failure(ClosedSessionException.get()).aggregate().join().status())
+        .isEqualTo(HttpStatus.SERVICE_UNAVAILABLE);
   }
 
   /** K5. */

@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.causes;
 
-import io.fabricwise.rules.forwarding.HeaderSpace;
 import io.fabricwise.diagnosis.control.Change;
 import io.fabricwise.diagnosis.control.DeviceKey;
 import io.fabricwise.diagnosis.trace.Branch;
@@ -8,6 +7,7 @@ import io.fabricwise.diagnosis.trace.Trace;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.HeaderSet;
+import io.fabricwise.rules.forwarding.HeaderSpace;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,8 +15,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Edits of a faulty line that leave the same packets lost in the same way, as a new priority or its removal may. A
- * replay has to undo them to get back past the fault, but they are no part of it.
+ * Edits of a faulty line that leave the same packets lost in the same way, as a new priority or its
+ * removal may. A replay has to undo them to get back past the fault, but they are no part of it.
  */
 final class IdleEdits {
   private static final double EPSILON = 1e-9;
@@ -38,7 +38,10 @@ final class IdleEdits {
     }
     List<Trial.Undo> withNewText = withOldText.stream().filter(each -> !each.equals(edit)).toList();
     // The recorded trace has the unused headers too, which every replay leaves out.
-    Trace now = withNewText.isEmpty() ? trials.trace(trials.root().world()) : trials.run(withNewText).trace();
+    Trace now =
+        withNewText.isEmpty()
+            ? trials.trace(trials.root().world())
+            : trials.run(withNewText).trace();
     // Only an entry that drops the packets shows all that the new text does to them.
     return now.failing().stream()
             .allMatch(
@@ -62,7 +65,8 @@ final class IdleEdits {
     Map<List<Object>, HeaderSet> first = lost(one);
     Map<List<Object>, HeaderSet> second = lost(other);
     // A port's share depends on how many others the filters name.
-    boolean weighAlike = Branch.sent(one.failing()).parts().stream().allMatch(HeaderSpace::isEveryService);
+    boolean weighAlike =
+        Branch.sent(one.failing()).parts().stream().allMatch(HeaderSpace::isEveryService);
     return (!weighAlike || Math.abs(one.lostShare() - other.lostShare()) < EPSILON)
         && first.keySet().equals(second.keySet())
         && first.entrySet().stream()

@@ -1,17 +1,17 @@
 package io.fabricwise.diagnosis.causes;
 
-import io.fabricwise.model.Source;
 import io.fabricwise.diagnosis.control.Change;
-import io.fabricwise.model.StateRecord;
-import java.util.Set;
 import io.fabricwise.diagnosis.control.DeviceKey;
 import io.fabricwise.diagnosis.trace.Branch;
+import io.fabricwise.model.Source;
+import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.answer.CauseRelation;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.HeaderSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -52,19 +52,34 @@ final class WhatBeganIt {
   private static boolean isOneOldChange(Solution found, Trials trials, LossOnset onset) {
     Set<Change> idle = IdleEdits.among(found, trials);
     Predicate<Trial.Undo> counts = undo -> !idle.contains(undo.change());
-    return found.proofs().stream().anyMatch(proof -> proof.undone().stream().filter(counts).count() == 1)
-        && found.causes().stream().filter(counts).noneMatch(undo -> onset.includes(undo.change(), undo.branch()));
+    return found.proofs().stream()
+            .anyMatch(proof -> proof.undone().stream().filter(counts).count() == 1)
+        && found.causes().stream()
+            .filter(counts)
+            .noneMatch(undo -> onset.includes(undo.change(), undo.branch()));
   }
 
-  /** One more undo that helps, or else several of one line: it may have been edited, then removed. */
-  private static Optional<Trial> progress(Trial start, Trial parent, Predicate<Change> wanted, Trials trials) {
+  /**
+   * One more undo that helps, or else several of one line: it may have been edited, then removed.
+   */
+  private static Optional<Trial> progress(
+      Trial start, Trial parent, Predicate<Change> wanted, Trials trials) {
     List<Trial> children = trials.extend(parent, wanted);
     Optional<Trial> better =
-        children.stream().filter(child -> savesSomeHeaders(start, child) || passesTheDeny(start, child)).findFirst();
+        children.stream()
+            .filter(child -> savesSomeHeaders(start, child) || passesTheDeny(start, child))
+            .findFirst();
     for (Trial child : children) {
       StateRecord undone = child.last().change().record();
-      if (better.isEmpty() && undone.source() instanceof Source.Line && !child.trace().failing().isEmpty()) {
-        better = progress(start, child, wanted.and(change -> DeviceKey.of(change.record()).equals(DeviceKey.of(undone))), trials);
+      if (better.isEmpty()
+          && undone.source() instanceof Source.Line
+          && !child.trace().failing().isEmpty()) {
+        better =
+            progress(
+                start,
+                child,
+                wanted.and(change -> DeviceKey.of(change.record()).equals(DeviceKey.of(undone))),
+                trials);
       }
     }
     return better;

@@ -97,7 +97,12 @@ record Choice(
           outages.faults().stream().filter(it -> it.to() >= end && !group.contains(it)).toList();
       return !others.isEmpty()
           && group.stream().allMatch(outages::isIdle)
-          && others.stream().anyMatch(it -> it.onceWorked() && outages.use(List.of(it), it.headerClass().headers()).value() == Use.IN_USE);
+          && others.stream()
+              .anyMatch(
+                  it ->
+                      it.onceWorked()
+                          && outages.use(List.of(it), it.headerClass().headers()).value()
+                              == Use.IN_USE);
     }
 
     /** A switch counts all its denies together, so its drops may be none of these outages'. */
@@ -150,7 +155,9 @@ record Choice(
 
     private boolean standApart(List<List<Outage>> older, List<Outage> next, long moment) {
       return !onlyJoin(older, next)
-          && older.reversed().stream().flatMap(List::stream).allMatch(it -> wasThereAlready(it, next, moment) || wasPermittedPast(it, next));
+          && older.reversed().stream()
+              .flatMap(List::stream)
+              .allMatch(it -> wasThereAlready(it, next, moment) || wasPermittedPast(it, next));
     }
 
     /** Whether the next are of addresses that a rack was given, and that met the older fault. */
@@ -173,8 +180,7 @@ record Choice(
       return next.stream()
           .filter(outage -> !Incidents.unpermitted(outage).isEmpty())
           .filter(outage -> !outages.beganDuringItsRepair(outage))
-          .anyMatch(
-              last -> wouldTake(older, last));
+          .anyMatch(last -> wouldTake(older, last));
     }
 
     private static boolean wouldTake(Outage older, Outage next) {

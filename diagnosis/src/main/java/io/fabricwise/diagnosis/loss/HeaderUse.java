@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.loss;
 
-import com.google.common.collect.Lists;
 import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.counts.Traffic;
 import io.fabricwise.diagnosis.loss.counts.Use;

@@ -160,7 +160,7 @@ public final class Outages {
 
   /** The routine entries that first shut a class. */
   public List<Branch> shutting(HeaderClass some) {
-    return Iterables.getFirst(headerUse.routineBlocks(some), List.of());
+    return headerUse.routineBlocks(some).stream().findFirst().orElse(List.of());
   }
 
   static List<Branch> lost(HeaderClass some, long time) {

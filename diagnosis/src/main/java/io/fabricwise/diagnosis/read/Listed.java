@@ -1,7 +1,6 @@
 package io.fabricwise.diagnosis.read;
 
-import java.util.Comparator;
-import java.util.function.Function;
+import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
@@ -10,16 +9,19 @@ import io.fabricwise.model.Tuple;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Result;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /** A tuple that the inventory lists over {@code [from, to)}, with its last record in that time. */
 record Listed(StateRecord record, long from, long to) {
-  private static final Comparator<Listed> BY_END = Comparator.comparingLong(Listed::to).thenComparing(each -> each.record.id());
+  private static final Comparator<Listed> BY_END =
+      Comparator.comparingLong(Listed::to).thenComparing(each -> each.record.id());
 
- Tuple tuple() {
+  Tuple tuple() {
     return record.tuple();
   }
 
@@ -68,7 +70,7 @@ record Listed(StateRecord record, long from, long to) {
     for (Listed next : listings.stream().sorted(Comparator.comparingLong(Listed::from)).toList()) {
       Listed before = last.put(thing.apply(next), next);
       if (before != null && next.from - Durations.PULL_BACK <= before.to) {
-        Listed later = Comparators.max(before, next, BY_END);
+        Listed later = Collections.max(List.of(before, next), BY_END);
         last.put(thing.apply(next), new Listed(later.record, before.from, later.to));
       } else if (before != null) {
         all.add(before);

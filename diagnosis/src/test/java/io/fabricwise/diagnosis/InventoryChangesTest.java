@@ -14,8 +14,10 @@ import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.CauseRelation;
+import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.Verdict;
+import io.fabricwise.model.history.Reason;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -155,6 +157,13 @@ class InventoryChangesTest extends FilterCase {
     list(30, 2, rack(2), "tor-2");
 
     assertThat(whySince(since).loss().began()).isEqualTo(instant(30));
+  }
+
+  @Test
+  void anInventoryThatHasNotRestatedItsRacksIsMissing() {
+    fabric.at(4).restart("inventory", 4);
+
+    assertThat(whySince(15).missing()).containsExactly(new Missing("inventory", Reason.GAP));
   }
 
   @Test

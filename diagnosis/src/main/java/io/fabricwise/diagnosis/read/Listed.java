@@ -1,14 +1,13 @@
 package io.fabricwise.diagnosis.read;
 
-import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Comparators;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Result;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -14,6 +14,7 @@ import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.CauseRelation;
 import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.answer.Verdict;
 import io.fabricwise.model.packet.Counts;
 import io.fabricwise.model.packet.Outcome;
@@ -63,6 +64,16 @@ class HarmlessLossTest extends FilterCase {
 
     assertComplete(ask(Question.of("0", "10.0.2.66")), CauseRelation.SINGLE, line);
     assertComplete(why(), CauseRelation.SINGLE, line);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 95})
+  void anUnusedPortOnTheSameSwitchDoesNotExcuseAQuarantine(int since) {
+    RecordId line = put(10, "tor-2", deny(HOST, 0));
+    put(20, "tor-2", deny(rack(2), 23));
+    drop("tor-2", 0, 105, 0);
+
+    assertThat(whySince(since).causes()).map(RootCause::vertex).contains(line);
   }
 
   @Test

@@ -5,6 +5,7 @@ import com.google.common.collect.Sets;
 import io.fabricwise.diagnosis.loss.counts.Use;
 import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.timeline.Fate;
 import io.fabricwise.diagnosis.timeline.Outage;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Site;
@@ -112,7 +113,16 @@ record Choice(
       if (scope.namesPort()) {
         return Known.fully(Use.UNKNOWN);
       }
-      Known<Use> use = outages.use(group, Branch.sent(lost));
+      HeaderSet charged = Branch.sent(lost);
+      // Drops of what was lost anyway give an entry no claim to displace another outage.
+      boolean displaces =
+          outages.inUseAt(moment).stream()
+              .filter(it -> it.onceWorked() && it.from() < group.getFirst().from())
+              .anyMatch(
+                  it ->
+                      !charged.overlaps(it.headerClass().headers())
+                          && wasThereAlready(it, group, moment));
+      Known<Use> use = outages.use(group, displaces ? Outage.headers(group) : charged);
       return new Known<>(
           use.value(),
           use.lacks().stream()
@@ -154,10 +164,25 @@ record Choice(
     }
 
     private boolean standApart(List<List<Outage>> older, List<Outage> next, long moment) {
+      if (older.stream().flatMap(List::stream).anyMatch(it -> gaveItsPermitTo(it, next))) {
+        return true;
+      }
       return !onlyJoin(older, next)
           && older.reversed().stream()
               .flatMap(List::stream)
               .allMatch(it -> wasThereAlready(it, next, moment) || wasPermittedPast(it, next));
+    }
+
+    /** Whether the edit that began an outage opened the next ones' headers. No undo ends both. */
+    private static boolean gaveItsPermitTo(Outage older, List<Outage> next) {
+      long edited = older.from();
+      return !Incidents.unpermitted(older).isEmpty()
+          && next.stream()
+              .allMatch(
+                  it ->
+                      it.headerClass().isAllLost(edited - 1, edited - 1)
+                          && it.headerClass().at(edited) instanceof Fate.Delivered
+                          && !Incidents.unpermitted(it).isEmpty());
     }
 
     /** Whether the next are of addresses that a rack was given, and that met the older fault. */

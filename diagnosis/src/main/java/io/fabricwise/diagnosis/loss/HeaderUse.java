@@ -66,7 +66,7 @@ final class HeaderUse {
 
   private Known<Use> find(List<Outage> own) {
     HeaderClass some = own.getFirst().headerClass();
-    if (routineBlocks(some).isEmpty()) {
+    if (!isAllRoutine(some)) {
       return Known.fully(Use.UNKNOWN);
     }
     Known<Use> counted = counted(own, some.headers());
@@ -91,7 +91,7 @@ final class HeaderUse {
    * The same as an answer would have said at the end of an outage that is older than the window.
    */
   boolean wasUnused(Outage past) {
-    if (routineBlocks(past.headerClass()).isEmpty() || !scope.counts().areKept()) {
+    if (!isAllRoutine(past.headerClass()) || !scope.counts().areKept()) {
       return false;
     }
     Use use = of(List.of(past)).value();
@@ -124,6 +124,12 @@ final class HeaderUse {
 
   private Stream<Branch> lostIn(Outage outage) {
     return Outages.lost(outage.headerClass(), lastMoment(outage)).stream();
+  }
+
+  /** Entries that a timeline first shows together make one class, though only some are routine. */
+  private boolean isAllRoutine(HeaderClass some) {
+    return Branch.sent(routineBlocks(some).stream().flatMap(List::stream).toList())
+        .contains(some.headers());
   }
 
   /** The routine entries that shut a class, for each time that they changed. */

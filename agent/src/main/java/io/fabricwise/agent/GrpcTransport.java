@@ -114,7 +114,8 @@ public final class GrpcTransport implements Transport {
 
   /** Passes on a reply from the node whose certificate has this serial, unless that is revoked. */
   void deliver(FrameReply reply, String serial, Listener listener) {
-    if (revoked.addAll(reply.getRevokedList())) {
+    // A revoked node could otherwise have the agent shun all the others.
+    if (!revoked.contains(serial) && revoked.addAll(reply.getRevokedList())) {
       revocations.addInBackground(reply.getRevokedList());
     }
     // The handshake refuses only what was revoked before it.

@@ -230,7 +230,8 @@ final class Spool implements AutoCloseable {
    * Tells the next process, which may no longer find the damage, not to send the stream's marks.
    */
   synchronized void withholdMarks(StreamId stream) throws IOException {
-    try (FileOutputStream file = new FileOutputStream(unmarkedFile(stream).toFile())) {
+    try (FileOutputStream file =
+        new FileOutputStream(PrivateFiles.ensure(unmarkedFile(stream)).toFile())) {
       file.getFD().sync();
     }
   }

@@ -1,6 +1,7 @@
 package io.fabricwise.agent;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.fabricwise.client.access.PrivateFiles;
 import io.fabricwise.model.codec.BlockHeader;
 import io.fabricwise.wire.Batch;
 import java.io.IOException;
@@ -25,7 +26,7 @@ final class SpoolFile implements AutoCloseable {
 
   SpoolFile(Path path) throws IOException {
     this.path = path;
-    this.file = new RandomAccessFile(path.toFile(), "rw");
+    this.file = new RandomAccessFile(PrivateFiles.ensure(path).toFile(), "rw");
   }
 
   static int sizeOf(Batch batch) {

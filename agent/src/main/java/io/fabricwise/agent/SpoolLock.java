@@ -2,6 +2,7 @@ package io.fabricwise.agent;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fabricwise.client.access.PrivateFiles;
 import io.fabricwise.model.BadInputException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -31,7 +32,7 @@ final class SpoolLock implements AutoCloseable {
     synchronized (OPEN) {
       RandomAccessFile file = OPEN.get(path);
       if (file == null) {
-        file = new RandomAccessFile(path.toFile(), "rw");
+        file = new RandomAccessFile(PrivateFiles.ensure(path).toFile(), "rw");
         OPEN.put(path, file);
       }
       SpoolLock lock = new SpoolLock(path, file);

@@ -81,6 +81,44 @@ class CredentialsTest {
         .containsExactly(Credential.serial(leaver.certificate()));
   }
 
+  @Test
+  void rotationRenewsNoRightsThatTheAuthorityDidNotIssue() throws Exception {
+    cluster
+        .authority()
+        .issue(new Grant("pod", Role.DEVICE, List.of("tor-7*")), null, Duration.ofDays(1));
+    // One that has expired is renewed without asking any node.
+    Credential forged =
+        Authority.create(folder.resolve("forger"), cluster.id(), null)
+            .issue(new Grant("pod", Role.ADMIN, List.of()), null, Duration.ofHours(-1));
+    ClusterFolder holder = cluster.share(folder.resolve("pod"), forged);
+
+    assertThat(
+            shell
+                .run("credential", "rotate", "pod", "--out", holder.path().toString())
+                .exits(2)
+                .err())
+        .contains("did not issue");
+
+    assertThat(Credential.readCertificate(holder.credential())).isEqualTo(forged.certificate());
+  }
+
+  @Test
+  void aFileThatOthersCouldReadIsPrivateOnceItIsReplaced() throws Exception {
+    Path evidence = Files.createFile(folder.resolve("evidence"));
+    List<Path> files = List.of(evidence, cluster.credential());
+    for (Path file : files) {
+      Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r-----"));
+    }
+
+    PrivateFiles.write(evidence, new byte[1]);
+    Credential.read(cluster.credential()).write(cluster.credential());
+
+    for (Path file : files) {
+      assertThat(Files.getPosixFilePermissions(file))
+          .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
+  }
+
   private static Credential ownAuthority() throws Exception {
     KeyPair keys = KeyPairGenerator.getInstance("EC").generateKeyPair();
     X500Principal name = new X500Principal("CN=ops");

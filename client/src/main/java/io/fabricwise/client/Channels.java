@@ -1,13 +1,13 @@
 package io.fabricwise.client;
 
 import io.fabricwise.client.access.Tls;
-import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.grpc.ManagedChannelBuilder;
 import io.grpc.TlsChannelCredentials;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.util.internal.logging.InternalLoggerFactory;
+import java.net.InetSocketAddress;
 import java.net.http.HttpClient;
-import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
 /** Opens connections to a cluster's nodes. */
@@ -27,12 +27,7 @@ public final class Channels {
 
   /** A client for the HTTP API. */
   public static HttpClient http(ClusterFolder cluster) {
-    return HttpClient.newBuilder()
-        .sslContext(cluster.tls().context())
-        .version(HttpClient.Version.HTTP_1_1)
-        .proxy(HttpClient.Builder.NO_PROXY)
-        .connectTimeout(Duration.ofSeconds(2))
-        .build();
+    return new WatchedHttpClient(cluster.tls());
   }
 
   /**
@@ -46,13 +41,15 @@ public final class Channels {
 
   /** The settings of every gRPC connection. */
   public static ManagedChannelBuilder<?> to(String host, int port, Tls tls) {
-    return Grpc.newChannelBuilderForAddress(
+    return NettyChannelBuilder.forAddress(
             host,
             port,
             TlsChannelCredentials.newBuilder()
                 .trustManager(tls.trust())
                 .keyManager(tls.identity())
                 .build())
+        .eventLoopGroup(LinkThreads.GRPC.get())
+        .channelFactory(() -> LinkThreads.newChannel(tls.trust()), InetSocketAddress.class)
         .directExecutor()
         .disableRetry()
         // A path through the network can fail in silence for one connection, and spare the others.

@@ -277,8 +277,13 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
         path, id, map, path.resolve(node(name).name()).resolve(CREDENTIAL_FILE));
   }
 
+  /** For connections to the nodes, and from anyone. */
   public Tls tls() {
-    return Tls.of(trustFile(), credential);
+    return tls(server -> server.role() == Role.NODE);
+  }
+
+  public Tls tls(Predicate<Grant> mayServe) {
+    return Tls.of(trustFile(), credential, id, mayServe);
   }
 
   public Authority authority() throws IOException {

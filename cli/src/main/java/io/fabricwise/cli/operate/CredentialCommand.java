@@ -11,6 +11,7 @@ import io.fabricwise.client.Members;
 import io.fabricwise.client.access.Authority;
 import io.fabricwise.client.access.Credential;
 import io.fabricwise.client.access.Grant;
+import io.fabricwise.client.access.Identity;
 import io.fabricwise.client.access.KnownRevocations;
 import io.fabricwise.client.access.Role;
 import io.fabricwise.model.BadInputException;
@@ -18,7 +19,6 @@ import io.fabricwise.model.api.Revoked;
 import io.fabricwise.model.codec.Json;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -71,7 +71,7 @@ public final class CredentialCommand {
     require(!ClusterFolder.existsAt(out), "%s already holds a credential", out);
     require(
         cluster.authority().issued().stream()
-            .map(Authority.Issued::grant)
+            .map(Identity::grant)
             .noneMatch(other -> other.name().equals(name) && !other.equals(grant)),
         "the name '%s' is taken by a credential with other rights",
         name);
@@ -104,19 +104,22 @@ public final class CredentialCommand {
       return rotateNode(cluster, name, out, life, output);
     }
     Path file = (out == null ? cluster : ClusterFolder.read(out)).credential();
-    X509Certificate old = Credential.readCertificate(file);
-    Grant grant =
-        Grant.of(old, cluster.id())
-            .filter(held -> held.name().equals(name))
+    Identity old =
+        cluster
+            .authority()
+            .recordOf(Credential.readCertificate(file))
             .orElseThrow(
                 () ->
                     new BadInputException(
-                        file
-                            + " is not the credential '"
-                            + name
-                            + "': name its folder with --out"));
+                        "this cluster's authority did not issue the certificate in %s: revoke '%s', and issue a new credential"
+                            .formatted(file, name)));
+    require(
+        old.grant().name().equals(name),
+        "%s is not the credential '%s': name its folder with --out",
+        file,
+        name);
     // No node accepts an expired one, and the nodes' own may have expired on the same day.
-    boolean expired = old.getNotAfter().toInstant().isBefore(Instant.now());
+    boolean expired = old.expires().isBefore(Instant.now());
     try {
       revoke(cluster, List.of());
     } catch (IOException unreachable) {
@@ -125,12 +128,12 @@ public final class CredentialCommand {
       }
     }
     require(
-        !KnownRevocations.in(cluster.path()).serials().contains(Credential.serial(old)),
+        !KnownRevocations.in(cluster.path()).serials().contains(old.serial()),
         "'%s' has been revoked: issue a new credential",
         name);
-    cluster.authority().issue(grant, null, life.duration()).write(file);
+    cluster.authority().issue(old.grant(), null, life.duration()).write(file);
     if (!expired) {
-      revoke(cluster, List.of(Credential.serial(old)));
+      revoke(cluster, List.of(old.serial()));
     }
     output.print(
         Map.of("file", file.toString()),
@@ -227,7 +230,7 @@ public final class CredentialCommand {
       throws IOException, InterruptedException {
     ClusterFolder cluster = ClusterFolder.read(folder.path());
     Set<String> revoked = revoke(cluster, List.of()).serials();
-    List<Authority.Issued> live =
+    List<Identity> live =
         cluster.authority().issued().stream()
             .filter(each -> !revoked.contains(each.serial()))
             .toList();

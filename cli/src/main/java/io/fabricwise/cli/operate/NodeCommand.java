@@ -7,6 +7,7 @@ import io.fabricwise.cli.common.Output;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.Members;
 import io.fabricwise.client.access.Authority;
+import io.fabricwise.client.access.Identity;
 import io.fabricwise.client.access.Role;
 import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.model.ClusterMap;
@@ -60,7 +61,7 @@ public final class NodeCommand {
     ClusterFolder.checkNotReserved(name);
     require(
         cluster.authority().issued().stream()
-            .map(Authority.Issued::grant)
+            .map(Identity::grant)
             .noneMatch(grant -> grant.name().equals(name) && grant.role() != Role.NODE),
         "the name '%s' is taken by a credential",
         name);
@@ -116,7 +117,7 @@ public final class NodeCommand {
     require(
         member
             || authority.issued().stream()
-                .map(Authority.Issued::grant)
+                .map(Identity::grant)
                 .anyMatch(grant -> grant.name().equals(name) && grant.role() == Role.NODE),
         "no node is named '%s'",
         name);

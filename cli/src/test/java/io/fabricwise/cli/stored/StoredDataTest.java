@@ -17,6 +17,7 @@ import io.fabricwise.client.Members;
 import io.fabricwise.client.access.Authority;
 import io.fabricwise.client.access.Credential;
 import io.fabricwise.client.access.Grant;
+import io.fabricwise.client.access.Identity;
 import io.fabricwise.client.access.Role;
 import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.diagnosis.Evidence;
@@ -120,7 +121,7 @@ class StoredDataTest {
       assertThat(answer.get("causes").findValuesAsText("line")).containsExactly("12");
     }
     assertThat(withNewPortsAndKeys(ClusterFolder.read(fixture.cluster())).authority().issued())
-        .extracting(Authority.Issued::grant)
+        .extracting(Identity::grant)
         .filteredOn(new Grant("recorder-0", Role.NODE, List.of())::equals)
         .hasSize(2);
   }

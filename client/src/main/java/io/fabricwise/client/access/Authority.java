@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Date;
 import java.util.List;
+import java.util.Optional;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -171,8 +172,7 @@ public final class Authority {
         size,
         MAX_PEM_BYTES);
     PrivateFiles.replace(
-        folder.resolve(Credential.serial(credential.certificate()) + ".crt"),
-        Credential.pem(credential.certificate()));
+        fileOf(credential.certificate()), Credential.pem(credential.certificate()));
     return credential;
   }
 
@@ -187,33 +187,41 @@ public final class Authority {
   }
 
   /** Every certificate that was issued, by name and then expiry. */
-  public List<Issued> issued() throws IOException {
-    List<Issued> issued = new ArrayList<>();
+  public List<Identity> issued() throws IOException {
+    List<Identity> issued = new ArrayList<>();
     try (var files = Files.newDirectoryStream(folder, "*.crt")) {
       for (Path file : files) {
-        X509Certificate certificate = Credential.readCertificate(file);
-        issued.add(
-            new Issued(
-                Grant.of(certificate, clusterId).orElseThrow(),
-                Credential.serial(certificate),
-                certificate.getNotAfter().toInstant()));
+        issued.add(Identity.of(Credential.readCertificate(file), clusterId).orElseThrow());
       }
     }
     issued.sort(
-        Comparator.comparing((Issued each) -> each.grant().name())
-            .thenComparing(Issued::expires)
-            .thenComparing(Issued::serial));
+        Comparator.comparing((Identity each) -> each.grant().name())
+            .thenComparing(Identity::expires)
+            .thenComparing(Identity::serial));
     return issued;
   }
 
   public List<String> serialsOf(String name) throws IOException {
     return issued().stream()
         .filter(each -> each.grant().name().equals(name))
-        .map(Issued::serial)
+        .map(Identity::serial)
         .toList();
   }
 
-  public record Issued(Grant grant, String serial, Instant expires) {}
+  /**
+   * By the authority's own record of this very certificate: a holder can write anything in its
+   * file.
+   */
+  public Optional<Identity> recordOf(X509Certificate shown) throws IOException {
+    Path file = fileOf(shown);
+    return Files.exists(file) && Credential.readCertificate(file).equals(shown)
+        ? Identity.of(shown, clusterId)
+        : Optional.empty();
+  }
+
+  private Path fileOf(X509Certificate certificate) {
+    return folder.resolve(Credential.serial(certificate) + ".crt");
+  }
 
   private interface Extensions {
     void addTo(X509v3CertificateBuilder certificate) throws IOException, GeneralSecurityException;

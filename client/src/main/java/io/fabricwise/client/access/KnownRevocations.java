@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
@@ -27,7 +26,9 @@ public final class KnownRevocations {
   private static final Map<Path, KnownRevocations> BY_FOLDER = new ConcurrentHashMap<>();
 
   private final Path file;
-  private final Set<String> unsaved = ConcurrentHashMap.newKeySet();
+
+  /** All that this process has read or been told. A revocation is never undone. */
+  private final Set<String> known = ConcurrentHashMap.newKeySet();
 
   private KnownRevocations(Path folder) {
     file = folder.resolve("revoked.json");
@@ -37,35 +38,44 @@ public final class KnownRevocations {
     return BY_FOLDER.computeIfAbsent(folder.toAbsolutePath().normalize(), KnownRevocations::new);
   }
 
+  /** By what this process knows already, so it never waits for the disk. */
+  public boolean contains(String serial) {
+    return known.contains(serial);
+  }
+
   /** Other processes add to the file, so each call reads it. */
   public SortedSet<String> serials() {
-    SortedSet<String> all = new TreeSet<>(unsaved);
+    known.addAll(saved());
+    return new TreeSet<>(known);
+  }
+
+  private Set<String> saved() {
     try {
-      all.addAll(Json.read(Files.readAllBytes(file), Revoked.class).serials());
+      return Json.read(Files.readAllBytes(file), Revoked.class).serials();
     } catch (NoSuchFileException none) {
-      return all;
+      return Set.of();
     } catch (IOException | BadInputException e) {
       LOG.log(System.Logger.Level.DEBUG, "The revocations will be learned again", e);
+      return Set.of();
     }
-    return all;
   }
 
   /** They count at once, and the caller does not wait for the disk. */
   public void addInBackground(Collection<String> more) {
-    unsaved.addAll(more);
+    known.addAll(more);
     new Thread(() -> add(more), "save-revocations").start();
   }
 
   public synchronized void add(Collection<String> more) {
-    SortedSet<String> all = serials();
-    if (!all.addAll(more) && Collections.disjoint(unsaved, more)) {
+    known.addAll(more);
+    Set<String> saved = saved();
+    known.addAll(saved);
+    if (saved.containsAll(known)) {
       return;
     }
     try {
-      PrivateFiles.replace(file, Json.write(new Revoked(all)));
-      unsaved.removeAll(all);
+      PrivateFiles.replace(file, Json.write(new Revoked(new TreeSet<>(known))));
     } catch (IOException e) {
-      unsaved.addAll(more);
       LOG.log(System.Logger.Level.DEBUG, "The next user will learn the revocations again", e);
     }
   }

@@ -11,15 +11,15 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFileAttributeView;
-import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 
 /** Small files that only their owner can read, and that a crash leaves either old or new. */
 public final class PrivateFiles {
-  private static final Set<PosixFilePermission> SHARED_WITH_GROUP =
-      PosixFilePermissions.fromString("rw-r-----");
+  private static final System.Logger LOG = System.getLogger(PrivateFiles.class.getName());
+  private static final Set<PosixFilePermission> OWNER_ONLY =
+      PosixFilePermissions.fromString("rw-------");
 
   private PrivateFiles() {}
 
@@ -28,13 +28,29 @@ public final class PrivateFiles {
         folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
   }
 
-  /** For a path that a user chose, which may be a pipe. A file that exists keeps its rights. */
-  public static void write(Path file, byte[] bytes) throws IOException {
-    if (!Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
-      Files.createFile(
-          file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+  /** Creates an empty file, or takes all others' rights to the one that is there. */
+  public static Path ensure(Path file) throws IOException {
+    if (!Files.exists(file)) {
+      Files.newByteChannel(
+              file,
+              Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE),
+              PosixFilePermissions.asFileAttribute(OWNER_ONLY))
+          .close();
+    } else if (Files.isRegularFile(file)
+        && !OWNER_ONLY.containsAll(Files.getPosixFilePermissions(file))) {
+      try {
+        Files.setPosixFilePermissions(file, OWNER_ONLY);
+      } catch (FileSystemException notOurs) {
+        LOG.log(
+            System.Logger.Level.WARNING, "Other users may be able to read " + notOurs.getMessage());
+      }
     }
-    Files.write(file, bytes);
+    return file;
+  }
+
+  /** For a path that a user chose, which may be a pipe. */
+  public static void write(Path file, byte[] bytes) throws IOException {
+    Files.write(ensure(file), bytes);
   }
 
   public static void replace(Path file, String text) throws IOException {
@@ -43,7 +59,7 @@ public final class PrivateFiles {
     Path next = Files.createTempFile(folder, ".", ".new");
     try {
       Files.writeString(next, text, StandardOpenOption.SYNC);
-      keepReaders(file, folder, next);
+      keepOwner(Files.exists(file) ? file : folder, next);
       Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       // Callers try again for as long as a disk is full.
@@ -55,21 +71,13 @@ public final class PrivateFiles {
   }
 
   /** Root may write into the folder of a service, which must still be able to read its files. */
-  private static void keepReaders(Path file, Path folder, Path next) throws IOException {
-    boolean exists = Files.exists(file);
-    PosixFileAttributes before =
-        Files.readAttributes(exists ? file : folder, PosixFileAttributes.class);
+  private static void keepOwner(Path before, Path next) throws IOException {
     PosixFileAttributeView after =
         Files.getFileAttributeView(next, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
     try {
-      after.setOwner(before.owner());
-      if (exists && before.permissions().equals(SHARED_WITH_GROUP)) {
-        after.setGroup(before.group());
-        after.setPermissions(SHARED_WITH_GROUP);
-      }
+      after.setOwner(Files.getOwner(before));
     } catch (FileSystemException onlyRootMay) {
-      System.getLogger(PrivateFiles.class.getName())
-          .log(System.Logger.Level.DEBUG, "The file stays its writer's", onlyRootMay);
+      LOG.log(System.Logger.Level.DEBUG, "The file stays its writer's", onlyRootMay);
     }
   }
 }

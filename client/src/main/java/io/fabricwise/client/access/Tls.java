@@ -13,6 +13,7 @@ import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -23,8 +24,10 @@ import javax.net.ssl.X509ExtendedTrustManager;
 import org.jspecify.annotations.Nullable;
 
 /** One end of a connection: the only authority that it trusts, and the credential that it shows. */
-public record Tls(TrustManager trust, KeyManager identity) {
-  public static Tls of(Path authorityFile, Path credentialFile) {
+public record Tls(ClusterTrust trust, KeyManager identity) {
+  /** It connects only to servers of this cluster whose grant passes {@code mayServe}. */
+  public static Tls of(
+      Path authorityFile, Path credentialFile, String clusterId, Predicate<Grant> mayServe) {
     try {
       KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
       anchors.load(null, null);
@@ -33,9 +36,12 @@ public record Tls(TrustManager trust, KeyManager identity) {
           TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       trust.init(anchors);
       return new Tls(
-          new UnlessRevoked(
+          new ClusterTrust(
               (X509ExtendedTrustManager) trust.getTrustManagers()[0],
-              KnownRevocations.in(authorityFile.resolveSibling("."))),
+              clusterId,
+              mayServe,
+              KnownRevocations.in(authorityFile.resolveSibling(".")),
+              (engine, server) -> {}),
           new FromFile(credentialFile));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -91,7 +91,7 @@ final class GrpcLinks implements Hosts.Links {
         "a share needs an admin's credential, or a device's with --devices '*', and %s is neither",
         cluster.credential());
     this.cluster = cluster;
-    this.tls = cluster.tls();
+    this.tls = cluster.tls(Grant::mayWriteAll);
     this.addresses = addresses;
     recorders = ClusterApi.to(cluster);
     HostAndPort own = addresses.get(here);

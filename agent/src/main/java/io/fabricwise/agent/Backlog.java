@@ -3,6 +3,7 @@ package io.fabricwise.agent;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.fabricwise.wire.Batch;
+import io.fabricwise.wire.SpoolNote;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -54,13 +55,22 @@ final class Backlog {
         run.release();
         continue;
       } else if (run.firstSeq() > last + 1) {
-        long damagedFrom = Math.max(last + 1, run.firstSeq() - leftover.mostDamaged());
+        long damagedFrom = Math.max(last, acknowledgedBefore(run, leftover)) + 1;
         Span span = run.span().before(leftover.stream().kind());
         older.add(new Missing(run.spool(), damagedFrom, run.firstSeq() - 1, span, 0));
       }
       older.add(new Spooled(run, 0));
       last = run.lastSeq();
     }
+  }
+
+  /** Any other hole is damage, which need leave no trace: a file may be cut short. */
+  private long acknowledgedBefore(Spool.Run run, Spool.Leftover leftover) {
+    SpoolNote note = run.note();
+    if (note != null) {
+      return note.getAcknowledged();
+    }
+    return last > 0 ? last : run.firstSeq() - 1 - leftover.mostDamaged();
   }
 
   long add(byte[] entry, int packets) {

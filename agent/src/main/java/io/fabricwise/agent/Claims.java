@@ -16,7 +16,7 @@ final class Claims {
   private final Placement placement;
   private final List<Lane> lanes;
   private final Shared shared;
-  private final Budget remembering;
+  private final DroppedChanges.Limits remembering;
   private final RandomGenerator random;
   private final Queue<Pause> pauses =
       new PriorityBlockingQueue<>(1, Comparator.comparingLong(Pause::endsAt));
@@ -28,7 +28,7 @@ final class Claims {
       Placement placement,
       List<Lane> lanes,
       Shared shared,
-      Budget remembering,
+      DroppedChanges.Limits remembering,
       RandomGenerator random) {
     this.random = random;
     this.placement = placement;

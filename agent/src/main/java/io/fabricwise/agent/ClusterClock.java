@@ -114,6 +114,16 @@ final class ClusterClock {
     return ticks + offset + LEAST_JUMP;
   }
 
+  /** Cluster time, less the ticks. */
+  long offset() {
+    return offset;
+  }
+
+  /** Whether stamps by these two offsets are as good as the same. */
+  static boolean agree(long one, long other) {
+    return Math.abs(one - other) <= LEAST_JUMP;
+  }
+
   long latest() {
     return latest.get();
   }

@@ -368,7 +368,7 @@ public final class Device {
   /** How much of what is waiting {@link #tend} writes out. */
   enum Seal {
     WHAT_IS_DUE,
-    PACKETS_TOO,
+    BLOCKS_TOO,
     EVERYTHING
   }
 

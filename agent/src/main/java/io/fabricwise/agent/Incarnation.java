@@ -15,7 +15,7 @@ final class Incarnation {
   final PacketWriter packets;
   private volatile boolean broken;
 
-  Incarnation(List<Outbox> outboxes, Shared shared, Budget remembering) {
+  Incarnation(List<Outbox> outboxes, Shared shared, DroppedChanges.Limits remembering) {
     this.outboxes = outboxes;
     state = new StateWriter(outboxes.get(0), shared, remembering);
     counts = new CountsWriter(new BlockStream(outboxes.get(1), state, shared), shared);
@@ -87,7 +87,7 @@ final class Incarnation {
   void tend(long now, long watermark, Device.Seal seal) {
     try {
       state.tend(now, seal == Device.Seal.EVERYTHING);
-      counts.tend(now, watermark, seal == Device.Seal.EVERYTHING);
+      counts.tend(now, watermark, seal != Device.Seal.WHAT_IS_DUE);
       packets.tend(now, watermark, seal != Device.Seal.WHAT_IS_DUE);
     } catch (RefusedException e) {
       check(isStopped(), "a running device refused its own record: %s", e);

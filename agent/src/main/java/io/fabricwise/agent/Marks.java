@@ -10,6 +10,7 @@ final class Marks {
   private long newest;
   private long acknowledged;
   private long limit = Long.MAX_VALUE;
+  private long ceiling = Long.MAX_VALUE;
   private boolean withheld;
   private long gapSeq;
 
@@ -38,6 +39,16 @@ final class Marks {
     limit = time;
   }
 
+  /** Unlike {@link #limit}, this holds back a mark that has been raised already. */
+  void sayAtMost(long time) {
+    ceiling = Math.max(time, began - 1);
+  }
+
+  /** Takes back what has not been said. */
+  void lowerTo(long time) {
+    newest = Math.min(newest, time);
+  }
+
   /** While marks are withheld, entries go without them, and nothing waits for them. */
   void withhold(boolean hold) {
     withheld = hold;
@@ -53,12 +64,12 @@ final class Marks {
     if (withheld || Batches.lastSeq(batch) < gapSeq) {
       return 0;
     } else if (reachesTheEnd) {
-      return newest;
+      return Math.min(newest, ceiling);
     } else if (batch.getKind() != Kind.KIND_STATE) {
       return 0;
     }
     long time = RecordCodec.time(batch.getEntries(batch.getEntriesCount() - 1).toByteArray());
-    long through = Math.min(time - 1, limit);
+    long through = Math.min(time - 1, Math.min(limit, ceiling));
     return through >= began ? through : 0;
   }
 

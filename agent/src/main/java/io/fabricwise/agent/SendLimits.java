@@ -3,9 +3,14 @@ package io.fabricwise.agent;
 import static io.fabricwise.model.Checks.check;
 import static io.fabricwise.model.Times.SECOND;
 
+import io.fabricwise.model.Baseline;
+
 /** The times and sizes by which lanes send. Times are in microseconds. */
 final class SendLimits {
   static final int FRAME_BYTES = 512 << 10;
+
+  /** A stream has one batch in flight, so on a slow round its changes go in more than a frame's. */
+  static final int STREAM_BYTES_A_MICROSECOND = 16;
 
   // What a lane may have unanswered on one link.
   static final int LEAST_WINDOW_BYTES = 16 << 10;
@@ -36,6 +41,7 @@ final class SendLimits {
         "windows are in order");
     check(FRAME_BYTES <= MOST_WINDOW_BYTES, "a frame fits a window");
     check(MOST_PATIENCE < GIVE_UP_AFTER, "another node is tried before a frame is given up");
+    check(2 * Baseline.RISES_AFTER < SHED_AFTER, "a longer way must not pass for overload");
     check(DELAY_STALE_AFTER < SHED_AFTER, "an outage must not pass for overload");
   }
 

@@ -7,6 +7,7 @@ import io.fabricwise.client.access.PrivateFiles;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.wire.Batch;
+import io.fabricwise.wire.SpoolNote;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -70,7 +71,7 @@ final class Spool implements AutoCloseable {
     }
   }
 
-  /** Consecutive entries of one stream, on disk. */
+  /** Consecutive entries of one stream, on disk. Earlier releases wrote no note. */
   record Run(
       Spool spool,
       Segment segment,
@@ -79,7 +80,8 @@ final class Spool implements AutoCloseable {
       long firstSeq,
       long lastSeq,
       long mark,
-      Span span) {
+      Span span,
+      @Nullable SpoolNote note) {
     /** Null if it is damaged. */
     @Nullable Batch read() throws IOException {
       synchronized (spool) {
@@ -96,7 +98,7 @@ final class Spool implements AutoCloseable {
    * What an earlier process left of one stream. Entries that were acknowledged from memory leave
    * holes between the runs, and so does damage.
    *
-   * @param mostDamaged how many entries the folder's damage can have cost
+   * @param mostDamaged how many entries the folder's visible damage can have cost
    */
   record Leftover(
       StreamId stream, long began, List<Run> runs, long mostDamaged, boolean marksWithheld) {}
@@ -218,7 +220,8 @@ final class Spool implements AutoCloseable {
             batch.getFirstSeq(),
             Batches.lastSeq(batch),
             batch.getCompleteThrough(),
-            Span.of(Batches.stream(batch).kind(), batch.getEntriesList()));
+            Span.of(Batches.stream(batch).kind(), batch.getEntriesList()),
+            batch.hasSpoolNote() ? batch.getSpoolNote() : null);
     segment.size += bytes;
     segment.runs++;
     segment.charged += Math.max(bytes, LEAST_RUN_BYTES);

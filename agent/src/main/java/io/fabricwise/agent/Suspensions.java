@@ -16,7 +16,7 @@ import java.util.function.Consumer;
  * <p>Until replies have <em>vouched</em> for a stamp, a mark passes it only under a {@link
  * io.fabricwise.wire.Proviso}. So no question sees a misdated change as complete before its gap.
  *
- * <p>Confined to the state lane, except for {@link #misdatedSince}.
+ * <p>Confined to the state lane, except for {@link #misdatedSince} and {@link #vouchedThrough}.
  */
 final class Suspensions {
   static final String REASON = "the agent's machine was suspended";
@@ -37,7 +37,7 @@ final class Suspensions {
   private final Map<String, Exchange> latest = new HashMap<>();
   private final Map<String, Witness> witnesses = new HashMap<>();
   private volatile OptionalLong misdatedSince = OptionalLong.empty();
-  private long vouchedThrough;
+  private volatile long vouchedThrough;
 
   // The last reply that showed a suspension.
   private long clusterTime;
@@ -60,7 +60,7 @@ final class Suspensions {
 
   /** Each change up to this stamp is dated rightly, or its stream has the record of its gap. */
   long vouchedThrough() {
-    return vouchedThrough;
+    return clock.isLive() ? vouchedThrough : Long.MAX_VALUE;
   }
 
   /** Before the clock takes the reply's time, since marks could then pass what was misdated. */

@@ -12,6 +12,8 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.model.Value;
+import io.fabricwise.model.packet.Counts;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.model.packet.RackPair;
 import java.io.IOException;
@@ -121,6 +123,65 @@ class LedgerTest {
         .filteredOn(record -> record.op() == Op.DERIVE)
         .map(StateRecord::causes)
         .containsExactly(List.of(gap, byId));
+  }
+
+  @Test
+  void aFlushSavesTheCountsOfAnIntervalThatIsStillOpen() {
+    Agent agent = cluster.instantAgent(new AgentOptions());
+    Device device = agent.device("tor-1");
+    for (int count : List.of(7, 1000)) {
+      device.sent(agent.now(), Samples.PAIR, count);
+      assertThat(flush(agent)).isTrue();
+    }
+    agent.abort();
+
+    assertThat(
+            Samples.traffic(cluster.history, "tor-1").items().stream()
+                .mapToLong(Counts.PairRow::packets)
+                .sum())
+        .isEqualTo(1007);
+  }
+
+  @Test
+  void aDroppedKeyIsOneKeyHoweverItIsSpelt() {
+    Agent agent = cluster.instantAgent(dropping());
+    Device device = agent.device("app");
+    dropManyLargeChanges(device);
+    Tuple route = Tuple.of("entry", Map.of("key", "10.3.135.0/24"), Map.of());
+
+    device.insert(route, null);
+    device.delete(
+        Tuple.of("entry", Map.of("key", new Value.Text("10.3.135.0/24")), Map.of()), null);
+    device.insert(route, null);
+
+    assertThat(flush(agent)).isTrue();
+    assertThat(Samples.entriesAt(cluster.history, "app", agent.now())).contains(route);
+  }
+
+  @Test
+  void droppedChangesAreRememberedOnlyAsFarAsTheirSizesAllow() {
+    Device device = cluster.instantAgent(dropping().memoryBytes(1 << 20)).device("app");
+
+    for (int i = 0; i < 100; i++) {
+      device.insert(Tuple.of("r", Map.of("k", i), Map.of("v", "x".repeat(30_000))), null);
+    }
+
+    assertThat(device.hasLostTrack()).isTrue();
+  }
+
+  @Test
+  void aDroppedAggregateOfADeviceWithALongNameIsRestated() {
+    Agent agent = cluster.instantAgent(dropping());
+    Device device = agent.device("x".repeat(70));
+    dropManyLargeChanges(device);
+    List<Cause.ByKey> keys =
+        IntStream.range(0, 4000).mapToObj(i -> new Cause.ByKey("c", entry(i, i).key())).toList();
+
+    device.derive(entry(7, 7), "sum", keys);
+
+    assertThat(flush(agent)).isTrue();
+    assertThat(Samples.entriesAt(cluster.history, device.name(), agent.now()))
+        .contains(entry(7, 7));
   }
 
   @Test

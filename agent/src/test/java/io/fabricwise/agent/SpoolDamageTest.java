@@ -19,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -61,6 +62,40 @@ class SpoolDamageTest {
 
     assertOnlyAFewLieInAGap();
     assertThat(files()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 50", "1, 50", "1, 0", "0, 0"})
+  void aFileThatIsCutShortCostsOnlyWhatItLost(int file, int percentLeft) throws IOException {
+    spoolChanges();
+    agent.abort();
+    byte[] whole = Files.readAllBytes(files().get(file));
+    int kept = whole.length * percentLeft / 100;
+    Files.write(files().get(file), Arrays.copyOf(whole, kept));
+    int lost = 0;
+    for (ByteBuffer bytes = ByteBuffer.wrap(whole); bytes.hasRemaining(); ) {
+      int entries = nextBatch(bytes).getEntriesCount();
+      lost += bytes.position() > kept ? entries : 0;
+    }
+
+    restartAndSend();
+
+    assertInAGap(lost);
+    assertThat(files()).isEmpty();
+  }
+
+  @Test
+  void onlyItsOwnerCanReadASpool() throws IOException {
+    spoolChanges();
+    agent.abort();
+    Files.setPosixFilePermissions(files().get(0), PosixFilePermissions.fromString("rw-r--r--"));
+
+    start();
+
+    for (Path file : files()) {
+      assertThat(Files.getPosixFilePermissions(file))
+          .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
   }
 
   @Test
@@ -244,12 +279,16 @@ class SpoolDamageTest {
   }
 
   private void assertOnlyAFewLieInAGap() {
+    assertInAGap(MOST_LOST);
+  }
+
+  private void assertInAGap(int mostLost) {
     List<StateRecord> records = firstIncarnation();
     List<StateRecord> gaps = records.stream().filter(record -> record.op() == Op.GAP).toList();
     assertThat(records)
         .hasSize(CHANGES)
         .allMatch(r -> r.op() == Op.GAP || r.tuple().number("key") == r.id().seq() - 1);
-    assertThat(gaps).hasSizeBetween(1, MOST_LOST);
+    assertThat(gaps).hasSizeBetween(1, mostLost);
     int firstLost = (int) gaps.get(0).id().seq() - 1;
     Coverage coverage = coverage(StreamKind.STATE);
     for (int i = 0; i < CHANGES; i++) {
@@ -284,12 +323,16 @@ class SpoolDamageTest {
   private static void flipInThirdBatch(Path file, StreamKind kind) throws IOException {
     ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
     for (int seen = 0; seen < 3; ) {
-      byte[] body = new byte[bytes.getInt()];
-      bytes.getInt();
-      bytes.get(body);
-      seen += Batch.parseFrom(body).getKindValue() == kind.ordinal() ? 1 : 0;
+      seen += nextBatch(bytes).getKindValue() == kind.ordinal() ? 1 : 0;
     }
     flip(file, bytes.position() - 20);
+  }
+
+  private static Batch nextBatch(ByteBuffer file) throws IOException {
+    byte[] body = new byte[file.getInt()];
+    file.getInt();
+    file.get(body);
+    return Batch.parseFrom(body);
   }
 
   private static void flip(Path file, int offset) throws IOException {

@@ -81,13 +81,19 @@ class TrafficTest {
 
   @Test
   void countsAreWrittenOnlyOnceTheirIntervalHasClosed() {
+    FakeCluster cluster = new FakeCluster(1);
+    MemoryHistory history = cluster.history;
+    Agent agent = cluster.agent(new AgentOptions().startAt(START));
+    Device tor = cluster.open(agent, "tor-903");
     tor.sent(START + 10, PAIR, 3);
     tor.transit(START + 10, 7, 9, 5);
-    flushAt(START + Times.SECOND + 100);
+    agent.advanceTo(START + Times.SECOND + 100);
+    cluster.run(Times.SECOND);
     tor.sent(START + 20, PAIR, 4);
     assertThat(Samples.traffic(history, "tor-903").items()).isEmpty();
 
-    flushAt(START + Times.SECOND + Counts.GRACE_MICROS + 1);
+    agent.advanceTo(START + Times.SECOND + Counts.GRACE_MICROS + 1);
+    cluster.run(Times.SECOND);
 
     assertThat(Samples.traffic(history, "tor-903").items())
         .containsExactly(new Counts.PairRow(START, START + Times.SECOND, PAIR, null, 7, null));

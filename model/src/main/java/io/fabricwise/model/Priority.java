@@ -5,7 +5,7 @@ import static io.fabricwise.model.Times.MILLISECOND;
 /**
  * What gives way to state changes when the recorders cannot do everything, first to last. Agents
  * and nodes follow the same order, from the same measure: the <em>delay</em>, which is how much
- * longer than at their quickest the rounds of state changes take. See
+ * longer than their {@link Baseline} the rounds of state changes take. See
  * journal/decisions/overload.md.
  */
 public enum Priority {

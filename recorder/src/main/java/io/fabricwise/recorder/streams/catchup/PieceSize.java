@@ -2,20 +2,23 @@ package io.fabricwise.recorder.streams.catchup;
 
 import static io.fabricwise.model.Times.MILLISECOND;
 
+import io.fabricwise.model.Baseline;
+
 /**
  * How many packets' bytes a repair may move at once. Changes wait while a node takes a piece in, so
  * its size follows from the time that the last one took. The delay of changes would not do: it is
  * gone as soon as the piece is, and the next would be as large again.
  */
 final class PieceSize {
-  /** Beyond the quickest, which is the round trip and a sync. */
+  /** Beyond the baseline, which is the round trip and a sync. */
   private static final long TIME = 100 * MILLISECOND;
 
   private static final int LEAST_BYTES = 16 << 10;
   private static final int MOST_BYTES = 4 << 20;
 
   private int bytes = LEAST_BYTES;
-  private long quickest = Long.MAX_VALUE;
+  private final Baseline baseline = new Baseline();
+  private long movingMicros;
 
   int bytes() {
     return bytes;
@@ -23,8 +26,12 @@ final class PieceSize {
 
   /** It doubles at most. */
   void onMoved(int movedBytes, long micros) {
-    quickest = Math.min(quickest, micros);
-    long next = movedBytes * TIME / Math.max(micros - quickest, TIME / 2);
+    movingMicros += micros;
+    // A piece that could be no smaller measures the way.
+    if (bytes == LEAST_BYTES || movedBytes > 2 * bytes) {
+      baseline.onEcho(micros, movingMicros);
+    }
+    long next = movedBytes * TIME / Math.max(baseline.onExchange(micros), TIME / 2);
     bytes = Math.clamp(next, LEAST_BYTES, MOST_BYTES);
   }
 }

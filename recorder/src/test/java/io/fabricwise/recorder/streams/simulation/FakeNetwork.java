@@ -9,6 +9,7 @@ import io.fabricwise.wire.peer.PeerMessage;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.ToLongBiFunction;
 
 /** Links that keep their order, and delay, stall or lose what they carry. */
 final class FakeNetwork {
@@ -24,6 +25,10 @@ final class FakeNetwork {
   private record Connection(Route route, Object which) {}
 
   long latency = MILLISECOND;
+
+  /** What a route takes on top of that, every time. */
+  ToLongBiFunction<String, String> distance = (_, _) -> 0;
+
   double loss;
 
   /** How often a link stands still for up to a second or so, and then delivers everything. */
@@ -68,6 +73,7 @@ final class FakeNetwork {
       return;
     }
     long delay = time.between(latency / 10, time.chance(stalls) ? 1_500 * MILLISECOND : latency);
+    delay += distance.applyAsLong(from, to);
     time.at(busyUntil.merge(new Connection(route, which), time.now() + delay, Math::max), arrive);
   }
 }

@@ -18,6 +18,7 @@ import io.fabricwise.model.Tuple;
 import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.packet.Flow;
+import io.fabricwise.model.packet.RackPair;
 import io.fabricwise.model.packet.Train;
 import io.fabricwise.recorder.store.StreamLog;
 import io.fabricwise.wire.Frame;
@@ -115,6 +116,25 @@ class SuspendedAgentTest extends Story {
           .anyMatch(hole -> hole.from() <= stamp && trueTime < hole.to() + TOLERANCE);
       assertThat(holes(kind, records(b, quiet))).isEmpty();
     }
+  }
+
+  @Test
+  void soDoCountsThatClosedBeforeAnyRecorderCouldBeReached() {
+    List<Runnable> mends =
+        cluster.machines.stream()
+            .map(each -> cluster.network.cut(FakeNetwork.AGENTS, each.name))
+            .toList();
+    time.runFor(SECOND);
+    suspend(15 * SECOND);
+    long stamp = agent.now();
+    busy.sent(stamp, new RackPair(1, 2), 1);
+    time.runFor(3 * SECOND);
+
+    mends.forEach(Runnable::run);
+    time.runFor(15 * SECOND);
+
+    assertThat(holes(StreamKind.COUNTS, saved(busy)))
+        .anyMatch(hole -> hole.from() <= stamp && stamp + 15 * SECOND < hole.to());
   }
 
   @Test

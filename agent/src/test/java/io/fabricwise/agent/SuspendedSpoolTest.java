@@ -1,0 +1,69 @@
+package io.fabricwise.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.model.Op;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.packet.Outcome;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** An agent that is cut off cannot learn that its machine stood still, and so nor can its spool. */
+class SuspendedSpoolTest {
+  private final FakeCluster cluster = new FakeCluster(23);
+  @TempDir private Path folder;
+  private long reachedAt;
+  private long stamp;
+
+  @ParameterizedTest
+  @EnumSource
+  void theNextProcessSavesWhatWasMisdatedAndDoesNotVouchForIt(StreamKind kind) {
+    spoolAndSendAfterSuspending(15 * Times.SECOND);
+
+    Coverage coverage = cluster.history.coverage("tor-1", kind);
+    assertThat(coverage.unknownDuring(stamp, stamp)).isPresent();
+    assertThat(coverage.unknownDuring(reachedAt, reachedAt)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void itVouchesForAllOnceItSeesThatTheMachineLostNoTime(StreamKind kind) {
+    spoolAndSendAfterSuspending(0);
+
+    assertThat(cluster.history.coverage("tor-1", kind).unknownDuring(reachedAt, stamp)).isEmpty();
+  }
+
+  private void spoolAndSendAfterSuspending(long micros) {
+    AgentOptions options = new AgentOptions().spool(folder, 8 << 20);
+    Agent first = cluster.agentOfThisBoot(options);
+    Device device = cluster.open(first, "tor-1");
+    cluster.run(2 * Times.SECOND);
+    reachedAt = first.now();
+    cluster.run(4 * Times.SECOND);
+    FakeCluster.NODES.forEach(cluster::kill);
+    cluster.run(Times.SECOND);
+    cluster.ticks += micros;
+    cluster.suspendedMicros += micros;
+    stamp = first.now();
+    for (int i = 0; i < 4; i++) {
+      device.insert(Samples.entry(i, i), null);
+      device.ended(first.now(), Samples.flow(Outcome.DELIVERED), Samples.train(first.now(), 1));
+      cluster.run(4 * Times.SECOND);
+    }
+    first.abort();
+
+    cluster.heal();
+    Agent next = cluster.agentOfThisBoot(options);
+    cluster.open(next, "tor-1");
+    cluster.runUntil(() -> next.stats().spoolBytes() == 0);
+    cluster.run(Times.SECOND);
+    next.abort();
+    assertThat(cluster.history.export("tor-1"))
+        .filteredOn(each -> each.op() == Op.INSERT)
+        .hasSize(4);
+  }
+}

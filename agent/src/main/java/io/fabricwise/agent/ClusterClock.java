@@ -1,4 +1,6 @@
 package io.fabricwise.agent;
+import java.time.Instant;
+import java.util.stream.LongStream;
 
 import static io.fabricwise.model.Checks.check;
 
@@ -119,7 +121,13 @@ final class ClusterClock {
     return offset;
   }
 
-  /** Whether stamps by these two offsets are as good as the same. */
+  /** The wall clock's time when the monotonic one was 0. A restored container has one of its own. */
+static long origin() {
+ // The thread may stand still between the two readings.
+ return LongStream.generate(() -> Times.of(Instant.now()) - System.nanoTime() / 1000).limit(3).max().orElseThrow();
+}
+
+/** Whether stamps by these two offsets are as good as the same. */
   static boolean agree(long one, long other) {
     return Math.abs(one - other) <= LEAST_JUMP;
   }

@@ -51,7 +51,7 @@ final class LeftoverMarks {
     for (int i = valid.length - 1; i >= 0; i--) {
       SpoolNote note = runs.get(i).note();
       valid[i] = runs.get(i).mark();
-      if (note != null && !(settled && ClusterClock.agree(note.getClockOffset(), clock.offset()))) {
+      if (note != null && !hasLostNoTimeSince(note)) {
         if (best == null
             || best.getVouchedMark() < note.getVouchedMark()
             || !ClusterClock.agree(best.getClockOffset(), note.getClockOffset())) {
@@ -62,4 +62,6 @@ final class LeftoverMarks {
     }
     return valid;
   }
+
+private boolean hasLostNoTimeSince(SpoolNote note) { return settled && ClusterClock.agree(note.getClockOrigin(), ClusterClock.origin()) && ClusterClock.agree(note.getClockOffset(), clock.offset()); }
 }

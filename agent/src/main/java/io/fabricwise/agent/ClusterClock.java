@@ -1,16 +1,16 @@
 package io.fabricwise.agent;
-import java.time.Instant;
-import java.util.stream.LongStream;
 
 import static io.fabricwise.model.Checks.check;
 
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Times;
+import java.time.Instant;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 
 /**
  * Cluster time: a monotonic clock plus an offset measured from replies, or a time that the caller
@@ -121,13 +121,18 @@ final class ClusterClock {
     return offset;
   }
 
-  /** The wall clock's time when the monotonic one was 0. A restored container has one of its own. */
-static long origin() {
- // The thread may stand still between the two readings.
- return LongStream.generate(() -> Times.of(Instant.now()) - System.nanoTime() / 1000).limit(3).max().orElseThrow();
-}
+  /**
+   * The wall clock's time when the monotonic one was 0. A restored container has one of its own.
+   */
+  static long origin() {
+    // The thread may stand still between the two readings.
+    return LongStream.generate(() -> Times.of(Instant.now()) - System.nanoTime() / 1000)
+        .limit(3)
+        .max()
+        .orElseThrow();
+  }
 
-/** Whether stamps by these two offsets are as good as the same. */
+  /** Whether stamps by these two offsets are as good as the same. */
   static boolean agree(long one, long other) {
     return Math.abs(one - other) <= LEAST_JUMP;
   }

@@ -63,5 +63,9 @@ final class LeftoverMarks {
     return valid;
   }
 
-private boolean hasLostNoTimeSince(SpoolNote note) { return settled && ClusterClock.agree(note.getClockOrigin(), ClusterClock.origin()) && ClusterClock.agree(note.getClockOffset(), clock.offset()); }
+  private boolean hasLostNoTimeSince(SpoolNote note) {
+    return settled
+        && ClusterClock.agree(note.getClockOrigin(), ClusterClock.origin())
+        && ClusterClock.agree(note.getClockOffset(), clock.offset());
+  }
 }

@@ -89,6 +89,7 @@ final class WatchedHttpClient extends HttpClient {
   }
 
   /** One of the JDK's clients, with what it has accepted and what it has under way. */
+  @SuppressWarnings("UndefinedEquals") // Futures are keys by their identity.
   private static final class Pool {
     final ClusterTrust trust;
     final HttpClient http;

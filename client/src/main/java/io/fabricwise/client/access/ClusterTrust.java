@@ -6,6 +6,7 @@ import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLEngine;
@@ -71,7 +72,8 @@ public final class ClusterTrust extends X509ExtendedTrustManager
               + server.grant().role().word()
               + ", and may not serve here");
     }
-    Optional<String> ended = server.howEnded(revoked.serials()::contains);
+    Set<String> serials = revoked.serials();
+    Optional<String> ended = server.howEnded(serials::contains);
     if (ended.isPresent()) {
       throw new CertificateException("its certificate has " + ended.get());
     }

@@ -137,7 +137,7 @@ class CertificatesTest {
   @MethodSource("connections")
   void aRevocationClosesAConnectionInUse(Protocol protocol, End end) throws IOException {
     serve();
-    callUntilServed(caller(protocol));
+    var _ = callUntilServed(caller(protocol));
 
     revoke(end);
 

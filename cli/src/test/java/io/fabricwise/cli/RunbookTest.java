@@ -147,7 +147,12 @@ class RunbookTest {
                       .log(node)
                       .contains(node.equals("c") ? "turn this one away" : "has been revoked"));
     }
-    eventually().until(() -> probe("c", "/ready") == 503);
+    // As a load balancer asks. A folder that knows of the revocation sends c nothing.
+    ClusterFolder unaware =
+        cluster.share(folder.resolve("unaware"), Credential.read(cluster.credential()));
+    try (HttpClient balancer = Channels.http(unaware)) {
+      eventually().until(() -> get(balancer, "c", "/ready").statusCode() == 503);
+    }
     load.awaitProgress();
     Path renewed =
         Path.of(
@@ -264,7 +269,11 @@ class RunbookTest {
   }
 
   private HttpResponse<String> get(String name, String path) throws Exception {
-    return http.send(
+    return get(http, name, path);
+  }
+
+  private HttpResponse<String> get(HttpClient client, String name, String path) throws Exception {
+    return client.send(
         HttpRequest.newBuilder(cluster.node(name).url().resolve(path)).build(),
         HttpResponse.BodyHandlers.ofString());
   }

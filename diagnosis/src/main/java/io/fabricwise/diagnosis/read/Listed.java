@@ -7,14 +7,19 @@ import io.fabricwise.model.Tuple;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Result;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiPredicate;
+import java.util.function.Function;
 
 /** A tuple that the inventory lists over {@code [from, to)}, with its last record in that time. */
 record Listed(StateRecord record, long from, long to) {
+  private static final Comparator<Listed> BY_END =
+      Comparator.comparingLong(Listed::to).thenComparing(each -> each.record.id());
+
   Tuple tuple() {
     return record.tuple();
   }
@@ -24,8 +29,7 @@ record Listed(StateRecord record, long from, long to) {
   }
 
   /** Each key's listings are in order. */
-  static List<Listed> in(
-      Result<StateRecord> found, long since, long until, BiPredicate<Tuple, Tuple> saySame) {
+  static List<Listed> in(Result<StateRecord> found, long since, long until) {
     Coverage coverage = found.coverage();
     List<Listed> all = new ArrayList<>();
     Map<Tuple.Key, StateRecord> live = new LinkedHashMap<>();
@@ -34,10 +38,12 @@ record Listed(StateRecord record, long from, long to) {
     for (StateRecord record : found.items()) {
       Tuple.Key key = record.tuple().key();
       StateRecord before = record.op().adds() ? live.put(key, record) : live.remove(key);
-      if (before != null && record.op().adds() && saySame.test(before.tuple(), record.tuple())) {
-        continue;
-      } else if (before != null) {
-        all.add(new Listed(before, requireNonNull(from.get(key)), record.time()));
+      if (before != null) {
+        long to = Math.min(record.time(), lostAt(before, coverage, record.time() - 1));
+        if (to == record.time() && record.op().adds() && before.tuple().equals(record.tuple())) {
+          continue;
+        }
+        all.add(new Listed(before, requireNonNull(from.get(key)), to));
       }
       // What was restated by a restart that began before the span was listed for some unknown
       // time before that.
@@ -51,6 +57,31 @@ record Listed(StateRecord record, long from, long to) {
             all.add(
                 new Listed(last, requireNonNull(from.get(key)), lostAt(last, coverage, until))));
     return all;
+  }
+
+  /**
+   * Joins those of one thing that follow on each other. An inventory that is emptied and written
+   * again takes a moment, which is no break.
+   */
+  static List<Listed> unbroken(List<Listed> listings, Function<Listed, Object> thing) {
+    List<Listed> all = new ArrayList<>();
+    Map<Object, Listed> last = new LinkedHashMap<>();
+    for (Listed next : listings.stream().sorted(Comparator.comparingLong(Listed::from)).toList()) {
+      Listed before = last.put(thing.apply(next), next);
+      if (before != null && next.from - Durations.PULL_BACK <= before.to) {
+        Listed later = Collections.max(List.of(before, next), BY_END);
+        last.put(thing.apply(next), new Listed(later.record, before.from, later.to));
+      } else if (before != null) {
+        all.add(before);
+      }
+    }
+    all.addAll(last.values());
+    return all;
+  }
+
+  /** Whether it is listed at some moment of {@code [since, until]}. */
+  boolean overlaps(long since, long until) {
+    return from <= until && since < to;
   }
 
   /** When the incarnation of a moment had restated its tuples; 0 if it is the first. */

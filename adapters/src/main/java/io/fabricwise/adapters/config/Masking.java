@@ -3,6 +3,7 @@ package io.fabricwise.adapters.config;
 import static io.fabricwise.model.Checks.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -48,8 +50,16 @@ public final class Masking {
   /** Its key lasts as long as the process. */
   public static final Masking DEFAULT = new Masking(Hashing.hmacSha256(newKey()), List.of());
 
-  /** A statement, and as much of its line as may be recorded. */
-  record Shown(Tuple tuple, int line, String text) {}
+  /**
+   * A statement, and as much of its line as may be recorded.
+   *
+   * @param fingerprint of a plain line as it is written, and otherwise empty
+   */
+  record Shown(Tuple tuple, int line, String text, String fingerprint) {
+    Shown(Tuple tuple, int line, String text) {
+      this(tuple, line, text, "");
+    }
+  }
 
   private final HashFunction hmac;
   private final List<String> plainFiles;
@@ -86,39 +96,76 @@ public final class Masking {
     if (written.stream().anyMatch(line -> line.indexOf(UNREADABLE) >= 0)) {
       LOG.warn("{} has words that are not UTF-8, so they are masked", file);
     }
-    List<String> lines =
-        Secrets.mask(file, written.stream().map(line -> Caveats.shortened(line, MAX_LINE)).toList())
-            .stream()
-            .map(line -> UNREADABLE_WORD.matcher(line).replaceAll(Secrets.MASK))
-            .toList();
+    List<String> cut = written.stream().map(line -> Caveats.shortened(line, MAX_LINE)).toList();
+    List<String> lines = readable(Secrets.mask(file, cut));
+    // A dialect's commands are one line each, and hold whatever another line seems to open.
+    List<String> commands =
+        dialect.equals(Dialect.LINES)
+            ? lines
+            : readable(cut.stream().map(Secrets::maskAlone).toList());
     boolean plain = plainFiles.stream().anyMatch(pattern -> Glob.matches(pattern, file));
-    Map<Integer, Outline.Line> kept = byNumber(plain ? lines : Vocabulary.keep(lines));
+    Map<Integer, Outline.Line> kept =
+        byNumber(plain ? NamedElsewhere.mask(cut, lines) : Vocabulary.keep(lines));
     Map<Integer, Outline.Line> whole = byNumber(written);
     List<Shown> shown = new ArrayList<>();
-    for (Statement statement : dialect.read(file, lines)) {
+    for (Statement statement : dialect.read(file, commands)) {
       int number = statement.line();
-      String text = lines.get(number - 1).strip();
+      Tuple tuple = statement.tuple();
+      String text = commands.get(number - 1).strip();
       Outline.Line original = whole.get(number);
       Outline.Line safe = kept.get(number);
-      if (!statement.tuple().relation().equals(Outline.RELATION)) {
-        shown.add(new Shown(statement.tuple(), number, plain ? text : maskFreeText(text)));
+      if (!tuple.relation().equals(Outline.RELATION)) {
+        shown.add(new Shown(tuple, number, plain ? text : maskFreeText(text)));
       } else if (original != null && safe != null) {
+        String fingerprint = fingerprint(file, original);
         shown.add(
             safe.equals(original)
-                ? new Shown(statement.tuple(), number, text)
-                : new Shown(hide(statement.tuple(), file, original, safe), number, safe.text()));
+                ? new Shown(tuple, number, text, fingerprint)
+                : new Shown(hide(tuple, safe, fingerprint), number, safe.text(), fingerprint));
       }
     }
     return shown;
   }
 
-  private Tuple hide(Tuple line, String file, Outline.Line original, Outline.Line safe) {
-    // With its place in it, the same secret in two places has two fingerprints.
-    String all = file + "\n" + String.join("\n", original.within()) + "\n" + original.text();
+  /**
+   * An edit of one line can mask or unmask others. Those have not changed, so they stay as they
+   * were recorded.
+   */
+  static List<Shown> asRecorded(List<Shown> before, List<Shown> now) {
+    Set<Tuple> earlier = before.stream().map(Shown::tuple).collect(toSet());
+    Set<Tuple> later = now.stream().map(Shown::tuple).collect(toSet());
+    Map<String, Shown> vanished = new HashMap<>();
+    before.stream()
+        .filter(old -> !old.fingerprint().isEmpty() && !later.contains(old.tuple()))
+        .forEach(old -> vanished.put(old.fingerprint(), old));
+    return now.stream()
+        .map(
+            line -> {
+              Shown old = earlier.contains(line.tuple()) ? null : vanished.get(line.fingerprint());
+              return old == null
+                  ? line
+                  : new Shown(old.tuple(), line.line(), old.text(), old.fingerprint());
+            })
+        .toList();
+  }
+
+  private static List<String> readable(List<String> lines) {
+    return lines.stream()
+        .map(line -> UNREADABLE_WORD.matcher(line).replaceAll(Secrets.MASK))
+        .toList();
+  }
+
+  /** With its place in it, the same secret in two places has two fingerprints. */
+  private String fingerprint(String file, Outline.Line line) {
+    String all = file + "\n" + String.join("\n", line.within()) + "\n" + line.text();
+    return hmac.hashString(all, UTF_8).toString().substring(0, FINGERPRINT_DIGITS);
+  }
+
+  private static Tuple hide(Tuple line, Outline.Line safe, String fingerprint) {
     Map<String, Object> key = new HashMap<>(line.keyFields());
     key.put("within", safe.headings());
     key.put("text", safe.text());
-    key.put("fingerprint", hmac.hashString(all, UTF_8).toString().substring(0, FINGERPRINT_DIGITS));
+    key.put("fingerprint", fingerprint);
     return Tuple.of(line.relation(), key, line.valueFields());
   }
 

@@ -138,8 +138,13 @@ public final class Secrets {
     return masked;
   }
 
+  /** As if the line were a file by itself. */
+  static String maskAlone(String line) {
+    return mask("", List.of(line)).getFirst();
+  }
+
   /** Whether a keyword is any part of a label, as of {@code API_KEY_PROD} or {@code keys.lab}. */
-  private static boolean namesASecret(String label) {
+  static boolean namesASecret(String label) {
     return Stream.concat(WORD.matcher(label).results(), PART.matcher(label).results())
         .anyMatch(part -> KEYWORD.matcher(part.group().toLowerCase(Locale.ROOT)).find());
   }

@@ -89,9 +89,9 @@ final class Statements {
     List<Said> come = new ArrayList<>();
     for (Edit edit : edits.values()) {
       String file = edit.file();
-      List<Shown> now =
-          masking.read(file, lines(edit), strays.contains(file) ? Dialect.LINES : dialect);
       List<Shown> before = files.getOrDefault(file, List.of());
+      Dialect own = strays.contains(file) ? Dialect.LINES : dialect;
+      List<Shown> now = Masking.asRecorded(before, masking.read(file, lines(edit), own));
       files.compute(file, (_, _) -> edit.content() == null ? null : now);
       for (LineDiff.Step step : LineDiff.between(only(true, before), only(true, now))) {
         steps.add(

@@ -8,6 +8,8 @@ import com.google.common.base.Splitter;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.io.Resources;
 import io.fabricwise.model.Prefix;
 import java.io.IOException;
@@ -17,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -38,6 +41,11 @@ final class Vocabulary {
   private static final List<String> LISTED = listed("vocabulary.txt");
   private static final Set<String> COMMANDS = Set.copyOf(listed("commands.txt"));
   private static final Set<String> SETTINGS = Set.copyOf(listed("settings.txt"));
+  private static final Set<String> BEFORE_A_NUMBER = Set.copyOf(listed("numbered.txt"));
+
+  /** These assign to the next word, which may be a label that someone chose. */
+  private static final Set<String> ASSIGNING = Set.of("set", "export");
+
   private static final Set<String> KNOWN =
       LISTED.stream().filter(word -> !word.equals("NAME")).collect(Collectors.toSet());
   private static final Set<String> BEFORE_A_NAME =
@@ -46,7 +54,10 @@ final class Vocabulary {
           .mapToObj(i -> LISTED.get(i - 1))
           .collect(Collectors.toSet());
 
-  private static final Pattern NAME = Pattern.compile("[\\w./:-]{1,64}");
+  /** A colon may number a part of a port. Elsewhere it joins several values. */
+  private static final Pattern NAME = Pattern.compile("[\\w./-]{1,64}(:\\d{1,3}(\\.\\d{1,4})?)?");
+
+  private static final Pattern TAG = Pattern.compile("<(/?)([\\w:.-]++)[^<>]*+(?<!/)>");
   private static final Pattern NUMBER = Pattern.compile("\\d{1,10}([:.-]\\d{1,10})?");
 
   /** A distance or a timer. A longer number that no word introduces could be a PIN. */
@@ -74,6 +85,14 @@ final class Vocabulary {
     boolean continued = false;
     // The brackets that are open in a block with an unknown heading, which needs no indent.
     int unknownDepth = 0;
+    // So are the tags that are open. What stands inside one is a value, and no command.
+    Multiset<String> openTags = HashMultiset.create();
+    Set<String> closed =
+        lines.stream()
+            .flatMap(line -> TAG.matcher(line).results())
+            .filter(tag -> !tag.group(1).isEmpty())
+            .map(tag -> tag.group(2))
+            .collect(Collectors.toSet());
     LoadingCache<String, Boolean> isKnown =
         CacheBuilder.newBuilder().build(CacheLoader.from(text -> !keep(text, true).contains(MASK)));
     for (Outline.Line line : Outline.of(nested(lines))) {
@@ -81,11 +100,20 @@ final class Vocabulary {
       boolean isArgument = continued || line.within().stream().anyMatch(OPENS_TEXT.asPredicate());
       boolean inKnownPlace =
           unknownDepth == 0
+              && openTags.isEmpty()
               && !TABLE_ROW.matcher(whole).matches()
               && line.within().stream().allMatch(isKnown::getUnchecked);
       String text = isArgument ? addressesOf(line.text()) : keep(line.text(), inKnownPlace);
       if (unknownDepth > 0 || (line.text().endsWith("{") && text.contains(MASK))) {
         unknownDepth = Math.max(0, unknownDepth + LongValue.depth(line.text()));
+      }
+      for (MatchResult tag : TAG.matcher(line.text()).results().toList()) {
+        if (!tag.group(1).isEmpty()) {
+          openTags.remove(tag.group(2));
+        } else if (closed.contains(tag.group(2))
+            || (tag.start() == 0 && !tag.group().equals(MASK))) {
+          openTags.add(tag.group(2));
+        }
       }
       kept.set(line.number() - 1, whole.substring(0, Outline.indent(whole)) + text);
       continued = line.text().endsWith("\\");
@@ -114,16 +142,17 @@ final class Vocabulary {
   private static String keep(String text, boolean inKnownPlace) {
     List<String> words = WORDS.splitToList(text);
     String previous = "";
+    boolean isLabel = false;
     int end = 0;
     int count = 0;
     for (String word : words) {
       for (String part : PARTS.split(word)) {
         int start = text.indexOf(part, end);
+        boolean inCommand = IN_A_COMMAND.matcher(text).region(end, start).matches();
+        boolean assigned = ASSIGNED.matcher(text).region(end, start).matches();
         boolean introduced =
             inKnownPlace
-                && ((SETTINGS.contains(previous)
-                        && ASSIGNED.matcher(text).region(end, start).matches())
-                    || IN_A_COMMAND.matcher(text).region(end, start).matches());
+                && (SETTINGS.contains(previous) ? inCommand || assigned : inCommand && !isLabel);
         if (!isPlain(introduced ? previous : "", part)) {
           return count == 0
               ? commandOf(text)
@@ -131,7 +160,9 @@ final class Vocabulary {
                   + " "
                   + addressesOf(String.join(" ", words.subList(count, words.size())));
         }
-        previous = part.toLowerCase(Locale.ROOT);
+        String lower = part.toLowerCase(Locale.ROOT);
+        isLabel = ASSIGNING.contains(previous) || !part.equals(lower);
+        previous = lower;
         end = start + part.length();
       }
       count++;
@@ -143,7 +174,11 @@ final class Vocabulary {
     return KNOWN.contains(part.toLowerCase(Locale.ROOT))
         || isAddress(part)
         || (BEFORE_A_NAME.contains(previous) && NAME.matcher(part).matches())
-        || (KNOWN.contains(previous) ? NUMBER : SMALL_NUMBER).matcher(part).matches();
+        || (SETTINGS.contains(previous) || BEFORE_A_NUMBER.contains(previous)
+                ? NUMBER
+                : SMALL_NUMBER)
+            .matcher(part)
+            .matches();
   }
 
   private static String commandOf(String text) {

@@ -1,8 +1,11 @@
 package io.fabricwise.adapters.config;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fabricwise.adapters.config.ConfigSource.Edit;
+import io.fabricwise.adapters.config.ConfigSource.Revision;
 import io.fabricwise.adapters.config.Masking.Shown;
 import io.fabricwise.adapters.frr.FrrDialect;
 import java.io.IOException;
@@ -10,12 +13,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MaskingTest {
   @TempDir Path folder;
@@ -59,6 +64,14 @@ class MaskingTest {
         "logins:\n- switch %s",
         "logins:\n- name: a\n  hostname: %s",
         "DEV=%s",
+        "set SWITCH %s",
+        "set switch %s",
+        "DEV %s",
+        "set enable %s",
+        "enable %s",
+        "hostname 10.0.0.1:161:APC:%s",
+        "<logins>\nswitch %s\n</logins>",
+        "<a><logins kind=\"lab\">\n<b>1</b>\nswitch %s",
         "enable = %s",
         "switch,%s",
         "interface,%s",
@@ -164,5 +177,61 @@ class MaskingTest {
     Path key = Files.writeString(folder.resolve("mask.key"), "abc");
 
     assertThatThrownBy(() -> Masking.withKeyIn(key)).hasMessageContaining("too short");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "env:\n- name: DB_PASSWORD\n  value: hunter2\n- name: SITE\n  value: lisbon",
+        "env:\n  - value: lisbon\n  - value: hunter2\n\n    name: API_KEY_PROD",
+        "[\n {\n  \"name\": \"token\",\n  \"value\": \"hunter2\"\n },\n \"lisbon\"\n]",
+        "<p>\n <name>db.password</name>\n <value>hunter2</value>\n</p>\n<site>lisbon</site>",
+        "[a]\nname = secret\nvalue = hunter2\n[b]\nsite = lisbon",
+        "host,password,port\nleaf-1,x,22\n\nleaf-2,hunter2,22\nlisbon",
+        "lisbon\n# host\tAPI key\nleaf-1\thunter2",
+        "| host | Password |\n|---|---|\n| leaf-1 | hunter2 |\n\nlisbon",
+        "host   password\nleaf-1 hunter2\n\nsite lisbon"
+      })
+  void aSecretThatAHeaderOrAnotherSettingNamesIsMaskedInAnyFile(String text) {
+    assertThat(read(Masking.DEFAULT.exceptIn(List.of("*")), text).toString())
+        .doesNotContain("hunter2")
+        .contains("lisbon");
+  }
+
+  @Test
+  @ExpectedToFail(value = "K20", withExceptions = AssertionError.class)
+  void aSecretInTheVeryPlaceOfANameIsMasked() {
+    assertThat(read(Masking.DEFAULT, "switch hunter2").toString()).doesNotContain("hunter2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"description ask <auth-team@example.com>", "description key [", "[passwords]"})
+  void aLineThatSeemsToOpenASecretChangesNoOther(String opening) throws IOException {
+    String rest = "\nrouter bgp 1\n network 10.1.0.0/16\n maximum-paths 4\n";
+    for (Dialect dialect : List.of(Dialect.LINES, new FrrDialect(Set.of("leaf-1")))) {
+      Statements statements = new Statements(Masking.DEFAULT, dialect);
+      save(statements, rest);
+
+      assertThat(save(statements, opening + rest)).containsExactly(1);
+      assertThat(save(statements, rest)).containsExactly(1);
+    }
+  }
+
+  /** Returns the numbers of the lines that came or went. */
+  private static List<Integer> save(Statements statements, String text) throws IOException {
+    Edit edit = new Edit("leaf-1.conf", text.getBytes(UTF_8), new Revision("r", "ops"));
+    return statements.apply(Map.of(edit.file(), edit)).stream()
+        .map(step -> step.line().line())
+        .toList();
+  }
+
+  @Test
+  void aRoutersCommandsCountInAFolderThatIsNamedForSecrets() {
+    List<String> lines = List.of("router bgp 1", "hostname hunter2");
+
+    assertThat(Masking.DEFAULT.read("private/r1.conf", lines, new FrrDialect(Set.of("r1"))))
+        .extracting(Shown::text)
+        .containsExactly("router bgp 1", Secrets.MASK);
   }
 }

@@ -1,0 +1,104 @@
+package io.fabricwise.adapters.config;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import java.util.BitSet;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * Secrets that no word on their own line marks, in a file that is otherwise kept as it is. Where a
+ * column's header or a setting's value names a secret, nothing says for sure which text is meant.
+ * So the whole table or record keeps only what {@link Vocabulary} allows.
+ */
+final class NamedElsewhere {
+  /** As in {@code name: X}, {@code name="X"} or {@code <name>X</name>}. */
+  private static final Pattern VALUE = Pattern.compile("[:=>][\\s\"']*+([\\w./-]++)");
+
+  private static final CharMatcher DELIMITER = CharMatcher.anyOf(",;|\t");
+  private static final CharMatcher NOT_IN_A_HEADER = CharMatcher.anyOf(":={<");
+  private static final Splitter CELLS = Splitter.on(DELIMITER).trimResults().omitEmptyStrings();
+  private static final Splitter WORDS = Splitter.onPattern("[\\s#]").omitEmptyStrings();
+
+  private NamedElsewhere() {}
+
+  /**
+   * @param marked the written lines, after {@link Secrets#mask}
+   */
+  static List<String> mask(List<String> written, List<String> marked) {
+    BitSet records = new BitSet();
+    BitSet rows = new BitSet();
+    int recordColumn = 0;
+    for (int i = 0; i < written.size(); i++) {
+      String line = written.get(i);
+      if ((!records.get(i) || column(line) < recordColumn)
+          && !Outline.isComment(line.strip())
+          && VALUE
+              .matcher(line)
+              .results()
+              .anyMatch(value -> Secrets.namesASecret(value.group(1)))) {
+        markRecord(written, i, records);
+        recordColumn = column(line);
+      }
+      if (!rows.get(i) && NOT_IN_A_HEADER.matchesNoneOf(line) && Secrets.namesASecret(line)) {
+        markRows(written, i, rows);
+      }
+    }
+    records.or(rows);
+    List<String> strict = records.isEmpty() ? marked : Vocabulary.keep(marked);
+    return IntStream.range(0, marked.size())
+        .mapToObj(i -> (records.get(i) ? strict : marked).get(i))
+        .toList();
+  }
+
+  /** The lines beside this one, in its section, block or item of a list. */
+  private static void markRecord(List<String> lines, int at, BitSet into) {
+    int column = column(lines.get(at));
+    int first = at;
+    while (first > 0 && isInside(lines.get(first), column)) {
+      first--;
+    }
+    int end = at + 1;
+    while (end < lines.size() && isInside(lines.get(end), column)) {
+      end++;
+    }
+    into.set(first, end);
+  }
+
+  private static boolean isInside(String line, int column) {
+    String text = line.strip();
+    return text.isEmpty()
+        || Outline.isComment(text)
+        || (Outline.indent(line) >= column && !Secrets.SECTION.matcher(text).matches());
+  }
+
+  private static int column(String line) {
+    int indent = Outline.indent(line);
+    return line.startsWith("- ", indent)
+        ? indent + 1 + Outline.indent(line.substring(indent + 1))
+        : indent;
+  }
+
+  /** Without delimiters, only its place at the top and its width tell a header from a command. */
+  private static void markRows(List<String> lines, int header, BitSet into) {
+    if (isDelimited(lines.get(header))) {
+      IntStream.range(header + 1, lines.size())
+          .filter(i -> DELIMITER.matchesAnyOf(lines.get(i)))
+          .forEach(into::set);
+    } else if (header == 0
+        || lines.get(header - 1).isBlank()
+        || Outline.isComment(lines.get(header - 1))) {
+      int width = WORDS.splitToList(lines.get(header)).size();
+      for (int i = header + 1;
+          i < lines.size() && WORDS.splitToList(lines.get(i)).size() == width;
+          i++) {
+        into.set(i);
+      }
+    }
+  }
+
+  private static boolean isDelimited(String line) {
+    return CELLS.splitToList(line).size() > 1;
+  }
+}

@@ -1,0 +1,17 @@
+# K20: a secret is stored if its line reads as a command
+
+**Found by** a model that checked the fix of N96, and one that planted 93 secrets.
+
+**How it showed.** `set SWITCH X`, `switch X` in unindented XML, `set enable 12345678` and `hostname 10.0.0.1:161:APC:X` were kept.
+
+**Cause.** Any listed word, in any case, introduced a name or a long number, and a name could hold colons.
+
+**Fix.** A word that is capitalised or follows `set` or `export` is a label, and keeps its value only if it is a known setting. Only the words of
+`numbered.txt` take a long number. Nothing inside XML tags is a command. A name has a colon only before a port's short number.
+
+**Test.** Eight more forms in `MaskingTest.anArgumentOfAnyShapeIsMasked`.
+
+**Cost.** Some more lines are masked, and so look new once after the upgrade.
+
+**What is left.** `switch hunter2` cannot be told from `switch leaf-1`. Masking every name would end the citing of lines by their text, and make answers
+unreadable. `aSecretInTheVeryPlaceOfANameIsMasked` is expected to fail.

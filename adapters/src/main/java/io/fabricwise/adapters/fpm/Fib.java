@@ -32,7 +32,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One router's main table, as its FPM frames build it. The numbers are Linux's rtnetlink's. */
+/**
+ * One router's main table, as its kernel's listings or its FPM frames build it. The numbers are
+ * Linux's rtnetlink's.
+ */
 public final class Fib {
   /** Routes and next hops together: a full Internet table fits. */
   private static final int MAX_ENTRIES = 2_000_000;
@@ -47,6 +50,8 @@ public final class Fib {
   private static final int NHA_OIF = 5;
   private static final int NHA_GATEWAY = 6;
   private static final int NHA_ENCAP = 8;
+  private static final List<Hop> BY_LOOPBACK =
+      List.of(new Direct(Kind.CONNECTED, null, new Port(1, 0)));
   private static final Map<Integer, String> PROTOCOLS =
       Map.of(2, "kernel", 186, "bgp", 196, "static");
 
@@ -67,6 +72,17 @@ public final class Fib {
 
   private final SetMultimap<Prefix, Prefix> sources = HashMultimap.create();
   private @Nullable KernelTable kernel;
+
+  /** Null if the routes come by FPM. */
+  private @Nullable ListedRoutes listed;
+
+  /** A table that follows the kernel's listings alone, from this one on. */
+  public static Fib of(KernelTable listing) {
+    Fib fib = new Fib();
+    fib.listed = new ListedRoutes();
+    fib.apply(listing);
+    return fib;
+  }
 
   /** Reads the netlink messages of one frame. */
   public static byte[] readFrame(DataInputStream in) throws IOException {
@@ -144,7 +160,7 @@ public final class Fib {
 
   /** Whether the kernel's own routes are checked against its listing. */
   public boolean isListed() {
-    return kernel != null;
+    return kernel != null || listed != null;
   }
 
   /**
@@ -161,9 +177,13 @@ public final class Fib {
    * the prefixes that may have changed.
    */
   public Set<Prefix> apply(KernelTable listing) {
+    Set<Prefix> touched = new LinkedHashSet<>();
+    if (listed != null) {
+      listed.advance(listing, gone -> set(gone, false, touched), come -> set(come, true, touched));
+      return resolveAll(touched);
+    }
     KernelTable before = kernel;
     kernel = listing;
-    Set<Prefix> touched = new LinkedHashSet<>();
     for (Prefix prefix :
         before != null && before.hasTheNextHopsOf(listing)
             ? Sets.union(before.prefixes(), listing.prefixes())
@@ -189,7 +209,8 @@ public final class Fib {
         int type = message.getShort();
         take(message, 10);
         switch (type) {
-          case RTM_NEWROUTE, RTM_DELROUTE -> readRoute(message, type == RTM_NEWROUTE, touched);
+          case RTM_NEWROUTE, RTM_DELROUTE ->
+              set(RouteMessage.read(message), type == RTM_NEWROUTE, touched);
           case RTM_NEWNEXTHOP, RTM_DELNEXTHOP ->
               readNextHop(message, type == RTM_NEWNEXTHOP, touched);
           default -> {}
@@ -217,29 +238,41 @@ public final class Fib {
     return touched;
   }
 
-  private void readRoute(ByteBuffer message, boolean adds, Set<Prefix> touched) {
-    RouteMessage route = RouteMessage.read(message);
+  private void set(@Nullable RouteMessage route, boolean adds, Set<Prefix> touched) {
     if (route == null) {
       return;
     }
     Prefix prefix = route.prefix();
     touched.add(prefix);
+    boolean own = listed != null && route.isOwnAddress();
+    boolean main = own || route.table() == MAIN_TABLE;
     if (route.source() != null && adds) {
       sources.put(prefix, route.source());
     } else if (route.source() != null) {
       sources.remove(prefix, route.source());
-    } else if (route.table() != MAIN_TABLE && adds) {
+    } else if (!main && adds) {
       otherTables.put(prefix, route.table());
-    } else if (route.table() != MAIN_TABLE) {
+    } else if (!main) {
       otherTables.remove(prefix, route.table());
     } else if (adds) {
-      String protocol = PROTOCOLS.getOrDefault(route.protocol(), "other");
-      if (protocol.equals("kernel") && prefix.isAddress() && hasSubnetBy(prefix, route.hops())) {
+      String protocol =
+          listed != null && !route.isDaemons()
+              ? "kernel"
+              : PROTOCOLS.getOrDefault(route.protocol(), "other");
+      // The kernel keeps a link's address when the link, and so its subnet, is down.
+      boolean ofASubnet =
+          own
+              ? !route.hops().equals(BY_LOOPBACK)
+              : protocol.equals("kernel")
+                  && prefix.isAddress()
+                  && hasSubnetBy(prefix, route.hops());
+      if (ofASubnet) {
         addresses.add(prefix);
       } else {
         addresses.remove(prefix);
       }
-      if (told.put(prefix, new Told(protocol, route.hops(), route.uneven())) != null
+      List<Hop> hops = listed == null ? route.hops() : route.inlineHops();
+      if (told.put(prefix, new Told(protocol, hops, route.uneven())) != null
           && repeated.size() < MAX_ENTRIES) {
         repeated.add(prefix);
       }

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,9 +22,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The routes that a kernel has by itself or by hand, from {@code ip route save table all}. FRR 10
- * does not always say where they lead, nor that they have gone, nor that a link has left its
- * groups.
+ * A kernel's routes, from {@code ip route save table all}. A listing either stands alone as the
+ * router's table, or corrects FPM: FRR 10 does not always say where the kernel's own routes lead,
+ * nor that they have gone, nor that a link has left its groups.
  */
 public final class KernelTable {
   private static final int MAGIC = 0x45311224;
@@ -34,17 +35,24 @@ public final class KernelTable {
   private static final int MAX_MESSAGE_BYTES = 1 << 16;
   private static final int MAX_ROUTES = 100_000;
 
+  // What ends a listing, in the place of a route's length.
+  private static final int END_BESIDE_FPM = 0;
+  private static final int END_ALONE = 1;
+
   private final Map<Prefix, List<Hop>> routes = new HashMap<>();
   private final Map<Hop, List<Hop>> groups = new HashMap<>();
   private final Set<Integer> portsInUse = new HashSet<>();
+  private final List<RouteMessage> all = new ArrayList<>();
+  private boolean standsAlone;
 
   private KernelTable() {}
 
-  /** Reads one listing, and the four zero bytes that end it. */
+  /** Reads one listing, and the four bytes that end it. */
   public static KernelTable read(DataInputStream in) throws IOException {
     require(readInt(in) == MAGIC, "this is not the output of `ip route save`");
     KernelTable table = new KernelTable();
-    for (int length = readInt(in); length != 0; length = readInt(in)) {
+    int length = readInt(in);
+    for (; length != END_BESIDE_FPM && length != END_ALONE; length = readInt(in)) {
       require(length >= 16 && length <= MAX_MESSAGE_BYTES, "a route cannot have %d bytes", length);
       byte[] rest = new byte[length - 4];
       in.readFully(rest);
@@ -55,7 +63,22 @@ public final class KernelTable {
         throw new BadInputException("a kernel's route is cut short", e);
       }
     }
+    table.standsAlone = length == END_ALONE;
+    require(
+        !table.standsAlone || table.all.size() <= MAX_ROUTES,
+        "the kernel has over %d routes",
+        MAX_ROUTES);
     return table;
+  }
+
+  /** Whether the router's table is to be taken from this, with no wait for FPM. */
+  public boolean standsAlone() {
+    return standsAlone;
+  }
+
+  /** Every route with carrier, of a listing that stands alone, in the kernel's order. */
+  List<RouteMessage> all() {
+    return all;
   }
 
   private static int readInt(DataInputStream in) throws IOException {
@@ -66,6 +89,9 @@ public final class KernelTable {
   private void add(@Nullable RouteMessage route) {
     if (route == null || route.hasNoCarrier()) {
       return;
+    }
+    if (all.size() <= MAX_ROUTES) {
+      all.add(route);
     }
     boolean main = route.table() == RouteMessage.MAIN_TABLE;
     if (route.source() == null && (main || route.isOwnAddress()) && !route.isDaemons()) {

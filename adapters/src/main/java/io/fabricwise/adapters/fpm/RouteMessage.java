@@ -38,8 +38,8 @@ record RouteMessage(
     List<Hop> inlineHops,
     boolean uneven) {
   static final int MAIN_TABLE = 254;
+  static final int LOCAL_TABLE = 255;
 
-  private static final int LOCAL_TABLE = 255;
   private static final int RTA_DST = 1;
   private static final int RTA_SRC = 2;
   private static final int RTA_OIF = 4;
@@ -53,7 +53,8 @@ record RouteMessage(
   private static final int AF_INET6 = 10;
   private static final int RTN_UNICAST = 1;
   private static final int RTN_LOCAL = 2;
-  private static final int DEAD_OR_LINKDOWN = 1 | 16;
+  private static final int DEAD = 1;
+  private static final int DEAD_OR_LINKDOWN = DEAD | 16;
   private static final int RTPROT_ZEBRA = 11;
   private static final Set<Integer> BLACKHOLE_UNREACHABLE_PROHIBIT = Set.of(6, 7, 8);
 
@@ -109,27 +110,32 @@ record RouteMessage(
   private static List<Hop> hops(Map<Integer, ByteBuffer> attributes, Set<Byte> weights) {
     ByteBuffer paths = attributes.get(RTA_MULTIPATH);
     if (paths == null) {
-      return List.of(inline(attributes));
+      ByteBuffer index = attributes.get(RTA_OIF);
+      // With nexthop_compat_mode off, a listing gives a next hop's number and nothing more.
+      return List.of(
+          index == null && attributes.containsKey(RTA_NH_ID)
+              ? Direct.of(Kind.UNKNOWN)
+              : inline(attributes, index == null ? null : new Port(index.getInt(), 0)));
     }
     List<Hop> hops = new ArrayList<>();
     while (paths.hasRemaining()) {
       ByteBuffer path = take(paths, NetworkBytes.u16(paths) - 2);
-      weights.add(take(path, 6).get(1));
-      hops.add(inline(attributes(path)));
+      ByteBuffer header = take(path, 6);
+      if ((header.get(0) & DEAD) == 0) {
+        weights.add(header.get(1));
+        hops.add(inline(attributes(path), new Port(header.getInt(2), 0)));
+      }
     }
     return hops;
   }
 
-  private static Hop inline(Map<Integer, ByteBuffer> attributes) {
+  private static Hop inline(Map<Integer, ByteBuffer> attributes, @Nullable Port port) {
     ByteBuffer via = attributes.get(RTA_VIA);
     if (via != null) {
       take(via, 2);
     }
-    ByteBuffer index = attributes.get(RTA_OIF);
     return direct(
-        via != null ? via : attributes.get(RTA_GATEWAY),
-        attributes.containsKey(RTA_ENCAP),
-        index == null ? null : new Port(index.getInt(), 0));
+        via != null ? via : attributes.get(RTA_GATEWAY), attributes.containsKey(RTA_ENCAP), port);
   }
 
   static Hop direct(@Nullable ByteBuffer gateway, boolean wraps, @Nullable Port port) {

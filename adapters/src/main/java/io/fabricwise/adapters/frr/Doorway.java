@@ -32,7 +32,7 @@ final class Doorway implements Closeable {
   /** For all routers together: several full Internet tables. */
   private static final int BACKLOG_BYTES = 256 << 20;
 
-  private static final Duration PATIENCE = Duration.ofSeconds(15);
+  static final Duration PATIENCE = Duration.ofSeconds(15);
 
   /** Another feed that shares the port. */
   interface OtherFeed {
@@ -126,6 +126,12 @@ final class Doorway implements Closeable {
     notifyAll();
   }
 
+  /** Null unless the router is connected. */
+  synchronized @Nullable Drain connectionOf(String router) {
+    Drain connection = latest.get(router);
+    return connection != null && connection.isOpen() ? connection : null;
+  }
+
   /**
    * Waits until the router is connected. The caller closes the connection.
    *
@@ -134,8 +140,8 @@ final class Doorway implements Closeable {
   synchronized Drain await(String router, String line) throws IOException, InterruptedException {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     for (long left = PATIENCE.toNanos(); left > 0; left = deadline - System.nanoTime()) {
-      Drain connection = latest.get(router);
-      if (connection != null && connection.isOpen()) {
+      Drain connection = connectionOf(router);
+      if (connection != null) {
         return connection;
       }
       TimeUnit.NANOSECONDS.timedWait(this, left);

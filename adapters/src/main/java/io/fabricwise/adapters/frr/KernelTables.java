@@ -36,9 +36,16 @@ final class KernelTables {
       return false;
     }
     DataInputStream in = new DataInputStream(connection);
+    long previous = clock.getAsLong();
     while (connection.peek() >= 0) {
       KernelTable table = KernelTable.read(in);
-      latest.put(router, new Listed(table, clock.getAsLong()));
+      long now = clock.getAsLong();
+      if (now - previous > LONGEST_PAUSE_MICROS) {
+        // This listing, and those behind it, may have waited all that time.
+        throw new IOException("its kernel's routes came too late to be dated");
+      }
+      previous = now;
+      latest.put(router, new Listed(table, now));
     }
     return true;
   }
@@ -49,5 +56,11 @@ final class KernelTables {
     return listed == null || clock.getAsLong() - listed.time() > LONGEST_PAUSE_MICROS
         ? null
         : listed;
+  }
+
+  /** Null unless one has come lately, and it stands alone. */
+  @Nullable Listed alone(String router) {
+    Listed listed = of(router);
+    return listed != null && listed.table().standsAlone() ? listed : null;
   }
 }

@@ -90,7 +90,13 @@ class FrrAdapterTest {
   private String adapterInANamespace(Bench bench, Agent agent, List<String> log)
       throws IOException, InterruptedException {
     String network = bench.namespace("net");
-    bench.keep(
+    startIn(network, bench, agent, log);
+    return network;
+  }
+
+  private FrrAdapter startIn(String network, Bench bench, Agent agent, List<String> log)
+      throws IOException, InterruptedException {
+    return bench.keep(
         FrrAdapter.start(
             agent,
             inventory(),
@@ -98,7 +104,6 @@ class FrrAdapterTest {
             Namespaces.listen(network, FrrAdapter.FPM_PORT),
             Namespaces.listen(network, FrrAdapter.BMP_PORT),
             log::add));
-    return network;
   }
 
   @Test
@@ -154,13 +159,43 @@ class FrrAdapterTest {
     }
   }
 
+  @Test
+  void theDocumentedScriptNeedsNoFpmAndOutlivesTheAdapter() throws Exception {
+    Bench.obstacle(List.of()).ifPresent(why -> abort(why));
+    List<String> log = new CopyOnWriteArrayList<>();
+    try (Bench bench = new Bench();
+        Agent agent = cluster.newAgent()) {
+      String network = bench.namespace("net");
+      FrrAdapter first = startIn(network, bench, agent, log);
+      bench.runIn(network, "ip", "route", "add", "blackhole", "10.0.4.0/24", "proto", "196");
+      FrrDaemons.sendRoutes(bench, network, "127.0.0.1");
+      Bench.await("the route", () -> routes().contains("10.0.4.0/24 static"));
+
+      first.close();
+      bench.runIn(network, "ip", "route", "add", "blackhole", "10.0.5.0/24");
+      startIn(network, bench, agent, log);
+
+      Bench.await("the new route", () -> routes().contains("10.0.5.0/24 kernel"));
+      assertThat(routes()).containsOnly("10.0.4.0/24 static", "10.0.5.0/24 kernel");
+    }
+  }
+
+  private List<String> routes() {
+    return routeRecords().stream()
+        .map(record -> record.tuple().prefix("dst") + " " + record.tuple().text("protocol"))
+        .toList();
+  }
+
   private List<Op> routeOps() {
+    return routeRecords().stream().map(StateRecord::op).toList();
+  }
+
+  private List<StateRecord> routeRecords() {
     return !cluster.history.devices().contains("leaf")
         ? List.of()
         : cluster.history.export("leaf").stream()
             .filter(record -> record.op().adds() || record.op().removes())
             .filter(record -> record.tuple().relation().equals("route"))
-            .map(StateRecord::op)
             .toList();
   }
 

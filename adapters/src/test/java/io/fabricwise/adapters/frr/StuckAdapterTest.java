@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.fabricwise.adapters.lab.Bench;
-import io.fabricwise.adapters.lab.Lab;
 import io.fabricwise.adapters.lab.Namespaces;
 import io.fabricwise.adapters.lab.frr.FrrDaemons;
 import io.fabricwise.model.Prefix;
@@ -12,7 +11,6 @@ import java.io.IOException;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,9 +28,7 @@ class StuckAdapterTest {
 
   @BeforeEach
   void start() throws Exception {
-    Bench.obstacle(FrrDaemons.NEEDS)
-        .or(() -> Bench.whatToInstall(List.of(new Lab.Need("socat", "socat"))))
-        .ifPresent(why -> abort(why));
+    Bench.obstacle(FrrDaemons.NEEDS).ifPresent(why -> abort(why));
     bench = new Bench();
     router = bench.namespace("router");
     bench.runIn(router, "ip", "address", "add", "192.0.2.1/32", "dev", "lo");
@@ -91,14 +87,12 @@ class StuckAdapterTest {
   }
 
   @Test
-  void aPausedAdapterDoesNotStallZebraBehindTheDocumentedRelay() throws Exception {
-    ServerSocketChannel paused = bench.keep(Namespaces.listen(router, 2621));
-    bench.start(
-        "relay.log",
-        Bench.inside(
-            router,
-            documented("socat").replace("192.0.2.1:2620", "192.0.2.1:2621").split(" ", -1)));
-    vtysh("configure", documented("fpm address"));
+  void aPausedAdapterDoesNotStallARouterThatIsSetUpAsDocumented() throws Exception {
+    ServerSocketChannel paused = bench.keep(Namespaces.listen(router, FrrAdapter.FPM_PORT));
+    // Any FPM connection can stall zebra, and one to a relay can still crash it.
+    assertThat(Files.readAllLines(Path.of("../docs/frr.md")))
+        .noneMatch(line -> line.strip().startsWith("fpm "));
+    FrrDaemons.sendRoutes(bench, router, "192.0.2.1");
     bench.keep(paused.accept());
 
     assertZebraKeepsUp();

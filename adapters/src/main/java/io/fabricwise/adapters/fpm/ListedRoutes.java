@@ -1,0 +1,54 @@
+package io.fabricwise.adapters.fpm;
+
+import static io.fabricwise.adapters.fpm.RouteMessage.LOCAL_TABLE;
+import static io.fabricwise.adapters.fpm.RouteMessage.MAIN_TABLE;
+
+import io.fabricwise.model.Prefix;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a kernel's listings into the changes between them, as FPM would have sent those. */
+final class ListedRoutes {
+  private static final Prefix LOCALHOST = Prefix.parse("127.0.0.0/8");
+  private static final Prefix LOCALHOST_V6 = Prefix.parse("::1");
+
+  private record Slot(int table, Prefix prefix, @Nullable Prefix source) {}
+
+  private Map<Slot, RouteMessage> preferred = Map.of();
+
+  /** A route that has changed goes and comes. */
+  void advance(KernelTable listing, Consumer<RouteMessage> gone, Consumer<RouteMessage> come) {
+    Map<Slot, RouteMessage> before = preferred;
+    preferred = preferredIn(listing);
+    lacking(before, preferred, gone);
+    lacking(preferred, before, come);
+  }
+
+  private static void lacking(
+      Map<Slot, RouteMessage> one, Map<Slot, RouteMessage> other, Consumer<RouteMessage> each) {
+    one.forEach(
+        (slot, route) -> {
+          if (!route.equals(other.get(slot))) {
+            each.accept(route);
+          }
+        });
+  }
+
+  /** An address of the router's own comes before any route to it. */
+  private static Map<Slot, RouteMessage> preferredIn(KernelTable listing) {
+    Map<Slot, RouteMessage> best = new LinkedHashMap<>();
+    for (RouteMessage route : listing.all()) {
+      Prefix prefix = route.prefix();
+      if (route.table() != LOCAL_TABLE) {
+        best.putIfAbsent(new Slot(route.table(), prefix, route.source()), route);
+      } else if (route.isOwnAddress()
+          && !LOCALHOST.contains(prefix)
+          && !LOCALHOST_V6.equals(prefix)) {
+        best.put(new Slot(MAIN_TABLE, prefix, null), route);
+      }
+    }
+    return best;
+  }
+}

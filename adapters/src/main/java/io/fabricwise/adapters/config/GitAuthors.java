@@ -1,16 +1,21 @@
 package io.fabricwise.adapters.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.fabricwise.adapters.config.ConfigSource.Revision;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.eclipse.jgit.blame.BlameGenerator;
 import org.eclipse.jgit.blame.BlameResult;
@@ -37,6 +42,12 @@ final class GitAuthors {
   private final Map<ObjectId, Boolean> ofThisStep = new HashMap<>();
   private final Map<ObjectId, List<String>> versions = new HashMap<>();
   private final Map<ObjectId, Multiset<String>> copies = new HashMap<>();
+  private final Set<ObjectId> compared = new HashSet<>();
+
+  /** The lines of the {@link #compared} commits that have other headings now. */
+  private final BitSet displaced = new BitSet();
+
+  private Map<Integer, List<String>> headingsNow = Map.of();
 
   GitAuthors(
       Supplier<Repository> repository, String file, @Nullable ObjectId before, RevCommit after) {
@@ -47,17 +58,45 @@ final class GitAuthors {
   }
 
   /**
-   * Git ends lines only at line feeds, so it may count fewer. A line that is older than the step is
-   * new only in what it means, as under another heading, and that is the step's doing.
+   * A line that is older than the step is new only in what it means, as under another heading, and
+   * that is the step's doing.
    */
   Revision writer(int line) {
     return blame
         .get()
         .filter(all -> line <= all.getResultContents().size() && all.hasSourceData(line - 1))
+        .filter(all -> keptItsHeadings(all, line))
         .map(all -> all.getSourceCommit(line - 1))
         .filter(commit -> ofThisStep.computeIfAbsent(commit.copy(), this::isOfThisStep))
         .map(GitAuthors::revision)
         .orElseGet(this::ofStep);
+  }
+
+  /** Whoever wrote a line under other headings did not write what it means now. */
+  private boolean keptItsHeadings(BlameResult all, int line) {
+    RevCommit source = all.getSourceCommit(line - 1);
+    if (!source.equals(after) && compared.add(source.copy())) {
+      headingsNow = headingsNow.isEmpty() ? headings(after, file) : headingsNow;
+      Map<Integer, List<String>> then = headings(source, all.getSourcePath(line - 1));
+      for (int i = 0; i < all.getResultContents().size(); i++) {
+        if (source.equals(all.getSourceCommit(i))) {
+          displaced.set(
+              i + 1, !Objects.equals(headingsNow.get(i + 1), then.get(all.getSourceLine(i) + 1)));
+        }
+      }
+    }
+    return !displaced.get(line);
+  }
+
+  /** By the line's number. Empty if the clone lacks that version. */
+  private Map<Integer, List<String>> headings(RevCommit commit, String path) {
+    try (TreeWalk walk = TreeWalk.forPath(repository.get(), path, commit.getTree())) {
+      byte[] content = GitFiles.read(repository.get(), path, walk.getObjectId(0));
+      return Outline.of(Outline.lines(new String(content, UTF_8))).stream()
+          .collect(toMap(Outline.Line::number, Outline.Line::within));
+    } catch (IOException _) {
+      return Map.of();
+    }
   }
 
   private boolean isOfThisStep(ObjectId commit) {
@@ -134,7 +173,7 @@ final class GitAuthors {
           blob.equals(ObjectId.zeroId())
               ? new byte[0]
               : GitFiles.read(repository.get(), file, blob);
-      lines = new String(content, UTF_8).lines().map(String::strip).toList();
+      lines = Outline.lines(new String(content, UTF_8)).stream().map(String::strip).toList();
       versions.put(blob, lines);
     }
     return lines;

@@ -71,6 +71,14 @@ public final class Outline {
     return outline;
   }
 
+  /** Numbers lines as git and FRR do, by line feeds, unless the text has none. */
+  static List<String> lines(String text) {
+    String plain = text.replace("\uFEFF", "");
+    return (plain.contains("\n") ? plain.replace("\r\n", "\n").replace('\r', ' ') : plain)
+        .lines()
+        .toList();
+  }
+
   static int indent(String line) {
     return line.length() - CharMatcher.whitespace().trimLeadingFrom(line).length();
   }

@@ -233,9 +233,7 @@ final class Statements {
       LOG.warn("{} is binary or UTF-16, so it is left out until it is saved as UTF-8", edit.file());
       return List.of();
     }
-    return edit.content() == null
-        ? List.of()
-        : decode(edit.content()).replace("\uFEFF", "").lines().toList();
+    return edit.content() == null ? List.of() : Outline.lines(decode(edit.content()));
   }
 
   /** A byte that is not UTF-8 keeps its value beside the mark, so that its edit is a change. */

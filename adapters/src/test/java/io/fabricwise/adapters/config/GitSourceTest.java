@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.eclipse.jgit.api.Git;
 import org.eclipse.jgit.api.MergeCommand;
 import org.eclipse.jgit.api.ResetCommand;
@@ -245,5 +246,31 @@ class GitSourceTest {
     assertThatThrownBy(() -> ConfigSource.open(folder))
         .isInstanceOf(BadInputException.class)
         .hasMessageContainingAll("sha256", "--uncommitted");
+  }
+
+  private List<String> firstAuthors() throws IOException {
+    try (ConfigSource source = ConfigSource.open(folder)) {
+      return new Statements(Masking.DEFAULT, Dialect.LINES)
+          .apply(Map.of("a.conf", source.edits().getFirst())).stream()
+              .map(step -> step.line().line() + " " + step.line().author())
+              .toList();
+    }
+  }
+
+  @Test
+  void aStrayCarriageReturnShiftsNoAuthor() throws Exception {
+    commit("ann", "mtu 1\r\r\n");
+    commit("bob", "mtu 1\r\r\nmtu 2\n");
+    commit("cy", "mtu 1\r\r\nmtu 2\nmtu 3\n");
+
+    assertThat(firstAuthors()).containsExactly("1 ann", "2 bob", "3 cy");
+  }
+
+  @Test
+  void aLineThatCameUnderAnotherHeadingIsNotItsFirstAuthors() throws Exception {
+    commit("ann", "interface a\n shutdown\ninterface b\n mtu 1\ninterface c\n shutdown\n");
+    commit("bob", "interface z\n shutdown\ninterface b\n mtu 1\n shutdown\n");
+
+    assertThat(firstAuthors()).containsExactly("1 bob", "2 ", "3 ann", "4 ann", "5 ");
   }
 }

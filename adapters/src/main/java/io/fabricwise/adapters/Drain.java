@@ -27,6 +27,9 @@ public final class Drain extends InputStream {
 
   private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
 
+  /** By then, keep-alives that go unanswered have ended the connection. */
+  private static final Duration LONGEST_SILENCE = Duration.ofSeconds(5);
+
   private final SocketChannel channel;
   private final Selector selector;
   private final Semaphore room;
@@ -37,6 +40,7 @@ public final class Drain extends InputStream {
   private boolean ended;
   private @Nullable String failure;
   private @Nullable TcpInfo tcp;
+  private long heardNanos = System.nanoTime();
 
   private Drain(SocketChannel channel, Semaphore room) throws IOException {
     this.channel = channel;
@@ -75,6 +79,7 @@ public final class Drain extends InputStream {
       } else if (!room.tryAcquire(length)) {
         fail("it sent more than could be kept waiting, so it was cut off, which leaves a gap");
       } else if (length > 0) {
+        heardNanos = System.nanoTime();
         backlog.add(ByteBuffer.allocate(length).put(incoming.flip()).flip());
         notifyAll();
       }
@@ -95,15 +100,22 @@ public final class Drain extends InputStream {
 
   /**
    * For how long the far end of a TCP socket has given no sign of life. Only Linux says, and
-   * elsewhere this is zero. Empty once the socket has ended.
+   * elsewhere this is the most that it can be. Empty once the socket has ended.
    */
-  public synchronized Optional<Duration> silence() throws IOException {
+  public Optional<Duration> silence() throws IOException {
+    return silence(LINUX, System.nanoTime());
+  }
+
+  synchronized Optional<Duration> silence(boolean linux, long nowNanos) throws IOException {
     if (ended) {
       return Optional.empty();
-    } else if (LINUX && tcp == null) {
+    } else if (!linux) {
+      return Optional.of(
+          Duration.ofNanos(Math.clamp(nowNanos - heardNanos, 0, LONGEST_SILENCE.toNanos())));
+    } else if (tcp == null) {
       tcp = TcpInfo.of(channel);
     }
-    return Optional.of(tcp == null ? Duration.ZERO : tcp.silence());
+    return Optional.of(tcp.silence());
   }
 
   /** Waits until a read would return at once, and says whether it would. */

@@ -10,14 +10,15 @@ import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Source;
+import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.DatagramPacket;
-import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
-import java.net.SocketTimeoutException;
+import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
+import java.nio.channels.UnresolvedAddressException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,11 +29,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Adds up samples for each switch and rack pair, and records them every two seconds. */
 public final class SflowAdapter implements Closeable {
   private static final Duration INTERVAL = Duration.ofSeconds(2);
-  private static final int POLL_MILLIS = 100;
+
+  /** A sample has no time to trust. One that may be older than this is not passed off as new. */
+  private static final long LATE_MICROS = 2 * Times.SECOND;
+
+  private static final Duration POLL = Duration.ofMillis(10);
   private static final int MAX_ROWS = 100_000;
   private static final int MAX_WARNINGS = 20;
 
@@ -52,12 +59,30 @@ public final class SflowAdapter implements Closeable {
   private final Map<Row, Sum> sums = new LinkedHashMap<>();
   private final Set<String> warned = new HashSet<>();
   private final Consumer<String> log;
-  private final DatagramSocket socket;
+  private final LongSupplier clock;
+  private final DatagramChannel socket;
   private final AdapterLoop loop;
+
+  /** When the socket was last seen to be empty. */
+  private long emptyAt;
+
+  /** When the last of the samples in {@link #sums} came, which dates their records. */
+  private long sampledAt;
 
   public SflowAdapter(
       Agent agent, Inventory inventory, InetSocketAddress address, Consumer<String> log)
       throws IOException {
+    this(agent, agent::now, inventory, address, log);
+  }
+
+  SflowAdapter(
+      Agent agent,
+      LongSupplier clock,
+      Inventory inventory,
+      InetSocketAddress address,
+      Consumer<String> log)
+      throws IOException {
+    this.clock = clock;
     this.log = log;
     inventory
         .switches()
@@ -72,13 +97,17 @@ public final class SflowAdapter implements Closeable {
             .distinct()
             .sorted(Comparator.reverseOrder())
             .toList();
+    socket = DatagramChannel.open();
     try {
-      socket = new DatagramSocket(address);
-    } catch (IOException e) {
+      socket
+          .bind(address)
+          .setOption(StandardSocketOptions.SO_RCVBUF, 4 << 20)
+          .configureBlocking(false);
+    } catch (IOException | UnresolvedAddressException e) {
+      socket.close();
       throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
     }
-    socket.setSoTimeout(POLL_MILLIS);
-    socket.setReceiveBufferSize(4 << 20);
+    emptyAt = clock.getAsLong();
     loop = AdapterLoop.start(agent, Relations.SAMPLES_DEVICE, device -> collect(device.get()), log);
   }
 
@@ -92,30 +121,56 @@ public final class SflowAdapter implements Closeable {
   }
 
   public int port() {
-    return socket.getLocalPort();
+    return socket.socket().getLocalPort();
   }
 
-  private void collect(Device device) throws IOException {
+  private void collect(Device device) throws IOException, InterruptedException {
+    ByteBuffer buffer = ByteBuffer.allocate(65_535);
+    device.vouchThrough(0);
+    while (clock.getAsLong() - emptyAt > LATE_MICROS && !Thread.currentThread().isInterrupted()) {
+      receive(buffer);
+    }
     device.restated();
     log.accept("listening for sFlow on UDP port " + port());
-    byte[] buffer = new byte[65_535];
     long due = System.nanoTime() + INTERVAL.toNanos();
-    while (!Thread.currentThread().isInterrupted()) {
-      DatagramPacket packet = new DatagramPacket(buffer, buffer.length);
-      try {
-        socket.receive(packet);
-        add(Datagram.read(ByteBuffer.wrap(buffer, 0, packet.getLength())));
-      } catch (SocketTimeoutException _) {
-        // A quiet network's samples are recorded on time too.
-      } catch (BadInputException e) {
-        warn("from " + packet.getAddress().getHostAddress() + ": " + e.getMessage());
+    try {
+      while (!Thread.currentThread().isInterrupted()) {
+        InetSocketAddress from = receive(buffer);
+        long now = clock.getAsLong();
+        if (from != null && now - emptyAt > LATE_MICROS) {
+          throw new IOException("samples were read too late to be dated, which leaves a gap");
+        } else if (from != null) {
+          take(from, buffer.flip());
+          sampledAt = now;
+        }
+        if (System.nanoTime() >= due || sums.size() >= MAX_ROWS) {
+          record(device);
+          due = System.nanoTime() + INTERVAL.toNanos();
+        }
+        if (from == null) {
+          AdapterLoop.vouch(device, sums.isEmpty() ? emptyAt : sampledAt - 1);
+          Thread.sleep(POLL);
+        }
       }
-      if (System.nanoTime() >= due || sums.size() >= MAX_ROWS) {
-        record(device);
-        due = System.nanoTime() + INTERVAL.toNanos();
-      }
+    } finally {
+      record(device);
     }
-    record(device);
+  }
+
+  /** Returns the sender, or null if nothing waits. */
+  private @Nullable InetSocketAddress receive(ByteBuffer into) throws IOException {
+    long now = clock.getAsLong();
+    InetSocketAddress from = (InetSocketAddress) socket.receive(into.clear());
+    emptyAt = from == null ? now : emptyAt;
+    return from;
+  }
+
+  private void take(InetSocketAddress from, ByteBuffer datagram) {
+    try {
+      add(Datagram.read(datagram));
+    } catch (BadInputException e) {
+      warn("from " + from.getAddress().getHostAddress() + ": " + e.getMessage());
+    }
   }
 
   private void add(Datagram datagram) {
@@ -146,9 +201,12 @@ public final class SflowAdapter implements Closeable {
   }
 
   private void record(Device device) {
-    sums.forEach(
+    Map<Row, Sum> due = new LinkedHashMap<>(sums);
+    sums.clear();
+    due.forEach(
         (row, sum) ->
-            device.insert(
+            device.insertAt(
+                sampledAt,
                 Tuple.of(
                     Relations.SAMPLED,
                     Map.of("src", row.src(), "dst", row.dst(), "switch", row.device()),
@@ -160,7 +218,6 @@ public final class SflowAdapter implements Closeable {
                         "estimate",
                         sum.estimate())),
                 Source.CLOCK));
-    sums.clear();
   }
 
   private void warn(String problem) {
@@ -172,6 +229,6 @@ public final class SflowAdapter implements Closeable {
   @Override
   public void close() {
     loop.close();
-    socket.close();
+    socket.socket().close();
   }
 }

@@ -16,11 +16,17 @@ import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Loss;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.packet.Header;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 class SflowTest {
@@ -119,5 +125,40 @@ class SflowTest {
       assertThat(answer.loss().evidence()).isEqualTo(Loss.Evidence.PREDICTED);
       assertThat(answer.context().traffic().sent()).isZero();
     }
+  }
+
+  @Test
+  void samplesThatWaitedOutAPauseLeaveAGap() throws Exception {
+    String text = "rack 1 10.0.1.0/24 sw\nrack 2 10.0.2.0/24 sw\nswitch sw sflow=192.0.2.7";
+    Inventory inventory = Inventory.parse("inventory", text.getBytes(UTF_8));
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    LiveHistory live = new LiveHistory();
+    List<String> log = new CopyOnWriteArrayList<>();
+    AtomicLong time = new AtomicLong(LiveHistory.now());
+    LongSupplier clock =
+        () -> {
+          synchronized (time) {
+            return time.get();
+          }
+        };
+    try (Agent agent = live.newAgent();
+        DatagramSocket sender = new DatagramSocket();
+        SflowAdapter adapter =
+            new SflowAdapter(
+                agent, clock, inventory, new InetSocketAddress(loopback, 0), log::add)) {
+      await().atMost(Duration.ofSeconds(60)).until(() -> log.size() == 1);
+
+      // It stands still at its next look at the clock, with at most one of these read.
+      synchronized (time) {
+        for (int i = 0; i < 40; i++) {
+          sender.send(new DatagramPacket(DATAGRAM, DATAGRAM.length, loopback, adapter.port()));
+        }
+        time.addAndGet(8_000_000);
+      }
+
+      await().atMost(Duration.ofSeconds(60)).until(() -> log.size() == 3);
+    }
+    assertThat(log.get(1)).contains("gap");
+    assertThat(live.history.export("samples")).noneMatch(record -> record.op().adds());
   }
 }

@@ -45,7 +45,7 @@ final class BridgePorts {
         .collect(groupingBy(Port::bridge, TreeMap::new, toList()))
         .values()
         .stream()
-        .filter(ports -> ports.size() > 1)
+        .filter(ports -> ports.size() > 1 || ports.getFirst().state().equals("forwarding"))
         .flatMap(BridgePorts::oddAmong);
   }
 

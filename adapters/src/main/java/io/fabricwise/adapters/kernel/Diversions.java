@@ -5,9 +5,11 @@ import static java.util.stream.Collectors.toSet;
 import io.fabricwise.adapters.inventory.Inventory;
 import io.fabricwise.model.Prefix;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Finds what may take a rack's packets past the main table, so that a fault there spares them. */
@@ -27,12 +29,10 @@ final class Diversions {
    * The policy rules that may look up a rack's packets in another table that has a way for them.
    */
   static Stream<String> rules(List<String> rules, List<String> routes, Inventory inventory) {
-    Set<String> tables =
-        routes.stream()
-            .map(IN_A_TABLE::matcher)
-            .filter(route -> route.matches() && leadsToARack(route.group(1), inventory))
-            .map(route -> route.group(2))
-            .collect(toSet());
+    List<Prefix> racks = inventory.racks().stream().map(Inventory.Rack::prefix).toList();
+    Set<String> before = tablesLeadingTo(racks, routes);
+    Set<String> behind =
+        before.isEmpty() ? before : tablesLeadingTo(unrouted(racks, routes), routes);
     // Rules behind the main table get only what it has no route for.
     long main =
         rules.stream()
@@ -41,9 +41,46 @@ final class Diversions {
             .max()
             .orElse(Long.MAX_VALUE);
     return rules.stream()
-        .filter(rule -> priority(rule) <= main)
-        .filter(rule -> LOOKUP.matcher(rule).results().anyMatch(it -> tables.contains(it.group(1))))
+        .filter(
+            rule ->
+                LOOKUP
+                    .matcher(rule)
+                    .results()
+                    .anyMatch(
+                        it -> (priority(rule) <= main ? before : behind).contains(it.group(1))))
         .filter(rule -> rule.contains("not ") || mayMatchARack(rule, inventory));
+  }
+
+  private static Set<String> tablesLeadingTo(List<Prefix> racks, List<String> routes) {
+    return routes.stream()
+        .map(IN_A_TABLE::matcher)
+        .filter(route -> route.matches() && !route.group(2).equals("local"))
+        .filter(route -> racks.stream().anyMatch(rack -> leadsTo(rack, route.group(1))))
+        .map(route -> route.group(2))
+        .collect(toSet());
+  }
+
+  /** Those that no route of the main table forwards whole. */
+  private static List<Prefix> unrouted(List<Prefix> racks, List<String> routes) {
+    Set<Prefix> main =
+        routes.stream()
+            .filter(route -> !IN_A_TABLE.matcher(route).matches())
+            .flatMap(route -> destination(route).stream())
+            .collect(toSet());
+    return racks.stream()
+        .filter(
+            rack ->
+                IntStream.rangeClosed(0, rack.length())
+                    .mapToObj(rack::withLength)
+                    .noneMatch(main::contains))
+        .toList();
+  }
+
+  /** Only IPv6 routes have a preference. */
+  private static Optional<Prefix> destination(String route) {
+    return route.startsWith("default ")
+        ? Optional.of(route.contains(" pref ") ? Prefix.ANY_V6 : Prefix.ANY_V4)
+        : Prefix.tryParse(route.split(" ", 2)[0]);
   }
 
   private static long priority(String rule) {
@@ -62,9 +99,8 @@ final class Diversions {
   }
 
   /** A route that discards begins with its type. */
-  private static boolean leadsToARack(String dst, Inventory inventory) {
-    return dst.equals("default")
-        || (Prefix.tryParse(dst).isPresent() && mayBeInARack(dst, inventory));
+  private static boolean leadsTo(Prefix rack, String dst) {
+    return dst.equals("default") || Prefix.tryParse(dst).filter(rack::overlaps).isPresent();
   }
 
   private static boolean mayMatchARack(String rule, Inventory inventory) {

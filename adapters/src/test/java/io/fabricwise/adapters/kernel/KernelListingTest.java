@@ -28,6 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KernelListingTest {
   private static final Inventory INVENTORY =
@@ -179,10 +180,11 @@ class KernelListingTest {
 
   @ParameterizedTest
   @CsvSource({"100, true", "32767, false"})
-  void aRuleBehindTheMainTableDivertsNothing(int priority, boolean diverts) {
+  void aRuleBehindTheMainTableDivertsNothingThatIsRouted(int priority, boolean diverts) {
     String rules = "== RULE\n32766:\tfrom all lookup main\n" + priority + ":\tfrom all lookup 7\n";
 
-    assertThat(diverts(rules + "== ROUTE\ndefault via 192.0.2.1 dev up table 7"))
+    assertThat(
+            diverts(rules + "== ROUTE\ndefault via 192.0.2.1 dev up table 7\n10.1.0.0/16 dev up"))
         .isEqualTo(diverts);
   }
 
@@ -679,5 +681,38 @@ class KernelListingTest {
             "sh", "-c", "PATH=" + programs + ":$PATH\n" + KernelListing.SCRIPT);
 
     assertThat(selective(listing)).contains("filter on hosts").doesNotContain("filter on up");
+  }
+
+  @Test
+  void aBridgesOnlyPortIsSelectiveIfItFloodsNothing() {
+    assertThat(selective(BRIDGE.replace("br1 state disabled", "br1 state forwarding")))
+        .containsExactly("bridge port most of br1 have flood off");
+  }
+
+  @Test
+  void aRuleBehindTheMainTableDivertsWhatThatHasNoRouteFor() {
+    String listing =
+        """
+        == RULE
+        32766:\tfrom all lookup main
+        40000:\tfrom all lookup 100
+        == ROUTE
+        10.1.2.0/24 via 10.255.0.2 dev spare table 100
+        """;
+
+    assertThat(diverts(listing)).isTrue();
+    assertThat(diverts(listing + "10.1.0.0/16 via 10.255.0.0 dev up")).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(value = "N69", withExceptions = AssertionError.class)
+  void aServersPortThatWentBeforeTheFirstListingIsSelective() {
+    assertThat(selective(TWO_PORTS.replaceAll("5: swp2.*\n", ""))).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "N71", withExceptions = AssertionError.class)
+  void aNeighbourThatWasWronglyLearnedBeforeTheFirstListingIsSelective() {
+    assertThat(selective(USUAL.replace(":08 REACHABLE", ":99 REACHABLE"))).isNotEmpty();
   }
 }

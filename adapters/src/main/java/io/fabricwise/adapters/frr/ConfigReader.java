@@ -2,6 +2,7 @@ package io.fabricwise.adapters.frr;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.fabricwise.adapters.Caveats;
 import io.fabricwise.adapters.config.Outline;
 import io.fabricwise.adapters.config.Statement;
 import io.fabricwise.model.BadInputException;
@@ -77,8 +78,23 @@ final class ConfigReader {
   private static final Pattern REDISTRIBUTE =
       Pattern.compile("redistribute (connected|static)(?: metric \\d+| route-map (\\S+)){0,2}");
 
+  /** For each relation, the words of its lines that the patterns above accept and do not use. */
+  private static final Map<String, Pattern> SKIPPED =
+      Map.of(
+          "network", Pattern.compile(".* (route-map \\S+)"),
+          "redistribute", Pattern.compile(".* (metric \\d+).*"),
+          "static_route",
+              Pattern.compile("\\S+ route (?:\\S+/\\d+|[^/ ]+ \\S+) \\S+ ((?!\\d+$).+)"),
+          "neighbor",
+              Pattern.compile(
+                  "neighbor \\S+ (?:local-as \\S+|allowas-in|interface(?= v6only)) (.+)"));
+
   private final String router;
   private final Map<String, Long> lastSeq = new HashMap<>();
+
+  /** The lines that were understood, by their numbers. */
+  private final Map<Integer, String> texts = new HashMap<>();
+
   private Section section = Section.TOP;
   private String sectionName = "";
   private long sectionSeq;
@@ -99,6 +115,12 @@ final class ConfigReader {
       Tuple tuple;
       try {
         tuple = tuple();
+        if (tuple == null && text.startsWith("no ")) {
+          takeBack(text.substring("no ".length()), statements);
+        } else if (tuple != null) {
+          tuple = withUnmodelledWords(tuple);
+          texts.put(line.number(), text);
+        }
       } catch (BadInputException _) {
         // FRR refuses a line with a bad address too, and goes on with the next.
         tuple = null;
@@ -106,6 +128,47 @@ final class ConfigReader {
       statements.add(tuple == null ? line.statement(file) : new Statement(tuple, line.number()));
     }
     return ListOrder.number(statements);
+  }
+
+  /** So that an edit of any word of the line is a change, whose effect is known to be unknown. */
+  private Tuple withUnmodelledWords(Tuple tuple) {
+    Pattern skipped = SKIPPED.get(tuple.relation());
+    Matcher words = skipped == null ? null : skipped.matcher(text);
+    return words == null || !words.matches()
+        ? tuple
+        : Caveats.with(tuple, Relations.UNMODELLED, words.group(1));
+  }
+
+  /**
+   * A {@code no} line undoes the earlier ones that begin as it does, or that set the same thing.
+   */
+  private void takeBack(String command, List<Statement> earlier) {
+    Section was = section;
+    String name = sectionName;
+    long seq = sectionSeq;
+    text = command;
+    Tuple same = tuple();
+    section = was;
+    sectionName = name;
+    sectionSeq = seq;
+    earlier.removeIf(
+        each ->
+            (same != null && same.key().equals(each.tuple().key()))
+                || ((texts.getOrDefault(each.line(), "") + " ").startsWith(command + " ")
+                    && isInReach(each.tuple())));
+  }
+
+  /** Whether a command in the present section can name the statement by its first words. */
+  private boolean isInReach(Tuple statement) {
+    return switch (statement.relation()) {
+      case "prefix_list", "route_map", "router_bgp" -> true;
+      case "neighbor" -> section == Section.BGP || section == Section.BGP_IPV4;
+      case "route_map_match" ->
+          section == Section.ROUTE_MAP
+              && statement.text("name").equals(sectionName)
+              && statement.number("seq") == sectionSeq;
+      default -> false;
+    };
   }
 
   private boolean is(Pattern pattern) {

@@ -116,10 +116,12 @@ final class Connection implements Closeable {
    * the bytes after it show whether it has ended, and an echo makes sure that there are some.
    */
   private byte[] withOverflow(byte[] start) throws IOException {
-    send(Messages.bare(Messages.ECHO_REQUEST));
+    byte[] echo = Messages.bare(Messages.ECHO_REQUEST);
+    echo[0] = start[0];
+    send(echo);
 
     byte[] message = start;
-    for (nextHeader = read(Messages.HEADER_BYTES); !Messages.isHeader(nextHeader); ) {
+    for (nextHeader = read(Messages.HEADER_BYTES); !Messages.isHeader(nextHeader, start[0]); ) {
       if (message.length > MAX_GROUP_BYTES) {
         throw new IOException("the switch's list of groups has no end");
       }

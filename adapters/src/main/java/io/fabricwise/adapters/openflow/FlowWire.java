@@ -5,8 +5,10 @@ import io.fabricwise.adapters.openflow.Effect.Kind;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.codec.NetworkBytes;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,7 @@ final class FlowWire {
   private static final int IPV4_SRC = BASIC | 11;
   private static final int IPV4_DST = BASIC | 12;
   private static final int TCP_DST = BASIC | 14;
+  private static final int UDP_SRC = BASIC | 15;
   private static final int UDP_DST = BASIC | 16;
   private static final int SCTP_DST = BASIC | 18;
   private static final int ARP_OP = BASIC | 21;
@@ -43,6 +46,10 @@ final class FlowWire {
   private static final int WRITE_ACTIONS = 3;
   private static final int APPLY_ACTIONS = 4;
   private static final int CLEAR_ACTIONS = 5;
+  private static final int METER = 6;
+
+  /** In a group's selection method, its vendor, name and parameter come before its fields. */
+  private static final int HASH_FIELDS_AT = 40;
 
   private static final int OUTPUT = 0;
   private static final int SET_QUEUE = 21;
@@ -92,6 +99,30 @@ final class FlowWire {
       }
       default -> Optional.empty();
     };
+  }
+
+  /** The fields that a group's selection method hashes whole. Empty if it names none at all. */
+  static Optional<Set<Integer>> hashFields(ByteBuffer property) {
+    int length = property.remaining() < 4 ? 0 : Short.toUnsignedInt(property.getShort(2));
+    if (length <= HASH_FIELDS_AT) {
+      return Optional.empty();
+    }
+    ByteBuffer in = NetworkBytes.take(property, length).position(HASH_FIELDS_AT);
+    Set<Integer> whole = new HashSet<>();
+    while (in.hasRemaining()) {
+      int header = NetworkBytes.take(in, 4).getInt();
+      if (hex(NetworkBytes.take(in, header & 0xff), header & 0xff).matches("[f:]*")) {
+        whole.add(header >>> 9);
+      }
+    }
+    return Optional.of(whole);
+  }
+
+  /** Whether a hash of these fields tells probes apart as the default one does. */
+  static boolean spreadsProbes(Set<Integer> fields, boolean v6, boolean byPorts) {
+    return byPorts
+        ? fields.contains(UDP_SRC)
+        : fields.containsAll(v6 ? Set.of(IPV6_SRC, IPV6_DST) : Set.of(IPV4_SRC, IPV4_DST));
   }
 
   private static boolean isMasked(int header) {
@@ -153,6 +184,7 @@ final class FlowWire {
           actions(body, type == WRITE_ACTIONS, effect);
         }
         case WRITE_METADATA, CLEAR_ACTIONS -> {}
+        case METER -> effect.unknown("meter " + NetworkBytes.u32Text(body));
         default -> effect.unknown("instruction " + type);
       }
     }

@@ -32,9 +32,11 @@ final class Messages {
   private static final int MULTIPART_REQUEST = 18;
   private static final int MULTIPART_REPLY = 19;
   private static final int SET_ASYNC = 28;
+  private static final int METER_MOD = 29;
   private static final int REQUEST_FORWARD = 32;
 
   private static final int GROUP_DESC = 7;
+  private static final int METER_CONFIG = 10;
   private static final int PORT_DESC = 13;
   private static final int FLOW_MONITOR = 16;
 
@@ -75,8 +77,8 @@ final class Messages {
   }
 
   /** Whether these bytes can begin a message to this adapter, whose requests all have the id 0. */
-  static boolean isHeader(byte[] bytes) {
-    return bytes[0] == VERSION
+  static boolean isHeader(byte[] bytes, int version) {
+    return bytes[0] == version
         && type(bytes) <= REQUEST_FORWARD
         && ByteBuffer.wrap(bytes).getShort(2) != 0
         && ByteBuffer.wrap(bytes).getInt(4) == 0;
@@ -86,14 +88,14 @@ final class Messages {
     return message(type, 0).array();
   }
 
-  /** Asks for changes of ports and groups, and for no packets. */
+  /** Asks for changes of ports, groups and meters, and for no packets. */
   static byte[] setAsync() {
     ByteBuffer out = message(SET_ASYNC, 12 * 8);
     for (int property = 0; property < 12; property++) {
       int reasons =
           switch (property / 2) {
             case 1 -> 0b111; // Ports that are added, deleted or modified.
-            case 5 -> 0b1; // Other connections' group changes.
+            case 5 -> 0b11; // Other connections' changes of groups and meters.
             default -> 0;
           };
       out.putShort((short) property).putShort((short) 8).putInt(reasons);
@@ -116,6 +118,10 @@ final class Messages {
 
   static byte[] listGroups() {
     return multipart(GROUP_DESC, 0).array();
+  }
+
+  static byte[] listMeters() {
+    return multipart(METER_CONFIG, 8).putInt(ANY).array();
   }
 
   /** Every table's flows now, then each add, delete and modify, with the instructions. */
@@ -173,7 +179,11 @@ final class Messages {
           news.groupsChanged = true;
           // The request's own header, its command and the group's type come first.
           int at = 2 * HEADER_BYTES + 4;
-          news.groupsWritten.add(message.length >= at + 4 ? in.getInt(at) : News.ALL_GROUPS);
+          boolean whole = message.length >= at + 4;
+          (whole && message[HEADER_BYTES + 1] == METER_MOD
+                  ? news.metersWritten
+                  : news.groupsWritten)
+              .add(whole ? in.getInt(at) : News.ALL_GROUPS);
         }
         default -> {}
       }
@@ -198,6 +208,14 @@ final class Messages {
               group(NetworkBytes.take(in, in.limit() >= LENGTH_RANGE ? in.remaining() : length)));
         }
         news.groups = groups;
+      }
+      case METER_CONFIG -> {
+        while (in.hasRemaining()) {
+          ByteBuffer meter = NetworkBytes.take(in, NetworkBytes.u16(in) - 2);
+          String checksum = FlowWire.checksum(meter);
+          NetworkBytes.skip(meter, 2);
+          news.meters.put(NetworkBytes.u32Text(meter), checksum);
+        }
       }
       case FLOW_MONITOR -> {
         while (in.hasRemaining()) {
@@ -242,7 +260,14 @@ final class Messages {
     boolean live = up && (state & LIVE) != 0;
     boolean outputs = up && (config & NO_FORWARD) == 0;
     return new Port(
-        number, name, outputs && live, live, (config & NO_RECEIVE) != 0, outputs && !live, true);
+        number,
+        name,
+        outputs && live,
+        live,
+        (config & NO_RECEIVE) != 0,
+        outputs && !live,
+        up && !outputs,
+        true);
   }
 
   private static Group group(ByteBuffer in) {

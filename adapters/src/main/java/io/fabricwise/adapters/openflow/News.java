@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,16 @@ final class News {
   /** The whole group table, if it was asked for. */
   @Nullable List<Group> groups;
 
+  /** Whether a group or a meter was written. They are listed together. */
   boolean groupsChanged;
+
+  /** With {@link #groups}: each meter's checksum, by its id. */
+  final Map<String, String> meters = new TreeMap<>();
+
+  /** With {@link #groups}: the fields that a group hashes whole, if it names any. */
+  Map<String, Set<Integer>> hashFields = Map.of();
+
+  final List<Integer> metersWritten = new ArrayList<>();
 
   /** The id of the group of each write that the switch forwarded. */
   final List<Integer> groupsWritten = new ArrayList<>();
@@ -81,6 +91,7 @@ final class News {
       }
     }
     return Set.copyOf(groupsWritten).size() < groupsWritten.size()
+        || Set.copyOf(metersWritten).size() < metersWritten.size()
         || (groupsWritten.size() > 1 && groupsWritten.contains(ALL_GROUPS));
   }
 }

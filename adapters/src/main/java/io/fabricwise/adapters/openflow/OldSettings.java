@@ -1,6 +1,5 @@
 package io.fabricwise.adapters.openflow;
 
-import com.google.common.io.Closer;
 import io.fabricwise.model.codec.NetworkBytes;
 import java.io.Closeable;
 import java.io.IOException;
@@ -15,7 +14,8 @@ import java.util.stream.IntStream;
 
 /**
  * Reads the settings that later versions of OpenFlow dropped. A switch that also speaks an old
- * version keeps them, and tells only there. So each takes a connection of its own.
+ * version keeps them, and tells only there. So each takes a connection of its own. So does what a
+ * group hashes, which only 1.5 tells.
  */
 @SuppressWarnings("ByteBufferBackingArray") // Each buffer is allocated here, to its exact size.
 final class OldSettings implements Closeable {
@@ -29,6 +29,7 @@ final class OldSettings implements Closeable {
 
   private static final int OPENFLOW_1_0 = 1;
   private static final int OPENFLOW_1_2 = 3;
+  private static final int OPENFLOW_1_5 = 6;
   private static final int VERSION_BITMAP = 1;
 
   private static final int EXPERIMENTER = 4;
@@ -48,6 +49,7 @@ final class OldSettings implements Closeable {
   private static final int STATS_REQUEST = 18;
   private static final int STATS_REPLY = 19;
   private static final int TABLE_STATS = 3;
+  private static final int GROUP_DESC = 7;
   private static final int MORE = 1;
   private static final int TABLE_BYTES = 128;
   private static final int TABLE_CONFIG_AT = 100;
@@ -58,7 +60,6 @@ final class OldSettings implements Closeable {
   private final ByteBuffer hello;
   private final Duration patience;
   private final Map<Integer, Connection> connections = new HashMap<>();
-  private final Closer closer = Closer.create();
 
   /**
    * @param hello what the switch greeted another connection with
@@ -120,10 +121,39 @@ final class OldSettings implements Closeable {
     return ports;
   }
 
+  /** For each group that hashes fields of its own choice, those that it takes whole. */
+  Map<String, Set<Integer>> hashFields() throws IOException {
+    Map<String, Set<Integer>> fields = new HashMap<>();
+    if (hello.get(0) < OPENFLOW_1_5) {
+      return fields;
+    }
+    Connection connection = in(OPENFLOW_1_5);
+    ByteBuffer request = message(OPENFLOW_1_5, STATS_REQUEST, 16).putShort((short) GROUP_DESC);
+    connection.send(request.put(new byte[6]).putInt(News.ALL_GROUPS).array());
+    for (boolean more = true; more; ) {
+      ByteBuffer in = reply(connection, STATS_REPLY);
+      more = (NetworkBytes.take(in, 8).getShort(2) & MORE) != 0;
+      while (in.hasRemaining()) {
+        ByteBuffer head = NetworkBytes.take(in, 16);
+        int length = Short.toUnsignedInt(head.getShort(0)) - 16;
+        // Its properties come last, and their length is right even where the others wrap around.
+        int properties = (length - head.getShort(8)) & 0xffff;
+        NetworkBytes.skip(
+            in, (in.limit() >= Messages.LENGTH_RANGE ? in.remaining() : length) - properties);
+        FlowWire.hashFields(NetworkBytes.take(in, properties))
+            .ifPresent(named -> fields.put(Integer.toUnsignedString(head.getInt(4)), named));
+      }
+    }
+    // It is idle for too long to stay open.
+    connections.remove(OPENFLOW_1_5);
+    connection.close();
+    return fields;
+  }
+
   private Connection in(int version) throws IOException {
     Connection connection = connections.get(version);
     if (connection == null) {
-      connection = closer.register(Connection.open(address));
+      connection = Connection.open(address);
       connections.put(version, connection);
       connection.send(message(version, Messages.HELLO, 0).array());
       // While so old a connection has the id 0, Open vSwitch sends misses to its controllers.
@@ -149,7 +179,7 @@ final class OldSettings implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {
-    closer.close();
+  public void close() {
+    connections.values().forEach(Connection::close);
   }
 }

@@ -72,7 +72,11 @@ public final class OpenFlowAdapter implements Closeable {
           Bridge bridge = new Bridge(name, inventory, files, links, log);
           adapter.loops.add(
               AdapterLoop.start(
-                  agent, name, new SwitchSession(agent, address, bridge, files, log), log));
+                  agent,
+                  name,
+                  description,
+                  new SwitchSession(agent, address, bridge, files, log),
+                  log));
         });
     return adapter;
   }
@@ -122,7 +126,9 @@ public final class OpenFlowAdapter implements Closeable {
             tried.countDown();
           }
         };
-    loops.add(AdapterLoop.start(agent, FILES_DEVICE, session, log));
+    loops.add(
+        AdapterLoop.start(
+            agent, FILES_DEVICE, agent.device(Relations.INVENTORY_DEVICE), session, log));
     tried.await();
   }
 

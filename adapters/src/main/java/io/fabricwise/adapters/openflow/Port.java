@@ -9,6 +9,7 @@ import com.google.common.base.Ascii;
  * @param live whether groups that watch it use it
  * @param deaf whether it is set to drop what it receives
  * @param suspected whether only BFD, CFM or LACP finds it dead. The switch still outputs to it.
+ * @param mute whether it is up and only set to send nothing
  */
 record Port(
     String number,
@@ -17,6 +18,7 @@ record Port(
     boolean live,
     boolean deaf,
     boolean suspected,
+    boolean mute,
     boolean exists) {
   /** OpenFlow has room for no more of a name. */
   static final int NAME_LENGTH = 15;
@@ -27,6 +29,6 @@ record Port(
   }
 
   Port gone() {
-    return new Port(number, name, false, false, false, false, false);
+    return new Port(number, name, false, false, false, false, false, false);
   }
 }

@@ -60,7 +60,7 @@ final class SwitchSession implements AdapterLoop.Session {
     News whole = new News();
     try (Connection connection = Connection.open(address);
         OldSettings old = new OldSettings(address, subscribe(connection, whole), SILENCE_LIMIT);
-        TableMisses misses = new TableMisses(address)) {
+        TableMisses misses = new TableMisses(address, old.areOffered())) {
       OldSettings.Values settings = old.read();
       whole.oldSettings = settings;
       finishRound(connection, whole);
@@ -75,9 +75,8 @@ final class SwitchSession implements AdapterLoop.Session {
         finishRound(connection, whole);
         refreshFiles();
       }
-      if (old.areOffered()) {
-        misses.record(device, bridge.strays(), agent.now());
-      }
+      readHashFields(old, whole);
+      misses.record(device, bridge.strays(), agent.now());
       int flows = bridge.restate(device, whole);
       long heard = agent.now();
       log.accept(device.name() + ": recording, from " + flows + " flows");
@@ -109,7 +108,8 @@ final class SwitchSession implements AdapterLoop.Session {
           news.oldSettings = now.equals(settings) ? null : now;
           settings = now;
         }
-        if (old.areOffered() && (settingsRead == asked || misses.goToAController())) {
+        readHashFields(old, news);
+        if (settingsRead == asked || misses.goToAController()) {
           misses.record(device, bridge.strays(), asked);
         }
         busy = !news.isEmpty();
@@ -131,6 +131,13 @@ final class SwitchSession implements AdapterLoop.Session {
         heard = asked;
         Thread.sleep(listed ? AFTER_LISTING : BETWEEN_ROUNDS);
       }
+    }
+  }
+
+  private static void readHashFields(OldSettings settings, News news) throws IOException {
+    if (news.groups != null
+        && news.groups.stream().anyMatch(group -> group.type() == Group.Type.SELECT)) {
+      news.hashFields = settings.hashFields();
     }
   }
 
@@ -167,6 +174,8 @@ final class SwitchSession implements AdapterLoop.Session {
     boolean listed = !requests.isEmpty();
     if (news.groupsChanged) {
       requests.add(Messages.listGroups());
+      requests.add(Messages.listMeters());
+      news.meters.clear();
     }
     news.groupsChanged = false;
     news.evicting.clear();

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.fabricwise.adapters.Caveats;
 import io.fabricwise.adapters.Drain;
 import io.fabricwise.agent.Device;
+import io.fabricwise.model.Relations;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.packet.Outcome;
 import java.io.Closeable;
@@ -19,12 +20,15 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Records whether a packet that no flow matches may be going to a controller, which could forward
  * it. Open vSwitch does that while any connection speaks OpenFlow 1.2 or older. OpenFlow does not
- * tell of other connections, so this asks the daemon to trace a packet that misses.
+ * tell of other connections, so this asks the daemon to trace a packet that misses. The same trace
+ * shows a flow that is hidden from OpenFlow, as that of a bridge which has failed open.
  */
 final class TableMisses implements Closeable {
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -42,15 +46,32 @@ final class TableMisses implements Closeable {
           "whether a controller of OpenFlow 1.2 or older forwards the packets that no flow matches",
           "see whether probes are lost, or leave those versions out of the bridge's protocols");
 
+  private static final Tuple FAILED_OPEN =
+      Caveats.with(
+          Caveats.unmodelled(
+              "hidden flow", "a hidden flow above all others, as of a bridge that has failed open"),
+          Relations.DIVERTS,
+          true);
+
+  private static final Pattern FIRST_LOOKUP =
+      Pattern.compile("(?m)^ *0\\. (?:.*priority (\\d{1,9}))?");
+  private static final int HIGHEST_PRIORITY = 65_535;
+
   private record Control(String bridge, SocketChannel requests, Drain replies) {}
 
   private final SocketAddress address;
+  private final boolean oldVersions;
   private @Nullable Control control;
   private @Nullable JsonParser replies;
   private @Nullable Tuple held;
   private long lastHeld;
+  private boolean overruled;
 
-  TableMisses(SocketAddress address) {
+  /**
+   * @param oldVersions whether a controller of 1.2 or older could connect
+   */
+  TableMisses(SocketAddress address, boolean oldVersions) {
+    this.oldVersions = oldVersions;
     this.address = address;
   }
 
@@ -66,7 +87,14 @@ final class TableMisses implements Closeable {
    * @param time a moment just before this call
    */
   void record(Device device, List<String> strays, long time) {
-    Tuple now = doubt(strays);
+    boolean wasOverruled = overruled;
+    Tuple doubt = doubt(strays);
+    if (overruled && !wasOverruled) {
+      device.insertAt(lastHeld == 0 ? time : lastHeld + 1, FAILED_OPEN, null);
+    } else if (wasOverruled && !overruled) {
+      device.deleteAt(time, FAILED_OPEN, null);
+    }
+    Tuple now = oldVersions ? doubt : null;
     if (now != null && !now.equals(held)) {
       device.insertAt(time, now, null);
     } else if (now == null && held != null) {
@@ -80,6 +108,10 @@ final class TableMisses implements Closeable {
     try {
       for (String packet : strays) {
         String trace = trace(packet);
+        Matcher first = FIRST_LOOKUP.matcher(trace);
+        if (first.find()) {
+          overruled = first.group(1) != null && Integer.parseInt(first.group(1)) > HIGHEST_PRIORITY;
+        }
         // A miss after a resubmit goes to no controller, and so says nothing of the others.
         if (trace.contains("No match") && !trace.contains("resubmit")) {
           return trace.contains("controller(") ? TO_A_CONTROLLER : null;

@@ -6,6 +6,7 @@ import static io.fabricwise.adapters.frr.FabricTest.assertCertain;
 import static io.fabricwise.adapters.frr.FabricTest.causes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fabricwise.adapters.Caveats;
 import io.fabricwise.diagnosis.Diagnoser;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.StateRecord;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Routers that do what the rules do not know, and files that say it in unusual ways. */
 class BeyondTheRulesTest {
@@ -289,5 +291,72 @@ class BeyondTheRulesTest {
     fabric.drop("leaf-0", RACK);
 
     assertCertain(fabric.why(), "added ip prefix-list RACKS deny 10.0.0.0/23 le 32");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "network 10.0.1.0/24 route-map M, redistribute connected, match ip address prefix-list NONE",
+    "redistribute connected route-map M, network 10.0.1.0/24, set community no-advertise"
+  })
+  void anOriginWhosePolicyIsNotModelledIsNoSureRepair(String idle, String used, String policy)
+      throws IOException {
+    fabric.remove("leaf-1", " network " + RACK);
+    fabric.add("leaf-1", " %s\n %s\nroute-map M permit 10\n %s".formatted(idle, used, policy));
+    fabric.start().remove("leaf-1", " " + idle);
+    fabric.pass(MINUTE).remove("leaf-1", " " + used);
+    fabric.withdraw(RACK, "leaf-1");
+
+    Answer answer = fabric.why();
+    assertThat(causes(answer)).contains("removed " + used);
+    assertThat(answer.complete()).isFalse();
+  }
+
+  @Test
+  void aLineThatTheFileTakesBackIsNotBlamedForTheSameRouteByHand() throws IOException {
+    fabric.start().add("leaf-0", BLACKHOLE + "\nno " + BLACKHOLE);
+    fabric.pass(MINUTE).set("leaf-0", RACK, Frames.blackhole(RACK, Frames.STATIC));
+
+    Answer answer = fabric.why();
+    assertThat(causes(answer)).contains("route").doesNotContain("added " + BLACKHOLE);
+    assertThat(answer.complete()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRestartDoesNotConfirmALineThatIsNewerThanItsLoss(boolean lossFirst) throws IOException {
+    fabric.start().pass(MINUTE);
+    if (lossFirst) {
+      fabric.drop("leaf-0", RACK);
+    }
+    fabric.pass(MINUTE).add("leaf-0", "ip prefix-list RACKS seq 5 deny " + RACK);
+    fabric.drop("leaf-0", RACK);
+    fabric.pass(MINUTE).crash();
+
+    Answer answer = fabric.start().why();
+    assertThat(answer.causes()).hasSize(1);
+    assertThat(answer.complete()).isEqualTo(!lossFirst);
+    assertThat(answer.confirmed()).isEqualTo(!lossFirst);
+  }
+
+  @Test
+  @ExpectedToFail(value = "N87", withExceptions = AssertionError.class)
+  void aLineThatIsSavedSecondsIntoAnOutageThatIsInNoFileIsNoCertainCause() throws IOException {
+    fabric.start().drop("leaf-0", RACK);
+    fabric.pass(Duration.ofSeconds(3)).add("leaf-0", "ip prefix-list RACKS seq 5 deny " + RACK);
+
+    assertThat(fabric.why().confirmed()).isFalse();
+  }
+
+  @Test
+  void parallelCablesAreRecordedAsTheWaysThatTheyAre() throws IOException {
+    Prefix second = Prefix.parse("172.17.0.0");
+    fabric.add("spine-0", "interface leaf-0b\n ip address 172.17.0.0/31");
+    List<Prefix> gateways =
+        List.of(fabric.address("spine-0", "leaf-0"), second, fabric.address("spine-1", "leaf-0"));
+    fabric.set("leaf-0", RACK, Frames.route(RACK, Frames.BGP, gateways));
+
+    assertThat(fabric.start().history.export("leaf-0"))
+        .map(StateRecord::tuple)
+        .contains(Caveats.hashed(RACK, "spine-0", 2, 1, 3), Caveats.uneven(RACK));
   }
 }

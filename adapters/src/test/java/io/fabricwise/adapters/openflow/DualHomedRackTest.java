@@ -37,6 +37,9 @@ class DualHomedRackTest {
       assertThat(half.loss().at()).containsExactly("b");
       assertThat(half.loss().share()).isEqualTo(0.5);
       assertThat(half.causes()).singleElement().asString().contains("b.flows");
+      assertThat(half.context().unseen()).anyMatch(part -> part.advice().contains("standby"));
+      assertThat(half.complete()).isFalse();
+      assertThat(all.context().unseen()).noneMatch(part -> part.advice().contains("standby"));
       assertThat(all.loss().share()).isEqualTo(1);
     }
   }

@@ -6,6 +6,7 @@ import static io.fabricwise.adapters.LiveHistory.culprits;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.fabricwise.adapters.Caveats;
 import io.fabricwise.adapters.LiveHistory;
 import io.fabricwise.adapters.lab.Bench;
 import io.fabricwise.adapters.lab.ovs.OpenVswitch;
@@ -703,5 +704,68 @@ class OriginsTest {
     Answer answer = why();
     assertThat(culprits(answer)).containsExactly("a.flows:3");
     assertThat(answer.loss().headers()).containsExactly("10.0.1.0/24 to 10.0.2.0/24, port 53, UDP");
+  }
+
+  @Test
+  void anEditOfAMeterIsAChangeToArpIfArpPassesIt() throws Exception {
+    startHealthy();
+    for (String meter : List.of("meter=1", "meter=12")) {
+      rig.ovs.ofctl("add-meter", "a", meter + ",pktps,band=type=drop,rate=9999");
+    }
+    rig.program("a", List.of(TO_B, "arp,in_port=1,actions=meter:12,output:2"));
+
+    assertThat(changesArp("mod-meter", "a", "meter=1,pktps,band=type=drop,rate=1")).isFalse();
+    assertThat(changesArp("mod-meter", "a", "meter=12,pktps,band=type=drop,rate=1")).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'hash,fields(tcp_src,tcp_dst)', false",
+    "'hash,fields(ip_src=255.255.255.0,ip_dst)', false",
+    "'hash,fields(ip_src,ip_dst,tcp_src)', true",
+    "dp_hash, true"
+  })
+  void aGroupThatHashesWhatProbesShareSaysSo(String method, boolean spreads) throws Exception {
+    rig.inventory.add("probe 1 10.0.1.20 10.0.1.60 10.0.1.120 10.0.1.200");
+    startHealthy();
+
+    String group = "group_id=1,type=select,selection_method=%s,bucket=output:1,bucket=output:2";
+    rig.ovs.ofctl("-O", "OpenFlow15", "add-group", "a", group.replace("%s", method));
+    rig.awaitRecorded();
+
+    Tuple unknown = Caveats.hashed("1", "b", 0, 0, 0);
+    assertThat(rig.live.history.export("a").stream().noneMatch(it -> it.tuple().equals(unknown)))
+        .isEqualTo(spreads);
+  }
+
+  @Test
+  void aPortThatOnlySendsNothingStillReceives() throws Exception {
+    startHealthy();
+    Question since = PAIR.during(Times.instant(rig.awaitRecorded()), null);
+    rig.ovs.ofctl("mod-port", "b", "2", "no-forward");
+    long changed = rig.awaitRecorded();
+
+    assertThat(answerThrough(since, changed + 6 * Times.SECOND).loss()).isNull();
+
+    rig.ovs.ofctl("mod-port", "a", "2", "no-forward");
+    assertThat(why().loss().at()).contains("a");
+  }
+
+  @Test
+  void aFlowIsNoSureLossOnABridgeThatHasFailedOpen() throws Exception {
+    startHealthy();
+    rig.ovs.vsctl(
+        "del-fail-mode a -- set-controller a unix:%s -- set controller a inactivity_probe=1000"
+            .formatted(rig.bench.folder().resolve("nobody")));
+    await()
+        .atMost(Duration.ofSeconds(90))
+        .until(
+            () ->
+                rig.live.history.export("a").stream()
+                    .anyMatch(it -> it.tuple().find("diverts") != null));
+
+    rig.program("a", List.of(TO_B, DROP));
+
+    assertThat(why().context().unseen()).anyMatch(part -> part.part().contains("failed open"));
   }
 }

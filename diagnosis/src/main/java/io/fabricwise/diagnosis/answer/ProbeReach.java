@@ -4,6 +4,7 @@ import io.fabricwise.diagnosis.loss.Scope;
 import io.fabricwise.diagnosis.loss.counts.Probes;
 import io.fabricwise.diagnosis.loss.tables.FlowClass;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
+import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.RecordedTables;
 import io.fabricwise.diagnosis.read.TableHistory;
 import io.fabricwise.diagnosis.trace.Trace;
@@ -18,10 +19,13 @@ import io.fabricwise.model.answer.TrafficChart;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.packet.Counts;
+import io.fabricwise.model.packet.IpProtocol;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.Decision;
 import io.fabricwise.rules.forwarding.Entry;
 import io.fabricwise.rules.forwarding.HeaderSpace;
+import io.fabricwise.rules.forwarding.Ports;
+import io.fabricwise.rules.forwarding.Protocols;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -30,6 +34,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -49,6 +54,9 @@ final class ProbeReach {
    * addresses meet this for two paths, six for four, and eight for eight.
    */
   private static final double MOST_LIKELY_MISSED = 0.001;
+
+  /** The prober takes turns over so many. */
+  private static final int SIZES = 3;
 
   private static final Value TRUE = new Value.Bool(true);
 
@@ -99,6 +107,20 @@ final class ProbeReach {
       if (from > to) {
         continue;
       }
+      List<String> entrances =
+          flow.src().switches().stream()
+              .filter(
+                  name ->
+                      path.during(from, to).stream()
+                          .anyMatch(phase -> phase.switches().contains(name)))
+              .toList();
+      if (entrances.size() > 1) {
+        unprobed.add(
+            new Answer.Unseen(
+                entrances,
+                "whether probes enter at each of the switches of " + flow.src().prefix(),
+                "ping from a host that uses each"));
+      }
       // A subnet has a gateway and ARP of its own.
       if (probes.headers().stream().noneMatch(flow.whole().headers()::overlaps)) {
         unprobed.add(
@@ -120,6 +142,8 @@ final class ProbeReach {
     long time = span.since();
     double worst = 0;
     Set<String> hashing = new TreeSet<>();
+    HashedMembers hashed = new HashedMembers(scope, span);
+    long sent = largestSent(scope, span);
     for (int traces = 0; time <= span.until(); traces++) {
       Set<Exit> probed = new HashSet<>();
       Map<Exit, Double> missed = new HashMap<>();
@@ -137,11 +161,13 @@ final class ProbeReach {
             flow.whole().headers().equals(flow.headers())
                 ? all
                 : ways(flow.tracer(read.at(time)).trace()));
-        HashOdds odds = new HashOdds(whole);
+        HashOdds odds = new HashOdds(whole, hashed.at(time, whole));
         hashing.addAll(odds.switches());
-        if (probes.byAddresses()) {
-          odds.ofMissing(probes.headers(), Exit::of)
-              .forEach((exit, chance) -> missed.merge(exit, chance, Math::min));
+        odds.ofMissing(probes, sent, Exit::of)
+            .forEach((exit, chance) -> missed.merge(exit, chance, Math::min));
+        List<Answer.Unseen> fragments = lostFragments(flow, whole);
+        if (!fragments.isEmpty()) {
+          return Ways.missing(fragments);
         }
         all.stream()
             .filter(way -> probes.headers().stream().anyMatch(way.part()::overlaps))
@@ -165,8 +191,8 @@ final class ProbeReach {
             List.of(
                 new Answer.Unseen(
                     List.of(unlikely.get().device()),
-                    "whether a probe is hashed to each of its next hops, since they are few for so many paths",
-                    "give the probes more addresses, or hash=ports if every switch hashes ports")));
+                    "whether a probe is hashed to each of its next hops, since they are few for so many paths, or it may not spread them evenly",
+                    "give the probes more addresses, or hash=ports if every switch hashes ports. At a low rate, ask about a longer window")));
       } else if (traces == MAX_TRACES) {
         return Ways.missing(
             List.of(
@@ -178,7 +204,7 @@ final class ProbeReach {
       for (Decision way : asked) {
         worst = Math.max(worst, missed.getOrDefault(Exit.of(way), 0.0));
       }
-      time = nextChange(scope, tables.values(), time);
+      time = Math.min(hashed.nextChange(time), nextChange(scope, tables.values(), time));
     }
     String that =
         "a probe was hashed to each next hop, "
@@ -191,6 +217,47 @@ final class ProbeReach {
     return new Ways(
         List.of(),
         hashing.isEmpty() ? List.of() : List.of(new Answer.Assumed(List.copyOf(hashing), that)));
+  }
+
+  /**
+   * How many probes of full size speak for a span. Only those test a path's MTU. A span of a moment
+   * gets what the rate gives in the few seconds by which any window may be pulled back.
+   */
+  private static long largestSent(Scope scope, Scope.Span span) {
+    List<TrafficChart.Span> seconds = scope.counts().spans(span.since(), span.until(), 1);
+    LongSummaryStatistics sent =
+        seconds.stream().mapToLong(TrafficChart.Span::sent).summaryStatistics();
+    return Math.max(
+            sent.getSum(),
+            Math.max(0, sent.getMax()) * Durations.PULL_BACK / Counts.INTERVAL_MICROS)
+        / SIZES;
+  }
+
+  /** To a flow table a fragment has no port, so it goes the way of the ports that no flow names. */
+  private static List<Answer.Unseen> lostFragments(FlowClass flow, Trace whole) {
+    if (!(flow.headers().ports() instanceof Ports.One)) {
+      return List.of();
+    }
+    Optional<HeaderSpace> datagrams =
+        flow.headers()
+            .withPorts(Ports.all())
+            .within(new Protocols.One(IpProtocol.UDP), Ports.all());
+    return whole.failing().stream()
+        .filter(lost -> lost.headers().ports() instanceof Ports.AllBut)
+        .filter(lost -> datagrams.filter(lost.headers()::overlaps).isPresent())
+        .filter(lost -> !lost.headers().overlaps(flow.headers()))
+        .filter(
+            lost ->
+                lost.last().matched().stream()
+                    .anyMatch(entry -> Value.of("flows").equals(entry.tuple().find("action"))))
+        .map(
+            lost ->
+                new Answer.Unseen(
+                    List.of(lost.last().device()),
+                    "whether UDP datagrams are fragmented, since its flows for a port do not match fragments, and those are lost",
+                    "ask with --protocol tcp if only that matters"))
+        .distinct()
+        .toList();
   }
 
   private static long nextChange(Scope scope, Collection<TableHistory> tables, long time) {

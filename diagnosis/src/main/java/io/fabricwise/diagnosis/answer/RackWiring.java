@@ -1,20 +1,26 @@
 package io.fabricwise.diagnosis.answer;
 
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import io.fabricwise.diagnosis.loss.tables.FlowClass;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Probe;
+import io.fabricwise.diagnosis.trace.Trace;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.packet.Outcome;
+import io.fabricwise.rules.forwarding.Decision;
 import io.fabricwise.rules.forwarding.Entry;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a switch's subnets say that a rack is wired otherwise than the inventory does. That matters
@@ -38,6 +44,14 @@ final class RackWiring {
                           .formatted(why),
                       "see whether probes are lost"))
           .ifPresent(doubts::add);
+      if (hasASoundEntrance(path, lost, time)) {
+        doubts.add(
+            new Answer.Unseen(
+                List.of(first),
+                "the loss itself, since the hosts of %s may use only another of their switches"
+                    .formatted(path.flow().src().prefix()),
+                "see whether it is a standby"));
+      }
     }
     String last = lost.last().device();
     if (endsInTheRacksSubnet(path.flow(), lost) && hasUnseenParts.test(last)) {
@@ -72,6 +86,25 @@ final class RackWiring {
                         .formatted(path.flow().src().prefix()),
                     "see whether its port to the rack is down"))
         .toList();
+  }
+
+  /** Whether the same packets all arrive if they enter at another of the source's switches. */
+  private static boolean hasASoundEntrance(PathHistory path, Branch lost, long time) {
+    if (path.flow().src().switches().size() == 1) {
+      return false;
+    }
+    Trace trace = path.flow().tracer(path.tablesAt(time)).trace();
+    Function<Trace.@Nullable Arrival, List<Decision>> ways =
+        at -> at == null ? List.of() : trace.ways().getOrDefault(at, List.of());
+    Traverser<Decision> onward = Traverser.forGraph(way -> ways.apply(Trace.Arrival.after(way)));
+    return trace.reached().starts().keySet().stream()
+        .filter(start -> !start.device().equals(lost.hops().getFirst().device()))
+        .anyMatch(
+            start ->
+                Streams.stream(onward.breadthFirst(ways.apply(start)))
+                    .filter(way -> way.outcome() != null && way.outcome() != Outcome.DELIVERED)
+                    .noneMatch(
+                        way -> way.part().fromAnyone().overlaps(lost.last().part().fromAnyone())));
   }
 
   private static boolean endsInTheRacksSubnet(FlowClass flow, Branch lost) {

@@ -1,7 +1,11 @@
 package io.fabricwise.diagnosis.answer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fabricwise.diagnosis.loss.Losses;
 import io.fabricwise.diagnosis.loss.Scope;
+import io.fabricwise.diagnosis.loss.tables.Leak;
+import io.fabricwise.diagnosis.loss.tables.Spell;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Known;
@@ -11,6 +15,7 @@ import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.CauseRelation;
 import io.fabricwise.model.answer.Loss;
 import io.fabricwise.model.answer.RootCause;
+import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Reason;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -38,7 +43,7 @@ final class UnseenCauses {
     long made = (joint ? times.max() : times.min()).orElseThrow();
     Instant began = loss.began();
     boolean late = began != null && made - Times.of(began) > Durations.PROMPT_SAVE;
-    if (!late && !joint) {
+    if (!late && !joint && began != null) {
       return Known.fully(List.of());
     }
     Scope scope = losses.scope();
@@ -48,6 +53,14 @@ final class UnseenCauses {
     }
     List<Answer.Unseen> unseen = new ArrayList<>();
     List<Lack> lacks = new ArrayList<>();
+    // The adapter that would have marked such a line has forgotten it in the restart that hides
+    // when the loss began.
+    if (began == null
+        && wasAlreadyLost(losses, made - Durations.PROMPT_SAVE - 1)
+        && wasAlreadyLost(losses, made - 1)) {
+      late = true;
+      lacks.add(Lack.of(caveats.unseen().getFirst().devices().getFirst(), Reason.UNRECORDED));
+    }
     if (late) {
       unseen.add(
           new Answer.Unseen(
@@ -68,5 +81,26 @@ final class UnseenCauses {
       }
     }
     return new Known<>(unseen, lacks);
+  }
+
+  /**
+   * Whether the records show that the fault's packets were lost in the same places at that time.
+   */
+  private static boolean wasAlreadyLost(Losses losses, long time) {
+    return losses.latest() instanceof Losses.Latest.Fault(Spell spell)
+        && spell.at(spell.moment(losses.span().until())).stream()
+            .allMatch(leak -> wasOpen(losses.scope(), leak, time));
+  }
+
+  private static boolean wasOpen(Scope scope, Leak leak, long time) {
+    String device = leak.site().device();
+    Coverage known = requireNonNull(scope.history().including(List.of(device), time).get(device));
+    return known.unseenDuring(time, time).isEmpty()
+        && known.began() < time
+        && leak.path().flow().tracerAt(scope.history(), time).trace().failing().stream()
+            .anyMatch(
+                lost ->
+                    lost.site().equals(leak.site())
+                        && lost.headers().equals(leak.branch().headers()));
   }
 }

@@ -36,7 +36,7 @@ public final class EntryFields {
           Relations.REJECTED, Set.of(Relations.PROTOCOL),
           Relations.FLOW, Set.of(Relations.ETHERNET_TO),
           Relations.LINK, Set.of(Relations.UNSEEN, "interface", "port", "speed"),
-          Relations.PORT_DOWN, Set.of("interface", "port"),
+          Relations.PORT_DOWN, Set.of("interface", "port", Relations.RECEIVES),
           Relations.ATTACHED, Set.of("interface", "port", Relations.RACK),
           Relations.RACK, Set.of("name", "pod", "port", "row", "site"),
           Relations.ATTACHMENT, Set.of("port"));

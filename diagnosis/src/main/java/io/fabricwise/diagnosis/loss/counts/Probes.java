@@ -43,6 +43,9 @@ public record Probes(
   /** Chance alone goes this many standard deviations beyond a share once in 30,000 intervals. */
   static final int DEVIATIONS = 4;
 
+  /** The prober takes turns over so many, each of which is another flow. */
+  public static final int SOURCE_PORTS = 64;
+
   /** So many take every way that any of them takes, since they use 64 source ports in turn. */
   static final long EVERY_WAY = 100;
 
@@ -81,6 +84,14 @@ public record Probes(
   /** The most of the probes that a leak can lose at some moment of {@code [from, to]}. */
   double mostLostTo(Leak leak, long from, long to) {
     return exposure(List.of(leak), from, to, false).share();
+  }
+
+  /** The most of very many probes that these leaks can lose together in {@code [from, to]}. */
+  double mostLostInTheLongRun(List<Leak> leaks, long from, long to) {
+    // Some sources have one port more than the others.
+    double ports =
+        (double) SOURCE_PORTS / headers.stream().map(HeaderSpace::src).distinct().count();
+    return Math.min(1, exposure(leaks, from, to, true).share() * Math.ceil(ports) / ports);
   }
 
   /** The most of so many probes that these leaks can lose together in {@code [from, to]}. */

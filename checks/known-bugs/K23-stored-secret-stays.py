@@ -3,6 +3,7 @@
 # Expected (P59, P161): no reader sees the secret. Got: the export still has it. Control: only today's adapter runs.
 # It needs $FABRICWISE_8018822.
 import os
+
 from clients_lib import *
 
 
@@ -11,8 +12,24 @@ def check():
     os.mkdir(files)
     with open(f"{files}/logins.conf", "w") as file:
         file.write("switch = Tr0ub4dor\n")
-    export = lambda: cluster.run("export", "--device", "config").stdout
-    adapter = lambda root: start([f"{root}/fabricwise", "adapter", "config", files, "--cluster", cluster.folder, "--mask-key", f"{WORK}/key"])
+
+    def export():
+        return cluster.run("export", "--device", "config").stdout
+
+    def adapter(root):
+        return start(
+            [
+                f"{root}/fabricwise",
+                "adapter",
+                "config",
+                files,
+                "--cluster",
+                cluster.folder,
+                "--mask-key",
+                f"{WORK}/key",
+            ]
+        )
+
     if not CONTROL:
         earlier = adapter(os.environ["FABRICWISE_8018822"])
         until(lambda: "logins.conf" in export(), 60, "the earlier release's reading")

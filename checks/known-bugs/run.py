@@ -18,7 +18,7 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 CHECKOUT = HERE.parents[1]
-LIMIT_SECONDS = 420
+USUAL_MINUTES = 7
 ID = r"\b[CKLNSTW]\d+\b"
 RELEASES = ["285e041", "8018822", "1c5b57d"]
 EXPECTED = "fails, as expected"
@@ -59,6 +59,8 @@ def environment(script: Path) -> dict[str, str]:
 def run(script: Path) -> tuple[str, str]:
     """Returns the outcome, and the last line that the script printed."""
     command = ["./fabricwise", "sim", "run"] if script.suffix == ".yaml" else []
+    stated = re.search(r"Takes up to (\d+) minutes", script.read_text())
+    minutes = int(stated[1]) if stated else USUAL_MINUTES
     with tempfile.TemporaryFile("w+", errors="replace") as output:
         process = subprocess.Popen(
             [*command, str(script)],
@@ -70,7 +72,7 @@ def run(script: Path) -> tuple[str, str]:
             start_new_session=True,
         )
         try:
-            outcome = OUTCOMES.get(process.wait(LIMIT_SECONDS), "NOT SET UP")
+            outcome = OUTCOMES.get(process.wait(60 * minutes), "NOT SET UP")
         except subprocess.TimeoutExpired:
             outcome = "TIMED OUT"
             # An interrupt lets it stop its cluster.

@@ -58,7 +58,9 @@ public final class LabProcess {
       }
       seen = whole;
     }
-    throw new IOException("the lab stopped: " + Files.readString(log).strip());
+    throw new IOException(
+        "the lab stopped with exit code %s: %s"
+            .formatted(process.exitValue(), Files.readString(log).strip()));
   }
 
   /** The arguments are the lab's class, the cluster's folder and the seed. */

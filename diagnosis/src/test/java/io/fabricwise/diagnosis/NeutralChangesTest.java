@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes a random history, or the question, in ways that must not matter. It needs no judge. */
 class NeutralChangesTest {
@@ -37,6 +38,20 @@ class NeutralChangesTest {
   @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
   void completeAnswersStayTheSame(long seed) {
     assertThat(differences(seed)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "K13", withExceptions = AssertionError.class)
+  void alsoIfTheWindowLeavesOutTheBeginningOfAnOlderOutage() {
+    FilterHistory history = new FilterHistory(9);
+
+    assertThat(gist(history, ask(history, "2", 35))).isEqualTo(gist(history, ask(history, "2", 5)));
+  }
+
+  @Test
+  @ExpectedToFail(value = "W946", withExceptions = AssertionError.class)
+  void alsoWhereASecondDenyTakesTheSamePackets() {
+    assertThat(LongStream.of(77_001_309, 77_001_402)).anySatisfy(this::completeAnswersStayTheSame);
   }
 
   /** {@code -Dhistories=N -Dfirst=SEED} prints each difference. */

@@ -176,7 +176,7 @@ record Choice(
     /** Whether the edit that began an outage opened the next ones' headers. No undo ends both. */
     private static boolean gaveItsPermitTo(Outage older, List<Outage> next) {
       long edited = older.from();
-      return !Incidents.unpermitted(older).isEmpty()
+      return Incidents.beganAsItsPermitMoved(older)
           && next.stream()
               .allMatch(
                   it ->

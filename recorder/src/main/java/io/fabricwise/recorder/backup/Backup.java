@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.backup;
 
+import com.google.common.collect.Lists;
 import static io.fabricwise.model.Checks.require;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -69,6 +70,7 @@ public final class Backup {
   private final Set<StreamKind> kinds;
   private final Progress progress;
   private final AtomicLong entriesCopied = new AtomicLong();
+  private List<Origin.Break> restores = List.of();
 
   /** A device's nodes are asked first, and then any, since its shard may have moved. */
   private record Sources(ClusterApi holders, ClusterApi any) {
@@ -97,7 +99,7 @@ public final class Backup {
     T run(int number) throws IOException, InterruptedException;
   }
 
-  /** Entries of other kinds are left out, and count as expired in a restored cluster. */
+  /** Entries of other kinds, but for {@link PacketsOfDrops}, are left out and count as expired. */
   public Backup(ClusterFolder cluster, Path folder, Set<StreamKind> kinds, Progress progress)
       throws IOException, InterruptedException {
     this.anyNode = ClusterApi.to(cluster).hedgingAfter(HEDGE_AFTER);
@@ -111,7 +113,7 @@ public final class Backup {
   public Summary take() throws IOException, InterruptedException {
     require(isVacant(folder), "%s is not an empty folder: give each backup its own", folder);
     Status status = completeStatus();
-    List<Origin.Break> restores = restores(status);
+    restores = restores(status);
     PrivateFiles.createFolders(folder);
     List<String> names = status.devices().stream().map(Status.Device::device).toList();
     List<List<Head>> heads = forEachDevice(names.size(), number -> heads(names.get(number)));
@@ -178,11 +180,13 @@ public final class Backup {
     return heads(sourcesOf(device), device);
   }
 
-  private static List<Head> heads(Sources sources, String device)
+  private List<Head> heads(Sources sources, String device)
       throws IOException, InterruptedException {
     Map<String, String> parameters = Map.of("device", device);
-    return Json.read(get(sources, "streams", parameters, () -> {}), BackupApi.Heads.class)
-        .streams();
+    List<Head> heads = Json.read(get(sources, "streams", parameters, () -> {}), BackupApi.Heads.class).streams();
+    // The manifest's restores say the same, and more exactly.
+    List<Head> rest = heads.stream().skip(1).toList();
+    return Head.withLostPast(device, rest, restores).equals(heads) ? rest : heads;
   }
 
   private Manifest.Device copy(String device, int number, List<Head> heads, long allEntries)
@@ -196,10 +200,11 @@ public final class Backup {
       for (int fruitless = 0; ; ) {
         try {
           long absent = Head.absentAmong(heads);
+          PacketsOfDrops drops = new PacketsOfDrops();
           for (Head head : heads) {
-            if (kinds.contains(head.kind())) {
+            if (kinds.contains(head.kind()) || (head.kind() == StreamKind.PACKETS && !drops.isEmpty())) {
               Sources sources = head.kind() == StreamKind.STATE ? ofState : sourcesOf(device);
-              copy(sources, device, head, absent, file, allEntries);
+              copy(sources, device, head, absent, drops, file, allEntries);
             }
           }
           break;
@@ -222,11 +227,13 @@ public final class Backup {
 
   /** Replicas are swept at different times, so a stream's pages must all be of one edition. */
   private void copy(
-      Sources sources, String device, Head head, long absent, FileChannel file, long allEntries)
+      Sources sources, String device, Head head, long absent, PacketsOfDrops drops, FileChannel file, long allEntries)
       throws IOException, InterruptedException {
     DataOutputStream out = new DataOutputStream(Channels.newOutputStream(file));
     long start = file.position();
     long edition = 0;
+    boolean whole = kinds.contains(head.kind());
+    PacketsOfDrops.Sieve sieve = drops.new Sieve(head);
     for (long seq = 1, attempt = 1; seq <= head.length(); ) {
       byte[] bytes = page(sources, device, head, seq);
       Page page = Page.decode(bytes);
@@ -237,8 +244,13 @@ public final class Backup {
       long next = Math.min(page.nextSeq(), head.length() + 1);
       if (seq == 1 || page.edition() == edition) {
         edition = page.edition();
-        out.writeInt(bytes.length);
-        out.write(bytes);
+        if (page.kind() == StreamKind.COUNTS && !kinds.contains(StreamKind.PACKETS)) {
+          drops.note(page);
+        }
+        for (byte[] kept : whole ? List.of(bytes) : Lists.transform(sieve.keptOf(page), Page::encode)) {
+          out.writeInt(kept.length);
+          out.write(kept);
+        }
       } else if (attempt++ < MOST_ATTEMPTS) {
         file.truncate(start);
         next = 1;
@@ -246,7 +258,7 @@ public final class Backup {
         throw new IOException(
             "cannot copy " + device + ": no node stays up for all of its changes");
       }
-      progress.update(Math.min(entriesCopied.addAndGet(next - seq), allEntries), allEntries);
+      progress.update(Math.min(entriesCopied.addAndGet(whole ? next - seq : 0), allEntries), allEntries);
       seq = next;
     }
   }

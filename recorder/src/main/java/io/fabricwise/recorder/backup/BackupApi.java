@@ -59,7 +59,7 @@ public final class BackupApi {
     refresh(device);
     List<Head> heads = headsHere(device);
     checkHeld(device);
-    return new Heads(heads);
+    return new Heads(Head.withLostPast(device, heads, restores().restores()));
   }
 
   private List<Head> headsHere(String device) {

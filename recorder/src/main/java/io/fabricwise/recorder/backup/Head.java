@@ -1,5 +1,8 @@
 package io.fabricwise.recorder.backup;
 
+import io.fabricwise.recorder.store.Origin;
+import java.util.stream.Stream;
+import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.recorder.store.Mark;
 import io.fabricwise.recorder.store.StreamLog;
@@ -12,6 +15,24 @@ record Head(long incarnation, StreamKind kind, long began, long length, Mark mar
     StreamLog.Confirmed confirmed = log.confirmed();
     return new Head(
         log.id().incarnation(), log.id().kind(), log.began(), confirmed.length(), confirmed.mark());
+  }
+
+  /**
+   * Opens a device's streams with an empty incarnation that ends where a restore's gap begins, if it
+   * has one. So a command that knows nothing of restores saves the gap too, as an export does.
+   */
+  static List<Head> withLostPast(String device, List<Head> heads, List<Origin.Break> restores) {
+    if (heads.isEmpty() || heads.getFirst().kind != StreamKind.STATE) {
+      return heads;
+    }
+    Head first = heads.getFirst();
+    Coverage.Life life = new Coverage.Life(first.incarnation, first.began, first.mark.time(), first.length);
+    Stream<Head> lost =
+        Origin.unknownBefore(restores, device, life).stream()
+            .limit(1)
+            .map(gap -> Math.max(1, gap.from() - 1))
+            .map(end -> new Head(first.incarnation - 1, StreamKind.STATE, end, 0, new Mark(0, end)));
+    return Stream.concat(lost, heads.stream()).toList();
   }
 
   /** One more than the incarnations that are absent between two others. Freeing one raises it. */

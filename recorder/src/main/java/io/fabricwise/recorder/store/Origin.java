@@ -3,6 +3,7 @@ package io.fabricwise.recorder.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -130,7 +131,10 @@ public record Origin(
 
   /** The earlier restores and this one, which a backup of this cluster must pass on. */
   public List<Break> breaks() {
-    SortedSet<String> held = new TreeSet<>(lengths.keySet());
+    return breaks(new TreeSet<>(lengths.keySet()));
+  }
+
+  private List<Break> breaks(SortedSet<String> held) {
     return Stream.concat(
             earlier.stream(), Stream.of(new Break(takenAt, restoredAt, leastIncarnation, held)))
         .toList();
@@ -146,25 +150,23 @@ public record Origin(
    * lost. For any other device, the space between two incarnations shows that.
    */
   public List<Coverage.Hole> unknownBefore(String device, Coverage.Life first) {
+    SortedSet<String> held = lengths.containsKey(device) ? ImmutableSortedSet.of(device) : ImmutableSortedSet.of();
+    return unknownBefore(breaks(held), device, first);
+  }
+
+  public static List<Coverage.Hole> unknownBefore(List<Break> restores, String device, Coverage.Life first) {
     if (first.incarnation() == 1) {
       return List.of();
     }
     // An agent is given one of these very numbers, and records only the present. A writer that
     // numbers its own, as by the clock, may have loaded any past.
-    boolean agent =
-        first.incarnation() == leastIncarnation
-            || earlier.stream().anyMatch(each -> first.incarnation() == each.leastIncarnation);
+    boolean agent = restores.stream().anyMatch(each -> first.incarnation() == each.leastIncarnation);
     RangeSet<Long> unknown = TreeRangeSet.create();
-    BiConsumer<Long, Long> add =
-        (taken, restored) -> {
-          long from = agent ? taken : 0;
-          unknown.add(Range.closedOpen(from, Math.max(from, Math.min(first.began(), restored))));
-        };
-    earlier.stream()
-        .filter(each -> !each.held.contains(device))
-        .forEach(each -> add.accept(each.takenAt, each.restoredAt));
-    if (!lengths.containsKey(device)) {
-      add.accept(takenAt, restoredAt);
+    for (Break each : restores) {
+      if (!each.held.contains(device)) {
+        long from = agent ? each.takenAt : 0;
+        unknown.add(Range.closedOpen(from, Math.max(from, Math.min(first.began(), each.restoredAt))));
+      }
     }
     return unknown.asRanges().stream()
         .map(gap -> new Coverage.Hole(gap.lowerEndpoint(), gap.upperEndpoint(), Reason.GAP))

@@ -72,6 +72,11 @@ public final class SweptCopies {
     return isWhole ? Optional.of(page) : Optional.empty();
   }
 
+  /** Leaves what is dated before a time to the other replicas, until this is called with 0. */
+  public void leaveToPeers(String device, long datedBefore) {
+    stateOf(device).forEach(stream -> stream.swept().outdatedBefore = datedBefore);
+  }
+
   public List<String> toCompare() {
     return registry.all().stream()
         .filter(stream -> stream.swept().needsComparing())

@@ -35,6 +35,9 @@ final class SweptFloor {
   /** Release 0.1.0 mixed copies without noting it. */
   private volatile boolean neverCompared;
 
+  /** The peers may have swept what is dated before this, in a sweep that this copy has missed. */
+  volatile long outdatedBefore;
+
   SweptFloor(Shelf shelf, int stream) {
     this.shelf = shelf;
     this.stream = stream;

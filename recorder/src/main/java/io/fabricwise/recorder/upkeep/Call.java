@@ -169,11 +169,13 @@ sealed interface Call<T> {
    * What these records cite, of the devices' records that are {@code atRisk}.
    *
    * @param withNeighbours also the versions that settle their citations by key
+   * @param deep also what those cite in turn, as far as the node holds them
    * @param respelled what {@link Roots} replied of their devices
    */
   record Causes(
       RecordSet of,
       boolean withNeighbours,
+      boolean deep,
       RecordSet respelled,
       Map<String, Risk> atRisk,
       Destinations destinations)

@@ -31,6 +31,9 @@ import org.slf4j.LoggerFactory;
 final class ChangeSweep {
   private static final Logger LOG = LoggerFactory.getLogger(ChangeSweep.class);
 
+  /** Beyond this a chain is followed by the nodes, though several may then read the same records. */
+  private static final int MOST_SHALLOW_ROUNDS = 8;
+
   private final Nodes nodes;
   private final ClusterHistory cluster;
   private final Placement placement;
@@ -183,15 +186,16 @@ final class ChangeSweep {
   private RecordSet spareCausesOf(RecordSet records) throws IOException, InterruptedException {
     RecordSet spared = new RecordSet();
     RecordSet nearby = new RecordSet();
+    int round = 0;
     for (RecordSet citing = records; citing.size() > 0; ) {
-      Call.Causes.Reply cited = causesOf(citing, true);
+      Call.Causes.Reply cited = causesOf(citing, true, ++round);
       nearby.addAll(cited.neighbours());
       citing = spare(cited.causes(), spared);
       citing.addAll(neighbours.take(cited.causes()));
     }
     for (RecordSet citing = spare(nearby, spared); citing.size() > 0; ) {
       neighbours.addAll(citing);
-      Call.Causes.Reply cited = causesOf(citing, false);
+      Call.Causes.Reply cited = causesOf(citing, false, ++round);
       cited.causes().addAll(cited.neighbours());
       citing = spare(cited.causes(), spared);
     }
@@ -240,7 +244,7 @@ final class ChangeSweep {
   }
 
   /** Their causes, as far as those would go. */
-  private Call.Causes.Reply causesOf(RecordSet records, boolean withNeighbours)
+  private Call.Causes.Reply causesOf(RecordSet records, boolean withNeighbours, int round)
       throws IOException, InterruptedException {
     Map<String, Risk> atRisk = new HashMap<>();
     for (RecordSet each : List.of(doomed, ended, neighbours)) {
@@ -261,7 +265,7 @@ final class ChangeSweep {
             devices ->
                 new Call.Causes(
                     records.of(devices),
-                    withNeighbours,
+                    withNeighbours, round > MOST_SHALLOW_ROUNDS,
                     respelled.of(devices),
                     atRisk,
                     destinations),

@@ -24,16 +24,17 @@ import org.jspecify.annotations.Nullable;
 final class CitationMark {
   private static final int CITATIONS_AT_ONCE = 256;
 
-  private final ClusterHistory cluster;
+  private final CertainReads history;
   private final Call.Causes call;
   private final Call.Causes.Reply reply = new Call.Causes.Reply(new RecordSet(), new RecordSet());
+  private RecordSet causes = new RecordSet();
 
   // Citations by key that have yet to be resolved.
   private final List<Map.Entry<Cause.ByKey, StateRecord>> withNeighbours = new ArrayList<>();
   private final List<Map.Entry<Cause.ByKey, StateRecord>> alone = new ArrayList<>();
 
-  CitationMark(ClusterHistory cluster, Call.Causes call) {
-    this.cluster = cluster;
+  CitationMark(CertainReads history, Call.Causes call) {
+    this.history = history;
     this.call = call;
   }
 
@@ -41,7 +42,7 @@ final class CitationMark {
     StateRecord citing = null;
     for (Cause cause : row.causes()) {
       if (cause instanceof RecordId id && isAtRisk(id)) {
-        reply.causes().add(id);
+        causes.add(id);
       } else if (cause instanceof Cause.ByKey key && isAtRisk(key, stream.device(), row.time())) {
         if (citing == null) {
           citing = row.decode(new RecordId(stream.device(), stream.incarnation(), seq));
@@ -56,8 +57,16 @@ final class CitationMark {
     }
   }
 
-  Call.Causes.Reply finish() throws IOException {
+  /** Those of the rows that were added since the last call. */
+  RecordSet takeCauses() throws IOException {
     resolveAll();
+    RecordSet taken = causes;
+    reply.causes().addAll(taken);
+    causes = new RecordSet();
+    return taken;
+  }
+
+  Call.Causes.Reply reply() {
     return reply;
   }
 
@@ -96,42 +105,17 @@ final class CitationMark {
     if (citations.isEmpty()) {
       return;
     }
-    CertainHistory history = new CertainHistory(cluster);
     CitedVersions cited = CitedVersions.of(history, citations);
-    if (history.unreadable != null) {
-      throw new IOException("cannot read what was cited of " + history.unreadable);
-    } else if (history.hasOverflowed && citations.size() > 1) {
+    boolean fitted = history.haveAllFitted();
+    if (!fitted && citations.size() > 1) {
       for (var half : Lists.partition(citations, Math.ceilDiv(citations.size(), 2))) {
         resolve(half, neighbours);
       }
-    } else if (history.hasOverflowed && cited.causes().isEmpty()) {
+    } else if (!fitted && cited.causes().isEmpty()) {
       throw new IOException(citations.getFirst().getKey() + " has too many versions to read");
     } else {
-      cited.causes().forEach(reply.causes()::add);
+      cited.causes().forEach(causes::add);
       cited.neighbours().forEach(neighbours);
-    }
-  }
-
-  /** The mark does not matter to these reads: a version that is still to come is not at risk. */
-  private static final class CertainHistory extends ForwardingHistory<ClusterHistory> {
-    @Nullable String unreadable;
-    boolean hasOverflowed;
-
-    CertainHistory(ClusterHistory cluster) {
-      super(cluster);
-    }
-
-    @Override
-    public <T> List<Result<T>> read(List<? extends Read<? extends T>> reads) {
-      List<Result<T>> results = history.readCertain(reads);
-      for (int i = 0; i < reads.size(); i++) {
-        if (results.get(i).hasOverflowed()) {
-          hasOverflowed = true;
-        } else if (!results.get(i).coverage().reachable()) {
-          unreadable = reads.get(i).device();
-        }
-      }
-      return results;
     }
   }
 }

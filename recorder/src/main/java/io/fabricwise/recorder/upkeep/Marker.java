@@ -29,7 +29,7 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** One node's share of a mark. It throws rather than leave out anything that it cannot read. */
 final class Marker {
-  private static final long REFRESH_MICROS = 10 * Times.SECOND;
+  static final long REFRESH_MICROS = 10 * Times.SECOND;
 
   private final Store store;
   private final Expiry expiry;
@@ -169,9 +169,15 @@ final class Marker {
   }
 
   Call.Causes.Reply causes(Call.Causes call) throws IOException {
-    CitationMark mark = new CitationMark(cluster, call);
-    scan(call.of(), stream -> (seq, row) -> mark.add(stream, seq, row));
-    Call.Causes.Reply reply = mark.finish();
+    CitationMark mark = new CitationMark(new CertainReads(store, streams, cluster), call);
+    RecordSet read = new RecordSet();
+    for (RecordSet next = call.of(); next.size() > 0; ) {
+      scan(next, stream -> (seq, row) -> mark.add(stream, seq, row));
+      read.addAll(next);
+      RecordSet cited = mark.takeCauses();
+      next = call.deep() ? unreadHere(cited, read) : new RecordSet();
+    }
+    Call.Causes.Reply reply = mark.reply();
     for (String device : call.respelled().devices()) {
       RespelledKeys keys = new RespelledKeys();
       scan(
@@ -185,6 +191,21 @@ final class Marker {
               });
     }
     return reply;
+  }
+
+  private RecordSet unreadHere(RecordSet records, RecordSet read) {
+    RecordSet unread = new RecordSet();
+    for (String device : records.devices()) {
+      for (StreamLog log : store.streamsOf(device)) {
+        if (log.id().kind() == StreamKind.STATE
+            && streams.holds(device)
+            && records.last(log.id()) <= log.confirmed().length()) {
+          unread.seqs(log.id()).or(records.seqs(log.id()));
+          unread.seqs(log.id()).andNot(read.seqs(log.id()));
+        }
+      }
+    }
+    return unread;
   }
 
   static StreamLog confirmedThrough(Store store, StreamId id, long seq) throws IOException {

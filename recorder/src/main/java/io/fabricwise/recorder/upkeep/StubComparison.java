@@ -58,15 +58,21 @@ final class StubComparison {
 
   /** For a node that has missed a sweep, or a part of one. */
   void takeOnAllStubs() throws IOException, InterruptedException {
+    List<String> all = store.history(streams::now).allDevices();
+    long old = streams.now() - ageing.agesOfChanges().ageMicros();
+    forEachShare(all, (devices, _) -> devices.forEach(device -> copies.leaveToPeers(device, old)));
     forEachShare(
-        store.history(streams::now).allDevices(),
+        all,
         (devices, peers) -> {
           List<Call.Stubs.Reply> replies = stubsOf(peers, devices);
           if (replies.isEmpty() && !peers.isEmpty()) {
             throw new IOException("no other replica of " + devices.getFirst() + " is up");
           }
           var _ = takeOn(replies, devices);
+          devices.forEach(device -> copies.leaveToPeers(device, 0));
         });
+    // The map may have changed meanwhile.
+    all.forEach(device -> copies.leaveToPeers(device, 0));
   }
 
   private interface Work {

@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.upkeep;
 
+import java.util.Map;
+import java.util.TreeMap;
 import io.fabricwise.recorder.query.ClusterHistory;
 import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.streams.Streams;
@@ -167,6 +169,7 @@ final class SweepMember {
       if (sweep > ledger.settled()) {
         // A sweep is released only when all that began it have carried out all its other orders.
         if (sweep != open) {
+          cluster.forgetRecords();
           comparison.takeOnAllStubs();
           cluster.forgetRecords();
         }
@@ -183,6 +186,7 @@ final class SweepMember {
   boolean hearPeers() throws IOException, InterruptedException {
     long settled = 0;
     long withholding = 0;
+    Map<Long, String> decisions = new TreeMap<>();
     for (String peer : nodes.up()) {
       Call.Progress.Reply reply;
       try {
@@ -193,9 +197,24 @@ final class SweepMember {
       remember(peer, reply.ages());
       settled = Math.max(settled, reply.settled());
       withholding = Math.max(withholding, reply.withholding());
+      if (reply.decided()) {
+        decisions.put(reply.withholding(), peer);
+      }
     }
     catchUpWith(settled);
+    String knowing = decisions.get(withholding);
+    if (knowing != null && withholding > progress().highest()) {
+      // Its removals may take an hour, and until then every replica may still have the records.
+      adopt(new SweepLedger.Held(withholding, true, nodes.ask(knowing, new Call.Decided(withholding))));
+    }
     return withholding > settled;
+  }
+
+  private synchronized void adopt(SweepLedger.Held decision) throws IOException {
+    if (decision.sweep() > progress().highest()) {
+      save(ledger.holding(decision));
+      show(decision);
+    }
   }
 
   private synchronized void remember(String peer, SweepPace ages) throws IOException {

@@ -1,5 +1,11 @@
 package io.fabricwise.recorder.node;
 
+import io.fabricwise.model.Op;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.codec.RecordJson;
+import io.fabricwise.model.Gaps;
+import io.fabricwise.model.RecordId;
 import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -101,6 +107,21 @@ class RestoredOriginTest {
         .containsExactly(first.takenAt());
     // Earlier releases would take the file for damage, so the label has to keep them out.
     assertThat(target.dataDir(C).resolve("FORMAT")).content().doesNotContain("store 4", "store 5");
+  }
+
+  @Test
+  void aCommandThatKnowsNothingOfRestoresIsGivenTheirGapsAsAnIncarnation() throws Exception {
+    try (SupervisedCluster cluster = new SupervisedCluster(target)) {
+      Origin origin = cluster.store(A).origin().orElseThrow();
+      RecordId id = new RecordId("new", origin.leastIncarnation(), 1);
+      StateRecord first = new StateRecord(id, cluster.streams(A).now(), Op.RESTATED, Gaps.RESTATED, "", List.of(), null);
+      cluster.record(A, Json.write(RecordJson.toJson(first)));
+
+      JsonNode streams = Json.tree(cluster.ask(A).get("backup/streams", Map.of("device", "new")).join()).get("streams");
+
+      assertThat(streams.findValues("incarnation")).extracting(JsonNode::asLong).containsExactly(id.incarnation() - 1, id.incarnation());
+      assertThat(streams.at("/0/mark/time").asLong()).isEqualTo(origin.takenAt() - 1);
+    }
   }
 
   @Test

@@ -89,8 +89,7 @@ class MarkerTest {
     citing.add(new RecordId("tor", 1, 1));
     Call.Causes call =
         new Call.Causes(
-            citing,
-            true,
+            citing, true, false,
             new RecordSet(),
             Map.of("app", new Call.Causes.Risk(CUTOFF, Map.of(2L, 9L))),
             Destinations.ANY);
@@ -113,7 +112,7 @@ class MarkerTest {
         marker(EnumSet.allOf(StreamKind.class))
             .causes(
                 new Call.Causes(
-                    citing, true, new RecordSet(), Map.of("app", all), Destinations.ANY))
+                    citing, true, false, new RecordSet(), Map.of("app", all), Destinations.ANY))
             .neighbours();
 
     assertThat(cited.streams().keySet())
@@ -139,8 +138,7 @@ class MarkerTest {
     citing.add(new RecordId("tor", 1, 1));
     Call.Causes call =
         new Call.Causes(
-            citing,
-            true,
+            citing, true, false,
             new RecordSet(),
             Map.of("app", new Call.Causes.Risk(CUTOFF, Map.of(1L, 50L))),
             Destinations.ANY);

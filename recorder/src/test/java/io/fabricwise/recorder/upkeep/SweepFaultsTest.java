@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.upkeep;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -117,6 +118,43 @@ class SweepFaultsTest {
     bringBack(rig.node("c"), Fault.KILL);
 
     assertThat(look(rig.node("c"), version(1))).isEqualTo(Seen.EXPIRED);
+  }
+
+  @Test
+  void aNodeThatMissedASweepLeavesOldRecordsToItsPeersWhileItCatchesUp() throws Exception {
+    SweepRig.Node away = rig.node("c");
+    beginStory("away");
+    away.up = false;
+    rig.sweep();
+    away.up = true;
+    List<Seen> meanwhile = new ArrayList<>();
+    away.onItsCalls =
+        (_, call) -> {
+          if (call instanceof Call.Stubs) {
+            meanwhile.add(look(away, version(1)));
+          }
+        };
+
+    rig.hearPeers();
+
+    assertThat(meanwhile).isNotEmpty().doesNotContain(Seen.SHOWN);
+    assertThat(look(away, version(VERSIONS))).isEqualTo(Seen.SHOWN);
+  }
+
+  @Test
+  void oneThatReturnsDuringTheRemovalTakesOnTheDecision() throws Exception {
+    rig.node("c").up = false;
+
+    sweepUntil(
+        Call.Sweep.class,
+        "b",
+        (_, _) -> {
+          rig.node("c").up = true;
+          var _ = rig.node("c").member.hearPeers();
+          citeAndLook();
+        });
+
+    recover();
   }
 
   @Test

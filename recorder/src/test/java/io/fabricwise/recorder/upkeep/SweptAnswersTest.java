@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.upkeep;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -140,6 +142,23 @@ class SweptAnswersTest {
     RecordId entry = add("tor", 100.7, Op.DERIVE, route(dst, "deny"), cause);
 
     assertThat(explain(swept, entry).complete()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLongChainOfCausesIsKeptInAFewCalls(boolean byKey) throws Exception {
+    RecordId last = add("app", 0, Op.DERIVE, route("10.0.2.0/24", "isp-0"));
+    for (int turn = 1; turn < 1_000; turn++) {
+      Tuple route = route("10.0.2.0/24", "isp-" + turn);
+      last = add("app", turn, Op.DERIVE, route, byKey ? new Cause.ByKey("app", route.key()) : last);
+    }
+    AtomicInteger calls = new AtomicInteger();
+    swept.node("swept").onItsCalls = (_, _) -> calls.incrementAndGet();
+
+    markAndSweep();
+
+    assertThat(keptOf("app")).isEqualTo(1_000);
+    assertThat(calls).hasValueLessThan(50);
   }
 
   @Test

@@ -51,7 +51,7 @@ public final class RecordJson {
 
   public static Progress progress(JsonNode line) {
     require(!line.hasNonNull("seq"), "a progress line takes no seq");
-    only(line, Set.of("device", "incarnation", "time", "op", "seq"));
+    only(line, Set.of("device", "incarnation", "time", "op", "seq", "without"));
     long time = Times.parse(text(line, "time"));
     require(time > 0, "a time must be after 1970");
     return new Progress(

@@ -165,7 +165,9 @@ public record Origin(
     for (Break each : restores) {
       if (!each.held.contains(device)) {
         long from = agent ? each.takenAt : 0;
-        unknown.add(Range.closedOpen(from, Math.max(from, Math.min(first.began(), each.restoredAt))));
+        // Every device that an agent ever adds has such a number, so it shows no earlier life.
+        long to = agent ? Math.min(first.began(), each.restoredAt) : first.began();
+        unknown.add(Range.closedOpen(from, Math.max(from, to)));
       }
     }
     return unknown.asRanges().stream()

@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.upkeep;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import static io.fabricwise.model.Checks.require;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
@@ -247,7 +248,8 @@ sealed interface Call<T> {
   }
 
   record Restored() implements Call<Restored.Reply> {
-    record Reply(@Nullable Origin origin) {}
+    /** {@code hasOwnRecords} only without an origin, and an earlier release cannot read that reply. */
+    record Reply(@Nullable Origin origin, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasOwnRecords) {}
 
     @Override
     public Class<Restored.Reply> replyType() {

@@ -40,6 +40,13 @@ final class OriginCheck {
     return settled ? Times.SECOND : 50 * Times.MILLISECOND;
   }
 
+  Call.Restored.Reply reply() {
+    // Asked first: a host that was left out learns the origin before it copies anything.
+    boolean hasRecords = !store.history(streams::now).allDevices().isEmpty();
+    Origin own = store.origin().orElse(null);
+    return new Call.Restored.Reply(own, hasRecords && own == null);
+  }
+
   void step() throws IOException, InterruptedException {
     if (common == null) {
       common = store.origin().orElse(null);
@@ -67,17 +74,22 @@ final class OriginCheck {
   }
 
   private void hear(String peer) throws InterruptedException {
-    Origin theirs;
+    Call.Restored.Reply reply;
     try {
-      theirs = nodes.ask(peer, new Call.Restored()).origin();
+      reply = nodes.ask(peer, new Call.Restored());
     } catch (IOException downOrOlder) {
       return;
     }
+    Origin theirs = reply.origin();
     if (common == null) {
       common = (theirs != null && theirs.agreed()) ? theirs : null;
     } else if (theirs != null && theirs.backup().equals(common.backup())) {
       withSameBackup.add(peer);
       common = common.with(theirs);
+    } else if (reply.hasOwnRecords() && !common.agreed()) {
+      stop(
+          "%s was restored into a cluster that already has data, on %s. Empty its data folder, and the other nodes will refill it"
+              .formatted(streams.self(), peer));
     } else if (theirs == null || common.agreed()) {
       notRestored.add(peer);
     } else {
@@ -103,10 +115,11 @@ final class OriginCheck {
   }
 
   private void refuse(String reason) {
+    stop(reason + ". Stop all the nodes, empty their data folders, and restore one backup on every host");
+  }
+
+  private void stop(String message) {
     refused = true;
-    onFailure.accept(
-        new BadInputException(
-            reason
-                + ". Stop all the nodes, empty their data folders, and restore one backup on every host"));
+    onFailure.accept(new BadInputException(message));
   }
 }

@@ -45,7 +45,10 @@ final class SweepMember {
     this.ageing = ageing;
     marker = new Marker(store, streams, cluster);
     comparison = new StubComparison(store, streams, nodes, marker, ageing);
-    ledger = SweepLedger.read(data, !store.recovered().isEmpty());
+    ledger = SweepLedger.read(data, store.wasUpgraded() || !store.recovered().isEmpty());
+    if (store.wasUpgraded()) {
+      ledger.write(data);
+    }
     show(ledger.held());
   }
 

@@ -369,6 +369,7 @@ class BackupTest {
 
       assertThat(unknown.apply("loaded", old)).contains(Reason.GAP);
       assertThat(unknown.apply("by-clock", old)).contains(Reason.GAP);
+      assertThat(unknown.apply("loaded", now.minusNanos(1_000))).contains(Reason.GAP);
       assertThat(unknown.apply("loaded", now)).isEmpty();
       assertThat(unknown.apply("agent", takenAt)).contains(Reason.GAP);
       assertThat(unknown.apply("agent", old)).isEmpty();
@@ -505,6 +506,19 @@ class BackupTest {
     new Restore(shared.resolve("all"), (_, _) -> {}).into(target, List.of(A));
 
     assertRefused(target, "have not been restored");
+  }
+
+  @Test
+  void norDoesOneThatWasRestoredIntoAClusterWithData() throws Exception {
+    ClusterFolder target = LocalCluster.create(directory, 3);
+    try (SupervisedCluster cluster = new SupervisedCluster(target)) {
+      begin(cluster, "app-1", 1);
+      cluster.stop(A);
+      cluster.wipe(A);
+    }
+    new Restore(shared.resolve("all"), (_, _) -> {}).into(target, List.of(A));
+
+    assertRefused(target, "already has data");
   }
 
   private static void assertRefused(ClusterFolder target, String reason) throws Exception {

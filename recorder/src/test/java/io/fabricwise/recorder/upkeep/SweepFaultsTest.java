@@ -186,13 +186,14 @@ class SweepFaultsTest {
 
   @Test
   void upgradedNodesWaitForOneThatTheyHaveNotHeardSince() throws Exception {
-    beginStory("upgraded");
     rig.node("c").up = false;
     for (SweepRig.Node node : rig.up()) {
       Files.delete(node.data.resolve("sweeps.json"));
-      node.start();
+      Files.writeString(node.data.resolve("FORMAT"), "fabricwise store 5\n");
+      bringBack(node, Fault.KILL);
     }
     rig.hearPeers();
+    beginStory("upgraded");
     assertThatThrownBy(rig::sweep).hasMessageContaining("c is down, and may still run an older");
 
     rig.node("c").up = true;

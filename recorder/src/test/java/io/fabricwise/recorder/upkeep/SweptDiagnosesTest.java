@@ -68,7 +68,6 @@ class SweptDiagnosesTest {
         rig.sweep();
         for (int i = 0; i < questions.size(); i++) {
           Answer after = why.apply(questions.get(i));
-          System.out.println("STAT " + before.get(i).complete() + after.complete() + after.verdict() + " x"); //DBG
           if (after.complete()) {
             assertThat(gist(after)).as("%s, swept to minute %s", questions.get(i), minute).isEqualTo(gist(before.get(i)));
           }

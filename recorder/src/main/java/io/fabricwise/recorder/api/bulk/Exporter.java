@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.api.bulk;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import static io.fabricwise.model.Checks.require;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -57,6 +58,7 @@ public final class Exporter {
   private boolean overtaken;
   private Forgotten forgot = Forgotten.NOTHING;
   private @Nullable Reason lacking;
+  private @Nullable Coverage counts;
 
   private Exporter(ClusterHistory history, boolean namesExpired, long began) {
     this.history = history;
@@ -124,19 +126,47 @@ public final class Exporter {
           lacking = Reason.UNREACHABLE;
           return null;
         }
+        if (seq == 1
+            && some.getFirst() instanceof Lookup.Found<StateRecord>(StateRecord opening)
+            && !Expired.standsIn(opening)) {
+          addBeginning(from.device(), life, opening.time());
+        }
         some.forEach(this::add);
         seq += some.size();
       }
       endRun();
       // A progress line after a missing record would vouch for it.
       if (life.completeThrough() > 0 && lacking == null && (namesExpired || !expired)) {
-        lines.add(
-            RecordJson.toJson(
-                new RecordJson.Progress(
-                    from.device(), life.incarnation(), life.completeThrough())));
+        addProgress(from.device(), life);
       }
     }
     return null;
+  }
+
+  /** Without this line a copy's incarnation would begin with whatever comes {@code next}. */
+  private void addBeginning(String device, Coverage.Life life, long next) {
+    if (namesExpired && lacking == null && life.began() < Math.min(next, life.completeThrough())) {
+      lines.add(RecordJson.toJson(new RecordJson.Progress(device, life.incarnation(), life.began())));
+    }
+  }
+
+  private void addProgress(String device, Coverage.Life life) {
+    if (life.lastSeq() == 0) {
+      addBeginning(device, life, Long.MAX_VALUE);
+    }
+    if (counts == null) {
+      counts = namesExpired ? UnexportedCounts.of(history, device) : Coverage.NOTHING;
+    }
+    ObjectNode line =
+        RecordJson.toJson(new RecordJson.Progress(device, life.incarnation(), life.completeThrough()));
+    if (UnexportedCounts.include(counts, life.incarnation())) {
+      UnexportedCounts.nameIn(line);
+    }
+    if (counts.reachable()) {
+      lines.add(line);
+    } else {
+      lacking = Reason.UNREACHABLE;
+    }
   }
 
   /**

@@ -144,9 +144,10 @@ public final class RecordLoader {
         nextSeqs.put(batch.stream(), batch.nextSeq());
         bytes += entry.length + record.device().length();
       }
-      case Line.Mark(RecordJson.Progress progress) -> {
+      case Line.Mark(RecordJson.Progress progress, boolean withoutCounts) -> {
         StreamId stream = streamOf(progress);
-        if (passes(guard.check(stream, progress.time(), number), number)) {
+        if (passes(guard.check(stream, progress.time(), number), number)
+ && (!withoutCounts || recordsUnexportedCounts(progress, number))) {
           long nextSeq = requireNonNull(nextSeqs.get(stream));
           batch(stream, nextSeq, _ -> true).mark(number, progress.time());
           if (numbered.contains(stream)) {
@@ -154,6 +155,15 @@ public final class RecordLoader {
           }
         }
       }
+    }
+    return refusal == null;
+  }
+
+  private boolean recordsUnexportedCounts(RecordJson.Progress progress, long line) {
+    flush();
+    if (refusal == null) {
+      UnexportedCounts.record(streams, history, progress)
+          .ifPresent(why -> refuse(line, why.getMessage(), why.getWhy() != Refusal.Why.WHY_BUSY));
     }
     return refusal == null;
   }
@@ -182,7 +192,7 @@ public final class RecordLoader {
         seen.add(record.id().stream());
       } else if (line instanceof Line.Absent(Expired run)) {
         seen.add(run.first().stream());
-      } else if (line instanceof Line.Mark(RecordJson.Progress progress)
+      } else if (line instanceof Line.Mark(RecordJson.Progress progress, boolean _)
           && !nextSeqs.containsKey(streamOf(progress))
           && seen.add(streamOf(progress))) {
         unknown.add(streamOf(progress));
@@ -411,7 +421,7 @@ public final class RecordLoader {
   }
 
   /** Not with {@code join}: a node that is stopping never replies, and interrupts instead. */
-  private static <T> T await(Future<T> reply) {
+  static <T> T await(Future<T> reply) {
     try {
       return reply.get();
     } catch (InterruptedException e) {

@@ -1,0 +1,15 @@
+# K4: a node that was away during a sweep showed causes that had expired
+
+**Found by** a model reading the manual.
+
+**How it showed.** It kept its copy whole until the next sweep, which by default is days later.
+
+**Cause.** Nothing told it that it had missed one.
+
+**Fix.** It asks its peers as soon as it has started, and then every second. If they are still removing, it takes on their decision. If they have finished, it leaves old records to them until it has their stubs.
+
+**Tests.** `SweepFaultsTest.aNodeThatMissedASweepLeavesOldRecordsToItsPeersWhileItCatchesUp` and `oneThatReturnsDuringTheRemovalTakesOnTheDecision`.
+
+**Cost.** See [the decision](../decisions/fenced-and-saved-sweeps.md).
+
+**What failed, and what is left.** It can still show one in the moment before it has asked. The other two parts of K4 are unchanged: budgets take packets and counts before their age, and a node that is short of streams frees old gaps. The only other course there is to stop recording.

@@ -1,0 +1,15 @@
+# W707: `backup --no-packets` changed the answers of `why`
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** Two denies shared a counter. After a restore, a complete and confirmed answer was incomplete.
+
+**Cause.** The diagnosis had learned to divide a counter by its packets, and the backup still left them all out.
+
+**Fix.** It keeps a device's blocks of the seconds in which its counts show drops (`PacketsOfDrops`). The others become holes, which read as `expired`. Beyond 128 stretches the shortest pauses are kept too, since a stream may have only 256 holes.
+
+**Tests.** `BackupWithoutPacketsTest`.
+
+**Cost.** The packets of every device that has drops are read, and a switch that drops in every second keeps them all.
+
+**What failed, and what is left.** Rewriting blocks with only their drops was rejected on paper: ids would change, and lists would be complete without the delivered packets. `SomeHeaders` reads delivered packets during a silent loss, which no single device's counts show. Those are still left out, and such an answer about one port or host becomes incomplete.

@@ -1,12 +1,12 @@
 package io.fabricwise.recorder.backup;
 
-import com.google.common.collect.Lists;
 import static io.fabricwise.model.Checks.require;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Lists;
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.access.PrivateFiles;
@@ -183,7 +183,8 @@ public final class Backup {
   private List<Head> heads(Sources sources, String device)
       throws IOException, InterruptedException {
     Map<String, String> parameters = Map.of("device", device);
-    List<Head> heads = Json.read(get(sources, "streams", parameters, () -> {}), BackupApi.Heads.class).streams();
+    List<Head> heads =
+        Json.read(get(sources, "streams", parameters, () -> {}), BackupApi.Heads.class).streams();
     // The manifest's restores say the same, and more exactly.
     List<Head> rest = heads.stream().skip(1).toList();
     return Head.withLostPast(device, rest, restores).equals(heads) ? rest : heads;
@@ -202,7 +203,8 @@ public final class Backup {
           long absent = Head.absentAmong(heads);
           PacketsOfDrops drops = new PacketsOfDrops();
           for (Head head : heads) {
-            if (kinds.contains(head.kind()) || (head.kind() == StreamKind.PACKETS && !drops.isEmpty())) {
+            if (kinds.contains(head.kind())
+                || (head.kind() == StreamKind.PACKETS && !drops.isEmpty())) {
               Sources sources = head.kind() == StreamKind.STATE ? ofState : sourcesOf(device);
               copy(sources, device, head, absent, drops, file, allEntries);
             }
@@ -227,7 +229,13 @@ public final class Backup {
 
   /** Replicas are swept at different times, so a stream's pages must all be of one edition. */
   private void copy(
-      Sources sources, String device, Head head, long absent, PacketsOfDrops drops, FileChannel file, long allEntries)
+      Sources sources,
+      String device,
+      Head head,
+      long absent,
+      PacketsOfDrops drops,
+      FileChannel file,
+      long allEntries)
       throws IOException, InterruptedException {
     DataOutputStream out = new DataOutputStream(Channels.newOutputStream(file));
     long start = file.position();
@@ -247,7 +255,8 @@ public final class Backup {
         if (page.kind() == StreamKind.COUNTS && !kinds.contains(StreamKind.PACKETS)) {
           drops.note(page);
         }
-        for (byte[] kept : whole ? List.of(bytes) : Lists.transform(sieve.keptOf(page), Page::encode)) {
+        for (byte[] kept :
+            whole ? List.of(bytes) : Lists.transform(sieve.keptOf(page), Page::encode)) {
           out.writeInt(kept.length);
           out.write(kept);
         }
@@ -258,7 +267,8 @@ public final class Backup {
         throw new IOException(
             "cannot copy " + device + ": no node stays up for all of its changes");
       }
-      progress.update(Math.min(entriesCopied.addAndGet(whole ? next - seq : 0), allEntries), allEntries);
+      progress.update(
+          Math.min(entriesCopied.addAndGet(whole ? next - seq : 0), allEntries), allEntries);
       seq = next;
     }
   }

@@ -1,13 +1,13 @@
 package io.fabricwise.recorder.backup;
 
-import io.fabricwise.recorder.store.Origin;
-import java.util.stream.Stream;
-import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.history.Coverage;
 import io.fabricwise.recorder.store.Mark;
+import io.fabricwise.recorder.store.Origin;
 import io.fabricwise.recorder.store.StreamLog;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.stream.Stream;
 
 /** How far one of a device's streams is confirmed. */
 record Head(long incarnation, StreamKind kind, long began, long length, Mark mark) {
@@ -18,20 +18,22 @@ record Head(long incarnation, StreamKind kind, long began, long length, Mark mar
   }
 
   /**
-   * Opens a device's streams with an empty incarnation that ends where a restore's gap begins, if it
-   * has one. So a command that knows nothing of restores saves the gap too, as an export does.
+   * Opens a device's streams with an empty incarnation that ends where a restore's gap begins, if
+   * it has one. So a command that knows nothing of restores saves the gap too, as an export does.
    */
   static List<Head> withLostPast(String device, List<Head> heads, List<Origin.Break> restores) {
     if (heads.isEmpty() || heads.getFirst().kind != StreamKind.STATE) {
       return heads;
     }
     Head first = heads.getFirst();
-    Coverage.Life life = new Coverage.Life(first.incarnation, first.began, first.mark.time(), first.length);
+    Coverage.Life life =
+        new Coverage.Life(first.incarnation, first.began, first.mark.time(), first.length);
     Stream<Head> lost =
         Origin.unknownBefore(restores, device, life).stream()
             .limit(1)
             .map(gap -> Math.max(1, gap.from() - 1))
-            .map(end -> new Head(first.incarnation - 1, StreamKind.STATE, end, 0, new Mark(0, end)));
+            .map(
+                end -> new Head(first.incarnation - 1, StreamKind.STATE, end, 0, new Mark(0, end)));
     return Stream.concat(lost, heads.stream()).toList();
   }
 

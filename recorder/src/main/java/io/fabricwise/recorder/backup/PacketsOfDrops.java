@@ -1,18 +1,18 @@
 package io.fabricwise.recorder.backup;
 
-import io.fabricwise.model.codec.CountsBlock;
-import java.util.Comparator;
-import io.fabricwise.model.StreamKind;
-import io.fabricwise.model.packet.Counts;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.google.protobuf.ByteString;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.codec.BlockHeader;
+import io.fabricwise.model.codec.CountsBlock;
+import io.fabricwise.model.packet.Counts;
 import io.fabricwise.model.packet.Outcome;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import com.google.common.collect.Range;
 import org.jspecify.annotations.Nullable;
-import io.fabricwise.model.codec.BlockHeader;
-import com.google.common.collect.RangeSet;
 
 /**
  * Picks the blocks of one device's packets that a diagnosis reads to tell whose drops are whose:

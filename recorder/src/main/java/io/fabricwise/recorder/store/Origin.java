@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -150,17 +149,20 @@ public record Origin(
    * lost. For any other device, the space between two incarnations shows that.
    */
   public List<Coverage.Hole> unknownBefore(String device, Coverage.Life first) {
-    SortedSet<String> held = lengths.containsKey(device) ? ImmutableSortedSet.of(device) : ImmutableSortedSet.of();
+    SortedSet<String> held =
+        lengths.containsKey(device) ? ImmutableSortedSet.of(device) : ImmutableSortedSet.of();
     return unknownBefore(breaks(held), device, first);
   }
 
-  public static List<Coverage.Hole> unknownBefore(List<Break> restores, String device, Coverage.Life first) {
+  public static List<Coverage.Hole> unknownBefore(
+      List<Break> restores, String device, Coverage.Life first) {
     if (first.incarnation() == 1) {
       return List.of();
     }
     // An agent is given one of these very numbers, and records only the present. A writer that
     // numbers its own, as by the clock, may have loaded any past.
-    boolean agent = restores.stream().anyMatch(each -> first.incarnation() == each.leastIncarnation);
+    boolean agent =
+        restores.stream().anyMatch(each -> first.incarnation() == each.leastIncarnation);
     RangeSet<Long> unknown = TreeRangeSet.create();
     for (Break each : restores) {
       if (!each.held.contains(device)) {

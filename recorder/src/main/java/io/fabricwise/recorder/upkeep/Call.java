@@ -1,8 +1,8 @@
 package io.fabricwise.recorder.upkeep;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import static io.fabricwise.model.Checks.require;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.fabricwise.model.StreamId;
@@ -248,8 +248,12 @@ sealed interface Call<T> {
   }
 
   record Restored() implements Call<Restored.Reply> {
-    /** {@code hasOwnRecords} only without an origin, and an earlier release cannot read that reply. */
-    record Reply(@Nullable Origin origin, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasOwnRecords) {}
+    /**
+     * {@code hasOwnRecords} only without an origin, and an earlier release cannot read that reply.
+     */
+    record Reply(
+        @Nullable Origin origin,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasOwnRecords) {}
 
     @Override
     public Class<Restored.Reply> replyType() {

@@ -1,23 +1,23 @@
 package io.fabricwise.recorder.upkeep;
 
-import java.util.Map;
 import io.fabricwise.model.StreamKind;
-import io.fabricwise.model.history.Read;
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
-import io.fabricwise.recorder.store.LocalHistory;
-import io.fabricwise.recorder.query.ClusterHistory;
-import java.io.UncheckedIOException;
-import io.fabricwise.recorder.store.Store;
-import java.util.Set;
-import io.fabricwise.recorder.store.Allowance;
 import io.fabricwise.model.history.ForwardingHistory;
-import java.util.ArrayList;
-import java.io.IOException;
-import java.util.List;
-import java.util.Iterator;
+import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Result;
+import io.fabricwise.recorder.query.ClusterHistory;
+import io.fabricwise.recorder.store.Allowance;
+import io.fabricwise.recorder.store.LocalHistory;
+import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.streams.Streams;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The history as one call of a mark reads it: from replicas that lack nothing that was acknowledged
@@ -87,7 +87,9 @@ final class CertainReads extends ForwardingHistory<ClusterHistory> {
     }
   }
 
-  /** Whether all the reads since the last call fitted into memory. Throws if one failed otherwise. */
+  /**
+   * Whether all the reads since the last call fitted into memory. Throws if one failed otherwise.
+   */
   boolean haveAllFitted() throws IOException {
     if (unreadable != null) {
       throw new IOException("cannot read what was cited of " + unreadable);

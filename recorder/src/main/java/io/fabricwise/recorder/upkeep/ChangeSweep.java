@@ -31,7 +31,9 @@ import org.slf4j.LoggerFactory;
 final class ChangeSweep {
   private static final Logger LOG = LoggerFactory.getLogger(ChangeSweep.class);
 
-  /** Beyond this a chain is followed by the nodes, though several may then read the same records. */
+  /**
+   * Beyond this a chain is followed by the nodes, though several may then read the same records.
+   */
   private static final int MOST_SHALLOW_ROUNDS = 8;
 
   private final Nodes nodes;
@@ -265,7 +267,8 @@ final class ChangeSweep {
             devices ->
                 new Call.Causes(
                     records.of(devices),
-                    withNeighbours, round > MOST_SHALLOW_ROUNDS,
+                    withNeighbours,
+                    round > MOST_SHALLOW_ROUNDS,
                     respelled.of(devices),
                     atRisk,
                     destinations),

@@ -8,17 +8,12 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.history.Forgotten;
-import io.fabricwise.model.history.ForwardingHistory;
-import io.fabricwise.model.history.Read;
-import io.fabricwise.model.history.Result;
-import io.fabricwise.recorder.query.ClusterHistory;
 import io.fabricwise.recorder.store.block.Row;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Gathers what some records cite, of those that a sweep would remove. For one call. */
 final class CitationMark {

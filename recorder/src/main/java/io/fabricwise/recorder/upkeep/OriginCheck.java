@@ -115,7 +115,9 @@ final class OriginCheck {
   }
 
   private void refuse(String reason) {
-    stop(reason + ". Stop all the nodes, empty their data folders, and restore one backup on every host");
+    stop(
+        reason
+            + ". Stop all the nodes, empty their data folders, and restore one backup on every host");
   }
 
   private void stop(String message) {

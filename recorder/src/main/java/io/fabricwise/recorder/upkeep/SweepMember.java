@@ -1,12 +1,12 @@
 package io.fabricwise.recorder.upkeep;
 
-import java.util.Map;
-import java.util.TreeMap;
 import io.fabricwise.recorder.query.ClusterHistory;
 import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.streams.Streams;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -208,7 +208,9 @@ final class SweepMember {
     String knowing = decisions.get(withholding);
     if (knowing != null && withholding > progress().highest()) {
       // Its removals may take an hour, and until then every replica may still have the records.
-      adopt(new SweepLedger.Held(withholding, true, nodes.ask(knowing, new Call.Decided(withholding))));
+      adopt(
+          new SweepLedger.Held(
+              withholding, true, nodes.ask(knowing, new Call.Decided(withholding))));
     }
     return withholding > settled;
   }

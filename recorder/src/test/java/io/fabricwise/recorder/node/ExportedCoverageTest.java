@@ -1,48 +1,49 @@
 package io.fabricwise.recorder.node;
 
-import io.fabricwise.client.local.LocalCluster;
-import java.util.Map;
-import java.util.stream.Collectors;
-import io.fabricwise.model.codec.RecordJson;
-import io.fabricwise.wire.Batch;
-import io.fabricwise.recorder.streams.simulation.Batches;
-import io.fabricwise.model.history.Reason;
-import org.junit.jupiter.api.BeforeAll;
-import io.fabricwise.model.Gaps;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import io.fabricwise.wire.Kind;
-import io.fabricwise.model.codec.Json;
-import io.fabricwise.model.api.ExportPage;
-import io.fabricwise.model.Times;
-import io.fabricwise.model.history.Coverage;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import io.fabricwise.model.StreamKind;
-import io.fabricwise.model.RecordId;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.List;
-import java.time.Instant;
-import io.fabricwise.model.Op;
-import io.fabricwise.model.StateRecord;
-import java.util.EnumSet;
 import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.client.local.LocalCluster;
+import io.fabricwise.model.Gaps;
+import io.fabricwise.model.Op;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.api.ExportPage;
+import io.fabricwise.model.codec.Json;
+import io.fabricwise.model.codec.RecordJson;
+import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.Reason;
+import io.fabricwise.recorder.streams.simulation.Batches;
+import io.fabricwise.wire.Batch;
+import io.fabricwise.wire.Kind;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A copy from exports vouches for what its source did, and for nothing that exports leave out. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
 class ExportedCoverageTest {
   private static final String A = "recorder-0";
-  private static final long START = (Times.of(Instant.now()) / Times.SECOND - 600) * Times.SECOND;
+  private final long start = (Times.of(Instant.now()) / Times.SECOND - 600) * Times.SECOND;
 
   @TempDir static Path directory;
   private static SupervisedCluster source;
   private static SupervisedCluster copy;
 
   @BeforeAll
-  static void start() throws Exception {
+  static void startClusters() throws Exception {
     source = new SupervisedCluster(LocalCluster.create(directory.resolve("source"), 1));
     copy = new SupervisedCluster(LocalCluster.create(directory.resolve("copy"), 3));
   }
@@ -59,8 +60,15 @@ class ExportedCoverageTest {
       source.record(A, restated("tor", run, 100 * run) + progress("tor", run, 100 * run + 50));
       Batch counts =
           Batches.batch("tor", 1, Batches.countsBlock(at(100 * run)))
-              .setIncarnation(run).setKind(Kind.KIND_COUNTS).setBegan(at(100 * run)).build();
-      eventually().until(() -> source.streams(A).append(Batches.frame(List.of(counts))).join().getRefusalsCount() == 0);
+              .setIncarnation(run)
+              .setKind(Kind.KIND_COUNTS)
+              .setBegan(at(100 * run))
+              .build();
+      eventually()
+          .until(
+              () ->
+                  source.streams(A).append(Batches.frame(List.of(counts))).join().getRefusalsCount()
+                      == 0);
     }
     copy.record(A, export(source, "tor"));
     source.record(A, progress("tor", 2, 280));
@@ -73,7 +81,8 @@ class ExportedCoverageTest {
     copy.startAll();
 
     assertThat(export(copy, "tor")).isEqualTo(lines);
-    assertThat(coverage(copy, "tor", StreamKind.COUNTS).unknownDuring(at(270), at(280))).contains(Reason.EXPIRED);
+    assertThat(coverage(copy, "tor", StreamKind.COUNTS).unknownDuring(at(270), at(280)))
+        .contains(Reason.EXPIRED);
     assertThat(coverage(source, "tor", StreamKind.COUNTS).expiredBefore()).isZero();
   }
 
@@ -86,32 +95,42 @@ class ExportedCoverageTest {
     copy.record(A, export(source, "quiet"));
 
     assertThat(export(copy, "quiet")).isEqualTo(export(source, "quiet"));
-    assertThat(coverage(copy, "quiet", StreamKind.STATE)).isEqualTo(coverage(source, "quiet", StreamKind.STATE));
+    assertThat(coverage(copy, "quiet", StreamKind.STATE))
+        .isEqualTo(coverage(source, "quiet", StreamKind.STATE));
   }
 
   private static Coverage coverage(SupervisedCluster cluster, String device, StreamKind kind) {
     Set<StreamKind> all = EnumSet.allOf(StreamKind.class);
-    eventually().until(() -> cluster.streams(A).refresh(List.of(device), all, Times.MINUTE).join().isEmpty());
+    eventually()
+        .until(
+            () -> cluster.streams(A).refresh(List.of(device), all, Times.MINUTE).join().isEmpty());
     return cluster.store(A).history(() -> 0).coverage(device, kind);
   }
 
   private static String export(SupervisedCluster cluster, String device) {
     Map<String, String> asked = Map.of("device", device, "expired", "name");
     ExportPage page =
-        eventually().until(() -> Json.read(cluster.ask(A).get("export", asked).join(), ExportPage.class), each -> each.incomplete() == null);
+        eventually()
+            .until(
+                () -> Json.read(cluster.ask(A).get("export", asked).join(), ExportPage.class),
+                each -> each.incomplete() == null);
     return page.lines().stream().map(line -> Json.write(line) + "\n").collect(Collectors.joining());
   }
 
-  private static String restated(String device, long incarnation, int second) {
+  private String restated(String device, long incarnation, int second) {
     RecordId id = new RecordId(device, incarnation, 1);
-    return Json.write(RecordJson.toJson(new StateRecord(id, at(second), Op.RESTATED, Gaps.RESTATED, "", List.of(), null))) + "\n";
+    return Json.write(
+            RecordJson.toJson(
+                new StateRecord(id, at(second), Op.RESTATED, Gaps.RESTATED, "", List.of(), null)))
+        + "\n";
   }
 
-  private static String progress(String device, long incarnation, int second) {
-    return Json.write(RecordJson.toJson(new RecordJson.Progress(device, incarnation, at(second)))) + "\n";
+  private String progress(String device, long incarnation, int second) {
+    return Json.write(RecordJson.toJson(new RecordJson.Progress(device, incarnation, at(second))))
+        + "\n";
   }
 
-  private static long at(int second) {
-    return START + second * Times.SECOND;
+  private long at(int second) {
+    return start + second * Times.SECOND;
   }
 }

@@ -1,22 +1,22 @@
 package io.fabricwise.recorder.node;
 
-import io.fabricwise.model.Op;
-import com.fasterxml.jackson.databind.JsonNode;
-import io.fabricwise.model.StateRecord;
-import io.fabricwise.model.codec.RecordJson;
-import io.fabricwise.model.Gaps;
-import io.fabricwise.model.RecordId;
 import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.local.LocalCluster;
+import io.fabricwise.model.Gaps;
+import io.fabricwise.model.Op;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.codec.Json;
+import io.fabricwise.model.codec.RecordJson;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.recorder.backup.Backup;
 import io.fabricwise.recorder.backup.Restore;
@@ -114,12 +114,18 @@ class RestoredOriginTest {
     try (SupervisedCluster cluster = new SupervisedCluster(target)) {
       Origin origin = cluster.store(A).origin().orElseThrow();
       RecordId id = new RecordId("new", origin.leastIncarnation(), 1);
-      StateRecord first = new StateRecord(id, cluster.streams(A).now(), Op.RESTATED, Gaps.RESTATED, "", List.of(), null);
+      StateRecord first =
+          new StateRecord(
+              id, cluster.streams(A).now(), Op.RESTATED, Gaps.RESTATED, "", List.of(), null);
       cluster.record(A, Json.write(RecordJson.toJson(first)));
 
-      JsonNode streams = Json.tree(cluster.ask(A).get("backup/streams", Map.of("device", "new")).join()).get("streams");
+      JsonNode streams =
+          Json.tree(cluster.ask(A).get("backup/streams", Map.of("device", "new")).join())
+              .get("streams");
 
-      assertThat(streams.findValues("incarnation")).extracting(JsonNode::asLong).containsExactly(id.incarnation() - 1, id.incarnation());
+      assertThat(streams.findValues("incarnation"))
+          .extracting(JsonNode::asLong)
+          .containsExactly(id.incarnation() - 1, id.incarnation());
       assertThat(streams.at("/0/mark/time").asLong()).isEqualTo(origin.takenAt() - 1);
     }
   }

@@ -89,7 +89,9 @@ class MarkerTest {
     citing.add(new RecordId("tor", 1, 1));
     Call.Causes call =
         new Call.Causes(
-            citing, true, false,
+            citing,
+            true,
+            false,
             new RecordSet(),
             Map.of("app", new Call.Causes.Risk(CUTOFF, Map.of(2L, 9L))),
             Destinations.ANY);
@@ -138,7 +140,9 @@ class MarkerTest {
     citing.add(new RecordId("tor", 1, 1));
     Call.Causes call =
         new Call.Causes(
-            citing, true, false,
+            citing,
+            true,
+            false,
             new RecordSet(),
             Map.of("app", new Call.Causes.Risk(CUTOFF, Map.of(1L, 50L))),
             Destinations.ANY);

@@ -1,9 +1,9 @@
 package io.fabricwise.recorder.api.bulk;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import static io.fabricwise.model.Checks.require;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.fabricwise.model.Expired;
@@ -146,7 +146,8 @@ public final class Exporter {
   /** Without this line a copy's incarnation would begin with whatever comes {@code next}. */
   private void addBeginning(String device, Coverage.Life life, long next) {
     if (namesExpired && lacking == null && life.began() < Math.min(next, life.completeThrough())) {
-      lines.add(RecordJson.toJson(new RecordJson.Progress(device, life.incarnation(), life.began())));
+      lines.add(
+          RecordJson.toJson(new RecordJson.Progress(device, life.incarnation(), life.began())));
     }
   }
 
@@ -158,7 +159,8 @@ public final class Exporter {
       counts = namesExpired ? UnexportedCounts.of(history, device) : Coverage.NOTHING;
     }
     ObjectNode line =
-        RecordJson.toJson(new RecordJson.Progress(device, life.incarnation(), life.completeThrough()));
+        RecordJson.toJson(
+            new RecordJson.Progress(device, life.incarnation(), life.completeThrough()));
     if (UnexportedCounts.include(counts, life.incarnation())) {
       UnexportedCounts.nameIn(line);
     }

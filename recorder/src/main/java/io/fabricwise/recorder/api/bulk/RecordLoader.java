@@ -147,7 +147,7 @@ public final class RecordLoader {
       case Line.Mark(RecordJson.Progress progress, boolean withoutCounts) -> {
         StreamId stream = streamOf(progress);
         if (passes(guard.check(stream, progress.time(), number), number)
- && (!withoutCounts || recordsUnexportedCounts(progress, number))) {
+            && (!withoutCounts || recordsUnexportedCounts(progress, number))) {
           long nextSeq = requireNonNull(nextSeqs.get(stream));
           batch(stream, nextSeq, _ -> true).mark(number, progress.time());
           if (numbered.contains(stream)) {

@@ -1,22 +1,24 @@
 package io.fabricwise.recorder.api.bulk;
 
-import io.fabricwise.wire.Batch;
-import io.fabricwise.model.codec.RecordCodec;
-import io.fabricwise.wire.Kind;
-import io.fabricwise.model.StreamKind;
-import io.fabricwise.model.packet.RackPair;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.fabricwise.recorder.store.Mark;
-import java.util.List;
-import io.fabricwise.recorder.query.ClusterHistory;
-import io.fabricwise.model.codec.RecordJson;
-import io.fabricwise.model.history.Read;
-import io.fabricwise.wire.Frame;
-import io.fabricwise.wire.FrameReply;
-import io.fabricwise.model.history.Coverage;
-import com.fasterxml.jackson.databind.JsonNode;
 import static io.fabricwise.model.Checks.require;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.codec.RecordCodec;
+import io.fabricwise.model.codec.RecordJson;
+import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.Read;
+import io.fabricwise.model.packet.RackPair;
+import io.fabricwise.recorder.query.ClusterHistory;
+import io.fabricwise.recorder.store.Mark;
 import io.fabricwise.recorder.streams.Streams;
+import io.fabricwise.wire.Batch;
+import io.fabricwise.wire.Frame;
+import io.fabricwise.wire.Kind;
+import io.fabricwise.wire.Refusal;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * An export holds no counts, and a switch that keeps none is judged by its tables alone. So a
@@ -28,7 +30,10 @@ final class UnexportedCounts {
   private UnexportedCounts() {}
 
   static Coverage of(ClusterHistory history, String device) {
-    return history.readCertain(List.of(new Read.Traffic(device, new RackPair(0, 0), 0, 0))).getFirst().coverage();
+    return history
+        .readCertain(List.of(new Read.Traffic(device, new RackPair(0, 0), 0, 0)))
+        .getFirst()
+        .coverage();
   }
 
   static boolean include(Coverage counts, long incarnation) {
@@ -48,12 +53,15 @@ final class UnexportedCounts {
   }
 
   /** Comes before the line's mark. */
-  static Optional<Refusal> record(Streams streams, ClusterHistory history, RecordJson.Progress progress) {
+  static Optional<Refusal> record(
+      Streams streams, ClusterHistory history, RecordJson.Progress progress) {
     Coverage counts = of(history, progress.device());
     if (!counts.reachable()) {
       String message = "too few replicas of " + progress.device() + " answer";
-      return Optional.of(Refusal.newBuilder().setWhy(Refusal.Why.WHY_BUSY).setMessage(message).build());
-    } else if (include(counts, progress.incarnation()) || progress.time() < counts.expiredBefore()) {
+      return Optional.of(
+          Refusal.newBuilder().setWhy(Refusal.Why.WHY_BUSY).setMessage(message).build());
+    } else if (include(counts, progress.incarnation())
+        || progress.time() < counts.expiredBefore()) {
       return Optional.empty();
     }
     Batch.Builder batch =

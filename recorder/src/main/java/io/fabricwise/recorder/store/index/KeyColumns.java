@@ -45,8 +45,11 @@ final class KeyColumns {
     src = fields.indexOf("src");
     dst = fields.indexOf("dst");
     matchesDst = !wide && Relations.isMatchEntry(shape);
-    matchesSrc =
-        matchesDst && (relationName.equals(Relations.ACL) || relationName.equals(Relations.FLOW));
+    matchesSrc = matchesDst && matchesSources(relationName);
+  }
+
+  static boolean matchesSources(String relation) {
+    return relation.equals(Relations.ACL) || relation.equals(Relations.FLOW);
   }
 
   /** Moves the cursor, which is on {@code bytes}, past a tuple's shape. */

@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.store.index;
 
+import io.fabricwise.model.Spelling;
 import io.fabricwise.model.codec.Wire;
 import io.fabricwise.recorder.store.block.Compression;
 import io.fabricwise.recorder.store.shelf.Key;
@@ -11,10 +12,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The sorted postings of a span of rows: one column after another, cut into pages. This is the
@@ -24,6 +28,8 @@ final class Run implements Shelf.Cached {
   static final int PAGE_POSTINGS = 512;
 
   private static final LongList EVERY_POSTING = LongList.of(0, Long.MAX_VALUE - 1);
+  private static final LongList EVERY_PREFIX =
+      LongList.of(Terms.V4 << Terms.OFFSET_BITS, Long.MAX_VALUE - 1);
 
   record Page(long[] postings) implements Shelf.Cached {
     /** Steps between codes, and then steps between offsets. A step drops its low zero bits. */
@@ -78,6 +84,11 @@ final class Run implements Shelf.Cached {
   private final long[] prefixLengths;
   private final long[] fences;
 
+  /** False if release 0.1.0 may have made it, which gave an entry's missing address no postings. */
+  private final boolean addressed;
+
+  private final Map<String, RoaringBitmap> unaddressed = new ConcurrentHashMap<>(0);
+
   Run(Shelf shelf, RunId id, byte[] header) {
     this.shelf = shelf;
     this.id = id;
@@ -92,6 +103,7 @@ final class Run implements Shelf.Cached {
       prefixLengths[i] = in.unsigned();
     }
     Arrays.setAll(fences, _ -> in.unsigned());
+    addressed = in.remaining() > 0;
   }
 
   @Override
@@ -152,6 +164,34 @@ final class Run implements Shelf.Cached {
     }
     Arrays.sort(offsets.elements(), 0, offsets.size());
     report(offsets, found);
+  }
+
+  /** Gives the entries of a switch's table that may match any address, and no probe would find. */
+  void findUnaddressed(String relation, LongConsumer found) {
+    if (!addressed && !Spelling.addressesOf(relation).isEmpty()) {
+      for (int offset : unaddressed.computeIfAbsent(relation, this::lackingAnAddress)) {
+        found.accept(id.firstSeq() + offset);
+      }
+    }
+  }
+
+  private RoaringBitmap lackingAnAddress(String relation) {
+    RoaringBitmap rows = new RoaringBitmap();
+    findAll(Terms.column(relation, Terms.NO_FIELD), seq -> rows.add((int) (seq - id.firstSeq())));
+    RoaringBitmap sound = withAPrefixIn(Terms.column(relation, "dst"));
+    if (KeyColumns.matchesSources(relation)) {
+      sound.and(withAPrefixIn(Terms.column(relation, "src")));
+    }
+    return RoaringBitmap.andNot(rows, sound);
+  }
+
+  private RoaringBitmap withAPrefixIn(int columnId) {
+    RoaringBitmap offsets = new RoaringBitmap();
+    int column = Arrays.binarySearch(columns, columnId);
+    if (column >= 0) {
+      scan(new Search(column, EVERY_PREFIX, 0), offsets::add);
+    }
+    return offsets;
   }
 
   private void report(IntArrayList offsets, LongConsumer found) {
@@ -248,7 +288,7 @@ final class Run implements Shelf.Cached {
         writer.addColumn(column, postings);
       }
     }
-    writer.finish();
+    writer.finish(runs.stream().allMatch(run -> run.addressed));
   }
 
   private void copyColumn(int columnId, long offsetShift, LongArrayList into) {

@@ -47,7 +47,8 @@ final class RunWriter {
     postings = 0;
   }
 
-  void finish() {
+  /** {@code addressed} if every entry without an address has the postings of every address. */
+  void finish(boolean addressed) {
     if (postings > 0) {
       writePage();
     }
@@ -56,6 +57,9 @@ final class RunWriter {
     header.unsigned(pages);
     header.raw(columns.toBytes(), 0, columns.size());
     header.raw(fences.toBytes(), 0, fences.size());
+    if (addressed) {
+      header.unsigned(1);
+    }
     shelf.put(id.header(), header.toBytes());
   }
 }

@@ -21,7 +21,7 @@ final class Terms {
   static final int OFFSET_BITS = 22;
 
   private static final int FIELD_BITS = 10;
-  private static final long V4 = 1L << 38;
+  static final long V4 = 1L << 38;
   private static final long V6 = 2L << 38;
   private static final int LENGTH_BITS = 6;
 

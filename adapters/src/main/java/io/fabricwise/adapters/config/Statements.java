@@ -89,9 +89,9 @@ final class Statements {
     List<Said> come = new ArrayList<>();
     for (Edit edit : edits.values()) {
       String file = edit.file();
-      List<Shown> now =
-          masking.read(file, lines(edit), strays.contains(file) ? Dialect.LINES : dialect);
       List<Shown> before = files.getOrDefault(file, List.of());
+      Dialect own = strays.contains(file) ? Dialect.LINES : dialect;
+      List<Shown> now = Masking.asRecorded(before, masking.read(file, lines(edit), own));
       files.compute(file, (_, _) -> edit.content() == null ? null : now);
       for (LineDiff.Step step : LineDiff.between(only(true, before), only(true, now))) {
         steps.add(
@@ -233,9 +233,7 @@ final class Statements {
       LOG.warn("{} is binary or UTF-16, so it is left out until it is saved as UTF-8", edit.file());
       return List.of();
     }
-    return edit.content() == null
-        ? List.of()
-        : decode(edit.content()).replace("\uFEFF", "").lines().toList();
+    return edit.content() == null ? List.of() : Outline.lines(decode(edit.content()));
   }
 
   /** A byte that is not UTF-8 keeps its value beside the mark, so that its edit is a change. */

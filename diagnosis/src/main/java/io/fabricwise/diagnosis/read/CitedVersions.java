@@ -28,7 +28,7 @@ public record CitedVersions(List<RecordId> causes, List<RecordId> neighbours) {
   /** How long before a citation a version may have ended, and still bear on it. */
   public static final long REACH_MICROS = Durations.CLOCK_SKEW;
 
-  /** A key that changes without a pause would keep thousands of versions for each citation. */
+  /** A key that changes without a pause has thousands of versions near each citation. */
   private static final int MOST_NEIGHBOURS = 256;
 
   /**
@@ -45,11 +45,25 @@ public record CitedVersions(List<RecordId> causes, List<RecordId> neighbours) {
       plain.add(
           Map.entry(new Citation((Cause.ByKey) Spellings.plain(each.getKey()), citing), citing));
     }
-    return new CitedVersions(causes(plain, spellings, once), neighbours(plain, spellings, once));
+    List<Map.Entry<Citation, StateRecord>> calm = withoutBusyKeys(plain, once);
+    List<RecordId> causes = causes(calm, spellings);
+    once.<StateRecord>read(Lists.transform(plain, each -> each.getKey().withinTheInstant()))
+        .forEach(result -> result.items().forEach(version -> causes.add(version.id())));
+    return new CitedVersions(causes, neighbours(calm, spellings, once));
+  }
+
+  /** Those left out keep only the clocks' version, and so are in doubt after the sweep. */
+  private static List<Map.Entry<Citation, StateRecord>> withoutBusyKeys(
+      List<Map.Entry<Citation, StateRecord>> citations, ReadsOnce once) {
+    once.readIfFew(
+        citations.stream().map(Map.Entry::getKey).filter(each -> !each.own()).map(NearbyEdits::around).distinct().toList());
+    return citations.stream()
+        .filter(each -> each.getKey().own() || once.results.containsKey(NearbyEdits.around(each.getKey())))
+        .toList();
   }
 
   private static List<RecordId> causes(
-      List<Map.Entry<Citation, StateRecord>> citations, History plain, History stored) {
+      List<Map.Entry<Citation, StateRecord>> citations, History plain) {
     List<RecordId> causes = new ArrayList<>();
     Ancestry ancestry = new Ancestry(plain);
     ancestry.settle(citations);
@@ -59,9 +73,6 @@ public record CitedVersions(List<RecordId> causes, List<RecordId> neighbours) {
         causes.add(cause.id());
       }
     }
-    stored
-        .<StateRecord>read(Lists.transform(citations, each -> each.getKey().withinTheInstant()))
-        .forEach(result -> result.items().forEach(version -> causes.add(version.id())));
     return causes;
   }
 
@@ -99,6 +110,17 @@ public record CitedVersions(List<RecordId> causes, List<RecordId> neighbours) {
 
     ReadsOnce(History history) {
       super(history);
+    }
+
+    void readIfFew(List<Read.Select> selects) {
+      Iterator<Result<StateRecord>> found =
+          history.<StateRecord>read(Lists.transform(selects, select -> new Read.Latest(select, MOST_NEIGHBOURS + 1))).iterator();
+      for (Read.Select select : selects) {
+        Result<StateRecord> latest = found.next();
+        if (latest.items().size() <= MOST_NEIGHBOURS) {
+          results.put(select, latest);
+        }
+      }
     }
 
     @Override

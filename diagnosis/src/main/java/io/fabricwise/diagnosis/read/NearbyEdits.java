@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.read;
 
+import io.fabricwise.model.history.Forgotten;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.StateRecord;
@@ -86,7 +87,8 @@ public final class NearbyEdits {
 
   /** Nothing tells a key's first version from the first that a sweep has left. */
   private boolean mayLackEarlierEdits() {
-    return Math.max(0, citation.time() - SKEW) < coverage.expiredBefore() && beginsNearby();
+    return Math.max(0, citation.time() - SKEW) < coverage.expiredBefore() && beginsNearby()
+ && !Forgotten.sparesEveryVersion(citation.cause().key().relation(), edits.getFirst().source());
   }
 
   private boolean beginsNearby() {
@@ -119,7 +121,12 @@ public final class NearbyEdits {
     StateRecord first = edits.getFirst();
     long incarnation = first.id().incarnation();
     List<StateRecord> entry = changes(read.apply(effects(citing)), citing.tuple().key());
-    return inOrder(citing, entry).isEmpty()
+    // An entry may be written twice for one edit, so its later changes alone show nothing.
+    boolean lags =
+        inOrder(citing, entry).isEmpty()
+            && !fits(citing, first, List.of())
+            && entry.stream().anyMatch(later -> later.time() > citing.time() && fits(later, first, List.of()));
+    return lags
         || read.apply(wholePast()).items().stream()
             .filter(each -> each.tuple().key().equals(citation.cause().key()))
             .anyMatch(each -> each.time() < first.time() && each.id().incarnation() == incarnation)
@@ -379,19 +386,15 @@ public final class NearbyEdits {
 
   /** Whether a field of this version has the entry's value, and another in all the others. */
   private static boolean fits(StateRecord citing, StateRecord version, List<StateRecord> all) {
-    List<Map<String, Value>> others =
-        all.stream()
-            .filter(other -> other.op().adds() && !other.equals(version))
-            .map(other -> other.tuple().valueFields())
-            .toList();
     return citing.op().adds()
         && version.op().adds()
         && version.tuple().valueFields().entrySet().stream()
             .filter(field -> has(citing.tuple(), field.getKey(), field.getValue()))
             .anyMatch(
                 field ->
-                    others.stream()
-                        .map(other -> other.get(field.getKey()))
+                    all.stream()
+                        .filter(other -> other.op().adds() && !other.equals(version))
+                        .map(other -> other.tuple().valueFields().get(field.getKey()))
                         .allMatch(value -> value != null && !value.equals(field.getValue())));
   }
 

@@ -76,12 +76,12 @@ final class ChangeSweep {
     this.nodes = nodes;
     this.cluster = cluster;
     this.placement = placement;
-    this.sound = sound;
     SweepTerm first = new SweepTerm(nodes, sound, placement);
     term = first.finishOpenSweep() ? new SweepTerm(nodes, sound, placement) : first;
     if (term.finishOpenSweep()) {
       throw new IOException("the last sweep cannot be ended");
     }
+    this.sound = term.sound();
   }
 
   /**

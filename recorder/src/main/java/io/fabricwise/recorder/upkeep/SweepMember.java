@@ -1,5 +1,9 @@
 package io.fabricwise.recorder.upkeep;
 
+import io.fabricwise.recorder.store.shelf.ShelfException;
+import java.util.concurrent.CancellationException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import io.fabricwise.recorder.query.ClusterHistory;
 import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.streams.Streams;
@@ -17,8 +21,12 @@ import org.jspecify.annotations.Nullable;
  * withholds is on disk before it replies, and stays withheld until the removals are on disk too. A
  * node that has missed any part of a sweep takes on its peers' stubs before it lets go, or joins
  * another.
+ *
+ * <p>One whose disk takes nothing goes on in memory. If it restarts, it has missed those sweeps.
  */
 final class SweepMember {
+  private static final Logger LOG = LoggerFactory.getLogger(SweepMember.class);
+
   private final Path data;
   private final Store store;
   private final Nodes nodes;
@@ -28,12 +36,20 @@ final class SweepMember {
   private final StubComparison comparison;
   private final Object catchingUp = new Object();
 
+  // Guarded by catchingUp.
+  private long retryAtNanos = System.nanoTime();
+
   // Written under this.
   private volatile SweepLedger ledger;
   private volatile long open;
 
+  /** The last sweep of which this node has carried out every removal. */
+  private volatile long carriedOut;
+
   // Guarded by this.
   private SweepLedger.Going proposed = SweepLedger.Going.nothing();
+  private boolean ledgerUnsaved;
+  private boolean stubsUnsaved;
 
   SweepMember(
       Path data, Store store, Streams streams, Nodes nodes, ClusterHistory cluster, Ageing ageing)
@@ -47,8 +63,9 @@ final class SweepMember {
     comparison = new StubComparison(store, streams, nodes, marker, ageing);
     ledger = SweepLedger.read(data, store.wasUpgraded() || !store.recovered().isEmpty());
     if (store.wasUpgraded()) {
-      ledger.write(data);
+      save(ledger);
     }
+    noteOlderNodes();
     show(ledger.held());
   }
 
@@ -80,7 +97,11 @@ final class SweepMember {
   }
 
   private Call.Progress.Reply begin(Call.Begin call) throws IOException, InterruptedException {
-    catchUpWith(call.settled());
+    try {
+      catchUpWith(call.settled());
+    } catch (IOException | ShelfException failure) {
+      LOG.debug("This node only withholds in this sweep, as its reply shows", failure);
+    }
     synchronized (this) {
       if (call.sweep() < progress().highest()) {
         throw new IOException("a later sweep has begun");
@@ -116,7 +137,10 @@ final class SweepMember {
       case Call.Sweep call -> {
         return ageing.sweep(call.records(), call.taken());
       }
-      case Call.Uncited call -> ageing.freeUncited(call.records());
+      case Call.Uncited call -> {
+        ageing.freeUncited(call.records());
+        carriedOut = call.sweep();
+      }
       case Call.Swept _ -> {
         cluster.forgetRecords();
         ageing.sweepIsOver();
@@ -143,19 +167,42 @@ final class SweepMember {
     show(ledger.held());
   }
 
-  private void settle(long sweep) throws IOException, InterruptedException {
-    store.expiry().saveSweeps();
-    synchronized (this) {
-      save(ledger.settling(sweep));
-      if (ledger.held() == null) {
-        show(null);
-      }
+  private synchronized void settle(long sweep) {
+    stubsUnsaved = true;
+    save(ledger.settling(sweep));
+    if (ledger.held() == null) {
+      show(null);
     }
   }
 
-  private synchronized void save(SweepLedger next) throws IOException {
-    next.write(data);
+  private synchronized void save(SweepLedger next) {
+    try {
+      if (stubsUnsaved) {
+        store.expiry().saveSweeps();
+        stubsUnsaved = false;
+      }
+      next.write(data);
+      ledgerUnsaved = false;
+    } catch (IOException | ShelfException failure) {
+      if (!ledgerUnsaved) {
+        LOG.warn("Cannot save how far the sweeps have come: {}", failure.toString());
+      }
+      ledgerUnsaved = true;
+    } catch (InterruptedException stopping) {
+      Thread.currentThread().interrupt();
+      throw new CancellationException("the node is stopping");
+    }
     ledger = next;
+  }
+
+  private synchronized void saveIfOwed() {
+    if (ledgerUnsaved) {
+      save(ledger);
+    }
+  }
+
+  private void noteOlderNodes() {
+    cluster.noteOlderNodes(!ledger.heard().keySet().containsAll(nodes.others()));
   }
 
   private void show(SweepLedger.@Nullable Held held) {
@@ -170,15 +217,28 @@ final class SweepMember {
   private void catchUpWith(long sweep) throws IOException, InterruptedException {
     synchronized (catchingUp) {
       if (sweep > ledger.settled()) {
-        // A sweep is released only when all that began it have carried out all its other orders.
-        if (sweep != open) {
-          cluster.forgetRecords();
-          comparison.takeOnAllStubs();
-          cluster.forgetRecords();
+        if (sweep != carriedOut) {
+          takeOnAllStubs();
         }
         settle(sweep);
       }
     }
+  }
+
+  /** It makes the peers scan all their blocks, so failures get a tenth of the time at most. */
+  private void takeOnAllStubs() throws IOException, InterruptedException {
+    long began = System.nanoTime();
+    if (began - retryAtNanos < 0) {
+      throw new IOException("this node's store cannot be swept");
+    }
+    cluster.forgetRecords();
+    try {
+      comparison.takeOnAllStubs();
+    } catch (ShelfException failure) {
+      retryAtNanos = began + 10 * (System.nanoTime() - began);
+      throw failure;
+    }
+    cluster.forgetRecords();
   }
 
   /**
@@ -204,6 +264,8 @@ final class SweepMember {
         decisions.put(reply.withholding(), peer);
       }
     }
+    noteOlderNodes();
+    saveIfOwed();
     catchUpWith(settled);
     String knowing = decisions.get(withholding);
     if (knowing != null && withholding > progress().highest()) {
@@ -215,14 +277,14 @@ final class SweepMember {
     return withholding > settled;
   }
 
-  private synchronized void adopt(SweepLedger.Held decision) throws IOException {
+  private synchronized void adopt(SweepLedger.Held decision) {
     if (decision.sweep() > progress().highest()) {
       save(ledger.holding(decision));
       show(decision);
     }
   }
 
-  private synchronized void remember(String peer, SweepPace ages) throws IOException {
+  private synchronized void remember(String peer, SweepPace ages) {
     if (!ages.equals(ledger.heard().get(peer))) {
       save(ledger.hearing(peer, ages));
     }

@@ -1,5 +1,8 @@
 package io.fabricwise.recorder.upkeep;
 
+import java.util.Set;
+import com.google.common.collect.Maps;
+import java.util.TreeSet;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.model.Placement;
@@ -36,6 +39,9 @@ final class SweepTerm {
   /** The leader comes last, so that it never holds a decision which the others lack. */
   private final SequencedMap<String, Call.Progress.Reply> members = new LinkedHashMap<>();
 
+  /** Members that cannot remove. They go on withholding, until they have caught up by themselves. */
+  private final Set<String> leftBehind = new TreeSet<>();
+
   private final SweepPace ages;
 
   /** Begins a term. {@code sound} are the nodes that lack nothing. */
@@ -43,13 +49,8 @@ final class SweepTerm {
       throws IOException, InterruptedException {
     this.nodes = nodes;
     this.placement = placement;
-    this.sound = sound;
-    // Whatever is confirmed is on two nodes, so with one away no device can be overlooked.
-    for (List<String> shard : placement.shards()) {
-      if (shard.stream().filter(sound::contains).count() < Math.max(1, shard.size() - 1)) {
-        throw new IOException("too few of " + String.join(", ", shard) + " are up and caught up");
-      }
-    }
+    this.sound = new ArrayList<>(sound);
+    checkQuorum();
     for (String node : Stream.concat(sound.stream(), nodes.up().stream()).distinct().toList()) {
       try {
         members.put(node, nodes.ask(node, new Call.Progress()));
@@ -68,6 +69,33 @@ final class SweepTerm {
     if (highest(Call.Progress.Reply::settled) > settled) {
       throw new IOException("another sweep has just ended");
     }
+    for (String node : Maps.filterValues(members, member -> member.settled() < settled).keySet()) {
+      leaveBehind(node);
+    }
+  }
+
+  /** Whatever is confirmed is on two nodes, so with one away no device can be overlooked. */
+  private void checkQuorum() throws IOException {
+    for (List<String> shard : placement.shards()) {
+      if (shard.stream().filter(sound::contains).count() < Math.max(1, shard.size() - 1)) {
+        throw new IOException("too few of " + String.join(", ", shard) + " are up and caught up");
+      }
+    }
+  }
+
+  private void leaveBehind(String node) throws IOException {
+    leftBehind.add(node);
+    sound.remove(node);
+    checkQuorum();
+  }
+
+  private List<String> removing() {
+    return members.keySet().stream().filter(node -> !leftBehind.contains(node)).toList();
+  }
+
+  /** The members that lack nothing, the best first. */
+  List<String> sound() {
+    return List.copyOf(sound);
   }
 
   private long highest(ToLongFunction<Call.Progress.Reply> number) {
@@ -96,7 +124,7 @@ final class SweepTerm {
 
   /** The members that lack something, such as room. */
   List<String> behind() {
-    return members.keySet().stream().filter(node -> !sound.contains(node)).toList();
+    return removing().stream().filter(node -> !sound.contains(node)).toList();
   }
 
   /**
@@ -105,7 +133,7 @@ final class SweepTerm {
    */
   boolean finishOpenSweep() throws IOException, InterruptedException {
     long open = highest(Call.Progress.Reply::withholding);
-    if (open == 0) {
+    if (open <= highest(Call.Progress.Reply::settled)) {
       return false;
     }
     for (Map.Entry<String, Call.Progress.Reply> member : members.entrySet()) {
@@ -138,16 +166,45 @@ final class SweepTerm {
 
   /** Returns the number of copies that went. */
   long remove(SweepLedger.Going going) throws IOException, InterruptedException {
-    long removed = removeFrom(sound, going.changes(), going.taken());
+    long removed = removeFrom(sound(), going.changes(), going.taken());
     // One that has run out of room can catch up only once it has been swept.
     removed += removeFrom(behind(), going.changes(), going.taken());
-    tell(members.keySet(), new Call.Uncited(id, going.ended()));
+    onEach(removing(), node -> tell(List.of(node), new Call.Uncited(id, going.ended())));
     return removed;
   }
 
   long removeFrom(List<String> those, RecordSet records, Map<String, Taken> taken)
       throws IOException, InterruptedException {
     LongAdder removed = new LongAdder();
+    try {
+      removeFrom(those, records, taken, removed);
+    } catch (IOException someFailed) {
+      onEach(those, node -> removeFrom(List.of(node), records, taken, removed));
+    }
+    if (removed.sum() > 0) {
+      onEach(those, node -> tell(List.of(node), new Call.Swept(id)));
+    }
+    return removed.sum();
+  }
+
+  private interface Step {
+    void on(String node) throws IOException, InterruptedException;
+  }
+
+  /** After the decision, a node that fails holds up no other. */
+  private void onEach(List<String> those, Step step) throws IOException, InterruptedException {
+    for (String node : those.stream().filter(removing()::contains).toList()) {
+      try {
+        step.on(node);
+      } catch (IOException failure) {
+        LOG.warn("The sweep goes on without {}: {}", node, failure.getMessage());
+        leaveBehind(node);
+      }
+    }
+  }
+
+  private void removeFrom(List<String> those, RecordSet records, Map<String, Taken> taken, LongAdder removed)
+      throws IOException, InterruptedException {
     Shares.of(
             records.devices(),
             device -> placement.nodesOf(device).stream().filter(those::contains).toList())
@@ -155,14 +212,10 @@ final class SweepTerm {
             nodes,
             devices -> new Call.Sweep(id, records.of(devices), Shares.partOf(taken, devices)),
             removed::add);
-    if (removed.sum() > 0) {
-      tell(those, new Call.Swept(id));
-    }
-    return removed.sum();
   }
 
   void release() throws InterruptedException {
-    for (String node : members.keySet()) {
+    for (String node : removing()) {
       try {
         var _ = nodes.ask(node, new Call.Release(id));
       } catch (IOException failure) {

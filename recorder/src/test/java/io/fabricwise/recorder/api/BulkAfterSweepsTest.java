@@ -162,6 +162,24 @@ class BulkAfterSweepsTest {
   }
 
   @Test
+  void whileANodeMayRunAnOlderReleaseTheNextPageIsAPlainId() throws IOException {
+    int last = Expired.MOST_RECORDS + 1;
+    Tuple note = Tuple.of("note", Map.of(), Map.of());
+    write(
+        store,
+        IntStream.rangeClosed(1, last)
+            .mapToObj(seq -> new StateRecord(new RecordId("tor", 1, seq), seq, Op.INSERT, note, "", List.of(), null))
+            .toList(),
+        1_000);
+    ClusterHistory history = FakeStreams.historyOf(store, streams);
+    history.noteOlderNodes(true);
+
+    ExportPage page = ExportCursor.page(history, "tor", new RecordId("tor", 1, 1), false, null);
+
+    assertThat(page.next()).isEqualTo(new RecordId("tor", 1, last));
+  }
+
+  @Test
   void anIncarnationIsFreedOnlyOnceASweepHasListedIt() throws IOException {
     store.close();
     store = Store.open(directory.resolve("new"), StoreOptions.DEFAULTS, _ -> {});

@@ -83,6 +83,7 @@ class ExportedCoverageTest {
     assertThat(export(copy, "tor")).isEqualTo(lines);
     assertThat(coverage(copy, "tor", StreamKind.COUNTS).unknownDuring(at(270), at(280)))
         .contains(Reason.EXPIRED);
+    assertThat(coverage(copy, "tor", StreamKind.COUNTS).began()).isEqualTo(at(100));
     assertThat(coverage(source, "tor", StreamKind.COUNTS).expiredBefore()).isZero();
   }
 

@@ -1,5 +1,9 @@
 package io.fabricwise.recorder.node;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import com.google.common.hash.Hashing;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -128,6 +132,38 @@ class RestoredOriginTest {
           .containsExactly(id.incarnation() - 1, id.incarnation());
       assertThat(streams.at("/0/mark/time").asLong()).isEqualTo(origin.takenAt() - 1);
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "K3", withExceptions = AssertionError.class)
+  void suchACommandAlsoKeepsTheGapOfADeviceThatHasYetToReturn() throws Exception {
+    Path backup = directory.resolve("second-backup");
+    try (SupervisedCluster _ = new SupervisedCluster(target)) {
+      new Backup(target, backup, Set.of(StreamKind.STATE), (_, _) -> {}).take();
+    }
+    Path manifest = backup.resolve("backup.json");
+    ObjectNode contents = (ObjectNode) Json.tree(Files.readAllBytes(manifest)).get("contents");
+    contents.remove("restores");
+    String sum = Hashing.sha256().hashString(Json.write(contents), UTF_8).toString();
+    Files.writeString(manifest, Json.write(Map.of("format", "1.1", "sha256", sum, "contents", contents)));
+    ClusterFolder second = LocalCluster.create(directory.resolve("second"), 1);
+
+    new Restore(backup, (_, _) -> {}).into(second, second.names());
+
+    Origin origin = requireNonNull(Origin.read(second.dataDir(A)));
+    long lost = originOf(A).takenAt();
+    assertThat(origin.unknownBefore("late", new Coverage.Life(origin.leastIncarnation(), Long.MAX_VALUE, 0, 1)))
+        .anyMatch(gap -> gap.from() <= lost);
+  }
+
+  @Test
+  @ExpectedToFail(value = "W926", withExceptions = AssertionError.class)
+  void aLostAgentsGapLastsUntilItReturns() throws Exception {
+    Origin origin = originOf(A);
+    long back = origin.restoredAt() + Times.MINUTE;
+
+    assertThat(origin.unknownBefore("monitor", new Coverage.Life(origin.leastIncarnation(), back, 0, 1)))
+        .anyMatch(gap -> gap.to() == back);
   }
 
   @Test

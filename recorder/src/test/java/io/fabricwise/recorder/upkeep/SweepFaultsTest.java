@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.upkeep;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -158,6 +159,49 @@ class SweepFaultsTest {
   }
 
   @Test
+  void aNodeThatCanSaveNothingHoldsUpNoOther() throws Exception {
+    Path ledger = rig.node("c").data.resolve("sweeps.json");
+    Files.delete(ledger);
+    Files.createDirectories(ledger.resolve("in the way"));
+    beginStory("cannot save");
+
+    rig.sweep();
+
+    for (SweepRig.Node node : rig.up()) {
+      assertThat(look(node, version(1))).isEqualTo(Seen.EXPIRED);
+    }
+  }
+
+  @Test
+  void norDoesOneThatCanRemoveNothing() throws Exception {
+    beginStory("cannot remove");
+    rig.node("a").onItsCalls =
+        (to, call) -> {
+          if (to.equals("c") && call instanceof Call.Sweep) {
+            throw new IOException("No space left on device");
+          }
+        };
+
+    rig.sweep();
+
+    assertThat(progressOf(rig.node("a")).withholding()).isZero();
+    citeAndLook();
+    recover();
+  }
+
+  @Test
+  @ExpectedToFail(value = "K4", withExceptions = AssertionError.class)
+  void aNodeThatMissedASweepShowsNoExpiredCauseEvenBeforeItHasAskedItsPeers() throws Exception {
+    beginStory("away");
+    rig.node("c").up = false;
+    rig.sweep();
+
+    bringBack(rig.node("c"), Fault.KILL);
+
+    assertThat(look(rig.node("c"), version(1))).isNotEqualTo(Seen.SHOWN);
+  }
+
+  @Test
   void aNodeWhoseLedgerIsDamagedLearnsOfTheSweepFromItsPeers() throws Exception {
     sweepUntil(Call.Decide.class, "a", (_, _) -> rig.node("c").up = false);
     goOnWithoutIt();
@@ -193,6 +237,7 @@ class SweepFaultsTest {
       bringBack(node, Fault.KILL);
     }
     rig.hearPeers();
+    assertThat(rig.node("a").history.mayHaveOlderNodes()).isTrue();
     beginStory("upgraded");
     assertThatThrownBy(rig::sweep).hasMessageContaining("c is down, and may still run an older");
 

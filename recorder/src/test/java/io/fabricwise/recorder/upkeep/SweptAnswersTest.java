@@ -1,9 +1,14 @@
 package io.fabricwise.recorder.upkeep;
 
+import io.fabricwise.model.history.ForwardingHistory;
+import io.fabricwise.model.history.Result;
+import io.fabricwise.model.history.History;
+import io.fabricwise.model.history.Read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Verify;
 import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.fabricwise.diagnosis.answer.Explanations;
@@ -162,6 +167,71 @@ class SweptAnswersTest {
   }
 
   @Test
+  void aKeyThatWasNeverEditedStaysClearThoughItsEntryWasWrittenTwice() throws Exception {
+    Tuple line = route("10.0.2.0/24", "isp-0");
+    RecordId only = add("app", 0, Op.DERIVE, line);
+    for (int turn = 1; turn < 5; turn++) {
+      add("app", 100 * turn, Op.DERIVE, route("10.0.3.0/24", "isp-" + turn));
+    }
+    for (int weight = 1; weight <= 2; weight++) {
+      Tuple entry = Tuple.of("entry", Map.of(), Map.of("via", "isp-0", "weight", weight));
+      add("tor", 0.05 * weight, Op.DERIVE, entry, new Cause.ByKey("app", line.key()));
+    }
+
+    markAndSweep();
+
+    assertCause(new RecordId("tor", 1, 1), only);
+    assertCause(new RecordId("tor", 1, 2), only);
+  }
+
+  @Test
+  void ofABusyKeyTheMarkReadsOnlyAFewVersionsForEachCitation() {
+    for (int turn = 0; turn < 4_000; turn++) {
+      add("app", turn / 500.0, Op.DERIVE, route("10.0.2.0/24", "isp-" + turn));
+    }
+    Tuple entry = route("10.0.2.0/24", "app");
+    Cause.ByKey cause = new Cause.ByKey("app", entry.key());
+    var citing = new StateRecord(new RecordId("tor", 1, 1), START + 2_001_000, Op.DERIVE, entry, "r", List.of(cause), null);
+    AtomicInteger versionsRead = new AtomicInteger();
+    History counting =
+        new ForwardingHistory<History>(historyOf(swept)) {
+          @Override
+          public <T> List<Result<T>> read(List<? extends Read<? extends T>> reads) {
+            List<Result<T>> results = history.read(reads);
+            results.forEach(result -> versionsRead.addAndGet(result.items().size()));
+            return results;
+          }
+        };
+
+    CitedVersions cited = CitedVersions.of(counting, List.of(Map.entry(cause, citing)));
+
+    assertThat(cited.causes()).containsExactly(new RecordId("app", 1, 1_001));
+    assertThat(versionsRead).hasValueLessThan(300);
+  }
+
+  @Test
+  @ExpectedToFail(value = "L70", withExceptions = AssertionError.class)
+  void aCopyResolvesACitationFromFarBeforeItsExportsFirstExpiredLine() throws Exception {
+    Tuple cited = route("10.0.2.0/24", "isp-0");
+    add("app", 0, Op.DERIVE, cited);
+    RecordId entry = add("tor", 10, Op.DERIVE, cited, new Cause.ByKey("app", cited.key()));
+    for (int n = 0; n < 70_000; n++) {
+      add("app", 20, Op.DERIVE, Tuple.of("note", Map.of("n", n), Map.of()));
+    }
+    for (int turn = 1; turn < 5; turn++) {
+      add("app", 100 * turn, Op.DERIVE, route("10.0.2.0/24", "isp-" + turn));
+    }
+    markAndSweep();
+    Verify.verify(explain(swept, entry).complete());
+
+    try (SweepRig copy = new SweepRig(folder, "copy")) {
+      lengths.keySet().forEach(device -> export(device, copy));
+
+      assertThat(explain(copy, entry).missing()).isEmpty();
+    }
+  }
+
+  @Test
   void twoEntriesThatFlapAndCiteEachOtherStillExpire() throws Exception {
     Tuple.Key key = route("10.0.2.0/24", "").key();
     for (int turn = 0; turn < 1_000; turn++) {
@@ -285,9 +355,13 @@ class SweptAnswersTest {
   }
 
   private void export(String device, SweepRig into) {
-    ExportPage page = Exporter.page(historyOf(swept), new RecordId(device, 1, 1), true, null);
-    assertThat(page.next()).isNull();
-    for (JsonNode written : page.lines()) {
+    List<JsonNode> lines = new ArrayList<>();
+    for (RecordId from = new RecordId(device, 1, 1); from != null; ) {
+      ExportPage page = Exporter.page(historyOf(swept), from, true, null);
+      lines.addAll(page.lines());
+      from = page.next();
+    }
+    for (JsonNode written : lines) {
       JsonNode line = Json.tree(Json.write(written).getBytes(UTF_8));
       if (Expired.isLine(line)) {
         Expired.fromJson(line).records().forEach(into::record);

@@ -64,13 +64,19 @@ final class UnexportedCounts {
         || progress.time() < counts.expiredBefore()) {
       return Optional.empty();
     }
+    long began =
+        history.extent(progress.device()).coverage().lives().stream()
+            .filter(life -> life.incarnation() == progress.incarnation())
+            .mapToLong(Coverage.Life::began)
+            .findFirst()
+            .orElse(progress.time());
     Batch.Builder batch =
         Batch.newBuilder()
             .setDevice(progress.device())
             .setIncarnation(progress.incarnation())
             .setKind(Kind.KIND_COUNTS)
             .setFirstSeq(1)
-            .setBegan(progress.time())
+            .setBegan(began)
             .setCompleteThrough(Mark.LEFT_OUT.time());
     Frame frame = Frame.newBuilder().setVersion(RecordCodec.VERSION).addBatches(batch).build();
     return RecordLoader.await(streams.append(frame)).getRefusalsList().stream().findFirst();

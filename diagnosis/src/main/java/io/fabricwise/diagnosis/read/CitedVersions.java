@@ -56,9 +56,16 @@ public record CitedVersions(List<RecordId> causes, List<RecordId> neighbours) {
   private static List<Map.Entry<Citation, StateRecord>> withoutBusyKeys(
       List<Map.Entry<Citation, StateRecord>> citations, ReadsOnce once) {
     once.readIfFew(
-        citations.stream().map(Map.Entry::getKey).filter(each -> !each.own()).map(NearbyEdits::around).distinct().toList());
+        citations.stream()
+            .map(Map.Entry::getKey)
+            .filter(each -> !each.own())
+            .map(NearbyEdits::around)
+            .distinct()
+            .toList());
     return citations.stream()
-        .filter(each -> each.getKey().own() || once.results.containsKey(NearbyEdits.around(each.getKey())))
+        .filter(
+            each ->
+                each.getKey().own() || once.results.containsKey(NearbyEdits.around(each.getKey())))
         .toList();
   }
 
@@ -114,7 +121,10 @@ public record CitedVersions(List<RecordId> causes, List<RecordId> neighbours) {
 
     void readIfFew(List<Read.Select> selects) {
       Iterator<Result<StateRecord>> found =
-          history.<StateRecord>read(Lists.transform(selects, select -> new Read.Latest(select, MOST_NEIGHBOURS + 1))).iterator();
+          history
+              .<StateRecord>read(
+                  Lists.transform(selects, select -> new Read.Latest(select, MOST_NEIGHBOURS + 1)))
+              .iterator();
       for (Read.Select select : selects) {
         Result<StateRecord> latest = found.next();
         if (latest.items().size() <= MOST_NEIGHBOURS) {

@@ -1,12 +1,12 @@
 package io.fabricwise.diagnosis.read;
 
-import io.fabricwise.model.history.Forgotten;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.Value;
 import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.Forgotten;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Result;
@@ -87,8 +87,10 @@ public final class NearbyEdits {
 
   /** Nothing tells a key's first version from the first that a sweep has left. */
   private boolean mayLackEarlierEdits() {
-    return Math.max(0, citation.time() - SKEW) < coverage.expiredBefore() && beginsNearby()
- && !Forgotten.sparesEveryVersion(citation.cause().key().relation(), edits.getFirst().source());
+    return Math.max(0, citation.time() - SKEW) < coverage.expiredBefore()
+        && beginsNearby()
+        && !Forgotten.sparesEveryVersion(
+            citation.cause().key().relation(), edits.getFirst().source());
   }
 
   private boolean beginsNearby() {
@@ -125,7 +127,8 @@ public final class NearbyEdits {
     boolean lags =
         inOrder(citing, entry).isEmpty()
             && !fits(citing, first, List.of())
-            && entry.stream().anyMatch(later -> later.time() > citing.time() && fits(later, first, List.of()));
+            && entry.stream()
+                .anyMatch(later -> later.time() > citing.time() && fits(later, first, List.of()));
     return lags
         || read.apply(wholePast()).items().stream()
             .filter(each -> each.tuple().key().equals(citation.cause().key()))

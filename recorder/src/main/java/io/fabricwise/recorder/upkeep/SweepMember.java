@@ -1,17 +1,17 @@
 package io.fabricwise.recorder.upkeep;
 
-import io.fabricwise.recorder.store.shelf.ShelfException;
-import java.util.concurrent.CancellationException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.fabricwise.recorder.query.ClusterHistory;
 import io.fabricwise.recorder.store.Store;
+import io.fabricwise.recorder.store.shelf.ShelfException;
 import io.fabricwise.recorder.streams.Streams;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's part in the sweeps, whoever leads them.

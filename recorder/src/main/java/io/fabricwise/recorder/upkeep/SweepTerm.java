@@ -1,10 +1,8 @@
 package io.fabricwise.recorder.upkeep;
 
-import java.util.Set;
-import com.google.common.collect.Maps;
-import java.util.TreeSet;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.fabricwise.model.Placement;
 import io.fabricwise.recorder.store.SweptCopies.Taken;
 import java.io.IOException;
@@ -14,6 +12,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ToLongFunction;
@@ -39,7 +39,9 @@ final class SweepTerm {
   /** The leader comes last, so that it never holds a decision which the others lack. */
   private final SequencedMap<String, Call.Progress.Reply> members = new LinkedHashMap<>();
 
-  /** Members that cannot remove. They go on withholding, until they have caught up by themselves. */
+  /**
+   * Members that cannot remove. They go on withholding, until they have caught up by themselves.
+   */
   private final Set<String> leftBehind = new TreeSet<>();
 
   private final SweepPace ages;
@@ -203,7 +205,8 @@ final class SweepTerm {
     }
   }
 
-  private void removeFrom(List<String> those, RecordSet records, Map<String, Taken> taken, LongAdder removed)
+  private void removeFrom(
+      List<String> those, RecordSet records, Map<String, Taken> taken, LongAdder removed)
       throws IOException, InterruptedException {
     Shares.of(
             records.devices(),

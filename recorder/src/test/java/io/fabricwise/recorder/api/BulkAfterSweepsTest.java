@@ -168,7 +168,10 @@ class BulkAfterSweepsTest {
     write(
         store,
         IntStream.rangeClosed(1, last)
-            .mapToObj(seq -> new StateRecord(new RecordId("tor", 1, seq), seq, Op.INSERT, note, "", List.of(), null))
+            .mapToObj(
+                seq ->
+                    new StateRecord(
+                        new RecordId("tor", 1, seq), seq, Op.INSERT, note, "", List.of(), null))
             .toList(),
         1_000);
     ClusterHistory history = FakeStreams.historyOf(store, streams);

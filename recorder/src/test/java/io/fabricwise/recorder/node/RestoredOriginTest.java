@@ -1,15 +1,14 @@
 package io.fabricwise.recorder.node;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import com.google.common.hash.Hashing;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.hash.Hashing;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.model.Gaps;
@@ -41,6 +40,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the nodes know of their restore is one and the same, and is checked when it is read. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
@@ -145,14 +145,17 @@ class RestoredOriginTest {
     ObjectNode contents = (ObjectNode) Json.tree(Files.readAllBytes(manifest)).get("contents");
     contents.remove("restores");
     String sum = Hashing.sha256().hashString(Json.write(contents), UTF_8).toString();
-    Files.writeString(manifest, Json.write(Map.of("format", "1.1", "sha256", sum, "contents", contents)));
+    Files.writeString(
+        manifest, Json.write(Map.of("format", "1.1", "sha256", sum, "contents", contents)));
     ClusterFolder second = LocalCluster.create(directory.resolve("second"), 1);
 
     new Restore(backup, (_, _) -> {}).into(second, second.names());
 
     Origin origin = requireNonNull(Origin.read(second.dataDir(A)));
     long lost = originOf(A).takenAt();
-    assertThat(origin.unknownBefore("late", new Coverage.Life(origin.leastIncarnation(), Long.MAX_VALUE, 0, 1)))
+    assertThat(
+            origin.unknownBefore(
+                "late", new Coverage.Life(origin.leastIncarnation(), Long.MAX_VALUE, 0, 1)))
         .anyMatch(gap -> gap.from() <= lost);
   }
 
@@ -162,7 +165,9 @@ class RestoredOriginTest {
     Origin origin = originOf(A);
     long back = origin.restoredAt() + Times.MINUTE;
 
-    assertThat(origin.unknownBefore("monitor", new Coverage.Life(origin.leastIncarnation(), back, 0, 1)))
+    assertThat(
+            origin.unknownBefore(
+                "monitor", new Coverage.Life(origin.leastIncarnation(), back, 0, 1)))
         .anyMatch(gap -> gap.to() == back);
   }
 

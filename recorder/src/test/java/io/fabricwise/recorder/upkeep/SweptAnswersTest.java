@@ -1,9 +1,5 @@
 package io.fabricwise.recorder.upkeep;
 
-import io.fabricwise.model.history.ForwardingHistory;
-import io.fabricwise.model.history.Result;
-import io.fabricwise.model.history.History;
-import io.fabricwise.model.history.Read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,8 +25,12 @@ import io.fabricwise.model.answer.Vertex;
 import io.fabricwise.model.api.ExportPage;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.codec.RecordJson;
+import io.fabricwise.model.history.ForwardingHistory;
+import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Lookup;
+import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Result;
 import io.fabricwise.recorder.api.bulk.Exporter;
 import io.fabricwise.recorder.query.ClusterHistory;
 import io.fabricwise.recorder.store.Store;
@@ -191,7 +191,15 @@ class SweptAnswersTest {
     }
     Tuple entry = route("10.0.2.0/24", "app");
     Cause.ByKey cause = new Cause.ByKey("app", entry.key());
-    var citing = new StateRecord(new RecordId("tor", 1, 1), START + 2_001_000, Op.DERIVE, entry, "r", List.of(cause), null);
+    var citing =
+        new StateRecord(
+            new RecordId("tor", 1, 1),
+            START + 2_001_000,
+            Op.DERIVE,
+            entry,
+            "r",
+            List.of(cause),
+            null);
     AtomicInteger versionsRead = new AtomicInteger();
     History counting =
         new ForwardingHistory<History>(historyOf(swept)) {

@@ -33,3 +33,4 @@ It speaks for the kept records just before the line, and is stored in the line's
 The random test first demanded the source's answer of such a copy too, and failed. It now demands that of a copy and of a copy's copy, and of the fuller one only that it names no other version.
 
 **Tests.** `LaterExportsTest`: the former expected failure, the twins with and without `lasted`, and 240 citations of random histories with a restart. The cost to an export, one index lookup for each kept version, was not timed.
+What is left is shown by `SweptAnswersTest.aCopyResolvesACitationFromFarBeforeItsExportsFirstExpiredLine`, which is expected to fail.

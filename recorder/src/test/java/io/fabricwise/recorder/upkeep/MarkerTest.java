@@ -110,12 +110,13 @@ class MarkerTest {
     citing.add(new RecordId("tor", 1, 1));
     Call.Causes.Risk all = new Call.Causes.Risk(CUTOFF, Map.of(1L, 1L, 2L, 1L, 3L, 1L));
 
-    RecordSet cited =
+    Call.Causes.Reply reply =
         marker(EnumSet.allOf(StreamKind.class))
             .causes(
                 new Call.Causes(
-                    citing, true, false, new RecordSet(), Map.of("app", all), Destinations.ANY))
-            .neighbours();
+                    citing, true, false, new RecordSet(), Map.of("app", all), Destinations.ANY));
+    RecordSet cited = reply.causes();
+    cited.addAll(reply.neighbours());
 
     assertThat(cited.streams().keySet())
         .extracting(StreamId::incarnation)

@@ -224,7 +224,7 @@ class SweptAnswersTest {
     add("app", 0, Op.DERIVE, cited);
     RecordId entry = add("tor", 10, Op.DERIVE, cited, new Cause.ByKey("app", cited.key()));
     for (int n = 0; n < 70_000; n++) {
-      add("app", 20, Op.DERIVE, Tuple.of("note", Map.of("n", n), Map.of()));
+      add("app", 1, Op.DERIVE, Tuple.of("note", Map.of("n", n), Map.of()));
     }
     for (int turn = 1; turn < 5; turn++) {
       add("app", 100 * turn, Op.DERIVE, route("10.0.2.0/24", "isp-" + turn));

@@ -118,6 +118,13 @@ public final class Allowance implements AutoCloseable {
     }
   }
 
+  /** For what has been read, encoded. That counts among all requests, and makes none too large. */
+  public void reserveACopy() {
+    synchronized (root) {
+      var _ = root.shareUpTo(2 * root.used);
+    }
+  }
+
   private boolean shareUpTo(long total) {
     long lacking = total - FOR_EACH_THREAD - shared;
     if (!sharing || lacking <= 0) {

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A clock that is frozen or stepped may delay a real agent's records, and nothing more. */
 class ClockFaultTest extends Story {
@@ -133,6 +134,19 @@ class ClockFaultTest extends Story {
           .allMatch(it -> it.node().isTimeInDoubt() || time.now() - it.node().now() < SECOND);
     }
     assertThat(cluster.machines).noneMatch(it -> it.node().isTimeInDoubt());
+  }
+
+  @Test
+  @ExpectedToFail(value = "K5", withExceptions = AssertionError.class)
+  void norWhileTheirWallClocksHaveYetToBeSetRight() {
+    cluster.machines.forEach(Machine::freeze);
+    time.runFor(20 * SECOND);
+    time.wallStep -= 20 * SECOND;
+    cluster.machines.forEach(Machine::resume);
+    recordFor(SECOND);
+
+    assertThat(cluster.machines)
+        .allMatch(it -> it.node().isTimeInDoubt() || time.now() - it.node().now() < SECOND);
   }
 
   @Test

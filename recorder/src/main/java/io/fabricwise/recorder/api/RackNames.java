@@ -2,6 +2,7 @@ package io.fabricwise.recorder.api;
 
 import static io.fabricwise.model.Checks.require;
 
+import io.fabricwise.diagnosis.read.Marks;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.StateRecord;
@@ -10,6 +11,7 @@ import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
 import java.util.List;
 import java.util.Objects;
@@ -47,12 +49,24 @@ final class RackNames {
       // The window may end before the inventory began, which the answer will then say.
       racks = racksOn(history, name, history.now());
     }
+    if (racks.isEmpty()) {
+      racks = racksBeforeAGap(history, name, Math.min(time, history.now()));
+    }
     require(
         !racks.isEmpty(),
         "'%s' is not a rack: write its number, an address in it, or the name of its switch",
         name);
     require(racks.size() == 1, "%s has the racks %s: name one of them", name, racks);
     return racks.getFirst().toString();
+  }
+
+  /** An inventory that is in a gap, or retired, lists nothing. The answer will name that gap. */
+  private static List<Long> racksBeforeAGap(History history, String device, long time) {
+    return history.read(Marks.of(Relations.INVENTORY_DEVICE, time)).coverage().holes().stream()
+        .filter(hole -> hole.reason() == Reason.GAP && hole.from() <= time && time < hole.to())
+        .findFirst()
+        .map(gap -> racksOn(history, device, Math.max(0, gap.from() - 1)))
+        .orElse(List.of());
   }
 
   private static List<Long> racksOn(History history, String device, long time) {

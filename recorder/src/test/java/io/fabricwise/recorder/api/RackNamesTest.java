@@ -1,0 +1,50 @@
+package io.fabricwise.recorder.api;
+
+import static io.fabricwise.model.Times.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.fabricwise.model.Gaps;
+import io.fabricwise.model.Op;
+import io.fabricwise.model.Prefix;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.codec.RecordCodec;
+import io.fabricwise.recorder.store.Mark;
+import io.fabricwise.recorder.store.Store;
+import io.fabricwise.recorder.store.StoreOptions;
+import io.fabricwise.recorder.store.StreamLog;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RackNamesTest {
+  /** C925. */
+  @Test
+  void aSwitchStillNamesItsRackOnceTheInventoryIsRetired(@TempDir Path folder) throws IOException {
+    try (Store store = Store.open(folder, StoreOptions.DEFAULTS, _ -> {})) {
+      Map<String, ?> rack = Map.of("rack", 7, "prefix", Prefix.parse("10.0.7.0/24"));
+      begin(store, 1, Op.INSERT, Tuple.of("rack", rack, Map.of("switch", "tor-7")));
+      begin(store, 2, Op.GAP, Gaps.gap(StreamKind.STATE, 2 * SECOND, 2 * SECOND, "retired"));
+
+      assertThat(RackNames.resolve(store.history(() -> 9 * SECOND), Question.of("tor-7", "1")))
+          .isEqualTo(Question.of("7", "1"));
+    }
+  }
+
+  private static void begin(Store store, long incarnation, Op op, Tuple tuple) {
+    RecordId id = new RecordId("inventory", incarnation, 1);
+    long time = incarnation * SECOND;
+    StreamLog log = store.create(id.stream(), time);
+    var record = new StateRecord(id, time, op, tuple, "", List.of(), null);
+    log.append(List.of(ByteString.copyFrom(RecordCodec.encode(record))));
+    log.mark(new Mark(1, time));
+    log.confirm(new StreamLog.Confirmed(1, log.mark()));
+  }
+}

@@ -21,6 +21,10 @@ public final class OpenRuns {
             .build();
   }
 
+  public void limitTo(long mostBytes) {
+    runs.policy().eviction().orElseThrow().setMaximum(mostBytes);
+  }
+
   @Nullable OpenRun of(StateIndex index) {
     return runs.getIfPresent(index);
   }

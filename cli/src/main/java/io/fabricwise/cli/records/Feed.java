@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends one input in many requests. A cluster that may have lost records refuses or puts off a
  * progress line that follows no record of its request, so that line is sent again behind the
- * input's last record.
+ * input's last record, or its first line if it has none.
  */
 final class Feed {
   /** Beyond this, the quietest devices are forgotten, and their refusals stand. */
@@ -109,7 +109,7 @@ final class Feed {
         new Recorded.Refusal(refused + 1, refusal.reason(), refusal.bad()));
   }
 
-  /** The record that a progress line follows, if it is known. */
+  /** The line that shows where a progress line belongs, if it is known. */
   private @Nullable Line follows(Line line) {
     return line.incarnation() == null || line.seq() != 0
         ? null
@@ -118,9 +118,9 @@ final class Feed {
 
   /** The highest seq counts, since an input may repeat older lines. */
   private void remember(Line line) {
-    if (line.incarnation() != null && line.seq() != 0) {
+    if (line.incarnation() != null) {
       lastRecords.merge(
-          line.incarnation(), line, (old, next) -> old.seq() > next.seq() ? old : next);
+          line.incarnation(), line, (old, next) -> old.seq() >= next.seq() ? old : next);
     }
   }
 

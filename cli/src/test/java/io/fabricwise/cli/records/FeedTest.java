@@ -94,6 +94,22 @@ class FeedTest {
   }
 
   @Test
+  void aDeviceWithoutRecordsGoesBackToItsFirstLine() throws Exception {
+    String first = progress("idle") + " ";
+    Recorded refused = new Recorded(0, new Recorded.Refusal(1, "restored", true));
+    Feed resent =
+        new Feed(
+            body -> {
+              String lines = new String(body, UTF_8);
+              return completedFuture(
+                  lines.startsWith(first) ? new Recorded(lines.lines().count(), null) : refused);
+            });
+    resent.send((first + "\n" + progress("idle")).getBytes(UTF_8));
+
+    assertThat(resent.send(progress("idle").getBytes(UTF_8))).isEqualTo(new Recorded(1, null));
+  }
+
+  @Test
   void longRecordsAreRepeatedInSeveralRequests() throws Exception {
     String padding = " ".repeat(3 << 20);
     send(record("a", 1) + padding, record("b", 1) + padding);

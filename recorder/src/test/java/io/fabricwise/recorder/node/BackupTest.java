@@ -322,8 +322,12 @@ class BackupTest {
       cluster.record(A, line.formatted("app-4", lost, progress).replace(":1,", ":2,"));
       cluster.stop(A);
 
-      cluster.record("recorder-1", line.formatted("app-1", Instant.now(), progress));
-      cluster.record("recorder-1", line.formatted("idle", Instant.now(), progress));
+      cluster.record("recorder-1", line.formatted("app-1", lost, progress));
+      cluster.record("recorder-1", line.formatted("idle", lost, progress));
+      cluster.record(
+          "recorder-1",
+          ofTwoApps.getFirst() + "\n" + line.formatted("app-1", Instant.now(), progress));
+      cluster.record("recorder-1", idle + "\n" + line.formatted("idle", Instant.now(), progress));
       cluster.record(
           "recorder-2", line.formatted("app-2", Instant.now(), "\"restated\",\"seq\":2"));
       cluster.stopAll();

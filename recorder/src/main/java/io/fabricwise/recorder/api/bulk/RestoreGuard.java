@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RestoreGuard {
   static final String REASON =
-      "this cluster was restored from a backup that may lack records of this incarnation: begin a new one with a record, or send the feed again, starting no later than the backup's last record. If it began after the backup, leave out its progress lines up to its first record";
+      "this cluster was restored from a backup that may lack records of this incarnation: begin a new one with a record, or send the feed again, starting no later than the backup's last record, and put its first progress line since the restore in one request with the record before it. If it began after the backup, leave out its progress lines up to its first record";
 
   enum Verdict {
     PASSES,
@@ -35,7 +35,9 @@ final class RestoreGuard {
   private final @Nullable Origin origin;
   private final ClusterHistory history;
   private final ResentFeeds resent;
-  private final Set<StreamId> withRecords = new HashSet<>();
+
+  /** The streams of which this request has a record, or else the first line. */
+  private final Set<StreamId> anchored = new HashSet<>();
 
   /** The line at which each stream of this request repeats the backup's end. */
   private final Map<StreamId, Long> resentAt = new HashMap<>();
@@ -51,7 +53,7 @@ final class RestoreGuard {
       return Verdict.PASSES;
     }
     StreamId stream = record.id().stream();
-    withRecords.add(stream);
+    anchored.add(stream);
     if (record.id().seq() == origin.lengthOf(stream)) {
       resentAt.putIfAbsent(stream, line);
     }
@@ -62,13 +64,16 @@ final class RestoreGuard {
 
   /** A progress line after a record names that record's seq, which the voters check. */
   Verdict check(StreamId stream, long time, long line) {
-    if (origin == null || withRecords.contains(stream) || resentAt.containsKey(stream)) {
+    if (origin == null || anchored.contains(stream) || resentAt.containsKey(stream)) {
       return Verdict.PASSES;
     }
     // A feed without records can go back only to its first line.
-    if (origin.lengthOf(stream) == 0
+    if (origin.lengthOf(stream) <= 0
         && lifeOf(stream, atHand(stream)).filter(life -> time <= life.began()).isPresent()) {
-      resentAt.put(stream, line);
+      anchored.add(stream);
+      if (origin.lengthOf(stream) == 0) {
+        resentAt.put(stream, line);
+      }
       return Verdict.PASSES;
     }
     if (origin.lengthOf(stream) < 0
@@ -76,6 +81,11 @@ final class RestoreGuard {
         && followsAResend(origin, stream)) {
       resentAt.put(stream, line);
       return Verdict.PASSES;
+    }
+    // A resend may be only half done, and this line come from a writer that has carried on.
+    if (time >= origin.restoredAt()) {
+      return unless(
+          stream, life -> Math.max(life.began(), life.completeThrough()) >= origin.restoredAt());
     }
     return unlessResumed(
         origin, stream, life -> time <= life.completeThrough() || origin.hasResumed(stream, life));
@@ -96,6 +106,16 @@ final class RestoreGuard {
         || (origin.lengthOf(stream) >= 0 && resent.contains(stream))) {
       return Verdict.PASSES;
     }
+    return byThePeers(stream, isSafe);
+  }
+
+  private Verdict unless(StreamId stream, Predicate<Coverage.Life> isSafe) {
+    return lifeOf(stream, atHand(stream)).filter(isSafe).isPresent()
+        ? Verdict.PASSES
+        : byThePeers(stream, isSafe);
+  }
+
+  private Verdict byThePeers(StreamId stream, Predicate<Coverage.Life> isSafe) {
     ClusterHistory.Extent extent = history.extent(stream.device());
     if (lifeOf(stream, extent.coverage()).filter(isSafe).isPresent()) {
       return Verdict.PASSES;

@@ -1,0 +1,63 @@
+package io.fabricwise.recorder.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.client.ClusterFolder;
+import io.fabricwise.client.local.LocalCluster;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.codec.Json;
+import io.fabricwise.model.codec.RecordJson;
+import io.fabricwise.recorder.backup.Backup;
+import io.fabricwise.recorder.backup.Restore;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.EnumSet;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A feed is sent again, in two requests, into a cluster whose backup has only the first. */
+@Timeout(600)
+class ResentFeedTest {
+  private static final String NODE = "recorder-0";
+
+  /** L923 and C928. */
+  @Test
+  void neitherALiveProgressLineNorARestartInBetweenKeepsTheRestOut(@TempDir Path folder)
+      throws Exception {
+    Lines lines = new Lines(Times.of(Instant.now()) - Times.MINUTE);
+    lines.derive("app", Tuple.of("note", Map.of("n", 1), Map.of()));
+    String first = lines.take();
+    lines.time += Times.SECOND;
+    String progressBetween = progress(lines.time);
+    lines.derive("app", Tuple.of("note", Map.of("n", 2), Map.of()));
+    String last = lines.take();
+    Path backup = folder.resolve("backup");
+    try (var source = new SupervisedCluster(LocalCluster.create(folder.resolve("source"), 1))) {
+      source.record(NODE, first);
+      new Backup(source.folder, backup, EnumSet.allOf(StreamKind.class), (_, _) -> {}).take();
+    }
+    ClusterFolder target = LocalCluster.create(folder.resolve("target"), 1);
+    new Restore(backup, (_, _) -> {}).into(target, target.names());
+
+    try (SupervisedCluster cluster = new SupervisedCluster(target)) {
+      cluster.record(NODE, first);
+      String live = progress(Times.of(Instant.now()));
+      assertThat(cluster.ask(NODE).record(live.getBytes(UTF_8)).join().refusal()).isNotNull();
+      cluster.stopAll();
+      cluster.startAll();
+
+      cluster.record(NODE, progressBetween + last);
+      cluster.record(NODE, last + live);
+      cluster.record(NODE, progress(Times.of(Instant.now())));
+    }
+  }
+
+  private static String progress(long time) {
+    return Json.write(RecordJson.toJson(new RecordJson.Progress("app", 1, time))) + "\n";
+  }
+}

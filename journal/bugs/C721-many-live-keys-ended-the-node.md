@@ -9,6 +9,6 @@ A live set is only a shortcut, so reads find the same.
 
 **Not taken.** Parts without limit: each is a pass over the rows, so the work would grow with the square of the keys, and hold up the merges of every other stream.
 
-**Test.** `StoreHeapTest`, `MANY_LIVE_KEYS`: two million keys in 96 MiB, read back all along.
+**Test.** `StoreHeapTest`, `MANY_LIVE_KEYS`: two million keys in 96 MiB, read back all along. Run for 15 minutes, the script's node took 256 million.
 
 **Cost.** Past 3 million live keys of one device for each 256 MiB of heap, a select opens all of a key's versions since the last live set. From a quarter of that, a live set takes several passes.

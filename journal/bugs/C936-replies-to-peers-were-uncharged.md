@@ -8,6 +8,6 @@
 
 **The fix.** A reply is encoded in pieces, and that copy counts among all requests' reads. The index loads no device of over a thirty-second of the heap. The feed's frames and backlogs shrink with a heap under 1 GiB.
 
-**Test.** `ReplyHeapTest` encodes half a heap. It uses the new method, so it was not run on the old code.
+**Test.** `ReplyHeapTest` encodes half a heap. It uses the new method, so it was not run on the old code. The script with long remarks now saves all 110,000 routes.
 
 **Cost.** Large reads of peers are refused sooner while others run, and go to the next replica. Larger devices are read from the store.

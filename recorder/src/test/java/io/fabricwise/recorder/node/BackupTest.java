@@ -294,8 +294,9 @@ class BackupTest {
       cluster.record(
           A,
           line.formatted(
-              1, new Restore(shared.resolve("all"), (_, _) -> {}).summary().takenAt(), second));
-      cluster.record(A, line.formatted(1, now, progress));
+                  1, new Restore(shared.resolve("all"), (_, _) -> {}).summary().takenAt(), second)
+              + "\n"
+              + line.formatted(1, now, progress));
     }
   }
 

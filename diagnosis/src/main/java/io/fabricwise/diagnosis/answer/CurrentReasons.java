@@ -22,6 +22,7 @@ import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Vertex;
+import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
 import io.fabricwise.rules.lang.RuleException;
@@ -40,18 +41,24 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A tuple is not recorded again when only its reason changes, so its record may go back to a line
- * that is long gone. This finds what ended that line, and what holds the tuple at a later time.
+ * or rule that is long gone. This finds what ended that, and what holds the tuple at a later time.
  */
 final class CurrentReasons {
   private final Marks history;
   private final Ancestry ancestry;
   private final long time;
+  private final long due;
   private final BatchedReads reads;
   private final RecordedState state;
   private final Supplier<Rulebook> rulebook = Suppliers.memoize(this::readRules);
   private final Map<RecordId, Optional<StateRecord>> current = new HashMap<>();
+  private final Set<Lack> lacks = new LinkedHashSet<>();
 
-  CurrentReasons(Marks history, Ancestry ancestry, long time) {
+  /**
+   * @param due how far a device's records must reach for it not to count as behind
+   */
+  CurrentReasons(Marks history, Ancestry ancestry, long time, long due) {
+    this.due = due;
     this.history = history;
     this.ancestry = ancestry;
     this.time = time;
@@ -59,33 +66,41 @@ final class CurrentReasons {
     state = new RecordedState(reads, time, null);
   }
 
-  /** None while every line and event behind a key's current version still stands. */
+  /** None while every ancestor of a key's current version still stands. */
   Known<List<RecordId>> of(StateRecord version) {
+    if (!version.op().adds()) {
+      return Known.fully(List.of());
+    }
     List<StateRecord> changes =
         Ancestry.found(
             ancestry.records(
                 ancestry.close(List.of(version.id())).vertices().stream()
-                    .filter(
-                        each ->
-                            each.source() instanceof Source.Line
-                                || each.source() instanceof Source.Event)
+                    // A rule outlives the version that brought it.
+                    .filter(each -> !(each.source() instanceof Source.Deploy))
                     .filter(each -> each.op().adds() && !each.id().equals(version.id()))
                     .map(Vertex::id)
                     .toList()));
     read(changes);
     List<StateRecord> gone = changes.stream().filter(change -> !stands(change)).toList();
-    if (!version.op().adds() || gone.isEmpty()) {
-      return Known.fully(List.of());
-    }
     Set<RecordId> found = new LinkedHashSet<>();
     gone.forEach(change -> now(change).map(StateRecord::id).ifPresent(found::add));
     try {
-      found.addAll(holding(version));
+      found.addAll(gone.isEmpty() ? List.of() : holding(version));
     } catch (BatchedReads.TooLarge | RuleException _) {
-      return new Known<>(List.copyOf(found), List.of(Lack.of(version.device(), Reason.TOO_LARGE)));
+      lacks.add(Lack.of(version.device(), Reason.TOO_LARGE));
     }
+    List<String> read = List.copyOf(state.devicesRead());
+    Map<String, Coverage> coverage = history.including(read, time);
+    read.forEach(device -> noteLack(device, requireNonNull(coverage.get(device))));
     found.remove(version.id());
-    return Known.fully(List.copyOf(found));
+    return new Known<>(List.copyOf(found), List.copyOf(lacks));
+  }
+
+  private void noteLack(String device, Coverage coverage) {
+    coverage
+        .unknownDuring(time, time)
+        .filter(reason -> reason != Reason.LAGGING || coverage.completeThrough() < due)
+        .ifPresent(reason -> lacks.add(Lack.of(device, reason)));
   }
 
   /** Follows the tuples that are held, and gives those that no record on the way cites. */
@@ -121,13 +136,17 @@ final class CurrentReasons {
     if (derived == null || !Derivation.agrees(derived, Fact.of(record))) {
       return inputs.stream().filter(this::stands).flatMap(each -> now(each).stream()).toList();
     }
-    return Ancestry.found(
-        ancestry.records(
-            derived.witnesses().stream()
-                .flatMap(firing -> firing.inputs().stream())
-                .map(Fact::id)
-                .filter(Objects::nonNull)
-                .toList()));
+    List<StateRecord> witnesses =
+        new ArrayList<>(
+            Ancestry.found(
+                ancestry.records(
+                    derived.witnesses().stream()
+                        .flatMap(firing -> firing.inputs().stream())
+                        .map(Fact::id)
+                        .filter(Objects::nonNull)
+                        .toList())));
+    witnesses.add(rulebook.get().named(derived.rule()).texts().getLast().said());
+    return witnesses;
   }
 
   private @Nullable Derivation derive(StateRecord record) {
@@ -174,11 +193,13 @@ final class CurrentReasons {
             .iterator();
     for (StateRecord record : unread) {
       Tuple.Key key = record.tuple().key();
+      Result<StateRecord> result = results.next();
+      if (record.time() <= time) {
+        noteLack(record.device(), result.coverage());
+      }
       current.put(
           record.id(),
-          results.next().items().stream()
-              .filter(each -> each.tuple().key().equals(key))
-              .findFirst());
+          result.items().stream().filter(each -> each.tuple().key().equals(key)).findFirst());
     }
   }
 }

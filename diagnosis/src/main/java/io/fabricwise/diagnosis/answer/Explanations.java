@@ -101,24 +101,29 @@ public final class Explanations {
               .or(() -> Optional.of(Reason.GAP).filter(_ -> wentUnseen))
               .or(() -> Optional.of(Reason.UNREACHABLE).filter(_ -> !ever.coverage().reachable()));
     }
-    Explanation recorded =
-        explanation(
-            null,
-            version.map(StateRecord::id).stream().toList(),
-            unknown.map(reason -> new Missing(device, reason)).stream().toList());
-    return version.isEmpty() ? recorded : withCurrent(recorded, version.get(), time);
+    List<RecordId> roots = version.map(StateRecord::id).stream().toList();
+    List<Missing> missing = unknown.map(reason -> new Missing(device, reason)).stream().toList();
+    long due = at == null ? marks.now() - Durations.PULL_BACK : time;
+    Explanation recorded = explanation(null, roots, missing);
+    return version.isEmpty()
+        ? recorded
+        : withCurrent(recorded, new CurrentReasons(marks, ancestry, time, due).of(version.get()));
   }
 
-  private Explanation withCurrent(Explanation recorded, StateRecord version, long time) {
-    Known<List<RecordId>> reasons = new CurrentReasons(marks, ancestry, time).of(version);
+  private Explanation withCurrent(Explanation recorded, Known<List<RecordId>> reasons) {
     List<Missing> missing = new ArrayList<>(Lack.missing(reasons.lacks()));
     marks.unreachable().stream()
         .filter(each -> !recorded.missing().contains(each))
         .filter(each -> each.reason() != Reason.EXPIRED)
         .forEach(missing::add);
-    return reasons.value().isEmpty() && missing.isEmpty()
-        ? recorded
-        : recorded.withCurrent(explanation(null, reasons.value(), missing));
+    if (reasons.value().isEmpty() && missing.isEmpty()) {
+      return recorded;
+    }
+    Explanation current = explanation(null, reasons.value(), missing);
+    // Without those reads, nothing shows that the first reason still stands.
+    missing.addAll(recorded.missing());
+    Explanation first = explanation(null, recorded.roots(), missing);
+    return reasons.value().isEmpty() ? first : first.withCurrent(current);
   }
 
   private static Optional<StateRecord> last(Result<StateRecord> versions, Tuple.Key key) {

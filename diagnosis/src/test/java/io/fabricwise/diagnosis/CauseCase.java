@@ -44,6 +44,14 @@ abstract class CauseCase {
             Question.of("0", "2").during(TinyFabric.instant(since), TinyFabric.instant(100)));
   }
 
+  /** After a repair at second 120. */
+  void assertTheLossHasEnded() {
+    Question later = Question.of("0", "2").during(TinyFabric.instant(125), TinyFabric.instant(130));
+    Answer after = new Diagnoser().why(fabric.through(140), later);
+    assertThat(after.loss()).isNull();
+    assertThat(after.missing()).isEmpty();
+  }
+
   static void assertComplete(Answer answer, CauseRelation relation, RecordId... causes) {
     assertThat(answer.causes()).extracting(RootCause::vertex).containsExactly(causes);
     assertThat(answer.relation()).isEqualTo(relation);

@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An app without rules cites what it read, and not what had to be absent or was outranked. */
 class HiddenReasonsTest extends CauseCase {
@@ -194,15 +193,6 @@ class HiddenReasonsTest extends CauseCase {
     RecordId first = editAndRevertAFaultyLine().getFirst();
 
     assertComplete(why(), SINGLE, first);
-  }
-
-  /** The other definition of an undo. Only one of these two tests can ever pass. */
-  @Test
-  @ExpectedToFail(value = "W320", withExceptions = AssertionError.class)
-  void leavingOutOnlyTheNamedRecordsEndsTheLoss() {
-    RecordId[] texts = editAndRevertAFaultyLine().toArray(RecordId[]::new);
-
-    assertComplete(why(), EACH_SUFFICIENT, texts);
   }
 
   private List<RecordId> editAndRevertAFaultyLine() {

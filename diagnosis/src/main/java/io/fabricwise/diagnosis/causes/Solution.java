@@ -32,6 +32,10 @@ record Solution(
     return new Solution(causes, relation, proofs, steps, switches, guessed, tooLarge);
   }
 
+  Solution with(List<Trial.Undo> others, CauseRelation related) {
+    return new Solution(others, related, proofs, steps, unsettled, possible, tooLarge);
+  }
+
   Solution stoppedAtALimit() {
     return new Solution(causes, relation, proofs, steps, unsettled, possible, true);
   }

@@ -71,6 +71,14 @@ public sealed interface Change {
     }
   }
 
+  /** What a deploy did to one of its rules. */
+  record RuleText(Deploy deploy, String rule) implements Change {
+    @Override
+    public StateRecord record() {
+      return deploy.record();
+    }
+  }
+
   /**
    * Stands for a record, and is undone by putting in other tuples: the working flow's equivalents
    * for a line's first value, or what was still on its way.

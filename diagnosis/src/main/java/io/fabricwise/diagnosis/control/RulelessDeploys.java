@@ -1,11 +1,10 @@
 package io.fabricwise.diagnosis.control;
 
 import io.fabricwise.model.StateRecord;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the deploy under which an app that declares no rule made something else of its inputs. */
@@ -18,9 +17,22 @@ public final class RulelessDeploys {
     this.past = past;
   }
 
-  /** The deploy behind a firing, if there is one. Issuing an entry again changes nothing. */
-  public Change.@Nullable Deploy behind(StateRecord latest) {
-    return thatIssued(firstIssue(latest));
+  /**
+   * The deploys behind a firing, newest first. Issuing an entry again changes nothing. One that a
+   * deploy renumbered is also the work of whichever brought it under its old number.
+   */
+  public List<Change.Deploy> behind(StateRecord latest) {
+    List<Change.Deploy> deploys = new ArrayList<>();
+    for (StateRecord record = latest; record != null; ) {
+      StateRecord issue = firstIssue(record);
+      Change.Deploy deploy = thatIssued(issue);
+      if (deploy == null || deploys.contains(deploy)) {
+        break;
+      }
+      deploys.add(deploy);
+      record = Renumberings.replacedBy(past, issue, deploy);
+    }
+    return deploys;
   }
 
   /**
@@ -38,7 +50,7 @@ public final class RulelessDeploys {
       StateRecord earlier = removal == null || removal.op().adds() ? null : past.previous(removal);
       if (earlier == null
           || !ControlHistory.saySame(earlier, issue)
-          || !haveSameInputs(earlier, issue)) {
+          || !past.haveSameInputs(earlier, issue)) {
         return first;
       }
       issue = past.restatements(earlier).getFirst();
@@ -93,7 +105,7 @@ public final class RulelessDeploys {
     }
     if (ControlHistory.saySame(older, record)
         || past.inputs(record).isEmpty()
-        || !haveSameInputs(older, record)) {
+        || !past.haveSameInputs(older, record)) {
       return false;
     }
     if (last.op().removes()
@@ -103,16 +115,6 @@ public final class RulelessDeploys {
       past.deviations().mayBeInnocent().put(deploy, app.device());
     }
     return true;
-  }
-
-  private boolean haveSameInputs(StateRecord a, StateRecord b) {
-    return inputTuples(a).equals(inputTuples(b));
-  }
-
-  private Set<Fact> inputTuples(StateRecord record) {
-    return past.inputs(record).stream()
-        .map(input -> new Fact(input.device(), input.tuple(), null))
-        .collect(Collectors.toSet());
   }
 
   /** The app that made a record: whose rule it cites, where it lies, or else whose tuples. */

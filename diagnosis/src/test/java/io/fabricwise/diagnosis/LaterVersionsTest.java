@@ -1,0 +1,121 @@
+package io.fabricwise.diagnosis;
+
+import static io.fabricwise.model.answer.CauseRelation.EACH_SUFFICIENT;
+import static io.fabricwise.model.answer.CauseRelation.JOINT;
+import static io.fabricwise.model.answer.CauseRelation.SINGLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.answer.RootCause;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Which of several versions is blamed, and in which of its rules. */
+class LaterVersionsTest extends CauseCase {
+  private static final String DECLARED =
+      """
+      relation block(name: text).
+      relation site(name: text).
+      relation wanted(name: text).
+      output member(group: text, next: text).
+      """;
+  private static final String DENY =
+      "acl(@\"tor-2\", N, 500, 0.0.0.0/0, 10.0.2.0/24, 0, \"deny\") :- ";
+  private static final String ENFORCED = "block(@\"config\", N), N != \"audit\".\n";
+  private static final String DIRECT = "place: " + DENY + ENFORCED;
+  private static final String WANT = "want: wanted(@\"app\", N) :- " + ENFORCED;
+  private static final String PLACE = "place: " + DENY + "wanted(@\"app\", N).\n";
+
+  /** The pair needs both the route and its group to get past a discard. */
+  private static final String ROUTING =
+      """
+      sink: route(@"tor-0", "main", 10.0.2.0/24, "a", "discard", "") :- site(@"config", _).
+      up: route(@"tor-0", "pinned", 10.0.2.0/24, N, "group", "old") :- site(@"config", N), N != "x".
+      members: member(@"tor-0", "old", "agg-0-0") :- site(@"config", _).
+      """;
+
+  private static String buggy(String rules) {
+    return rules.replace("\"audit\"", "\"off\"").replace("\"x\"", "\"s\"");
+  }
+
+  @Test
+  void aHelperThatALaterVersionReadsIsNoCause() {
+    RuleApp app = new RuleApp(fabric, DECLARED + DIRECT);
+    RecordId block = app.put(1, line("block", "b"));
+    app.deploy(10, "1.1", DECLARED + WANT + DIRECT);
+    app.deploy(20, "1.2", DECLARED + WANT + PLACE);
+
+    assertConfirmed(why(), SINGLE, block);
+  }
+
+  @Test
+  void renamingABuggyRuleDoesNotClearItsVersion() {
+    RuleApp app = new RuleApp(fabric, DECLARED + DIRECT);
+    RecordId bug = app.deploy(10, "1.1", DECLARED + buggy(DIRECT));
+    app.deploy(20, "1.2", DECLARED + buggy(DIRECT).replace("place:", "put:"));
+    RecordId block = app.put(30, line("block", "audit"));
+
+    assertConfirmed(why(), JOINT, bug, block);
+  }
+
+  @Test
+  void aVersionThatRenamesGroupsIsNotBlamedBesideTheBuggyOne() {
+    RuleApp app = new RuleApp(fabric, DECLARED + ROUTING);
+    app.describe(line("site", "s"));
+    RecordId bug = app.deploy(10, "1.1", DECLARED + buggy(ROUTING));
+    app.deploy(20, "1.2", DECLARED + buggy(ROUTING).replace("old", "new"));
+
+    assertConfirmed(why(), SINGLE, bug);
+  }
+
+  @Test
+  void twoBugsStayApartWhenBothRulesAreRenamed() {
+    RuleApp app = new RuleApp(fabric, DECLARED + ROUTING + DIRECT);
+    app.describe(line("site", "s"));
+    app.describe(line("block", "audit"));
+    RecordId first = app.deploy(10, "1.1", DECLARED + buggy(ROUTING) + DIRECT);
+    String both = DECLARED + buggy(ROUTING + DIRECT);
+    RecordId second = app.deploy(20, "1.2", both);
+    app.deploy(30, "1.3", both.replace("up:", "out:").replace("place:", "put:"));
+
+    assertConfirmed(why(), EACH_SUFFICIENT, first, second);
+  }
+
+  @Test
+  void aBugIsNamedThoughThePairNeedsWhatALaterVersionAdded() {
+    String noSites = DECLARED + ROUTING.replace("N != \"x\"", "N == \"x\"");
+    RuleApp app = new RuleApp(fabric, noSites + DIRECT);
+    RecordId bug = app.deploy(10, "1.1", noSites + buggy(DIRECT));
+    app.deploy(20, "1.2", DECLARED + ROUTING + buggy(DIRECT).replace("500", "600"));
+    app.describe(line("site", "s"));
+    RecordId block = app.put(30, line("block", "audit"));
+
+    assertConfirmed(why(), JOINT, bug, block);
+  }
+
+  @Test
+  void whatOnlyAMixOfVersionsBearsOutIsNotConfirmed() {
+    String idle = DIRECT.replace("!= \"audit\"", "== \"none\"");
+    String other = DIRECT.replace("place:", "other:");
+    RuleApp app = new RuleApp(fabric, DECLARED + idle + other);
+    app.deploy(10, "1.1", DECLARED + DIRECT + other);
+    app.deploy(20, "1.2", DECLARED + DIRECT + idle.replace("place:", "other:"));
+    app.put(30, line("block", "b"));
+
+    assertThat(why().complete()).isFalse();
+    assertThat(why().confirmed()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500, 600", "place:, put:"})
+  void theRuleThatIsNamedIsTheOneWhoseTextLosesThePackets(String from, String to) {
+    RuleApp app = new RuleApp(fabric, DECLARED + WANT + PLACE);
+    app.describe(line("block", "audit"));
+    app.deploy(10, "1.1", DECLARED + buggy(WANT) + PLACE.replace(from, to));
+
+    assertThat(why().causes())
+        .extracting(cause -> ((RootCause.Controller) cause).rule())
+        .containsExactly("want");
+  }
+}

@@ -1,0 +1,121 @@
+package io.fabricwise.diagnosis;
+
+import static io.fabricwise.model.answer.CauseRelation.SINGLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.model.Op;
+import io.fabricwise.model.Prefix;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Source;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.RootCause;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Lines that have had several texts. */
+class ReplacedTextsTest extends CauseCase {
+  private static final String RACK = "10.0.2.0/24";
+  private static final String LOWER = "10.0.2.0/25";
+  private static final String UPPER = "10.0.2.128/25";
+
+  private final Map<Integer, Tuple> lines = new HashMap<>();
+  private final Map<Integer, Tuple> entries = new HashMap<>();
+
+  @Test
+  void aDenyThatWasOverwrittenBeforeTheLossIsNoCause() {
+    write(10, 7, "permit", UPPER, 0);
+    write(20, 7, "deny", RACK, 0);
+    write(30, 7, "permit", RACK, 22);
+    RecordId guilty = write(80, 8, "deny", UPPER, 0);
+
+    assertComplete(whySince(70), SINGLE, guilty);
+    assertComplete(whySince(90), SINGLE, guilty);
+  }
+
+  @Test
+  void norIsTheRemovalOfALineThatWasWrittenAgain() {
+    write(10, 7, "permit", UPPER, 0);
+    change(20, 7, Op.DELETE);
+    write(30, 7, "permit", RACK, 22);
+    RecordId guilty = write(80, 8, "deny", UPPER, 0);
+
+    assertComplete(whySince(70), SINGLE, guilty);
+  }
+
+  @Test
+  void anEditThatThePresentTextKeepsIsACause() {
+    write(10, 7, "permit", UPPER, 0);
+    RecordId narrowed = write(20, 7, "permit", UPPER, 22);
+    write(30, 7, "permit", RACK, 22);
+    RecordId deny = write(80, 8, "deny", UPPER, 0);
+
+    assertThat(whySince(70).causes()).extracting(RootCause::vertex).containsExactly(narrowed, deny);
+  }
+
+  @Test
+  void soIsOneThatBeganALossWhichThePresentTextContinues() {
+    write(10, 7, "permit", UPPER, 0);
+    RecordId deny = write(15, 8, "deny", UPPER, 0);
+    RecordId moved = write(20, 7, "permit", LOWER, 0);
+    write(30, 7, "permit", "10.0.3.0/24", 0);
+
+    assertThat(why().causes()).extracting(RootCause::vertex).containsExactly(deny, moved);
+  }
+
+  @Test
+  void aLineThatHasAlwaysDeniedIsNamedByItsFirstText() {
+    RecordId first = write(10, 7, "deny", LOWER, 0);
+    write(20, 7, "deny", UPPER, 0);
+    write(30, 7, "deny", RACK, 0);
+
+    assertThat(why().causes()).extracting(RootCause::vertex).contains(first);
+  }
+
+  @Test
+  void puttingBackWhatWasThereBeforeTheNamedTextEndsTheLoss() {
+    RuleApp app =
+        new RuleApp(
+            fabric,
+            """
+            relation block(name: text | dst: prefix).
+            place: acl(@"tor-2", N, 500, 0.0.0.0/0, D, 0, "deny") :- block(@"config", N, D).
+            """);
+    RecordId first = app.put(10, block(RACK));
+    app.put(20, block(LOWER));
+    app.put(30, block(RACK));
+    assertConfirmed(why(), SINGLE, first);
+
+    app.remove(120, block(RACK));
+    assertTheLossHasEnded();
+  }
+
+  private static Tuple block(String dst) {
+    return Tuple.of("block", Map.of("name", "b"), Map.of("dst", Prefix.parse(dst)));
+  }
+
+  /** A line with a lower number comes first. */
+  private RecordId write(double at, int number, String action, String dst, int port) {
+    Prefix to = Prefix.parse(dst);
+    lines.put(
+        number,
+        Tuple.of("cfg", Map.of("line", number), Map.of("action", action, "dst", to, "port", port)));
+    RecordId line = change(at, number, Op.INSERT);
+    Map<String, Object> key =
+        Map.of(
+            "name", "l", "priority", 200 - number, "src", Prefix.ANY_V4, "dst", to, "port", port);
+    entries.put(number, Tuple.of("acl", key, Map.of("action", action)));
+    fabric.derive("tor-2", entries.get(number), line);
+    return line;
+  }
+
+  private RecordId change(double at, int number, Op op) {
+    Tuple text = lines.get(number);
+    Source source = new Source.Line("net.conf", number, "r" + at, "ops", text.toString());
+    RecordId line = fabric.at(at).add("config", op, text, source);
+    if (entries.containsKey(number)) {
+      fabric.underive("tor-2", entries.remove(number), line);
+    }
+    return line;
+  }
+}

@@ -1,4 +1,10 @@
 package io.fabricwise.recorder.access;
+import java.net.http.HttpClient;
+import io.fabricwise.client.access.Grant;
+import io.fabricwise.client.Channels;
+import io.fabricwise.client.access.Role;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpRequest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -82,7 +88,7 @@ class RevocationsTest {
                 new InetSocketAddress(LocalCluster.HOST, host.node(name).port()),
                 SessionProtocol.HTTPS)
             .service("/v1/status", (_, _) -> Replies.json(HttpStatus.OK, Map.of()))
-            .service("/v1/peer/map", (_, _) -> Replies.json(HttpStatus.OK, Map.of()))
+            .service("/metrics", (_, _) -> HttpResponse.of(HttpStatus.OK)).service("/v1/export", (_, _) -> Replies.json(HttpStatus.OK, Map.of())).service("/v1/peer/map", (_, _) -> Replies.json(HttpStatus.OK, Map.of()))
             .service(
                 "/v1/peer/revocations",
                 (_, request) ->
@@ -183,4 +189,49 @@ class RevocationsTest {
     assertThatThrownBy(() -> ask(cluster, 0, "status").join())
         .hasMessageContaining("its certificate has been revoked");
   }
+
+@Test
+void aDamagedFileIsMendedFromTheOtherCopies() throws Exception {
+ KnownRevocations spare = KnownRevocations.in(folder);
+ spare.add(SOME.serials());
+ Path file = Files.writeString(folder.resolve("damaged.json"), "z");
+
+ try (Revocations mended = new Revocations(file, spare, List::of)) {
+   assertThat(mended.contains("abc")).isTrue();
+   assertThat(file).content(UTF_8).contains("abc");
+ }
+}
+
+@Test
+void orIsNamedIfThereAreNone() throws Exception {
+ Path file = Files.writeString(folder.resolve("damaged.json"), "z");
+
+ assertThatThrownBy(() -> new Revocations(file, KnownRevocations.in(folder), List::of)).hasMessageContaining(file.toString());
+}
+
+@Test
+void aNodeThatStartsAloneIsScraped() throws Exception {
+ start(0);
+ var scrape = HttpRequest.newBuilder(cluster.node("recorder-0").url().resolve("/metrics")).build();
+
+ try (HttpClient http = Channels.http(cluster)) {
+   await().atMost(PATIENCE).ignoreExceptions().until(() -> http.send(scrape, BodyHandlers.discarding()).statusCode() == 200);
+ }
+ assertThatThrownBy(() -> ask(cluster, 0, "export").join()).hasMessageContaining("not yet heard");
+}
+
+@Test
+void aClientThatKeepsToOneNodeGoesOnWithItsRotatedCredential() throws Exception {
+ Revocations node = start(0);
+ start(1);
+ await().atMost(PATIENCE).until(node::isCurrent);
+ ClusterApi api = ClusterApi.to(cluster).only(cluster.node("recorder-0"));
+ api.get("status", Map.of()).join();
+ String old = Credential.serial(Credential.readCertificate(cluster.credential()));
+
+ cluster.authority().issue(new Grant("admin", Role.ADMIN, List.of()), null, Duration.ofDays(1)).write(cluster.credential());
+ node.merge(new Revoked(new TreeSet<>(Set.of(old))));
+
+ assertThat(api.get("status", Map.of())).succeedsWithin(PATIENCE);
+}
 }

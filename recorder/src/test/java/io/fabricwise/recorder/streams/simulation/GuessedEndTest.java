@@ -185,7 +185,17 @@ class GuessedEndTest extends Story {
     save(a, trialAfter(1));
   }
 
-  private void startInTurn(String order, long pause) {
+  @Test
+void norOnceEveryDiskHasBeenEmptied() {
+ List.of(a, b, c).forEach(Machine::wipe);
+ cluster.checkers.forgetWhatWasTold();
+ startInTurn("abc", SECOND);
+ settle();
+
+ assertThat(insist(a, trialAfter(0))).get().extracting(Refusal::getMessage).asString().contains("two disks");
+}
+
+private void startInTurn(String order, long pause) {
     for (int i = 0; i < order.length(); i++) {
       List.of(a, b, c).get(order.charAt(i) - 'a').start();
       time.runFor(pause);

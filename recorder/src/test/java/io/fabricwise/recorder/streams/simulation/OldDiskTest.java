@@ -1,4 +1,7 @@
 package io.fabricwise.recorder.streams.simulation;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.fabricwise.agent.Device;
 
 import static io.fabricwise.model.Times.SECOND;
 import static io.fabricwise.recorder.streams.simulation.Batches.batch;
@@ -57,9 +60,7 @@ class OldDiskTest extends Story {
     assertNoRivalIsTakenAt(2);
   }
 
-  /** To a and c, this is {@link #twoNodesThatWentDownTogetherVouchForEachOther}. */
   @Test
-  @ExpectedToFail(value = "L30", withExceptions = AssertionError.class)
   void aSnapshotFromTheMomentWhenThePeerLeftIsNotVouchedFor() {
     save(a, entries(1, 1));
     time.runFor(SECOND);
@@ -73,7 +74,39 @@ class OldDiskTest extends Story {
     assertNoRivalIsTakenAt(2);
   }
 
-  /** To a and c, this is a power cut that b did not survive. So they vote, but deny nothing. */
+  @ParameterizedTest
+@ValueSource(booleans = {true, false})
+void norIsOneOfANodeThatHadStoppedOrWhosePeerWasDown(boolean stopped) {
+ save(a, entries(1, 1));
+ (stopped ? (Runnable) a::stopCleanly : (Runnable) b::kill).run();
+ time.runFor(2 * SECOND);
+ Runnable heal = cluster.isolate(c);
+ DiskImage snapshot = a.disk.copy();
+ List.of(a, b).forEach(Machine::start);
+ save(a, entries(2, 2));
+
+ b.kill();
+ a.restore(snapshot);
+ heal.run();
+ a.start();
+ time.runFor(5 * SECOND);
+
+ assertThat(List.of(a, c)).noneMatch(this::isCertain);
+ assertNoRivalIsTakenAt(2);
+}
+
+@Test
+void afterAPowerCutThatOneNodeDoesNotSurviveAnAgentGoesOn() {
+ Device device = open(agent());
+ List.of(a, b, c).forEach(Machine::cutPower);
+ List.of(a, c).forEach(Machine::start);
+
+ device.insert(tuple(1), null);
+
+ assertThat(time.runUntil(() -> device.acknowledgedSeq() == 1, 20 * SECOND, 1000)).isTrue();
+}
+
+/** To a and c, this is a power cut that b did not survive. So they vote, but deny nothing. */
   @Test
   void aSnapshotFromTheMomentWhenThePeerLeftVouchesForNoEnd() {
     save(a, entries(1, 1));
@@ -191,8 +224,7 @@ class OldDiskTest extends Story {
     a.start();
     c.start();
 
-    save(a, entries(3, 3));
-  }
+ save(a, entries(2, 3)); }
 
   @Test
   void aDiskThatNobodyCanVouchForStillHelpsToReplaceTheMissingNode() {

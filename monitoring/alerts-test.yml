@@ -55,3 +55,12 @@ tests:
           - {labels: '{alertname="FabricwiseSlowAcknowledgements"}', value: 1}
           - {labels: '{alertname="FabricwiseOverloaded"}', value: 1}
           - {labels: '{alertname="FabricwiseCredentialExpiring"}', value: 1}
+
+  - name: no node can be scraped
+    interval: 1m
+    input_series:
+      - {series: 'up{job="fabricwise", instance="a"}', values: 0x5}
+      - {series: 'up{job="fabricwise", instance="b"}', values: 1 1 0x3}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{severity="critical", alertstate="firing"})', eval_time: 1m, exp_samples: []}
+      - {expr: 'count(ALERTS{severity="critical", alertstate="firing"})', eval_time: 4m, exp_samples: [{labels: '{}', value: 1}]}

@@ -28,7 +28,17 @@ public final class Replies {
 
   /** That mostly ends within a second or two, so a client that has no other node tries again. */
   public static HttpResponse catchingUp() {
-    return problem(HttpStatus.SERVICE_UNAVAILABLE, "this node is catching up: ask another")
+    return tryAgain("this node is catching up: ask another");
+  }
+
+  static HttpResponse outOfTouch() {
+    return tryAgain(
+        "this node has not heard most of its cluster for %d s, and may have missed a revocation: ask another"
+            .formatted(Revocations.LEASE.toSeconds()));
+  }
+
+  private static HttpResponse tryAgain(String why) {
+    return problem(HttpStatus.SERVICE_UNAVAILABLE, why)
         .mapHeaders(headers -> headers.toBuilder().addInt(HttpHeaderNames.RETRY_AFTER, 1).build());
   }
 

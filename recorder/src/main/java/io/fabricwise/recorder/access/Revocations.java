@@ -1,28 +1,37 @@
 package io.fabricwise.recorder.access;
 
+import static io.fabricwise.model.Checks.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.RateLimiter;
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.access.KnownRevocations;
 import io.fabricwise.client.access.PrivateFiles;
+import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.Placement;
 import io.fabricwise.model.api.Revoked;
 import io.fabricwise.model.codec.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,15 +40,41 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The revoked credentials. The set only grows, so nodes need no agreement: each keeps the union of
- * what it hears, and believes it whether or not it can save it. A revocation is done once most
- * nodes have it on disk. A node lets nobody but its peers in until it has heard from most of them,
- * after its start and whenever they turn it away, since it would then hear of no more revocations.
+ * what it hears, and believes it whether or not it can save it. A revocation is done once a {@link
+ * Placement#isQuorum quorum} has it on disk, and the rest are none.
+ *
+ * <p>A node lets nobody but its peers in until it has heard from a quorum, after its start and
+ * whenever they turn it away. It shows no records once it may have missed a revocation for a {@link
+ * #LEASE}.
  */
 public final class Revocations implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Revocations.class);
   private static final long GOSSIP_MILLIS = 1_000;
   private static final long STARTING_GOSSIP_MILLIS = 50;
   private static final long REPLY_SECONDS = 3;
+
+  static final Duration LEASE = Duration.ofSeconds(30);
+  private static final Duration RENEW_AFTER = Duration.ofSeconds(3);
+
+  /** The nodes that hold shards, as this one sees them. */
+  public record Cluster(String self, Placement placement, Function<String, ClusterApi> api) {
+    List<String> others() {
+      return placement.holders().stream().filter(node -> !node.equals(self)).toList();
+    }
+
+    boolean isQuorum(Set<String> nodes) {
+      return placement.isQuorum(nodes::contains);
+    }
+
+    boolean isInEveryQuorum(Set<String> nodes) {
+      return !placement.isQuorum(node -> !nodes.contains(node));
+    }
+
+    /** Whether one of these has every revocation that is done. */
+    boolean knowAll(Set<String> nodes) {
+      return isQuorum(nodes) || isInEveryQuorum(nodes);
+    }
+  }
 
   /** A node's reply to a peer. {@code unsaved}: some of these are not on its disk. */
   public record Held(
@@ -48,8 +83,8 @@ public final class Revocations implements AutoCloseable {
 
   /** What one round of asking peers brought. */
   private static final class Round {
-    final AtomicInteger answered = new AtomicInteger();
-    final AtomicInteger saved = new AtomicInteger();
+    final Set<String> answered = ConcurrentHashMap.newKeySet();
+    final Set<String> saved = ConcurrentHashMap.newKeySet();
     volatile boolean turnedAway;
   }
 
@@ -58,7 +93,8 @@ public final class Revocations implements AutoCloseable {
           Thread.ofPlatform().name("revocations").daemon().factory());
   private final Path file;
   private final KnownRevocations spare;
-  private final Supplier<List<ClusterApi>> peers;
+  private final Supplier<Cluster> peers;
+  private final LongSupplier nanos;
   private final CompletableFuture<Void> firstRound = new CompletableFuture<>();
   private final RateLimiter complaints = RateLimiter.create(1.0 / 60);
   private volatile Set<String> serials = Set.of();
@@ -66,19 +102,45 @@ public final class Revocations implements AutoCloseable {
   private volatile boolean current;
   private volatile boolean shutOut;
 
+  /** It knows every revocation that was done by then. */
+  private final AtomicLong knewAllAt;
+
+  /** No revocation can be done without it. */
+  private volatile boolean indispensable;
+
   /** {@code spare} is the cluster folder's copy, which outlives the disk of {@code file}. */
-  public Revocations(Path file, KnownRevocations spare, Supplier<List<ClusterApi>> peers)
+  public Revocations(Path file, KnownRevocations spare, Supplier<Cluster> peers)
+      throws IOException {
+    this(file, spare, peers, System::nanoTime);
+  }
+
+  Revocations(Path file, KnownRevocations spare, Supplier<Cluster> peers, LongSupplier nanos)
       throws IOException {
     this.file = file;
     this.spare = spare;
     this.peers = peers;
+    this.nanos = nanos;
+    knewAllAt = new AtomicLong(nanos.getAsLong() - LEASE.toNanos());
     if (Files.exists(file)) {
-      serials = Set.copyOf(Json.read(Files.readAllBytes(file), Revoked.class).serials());
-      savedCount = serials.size();
-      spare.add(serials);
+      load();
     }
     merge(new Revoked(spare.serials()));
     timer.execute(this::gossip);
+  }
+
+  private void load() throws IOException {
+    try {
+      serials = Set.copyOf(Json.read(Files.readAllBytes(file), Revoked.class).serials());
+      savedCount = serials.size();
+      spare.add(serials);
+    } catch (BadInputException damage) {
+      require(
+          !spare.serials().isEmpty() || !peers.get().others().isEmpty(),
+          "%s is damaged, and there is no other copy. Delete it, start the node, and run `fabricwise credential list`",
+          file);
+      LOG.warn(
+          "{} is damaged, and is rewritten from the other copies: {}", file, damage.getMessage());
+    }
   }
 
   boolean contains(String serial) {
@@ -96,6 +158,15 @@ public final class Revocations implements AutoCloseable {
 
   public boolean isCurrent() {
     return current;
+  }
+
+  /** Whether a revocation may have been done a whole {@link #LEASE} ago without its knowing. */
+  boolean hasLapsed() {
+    return !indispensable && isOlderThan(LEASE);
+  }
+
+  private boolean isOlderThan(Duration age) {
+    return nanos.getAsLong() - knewAllAt.get() >= age.toNanos();
   }
 
   /** Whether the peers refuse this node's own certificate. */
@@ -128,12 +199,13 @@ public final class Revocations implements AutoCloseable {
     return new Held(all, savedCount < all.size() ? true : null);
   }
 
-  /** Returns whether most nodes now have the revocations on disk. */
+  /** Returns whether the revocations are done. */
   public boolean revoke(Revoked more) {
-    List<ClusterApi> others = peers.get();
-    int needed = most(others) + (merge(more).unsaved() == null ? 0 : 1);
-    Predicate<Round> done = round -> round.saved.get() >= needed;
-    return done.test(exchange(others, done));
+    Cluster cluster = peers.get();
+    merge(more);
+    Predicate<Round> done =
+        round -> cluster.isQuorum(round.saved) && cluster.isInEveryQuorum(round.saved);
+    return done.test(exchange(cluster, cluster.others(), done));
   }
 
   public Revoked all() {
@@ -142,15 +214,17 @@ public final class Revocations implements AutoCloseable {
 
   private void gossip() {
     try {
-      List<ClusterApi> others = peers.get();
+      Cluster cluster = peers.get();
+      indispensable = cluster.knowAll(Set.of(cluster.self()));
       // One refusal may be of an old connection, made before this node's certificate was replaced.
-      if (!current || isTurnedAwayByOneOf(others)) {
-        Predicate<Round> heardMost = round -> round.answered.get() >= most(others);
-        Round round = exchange(others, heardMost);
+      boolean inDoubt = !current || isTurnedAwayByOneOf(cluster);
+      if (inDoubt || isOlderThan(RENEW_AFTER)) {
+        Predicate<Round> heardMost = round -> cluster.isQuorum(round.answered);
+        Round round = exchange(cluster, cluster.others(), heardMost);
         if (heardMost.test(round)) {
           shutOut = false;
           current = true;
-        } else if (round.turnedAway) {
+        } else if (inDoubt && round.turnedAway) {
           shutOut = true;
           current = false;
           complainOfOwnCredential();
@@ -166,34 +240,49 @@ public final class Revocations implements AutoCloseable {
     }
   }
 
-  private boolean isTurnedAwayByOneOf(List<ClusterApi> others) {
+  private boolean isTurnedAwayByOneOf(Cluster cluster) {
+    List<String> others = cluster.others();
     if (others.isEmpty()) {
       // Saves what a full disk refused.
       merge(all());
       return false;
     }
-    ClusterApi one = others.get(ThreadLocalRandom.current().nextInt(others.size()));
-    return exchange(List.of(one), _ -> false).turnedAway;
+    String one = others.get(ThreadLocalRandom.current().nextInt(others.size()));
+    return exchange(cluster, List.of(one), _ -> false).turnedAway;
   }
 
-  /** How many of the others make a majority with this node. */
-  private static int most(List<ClusterApi> others) {
-    return (others.size() + 1) / 2;
-  }
-
-  private Round exchange(List<ClusterApi> others, Predicate<Round> enough) {
-    byte[] known = Json.write(all()).getBytes(UTF_8);
+  private Round exchange(Cluster cluster, List<String> others, Predicate<Round> enough) {
+    long askedAt = nanos.getAsLong();
+    Held own = merge(all());
+    byte[] known = Json.write(new Revoked(own.serials())).getBytes(UTF_8);
     Semaphore done = new Semaphore(0);
     Round round = new Round();
-    for (ClusterApi peer : others) {
+    BiConsumer<String, Held> count =
+        (node, held) -> {
+          synchronized (round) {
+            // Before the round can be seen to be enough, so that a node is never current and lapsed
+            // for a moment.
+            if (cluster.knowAll(Sets.union(round.answered, Set.of(node)))) {
+              knewAllAt.accumulateAndGet(askedAt, Math::max);
+            }
+            round.answered.add(node);
+            if (held.unsaved() == null) {
+              round.saved.add(node);
+            }
+          }
+        };
+    count.accept(cluster.self(), own);
+    for (String peer : others) {
       var _ =
-          peer.post("peer/revocations", known)
+          cluster
+              .api()
+              .apply(peer)
+              .post("peer/revocations", known)
               .thenAccept(
                   reply -> {
                     Held held = Json.read(reply, Held.class);
                     merge(new Revoked(held.serials()));
-                    round.answered.incrementAndGet();
-                    round.saved.addAndGet(held.unsaved() == null ? 1 : 0);
+                    count.accept(peer, held);
                   })
               .whenComplete(
                   (_, error) -> {

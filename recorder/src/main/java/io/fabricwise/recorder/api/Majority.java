@@ -10,6 +10,6 @@ public final class Majority {
   public static boolean isHeardBy(Streams node) {
     List<String> up =
         node.nodes().stream().filter(Streams.NodeStatus::up).map(Streams.NodeStatus::name).toList();
-    return up.size() == node.nodes().size() || node.placement().isMost(up::contains);
+    return up.size() == node.nodes().size() || node.placement().isQuorum(up::contains);
   }
 }

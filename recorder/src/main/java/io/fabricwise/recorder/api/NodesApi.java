@@ -17,9 +17,11 @@ import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.Placement;
 import io.fabricwise.model.api.NodeList;
 import io.fabricwise.model.codec.Json;
+import io.fabricwise.recorder.access.Replies;
 import io.fabricwise.recorder.cluster.Report;
 import io.fabricwise.recorder.keepers.MapKeeper;
 import io.fabricwise.recorder.query.Workers;
+import io.fabricwise.recorder.streams.Streams;
 import io.fabricwise.recorder.streams.member.StreamNode;
 import java.io.IOException;
 import java.time.Duration;
@@ -58,6 +60,13 @@ public final class NodesApi implements AutoCloseable {
           context.setAdditionalResponseHeader(ClusterApi.MAP_HEADER, node.map().version());
           return next.serve(context, request);
         });
+    // Empty founders take themselves for a new cluster, whose records the real one never shows.
+    server.decorator(
+        "/v1/records",
+        (next, context, request) ->
+            node.map().version() == 1 && request.headers().getLong(ClusterApi.MAP_HEADER, 1) > 1
+                ? Replies.problem(HttpStatus.SERVICE_UNAVAILABLE, Streams.SENDER_HAS_A_LATER_MAP)
+                : next.serve(context, request));
     server.route().get("/v1/map").build((_, _) -> onceThereIsAMap(node::map));
     server.route().get("/v1/nodes").build((_, _) -> onceThereIsAMap(this::list));
     post(server, "/v1/nodes/add", changes, this::add);

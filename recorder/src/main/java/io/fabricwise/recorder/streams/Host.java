@@ -20,6 +20,7 @@ public record Host(
     KnownMap known,
     StreamStore store,
     long diskStamp,
+    DiskAnchor anchor,
     Network network,
     Clocks clocks,
     RandomGenerator random,

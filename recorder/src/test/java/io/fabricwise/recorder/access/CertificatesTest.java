@@ -93,7 +93,8 @@ class CertificatesTest {
     server = cluster.share(folder.resolve("server"), issue(cluster, Role.NODE, 1));
     client = cluster.share(folder.resolve("client"), issue(cluster, Role.NODE, 1));
     revocations =
-        new Revocations(folder.resolve("revoked"), KnownRevocations.in(server.path()), List::of);
+        new Revocations(
+            folder.resolve("revoked"), KnownRevocations.in(server.path()), RevocationsTest::alone);
     stops.add(revocations::close);
   }
 

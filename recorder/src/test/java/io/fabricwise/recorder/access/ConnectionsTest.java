@@ -72,7 +72,8 @@ class ConnectionsTest {
   void start(@TempDir Path folder) throws IOException {
     cluster = LocalCluster.create(folder, 1);
     revocations =
-        new Revocations(folder.resolve("data.json"), KnownRevocations.in(folder), List::of);
+        new Revocations(
+            folder.resolve("data.json"), KnownRevocations.in(folder), RevocationsTest::alone);
     ServerBuilder builder =
         Server.builder()
             .port(

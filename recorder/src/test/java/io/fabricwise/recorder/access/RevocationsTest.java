@@ -1,10 +1,4 @@
 package io.fabricwise.recorder.access;
-import java.net.http.HttpClient;
-import io.fabricwise.client.access.Grant;
-import io.fabricwise.client.Channels;
-import io.fabricwise.client.access.Role;
-import java.net.http.HttpResponse.BodyHandlers;
-import java.net.http.HttpRequest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,15 +10,23 @@ import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.SessionProtocol;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
+import io.fabricwise.client.Channels;
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.access.Credential;
+import io.fabricwise.client.access.Grant;
 import io.fabricwise.client.access.KnownRevocations;
+import io.fabricwise.client.access.Role;
 import io.fabricwise.client.local.LocalCluster;
+import io.fabricwise.model.Placement;
 import io.fabricwise.model.api.Revoked;
 import io.fabricwise.model.codec.Json;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,6 +36,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -44,8 +47,12 @@ class RevocationsTest {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final Revoked SOME = new Revoked(new TreeSet<>(Set.of("abc")));
 
+  private static final URI NOWHERE = URI.create("https://127.0.0.1:0");
+
   @TempDir Path folder;
   private ClusterFolder cluster;
+  private final AtomicLong nanos = new AtomicLong();
+  private volatile boolean cutOff;
   private final List<Runnable> stops = new ArrayList<>();
 
   @BeforeEach
@@ -56,6 +63,10 @@ class RevocationsTest {
   @AfterEach
   void stop() {
     stops.forEach(Runnable::run);
+  }
+
+  static Revocations.Cluster alone() {
+    return new Revocations.Cluster("a", Placement.evenlyOver(List.of("a")), _ -> null);
   }
 
   private Path data(int node) {
@@ -77,18 +88,21 @@ class RevocationsTest {
             KnownRevocations.in(host.path()),
             () -> {
               mayAsk.join();
-              return host.nodes().stream()
-                  .filter(peer -> !peer.name().equals(name))
-                  .map(anyone::only)
-                  .toList();
-            });
+              return new Revocations.Cluster(
+                  name,
+                  host.placement(),
+                  peer -> cutOff ? anyone.at(List.of(NOWHERE)) : anyone.only(host.node(peer)));
+            },
+            nanos::get);
     ServerBuilder builder =
         Server.builder()
             .port(
                 new InetSocketAddress(LocalCluster.HOST, host.node(name).port()),
                 SessionProtocol.HTTPS)
             .service("/v1/status", (_, _) -> Replies.json(HttpStatus.OK, Map.of()))
-            .service("/metrics", (_, _) -> HttpResponse.of(HttpStatus.OK)).service("/v1/export", (_, _) -> Replies.json(HttpStatus.OK, Map.of())).service("/v1/peer/map", (_, _) -> Replies.json(HttpStatus.OK, Map.of()))
+            .service("/metrics", (_, _) -> HttpResponse.of(HttpStatus.OK))
+            .service("/v1/export", (_, _) -> Replies.json(HttpStatus.OK, Map.of()))
+            .service("/v1/peer/map", (_, _) -> Replies.json(HttpStatus.OK, Map.of()))
             .service(
                 "/v1/peer/revocations",
                 (_, request) ->
@@ -140,10 +154,12 @@ class RevocationsTest {
   @Test
   void anEmptiedDiskUndoesNothing() throws Exception {
     KnownRevocations spare = KnownRevocations.in(folder);
-    try (Revocations sole = new Revocations(data(0).resolve("revoked.json"), spare, List::of)) {
+    try (Revocations sole =
+        new Revocations(data(0).resolve("revoked.json"), spare, RevocationsTest::alone)) {
       assertThat(sole.revoke(SOME)).isTrue();
     }
-    try (Revocations again = new Revocations(data(1).resolve("revoked.json"), spare, List::of)) {
+    try (Revocations again =
+        new Revocations(data(1).resolve("revoked.json"), spare, RevocationsTest::alone)) {
       assertThat(again.contains("abc")).isTrue();
     }
   }
@@ -190,48 +206,76 @@ class RevocationsTest {
         .hasMessageContaining("its certificate has been revoked");
   }
 
-@Test
-void aDamagedFileIsMendedFromTheOtherCopies() throws Exception {
- KnownRevocations spare = KnownRevocations.in(folder);
- spare.add(SOME.serials());
- Path file = Files.writeString(folder.resolve("damaged.json"), "z");
+  @Test
+  void aDamagedFileIsMendedFromTheOtherCopies() throws Exception {
+    KnownRevocations spare = KnownRevocations.in(folder);
+    spare.add(SOME.serials());
+    Path file = Files.writeString(folder.resolve("damaged.json"), "z");
 
- try (Revocations mended = new Revocations(file, spare, List::of)) {
-   assertThat(mended.contains("abc")).isTrue();
-   assertThat(file).content(UTF_8).contains("abc");
- }
-}
+    try (Revocations mended = new Revocations(file, spare, RevocationsTest::alone)) {
+      assertThat(mended.contains("abc")).isTrue();
+      assertThat(file).content(UTF_8).contains("abc");
+    }
+  }
 
-@Test
-void orIsNamedIfThereAreNone() throws Exception {
- Path file = Files.writeString(folder.resolve("damaged.json"), "z");
+  @Test
+  void orIsNamedIfThereAreNone() throws Exception {
+    Path file = Files.writeString(folder.resolve("damaged.json"), "z");
 
- assertThatThrownBy(() -> new Revocations(file, KnownRevocations.in(folder), List::of)).hasMessageContaining(file.toString());
-}
+    assertThatThrownBy(
+            () -> new Revocations(file, KnownRevocations.in(folder), RevocationsTest::alone))
+        .hasMessageContaining(file.toString());
+  }
 
-@Test
-void aNodeThatStartsAloneIsScraped() throws Exception {
- start(0);
- var scrape = HttpRequest.newBuilder(cluster.node("recorder-0").url().resolve("/metrics")).build();
+  @Test
+  void aNodeThatStartsAloneIsScraped() throws Exception {
+    start(0);
+    var scrape =
+        HttpRequest.newBuilder(cluster.node("recorder-0").url().resolve("/metrics")).build();
 
- try (HttpClient http = Channels.http(cluster)) {
-   await().atMost(PATIENCE).ignoreExceptions().until(() -> http.send(scrape, BodyHandlers.discarding()).statusCode() == 200);
- }
- assertThatThrownBy(() -> ask(cluster, 0, "export").join()).hasMessageContaining("not yet heard");
-}
+    try (HttpClient http = Channels.http(cluster)) {
+      await()
+          .atMost(PATIENCE)
+          .ignoreExceptions()
+          .until(() -> http.send(scrape, BodyHandlers.discarding()).statusCode() == 200);
+    }
+    assertThatThrownBy(() -> ask(cluster, 0, "export").join())
+        .hasMessageContaining("not yet heard");
+  }
 
-@Test
-void aClientThatKeepsToOneNodeGoesOnWithItsRotatedCredential() throws Exception {
- Revocations node = start(0);
- start(1);
- await().atMost(PATIENCE).until(node::isCurrent);
- ClusterApi api = ClusterApi.to(cluster).only(cluster.node("recorder-0"));
- api.get("status", Map.of()).join();
- String old = Credential.serial(Credential.readCertificate(cluster.credential()));
+  @Test
+  void aClientThatKeepsToOneNodeGoesOnWithItsRotatedCredential() throws Exception {
+    Revocations node = start(0);
+    start(1);
+    await().atMost(PATIENCE).until(node::isCurrent);
+    ClusterApi api = ClusterApi.to(cluster).only(cluster.node("recorder-0"));
+    api.get("status", Map.of()).join();
+    String old = Credential.serial(Credential.readCertificate(cluster.credential()));
 
- cluster.authority().issue(new Grant("admin", Role.ADMIN, List.of()), null, Duration.ofDays(1)).write(cluster.credential());
- node.merge(new Revoked(new TreeSet<>(Set.of(old))));
+    cluster
+        .authority()
+        .issue(new Grant("admin", Role.ADMIN, List.of()), null, Duration.ofDays(1))
+        .write(cluster.credential());
+    node.merge(new Revoked(new TreeSet<>(Set.of(old))));
 
- assertThat(api.get("status", Map.of())).succeedsWithin(PATIENCE);
-}
+    assertThat(api.get("status", Map.of())).succeedsWithin(PATIENCE);
+  }
+
+  @Test
+  void aNodeThatCouldHaveMissedARevocationShowsNoRecords() throws Exception {
+    Revocations node = start(0);
+    start(1);
+    await().atMost(PATIENCE).until(node::isCurrent);
+
+    cutOff = true;
+    nanos.set(Revocations.LEASE.toNanos() - 1);
+    assertThat(ask(cluster, 0, "export")).succeedsWithin(PATIENCE);
+    nanos.incrementAndGet();
+
+    assertThatThrownBy(() -> ask(cluster, 0, "export").join())
+        .hasMessageContaining("missed a revocation");
+    assertThat(ask(cluster, 0, "status")).succeedsWithin(PATIENCE);
+    cutOff = false;
+    await().atMost(PATIENCE).until(() -> !node.hasLapsed());
+  }
 }

@@ -1,6 +1,7 @@
 package io.fabricwise.recorder.node;
 
 import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -44,6 +45,19 @@ class OldMapTest {
 
       MoreFiles.deleteRecursively(map, RecursiveDeleteOption.ALLOW_INSECURE);
       eventually().until(() -> !isMarked.call());
+    }
+  }
+
+  @Test
+  void foundersTakeNothingFromAClientThatKnowsALaterMap(@TempDir Path directory) throws Exception {
+    try (SupervisedCluster cluster = new SupervisedCluster(directory, "")) {
+      ClusterApi grown = ClusterApi.to(cluster.folder.with(cluster.folder.map().numbered(9)));
+
+      eventually()
+          .untilAsserted(
+              () ->
+                  assertThatThrownBy(() -> grown.record(new byte[0]).join())
+                      .hasMessageContaining("first map"));
     }
   }
 }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,10 @@ public final class Losses {
     this.standing = standing;
     this.clusterTime = clusterTime;
     lostBefore = new TreeMap<>(witness.savedLosses());
+    if (witness.isEmptied() && standing.isAlone()) {
+      IntStream.range(0, standing.shards()).forEach(shard -> lostBefore.put(shard, UNDATED));
+      witness.saveLosses(lostBefore);
+    }
   }
 
   /**
@@ -58,6 +63,9 @@ public final class Losses {
    * from after the loss rules that out: any earlier one may have been sent again without the rest.
    */
   public boolean mayPassLostRecords(int shard, @Nullable StreamLog log, long markTime) {
+    if (lostBefore.getOrDefault(shard, 0L) == UNDATED) {
+      dateAndSave(Map.copyOf(lostBefore));
+    }
     Long lost = lostBefore.get(shard);
     return lost != null && mayPassRecordsBefore(lost, log, markTime);
   }
@@ -96,8 +104,10 @@ public final class Losses {
     if (askerIsCatchingUp) {
       heads.putAllRemembered(witness.rememberedOfPeers());
       heads.putRemembered(self, witness.rememberedByPeers());
-      if (!witness.isVouchedFor()) {
-        heads.setUnvouchedGeneration(witness.generation()).setCopiedFiles(witness.isCopy());
+      if (!witness.isVouchedFor() || witness.isEmptied()) {
+        heads
+            .setUnvouchedGeneration(witness.generation())
+            .setCopiedFiles(witness.isCopy() || witness.isEmptied());
       }
     }
   }
@@ -132,6 +142,10 @@ public final class Losses {
         standing.doubtDiskOf(peer);
       }
     }
+    dateAndSave(before);
+  }
+
+  private void dateAndSave(Map<Integer, Long> before) {
     long now = clusterTime.getAsLong();
     lostBefore.replaceAll((_, time) -> time == UNDATED && now != 0 ? now + AHEAD : time);
     if (!lostBefore.equals(before)) {

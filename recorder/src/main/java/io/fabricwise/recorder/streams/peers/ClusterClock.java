@@ -149,7 +149,8 @@ public final class ClusterClock {
     int nodes = counted.size();
     long current = offset;
     if (current == UNSET) {
-      offset = offsets.length == nodes ? firstMedian(offsets, now) : agreed(offsets, nodes / 2 + 1);
+      offset =
+          offsets.length == nodes ? firstMedian(offsets, now) : agreed(offsets, quorumOf(samples));
       if (offset == UNSET && offsets.length > nodes / 2 && now - complainedAt >= PATIENCE) {
         complainedAt = now;
         LOG.warn("The nodes that are up disagree on the time: start another, or set their clocks");
@@ -168,7 +169,7 @@ public final class ClusterClock {
     }
     long limit = Math.min(elapsed, AGREEMENT) / SLEW_DIVISOR;
     offset = current + (now - levelAt >= PATIENCE ? error : Math.clamp(error, -limit, limit));
-    compareWithMajority(now, nodes / 2 + 1);
+    compareWithMajority(now);
     mostAreAhead = current + error - offset > AGREEMENT;
   }
 
@@ -193,9 +194,17 @@ public final class ClusterClock {
     return counted.stream().filter(byNode::containsKey).map(byNode::get);
   }
 
-  private void compareWithMajority(long now, int majority) {
+  /** How many must agree: most nodes, or all that are heard if they are fewer, and yet a quorum. */
+  private int quorumOf(Map<String, ?> heard) {
+    int most = counted.size() / 2 + 1;
+    int count = (int) ofHolders(heard).count();
+    return count < most && host.known().placement().isQuorum(heard::containsKey) ? count : most;
+  }
+
+  private void compareWithMajority(long now) {
     readings.put(host.name(), new Reading(offset, host.clocks().wall() - now, now));
     readings.values().removeIf(reading -> now - reading.askedAt() > READING_LIFE);
+    int majority = quorumOf(readings);
     long reached = highestOf(majority, ofHolders(readings).mapToLong(Reading::clusterOffset));
     if (reached > offset + MOST_BEHIND) {
       LOG.warn("This node's time is {} ms behind; stepping it", (reached - offset) / MILLISECOND);

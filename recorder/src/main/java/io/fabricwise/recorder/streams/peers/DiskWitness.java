@@ -44,6 +44,8 @@ public final class DiskWitness {
   private final Set<String> upAtACrash = new TreeSet<>();
   private boolean stopped;
   private volatile long stamp;
+  private final boolean wasEmptied;
+  private long anchor;
   private long time;
   private long roseAt;
   private boolean suspect;
@@ -86,6 +88,15 @@ public final class DiskWitness {
       if (!note.getStopped()) {
         host.peers().stream().filter(peer -> !absent.contains(peer)).forEach(upAtACrash::add);
       }
+      anchor = note.getAnchor();
+      if (anchor != 0 && anchor != host.anchor().token()) {
+        // It may be a snapshot from any earlier run, and so say anything of how the last one ended.
+        upAtACrash.addAll(host.peers());
+      }
+      wasEmptied = generation == 0 && host.anchor().hasBeenSet() && host.store().origin().isEmpty();
+      if (generation > 0) {
+        moveAnchor();
+      }
       changed = note.getStopped();
       time = note.getClusterTime();
       term = note.getTerm();
@@ -95,6 +106,17 @@ public final class DiskWitness {
     } catch (IOException e) {
       throw new UncheckedIOException("the disk's note is damaged", e);
     }
+  }
+
+  /** From now on, no earlier note tells which peers this disk shares its last votes with. */
+  private void moveAnchor() {
+    anchor = Math.max(Math.max(anchor, host.anchor().token()) + 1, host.clocks().wall());
+    host.anchor().set(anchor);
+  }
+
+  /** Whether the machine knows this empty disk to replace one, which is yet to be made up for. */
+  public boolean isEmptied() {
+    return wasEmptied && generation == 0;
   }
 
   public long generation() {
@@ -139,7 +161,12 @@ public final class DiskWitness {
   public void watch(Predicate<String> up, Predicate<String> closest, long clusterTime) {
     time = Math.max(time, clusterTime);
     if (isVouchedFor()) {
-      changed |= absent.removeIf(up.or(closest.negate()));
+      if (absent.removeIf(up.or(closest.negate()))) {
+        changed = true;
+        if (syncedGeneration > 0) {
+          moveAnchor();
+        }
+      }
       changed |= absent.addAll(host.peers().stream().filter(closest.and(up.negate())).toList());
     }
   }
@@ -162,7 +189,8 @@ public final class DiskWitness {
 
   /**
    * The peers' memory lags a moment behind the votes. So a snapshot from just before a crash passes
-   * for current, and may lack votes that were shared with a peer that was up then.
+   * for current, and may lack votes that were shared with a peer that was up then. After a boot,
+   * that goes for any peer.
    */
   public boolean mayLackVotesSharedWith(String peer) {
     return upAtACrash.contains(peer);
@@ -272,6 +300,9 @@ public final class DiskWitness {
           Lane.STATE,
           () -> {
             syncedGeneration = Math.max(syncedGeneration, written);
+            if (anchor == 0 && written > 0) {
+              moveAnchor();
+            }
             news |= concernsAll;
             saving = false;
           });
@@ -313,6 +344,7 @@ public final class DiskWitness {
                 .addAllUpAtACrash(upAtACrash)
                 .setStopped(stopped)
                 .setStamp(stamp)
+                .setAnchor(anchor)
                 .setClusterTime(time)
                 .setTerm(term)
                 .putAllProbation(probation)

@@ -186,16 +186,20 @@ class GuessedEndTest extends Story {
   }
 
   @Test
-void norOnceEveryDiskHasBeenEmptied() {
- List.of(a, b, c).forEach(Machine::wipe);
- cluster.checkers.forgetWhatWasTold();
- startInTurn("abc", SECOND);
- settle();
+  void norOnceEveryDiskHasBeenEmptied() {
+    List.of(a, b, c).forEach(Machine::wipe);
+    cluster.checkers.forgetWhatWasTold();
+    startInTurn("abc", SECOND);
+    settle();
 
- assertThat(insist(a, trialAfter(0))).get().extracting(Refusal::getMessage).asString().contains("two disks");
-}
+    assertThat(insist(a, trialAfter(0)))
+        .get()
+        .extracting(Refusal::getMessage)
+        .asString()
+        .contains("two disks");
+  }
 
-private void startInTurn(String order, long pause) {
+  private void startInTurn(String order, long pause) {
     for (int i = 0; i < order.length(); i++) {
       List.of(a, b, c).get(order.charAt(i) - 'a').start();
       time.runFor(pause);

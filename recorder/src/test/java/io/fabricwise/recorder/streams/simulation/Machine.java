@@ -9,6 +9,7 @@ import io.fabricwise.recorder.cluster.KnownMap;
 import io.fabricwise.recorder.store.Origin;
 import io.fabricwise.recorder.store.StreamStore.Lane;
 import io.fabricwise.recorder.streams.Clocks;
+import io.fabricwise.recorder.streams.DiskAnchor;
 import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.Network;
 import io.fabricwise.recorder.streams.member.StreamNode;
@@ -51,7 +52,29 @@ final class Machine {
   /** Changes when its data is put back file by file, and not when a snapshot of the disk is. */
   long diskStamp = 1;
 
+  private final Anchor anchor = new Anchor();
   private Run run;
+
+  private static final class Anchor implements DiskAnchor {
+    long token;
+    boolean hasBeenSet;
+
+    @Override
+    public long token() {
+      return token;
+    }
+
+    @Override
+    public boolean hasBeenSet() {
+      return hasBeenSet;
+    }
+
+    @Override
+    public void set(long next) {
+      token = next;
+      hasBeenSet = true;
+    }
+  }
 
   Machine(String name, SimulatedCluster cluster) {
     this.name = name;
@@ -116,6 +139,7 @@ final class Machine {
   }
 
   void cutPower() {
+    anchor.token = 0;
     stop(true);
   }
 
@@ -223,7 +247,16 @@ final class Machine {
       node =
           new StreamNode(
               new Host(
-                  name, knownMap(), store, diskStamp, network, this, time.random, this, reader));
+                  name,
+                  knownMap(),
+                  store,
+                  diskStamp,
+                  anchor,
+                  network,
+                  this,
+                  time.random,
+                  this,
+                  reader));
     }
 
     @Override

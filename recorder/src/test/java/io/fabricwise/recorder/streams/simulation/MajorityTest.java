@@ -5,8 +5,10 @@ import static io.fabricwise.model.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.fabricwise.model.ClusterMap;
 import io.fabricwise.recorder.api.Majority;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,5 +57,27 @@ class MajorityTest extends Story {
         assertThat(machine.node().now()).isCloseTo(own.now(), within(SECOND));
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void twoSmallZonesStartWhileTheLargeOneIsDown(int nodes) {
+    Timeline own = new Timeline(1);
+    var members =
+        IntStream.range(0, nodes)
+            .mapToObj(i -> SimulatedCluster.member(i).inZone("zone-" + Math.min(i, 2)))
+            .toList();
+    var zones =
+        new SimulatedCluster(
+            own, ClusterMap.first(members, ClusterMap.DEFAULT_REPLACE_AFTER_SECONDS));
+    zones.machines.forEach(Machine::start);
+    own.runFor(3 * SECOND);
+    zones.machines.forEach(Machine::kill);
+    List<Machine> small = zones.machines.subList(0, 2);
+
+    small.forEach(Machine::start);
+    own.runFor(10 * SECOND);
+
+    assertThat(small).allMatch(each -> each.node().isReady() && Majority.isHeardBy(each.node()));
   }
 }

@@ -1,16 +1,15 @@
 package io.fabricwise.recorder.streams.simulation;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.fabricwise.agent.Device;
 
 import static io.fabricwise.model.Times.SECOND;
 import static io.fabricwise.recorder.streams.simulation.Batches.batch;
 import static io.fabricwise.recorder.streams.simulation.Batches.record;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fabricwise.agent.Device;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node a is put back to an earlier disk while b is down, and c has heard nothing since then. */
 class OldDiskTest extends Story {
@@ -75,38 +74,38 @@ class OldDiskTest extends Story {
   }
 
   @ParameterizedTest
-@ValueSource(booleans = {true, false})
-void norIsOneOfANodeThatHadStoppedOrWhosePeerWasDown(boolean stopped) {
- save(a, entries(1, 1));
- (stopped ? (Runnable) a::stopCleanly : (Runnable) b::kill).run();
- time.runFor(2 * SECOND);
- Runnable heal = cluster.isolate(c);
- DiskImage snapshot = a.disk.copy();
- List.of(a, b).forEach(Machine::start);
- save(a, entries(2, 2));
+  @ValueSource(booleans = {true, false})
+  void norIsOneOfANodeThatHadStoppedOrWhosePeerWasDown(boolean stopped) {
+    save(a, entries(1, 1));
+    (stopped ? (Runnable) a::stopCleanly : (Runnable) b::kill).run();
+    time.runFor(2 * SECOND);
+    Runnable heal = cluster.isolate(c);
+    DiskImage snapshot = a.disk.copy();
+    List.of(a, b).forEach(Machine::start);
+    save(a, entries(2, 2));
 
- b.kill();
- a.restore(snapshot);
- heal.run();
- a.start();
- time.runFor(5 * SECOND);
+    b.kill();
+    a.restore(snapshot);
+    heal.run();
+    a.start();
+    time.runFor(5 * SECOND);
 
- assertThat(List.of(a, c)).noneMatch(this::isCertain);
- assertNoRivalIsTakenAt(2);
-}
+    assertThat(List.of(a, c)).noneMatch(this::isCertain);
+    assertNoRivalIsTakenAt(2);
+  }
 
-@Test
-void afterAPowerCutThatOneNodeDoesNotSurviveAnAgentGoesOn() {
- Device device = open(agent());
- List.of(a, b, c).forEach(Machine::cutPower);
- List.of(a, c).forEach(Machine::start);
+  @Test
+  void afterAPowerCutThatOneNodeDoesNotSurviveAnAgentGoesOn() {
+    Device device = open(agent());
+    List.of(a, b, c).forEach(Machine::cutPower);
+    List.of(a, c).forEach(Machine::start);
 
- device.insert(tuple(1), null);
+    device.insert(tuple(1), null);
 
- assertThat(time.runUntil(() -> device.acknowledgedSeq() == 1, 20 * SECOND, 1000)).isTrue();
-}
+    assertThat(time.runUntil(() -> device.acknowledgedSeq() == 1, 20 * SECOND, 1000)).isTrue();
+  }
 
-/** To a and c, this is a power cut that b did not survive. So they vote, but deny nothing. */
+  /** To a and c, this is a power cut that b did not survive. So they vote, but deny nothing. */
   @Test
   void aSnapshotFromTheMomentWhenThePeerLeftVouchesForNoEnd() {
     save(a, entries(1, 1));
@@ -224,7 +223,8 @@ void afterAPowerCutThatOneNodeDoesNotSurviveAnAgentGoesOn() {
     a.start();
     c.start();
 
- save(a, entries(2, 3)); }
+    save(a, entries(2, 3));
+  }
 
   @Test
   void aDiskThatNobodyCanVouchForStillHelpsToReplaceTheMissingNode() {

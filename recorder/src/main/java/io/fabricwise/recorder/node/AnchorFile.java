@@ -6,11 +6,19 @@ import com.google.common.primitives.Longs;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.access.PrivateFiles;
 import io.fabricwise.recorder.streams.DiskAnchor;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,11 +27,21 @@ import org.slf4j.LoggerFactory;
  * leaves it behind, and one of the machine's disk takes a boot. Where the service manager gives a
  * folder in memory, it is there too, which also outlasts a snapshot of the whole cluster folder.
  */
-final class AnchorFile implements DiskAnchor {
+final class AnchorFile implements DiskAnchor, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(AnchorFile.class);
 
   private final String boot = " " + textOf(Path.of("/proc/sys/kernel/random/boot_id"));
   private final List<Path> files = new ArrayList<>();
+  private final AtomicBoolean warned = new AtomicBoolean();
+  private final ExecutorService writer =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          1,
+          TimeUnit.MINUTES,
+          new ArrayBlockingQueue<>(1),
+          Thread.ofPlatform().name("anchor").daemon().factory(),
+          new ThreadPoolExecutor.DiscardOldestPolicy());
 
   AnchorFile(ClusterFolder folder, String name) {
     String file = folder.id() + "." + name + ".anchor";
@@ -35,13 +53,13 @@ final class AnchorFile implements DiskAnchor {
   }
 
   @Override
-  public long token() {
+  public long generation() {
     String text = textOf(files.getLast());
-    Long token =
+    Long number =
         text.endsWith(boot)
             ? Longs.tryParse(text.substring(0, text.length() - boot.length()))
             : null;
-    return token == null ? 0 : token;
+    return number == null ? 0 : number;
   }
 
   @Override
@@ -49,14 +67,26 @@ final class AnchorFile implements DiskAnchor {
     return files.stream().anyMatch(Files::exists);
   }
 
-  /** Nothing is synced, since a boot makes it void. */
   @Override
-  public void set(long token) {
+  public void set(long generation) {
+    writer.execute(() -> write(generation));
+  }
+
+  @Override
+  public void close() {
+    writer.close();
+  }
+
+  /** In place, so that a kill leaves it whole. Nothing is synced, since a boot makes it void. */
+  private void write(long generation) {
+    byte[] text = String.format(Locale.ROOT, "%019d%s", generation, boot).getBytes(UTF_8);
     for (Path file : files) {
       try {
-        PrivateFiles.write(file, (token + boot).getBytes(UTF_8));
+        Files.write(PrivateFiles.ensure(file), text, StandardOpenOption.WRITE);
       } catch (IOException e) {
-        LOG.warn("The next start will be taken for one after a boot: {}", e.toString());
+        if (!warned.getAndSet(true)) {
+          LOG.warn("A rollback of this disk may go unseen: {}", e.toString());
+        }
       }
     }
   }

@@ -2,12 +2,12 @@ package io.fabricwise.recorder.streams;
 
 /** What the machine remembers of the node's disk, somewhere that does not go back with it. */
 public interface DiskAnchor {
-  /** The last token that was set since the machine booted, or 0. */
-  long token();
+  /** The last generation that was set since the machine booted, or 0. */
+  long generation();
 
   /** Whether one has ever been set. */
   boolean hasBeenSet();
 
-  /** It may fail to, and then has none. */
-  void set(long token);
+  /** This generation is on the disk. Never waits. */
+  void set(long generation);
 }

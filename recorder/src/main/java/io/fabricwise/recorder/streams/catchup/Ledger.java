@@ -209,10 +209,15 @@ final class Ledger {
         && debts.keySet().stream().allMatch(device -> isSquare(peer, device, Lane.PACKETS));
   }
 
-  // State never waits for packets, of which there may be gigabytes to copy.
   boolean isSquare(String peer, String device, Lane lane) {
+    return isSquare(peer, device, lane, false);
+  }
+
+  // State never waits for packets, of which there may be gigabytes to copy.
+  boolean isSquare(String peer, String device, Lane lane, boolean firmOnly) {
     for (Debt debt : debtsOf(device)) {
       if (debt.peer().equals(peer)
+          && !(firmOnly && debt.rank() == Rank.RANK_TENTATIVE)
           && (lane == Lane.PACKETS || debt.id().kind() != StreamKind.PACKETS)) {
         return false;
       }

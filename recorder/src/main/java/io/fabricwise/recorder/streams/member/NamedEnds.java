@@ -1,16 +1,15 @@
 package io.fabricwise.recorder.streams.member;
 
+import io.fabricwise.model.StreamId;
 import io.fabricwise.recorder.store.StreamLog;
-import io.fabricwise.recorder.streams.replica.Fit;
 import io.fabricwise.recorder.streams.replica.Locks;
-import io.fabricwise.recorder.streams.replica.Ranking;
 import io.fabricwise.recorder.streams.replica.StreamEnd;
 import io.fabricwise.recorder.streams.replica.WireForms;
 import io.fabricwise.wire.Batch;
 import io.fabricwise.wire.peer.Propose;
-import java.util.Collections;
+import java.util.HashSet;
 import java.util.Set;
-import java.util.WeakHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * For a replica that may lack its own last votes, which an absent peer then holds alone. The next
@@ -19,23 +18,27 @@ import java.util.WeakHashMap;
  * record.
  */
 final class NamedEnds {
-  private final Set<StreamLog> named = Collections.newSetFromMap(new WeakHashMap<>());
+  private final Set<StreamId> named = new HashSet<>();
 
-  /** For a batch that fits the stream. */
-  boolean allowVote(Fit.Held held, Propose proposal, int index) {
-    StreamLog log = held.log();
+  /**
+   * The log is null if the stream is new here. A batch that leaves a hole writes nothing anyway.
+   */
+  boolean allowWriting(@Nullable StreamLog log, Propose proposal, int index) {
     Batch batch = proposal.getBatches(index);
-    boolean fromReplica = proposal.getRanksCount() > 0;
-    if (!fromReplica && namesTheEnd(batch, log.confirmed().length())) {
-      named.add(log);
+    long last = log == null ? 0 : log.length();
+    boolean addsNothing = WireForms.lastSeq(batch) <= last || batch.getFirstSeq() > last + 1;
+    if (proposal.getRanksCount() > 0) {
+      return addsNothing
+          || last == 0
+          || named.contains(WireForms.id(batch))
+          || Locks.hold(proposal.getRanks(index), new StreamEnd(WireForms.lastSeq(batch), 0))
+              != Locks.TENTATIVE;
+    } else if (batch.getClaimed()) {
+      return true;
+    } else if (namesTheEnd(batch, last)) {
+      named.add(WireForms.id(batch));
     }
-    StreamEnd end = new StreamEnd(held.mark().seq(), held.mark().time());
-    return named.contains(log)
-        || held.mark().seq() <= log.confirmed().length()
-        || (fromReplica
-            ? Locks.hold(proposal.getRanks(index), end) != Locks.TENTATIVE
-            : batch.getClaimed())
-        || Ranking.isFirm(log, held.mark());
+    return addsNothing || named.contains(WireForms.id(batch));
   }
 
   /** A record that is sent again by itself does not say that it is the last. */

@@ -4,6 +4,7 @@ import static io.fabricwise.model.Times.SECOND;
 
 import io.fabricwise.recorder.store.StreamStore.Lane;
 import io.fabricwise.recorder.store.StreamStore.Room;
+import io.fabricwise.recorder.streams.DiskAnchor;
 import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.replica.Replica;
 import io.fabricwise.wire.peer.DiskNote;
@@ -45,7 +46,7 @@ public final class DiskWitness {
   private boolean stopped;
   private volatile long stamp;
   private final boolean wasEmptied;
-  private long anchor;
+  private boolean unanchored;
   private long time;
   private long roseAt;
   private boolean suspect;
@@ -88,15 +89,13 @@ public final class DiskWitness {
       if (!note.getStopped()) {
         host.peers().stream().filter(peer -> !absent.contains(peer)).forEach(upAtACrash::add);
       }
-      anchor = note.getAnchor();
-      if (anchor != 0 && anchor != host.anchor().token()) {
-        // It may be a snapshot from any earlier run, and so say anything of how the last one ended.
-        upAtACrash.addAll(host.peers());
-      }
-      wasEmptied = generation == 0 && host.anchor().hasBeenSet() && host.store().origin().isEmpty();
-      if (generation > 0) {
-        moveAnchor();
-      }
+      DiskAnchor anchor = host.anchor();
+      wasEmptied = generation == 0 && anchor.hasBeenSet() && host.store().origin().isEmpty();
+      unanchored =
+          note.getUnanchored()
+              || (generation > 0
+                  && anchor.hasBeenSet()
+                  && (anchor.generation() == 0 || anchor.generation() > generation));
       changed = note.getStopped();
       time = note.getClusterTime();
       term = note.getTerm();
@@ -108,10 +107,12 @@ public final class DiskWitness {
     }
   }
 
-  /** From now on, no earlier note tells which peers this disk shares its last votes with. */
-  private void moveAnchor() {
-    anchor = Math.max(Math.max(anchor, host.anchor().token()) + 1, host.clocks().wall());
-    host.anchor().set(anchor);
+  /**
+   * Whether the machine cannot rule out that the disk is a snapshot from any earlier time, as after
+   * a boot. Its note then says nothing of who shares its last votes.
+   */
+  public boolean isUnanchored() {
+    return unanchored;
   }
 
   /** Whether the machine knows this empty disk to replace one, which is yet to be made up for. */
@@ -161,12 +162,7 @@ public final class DiskWitness {
   public void watch(Predicate<String> up, Predicate<String> closest, long clusterTime) {
     time = Math.max(time, clusterTime);
     if (isVouchedFor()) {
-      if (absent.removeIf(up.or(closest.negate()))) {
-        changed = true;
-        if (syncedGeneration > 0) {
-          moveAnchor();
-        }
-      }
+      changed |= absent.removeIf(up.or(closest.negate()));
       changed |= absent.addAll(host.peers().stream().filter(closest.and(up.negate())).toList());
     }
   }
@@ -189,11 +185,10 @@ public final class DiskWitness {
 
   /**
    * The peers' memory lags a moment behind the votes. So a snapshot from just before a crash passes
-   * for current, and may lack votes that were shared with a peer that was up then. After a boot,
-   * that goes for any peer.
+   * for current, and may lack votes that were shared with a peer that was up then.
    */
   public boolean mayLackVotesSharedWith(String peer) {
-    return upAtACrash.contains(peer);
+    return unanchored || upAtACrash.contains(peer);
   }
 
   /** After the node's last vote. */
@@ -270,6 +265,7 @@ public final class DiskWitness {
     boolean whole = caughtUp && host.map().version() >= newestMap;
     if (whole) {
       upAtACrash.clear();
+      unanchored = false;
     }
     boolean wrote = replica.writes() != writesNoted || wroteElsewhere;
     boolean aged = generation > 0 && host.now() - roseAt >= IDLE_GENERATION;
@@ -300,8 +296,8 @@ public final class DiskWitness {
           Lane.STATE,
           () -> {
             syncedGeneration = Math.max(syncedGeneration, written);
-            if (anchor == 0 && written > 0) {
-              moveAnchor();
+            if (written > 0) {
+              host.anchor().set(syncedGeneration);
             }
             news |= concernsAll;
             saving = false;
@@ -344,7 +340,7 @@ public final class DiskWitness {
                 .addAllUpAtACrash(upAtACrash)
                 .setStopped(stopped)
                 .setStamp(stamp)
-                .setAnchor(anchor)
+                .setUnanchored(unanchored)
                 .setClusterTime(time)
                 .setTerm(term)
                 .putAllProbation(probation)

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A writer's progress line names no seq, so a node guesses where the stream ends and tries that.
@@ -197,6 +198,18 @@ class GuessedEndTest extends Story {
         .extracting(Refusal::getMessage)
         .asString()
         .contains("two disks");
+  }
+
+  /** Such machines are a new cluster's, in which an incarnation may have no record. */
+  @Test
+  @ExpectedToFail(value = "K1", withExceptions = AssertionError.class)
+  void norOnceEveryMachineHasBeenSetUpAnew() {
+    List.of(a, b, c).forEach(Machine::setUpAnew);
+    cluster.checkers.forgetWhatWasTold();
+    startInTurn("abc", SECOND);
+    settle();
+
+    assertThat(insist(a, trialAfter(0))).isPresent();
   }
 
   private void startInTurn(String order, long pause) {

@@ -56,12 +56,12 @@ final class Machine {
   private Run run;
 
   private static final class Anchor implements DiskAnchor {
-    long token;
+    long generation;
     boolean hasBeenSet;
 
     @Override
-    public long token() {
-      return token;
+    public long generation() {
+      return generation;
     }
 
     @Override
@@ -71,7 +71,7 @@ final class Machine {
 
     @Override
     public void set(long next) {
-      token = next;
+      generation = next;
       hasBeenSet = true;
     }
   }
@@ -139,8 +139,14 @@ final class Machine {
   }
 
   void cutPower() {
-    anchor.token = 0;
+    anchor.generation = 0;
     stop(true);
+  }
+
+  /** Its cluster folder is a fresh copy too. */
+  void setUpAnew() {
+    wipe();
+    anchor.hasBeenSet = false;
   }
 
   void wipe() {

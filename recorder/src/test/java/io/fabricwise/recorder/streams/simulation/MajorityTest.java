@@ -71,7 +71,9 @@ class MajorityTest extends Story {
         new SimulatedCluster(
             own, ClusterMap.first(members, ClusterMap.DEFAULT_REPLACE_AFTER_SECONDS));
     zones.machines.forEach(Machine::start);
-    own.runFor(3 * SECOND);
+    zones.changes.start();
+    own.runFor(30 * SECOND);
+    zones.changes.led = false;
     zones.machines.forEach(Machine::kill);
     List<Machine> small = zones.machines.subList(0, 2);
 

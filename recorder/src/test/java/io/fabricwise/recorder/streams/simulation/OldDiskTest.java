@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node a is put back to an earlier disk while b is down, and c has heard nothing since then. */
 class OldDiskTest extends Story {
@@ -92,6 +93,20 @@ class OldDiskTest extends Story {
 
     assertThat(List.of(a, c)).noneMatch(this::isCertain);
     assertNoRivalIsTakenAt(2);
+  }
+
+  @Test
+  @ExpectedToFail(value = "L950", withExceptions = AssertionError.class)
+  void anIncarnationThatTheAbsentPeerAloneHoldsIsNotBegunAgain() {
+    time.runFor(SECOND);
+    c.cutPower();
+    DiskImage snapshot = a.disk.copy();
+    save(a, entries(1, 1));
+
+    b.kill();
+    a.restore(snapshot);
+
+    assertNoRivalIsTakenAt(1);
   }
 
   @Test

@@ -29,6 +29,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An agent's machine stands still with all its clocks, and a device changes as soon as it wakes.
@@ -174,6 +175,18 @@ class SuspendedAgentTest extends Story {
       neighbour.resume();
       changeFor(10 * SECOND);
     }
+
+    assertNothingIsMisdatedUnseen();
+  }
+
+  /** As a cluster of one is. To all of them, it is a step of the wall clocks. */
+  @Test
+  @ExpectedToFail(value = "K12", withExceptions = AssertionError.class)
+  void likewiseWhenEveryRecorderIs() {
+    cluster.machines.forEach(Machine::freeze);
+    suspend(5 * SECOND);
+    cluster.machines.forEach(Machine::resume);
+    changeFor(10 * SECOND);
 
     assertNothingIsMisdatedUnseen();
   }

@@ -35,11 +35,21 @@ class WitnessTest extends Story {
   void itAlsoSaysWhereAStreamEndsIfItOutlivedThatNode() {
     time.runFor(SECOND);
     for (int crashes = 0; crashes < 2; crashes++) {
-      a.cutPower();
+      a.kill();
       a.start();
       time.runFor(5 * SECOND);
       assertThat(List.of(a, b)).allMatch(this::isCertain);
     }
+  }
+
+  /** A boot is also what putting a snapshot back takes. */
+  @Test
+  void unlessItsMachineHasBooted() {
+    time.runFor(SECOND);
+    a.cutPower();
+    a.start();
+    time.runFor(5 * SECOND);
+    assertThat(List.of(a, b)).noneMatch(this::isCertain);
   }
 
   @Test

@@ -32,3 +32,5 @@ A model fixing the rest found that this needed no fault at all. The members offe
 A second model went through this again, and found nothing left to try. A mark that a founder leaves in its folder is gone with the folder, and a nonce that tells the two foundings apart helps only once a member is heard.
 
 **Since then:** [agents that know a later map are now put off, and the rest is shown to be impossible](../decisions/disks-that-go-back.md).
+
+**And then** the commands were put off as agents are, if their folder knows a later map: `OldMapTest.foundersTakeNothing*`, which was not run without the change. A writer with a first-day folder is still acknowledged. Only a founding step would end that, and every released deployment lacks one.

@@ -37,3 +37,5 @@ The machine's boot id or a mount id could prove that no snapshot was put back. N
 A second model went through this again, and found nothing left to try. Letting c speak only if it has run without a break does not help: cut it off instead of cutting its power, and the two histories are alike again. Stalling in both would not even end with a replacement, which needs disks that are vouched for.
 
 **Since then:** [a bare progress line is now put off, and the rest is shown to be impossible](../decisions/disks-that-go-back.md).
+
+**And then** [the choice was reversed](../decisions/anchored-disks.md). `OldDiskTest.aSnapshotFromTheMoment*` passes, and so does `norIsOneOfANodeThatHadStopped*`, which failed before. [L950](L950-incarnation-begun-again.md) is left.

@@ -25,7 +25,7 @@ class MajorityTest extends Story {
     a.start();
     b.start();
 
-    save(a, entries(2, 2));
+    save(a, entries(1, 2));
     assertThat(Majority.isHeardBy(a.node())).isTrue();
   }
 

@@ -6,8 +6,8 @@
 
 **Cause.** Revocations, cluster time and `/ready` each counted nodes.
 
-**Fix.** One rule, `Placement.isQuorum`: most nodes, or most of every shard's. Two such sets need not overlap, so a revocation is done only when the nodes that lack it are no quorum.
+**Fix.** One rule, `Placement.isQuorum`: most of every shard's nodes, or else most nodes, unless the rest are that. My first rule lacked the last clause, so two quorums could be apart, which is C905.
 
 **Test.** `MajorityTest.twoSmallZonesStart*`.
 
-**Cost.** Where one zone has most of the nodes, `credential revoke` reports failure while either that zone or all the others are down. The nodes that are up hold to it all the same.
+**Cost.** Where one zone has most of the nodes, it no longer serves reads without the others. It could save nothing then.

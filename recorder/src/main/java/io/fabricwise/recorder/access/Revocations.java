@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The revoked credentials. The set only grows, so nodes need no agreement: each keeps the union of
  * what it hears, and believes it whether or not it can save it. A revocation is done once a {@link
- * Placement#isQuorum quorum} has it on disk, and the rest are none.
+ * Placement#isQuorum quorum} has it on disk.
  *
  * <p>A node lets nobody but its peers in until it has heard from a quorum, after its start and
  * whenever they turn it away. It shows no records once it may have missed a revocation for a {@link
@@ -66,13 +66,9 @@ public final class Revocations implements AutoCloseable {
       return placement.isQuorum(nodes::contains);
     }
 
-    boolean isInEveryQuorum(Set<String> nodes) {
-      return !placement.isQuorum(node -> !nodes.contains(node));
-    }
-
     /** Whether one of these has every revocation that is done. */
     boolean knowAll(Set<String> nodes) {
-      return isQuorum(nodes) || isInEveryQuorum(nodes);
+      return isQuorum(nodes) || !placement.isQuorum(node -> !nodes.contains(node));
     }
   }
 
@@ -203,8 +199,7 @@ public final class Revocations implements AutoCloseable {
   public boolean revoke(Revoked more) {
     Cluster cluster = peers.get();
     merge(more);
-    Predicate<Round> done =
-        round -> cluster.isQuorum(round.saved) && cluster.isInEveryQuorum(round.saved);
+    Predicate<Round> done = round -> cluster.isQuorum(round.saved);
     return done.test(exchange(cluster, cluster.others(), done));
   }
 

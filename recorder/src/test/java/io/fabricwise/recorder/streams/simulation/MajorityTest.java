@@ -81,5 +81,11 @@ class MajorityTest extends Story {
     own.runFor(10 * SECOND);
 
     assertThat(small).allMatch(each -> each.node().isReady() && Majority.isHeardBy(each.node()));
+
+    small.forEach(Machine::kill);
+    List<Machine> large = zones.machines.subList(2, nodes);
+    large.forEach(Machine::start);
+    own.runFor(5 * SECOND);
+    assertThat(large).as("it can save no shard").noneMatch(each -> Majority.isHeardBy(each.node()));
   }
 }

@@ -241,6 +241,20 @@ class OldDiskTest extends Story {
     save(a, entries(2, 3));
   }
 
+  /** To a and c, this is {@link #aPeerThatWasAwayCannotVouchForASnapshot}. */
+  @Test
+  @ExpectedToFail(value = "K29", withExceptions = AssertionError.class)
+  void nodesThatStoppedInTurnVoteWithoutTheLast() {
+    save(a, entries(1, 1));
+    for (Machine each : List.of(c, a, b)) {
+      each.cutPower();
+      time.runFor(2 * SECOND);
+    }
+    List.of(a, c).forEach(Machine::start);
+
+    save(c, entries(1, 2));
+  }
+
   @Test
   void aDiskThatNobodyCanVouchForStillHelpsToReplaceTheMissingNode() {
     save(a, entries(1, 1));

@@ -5,8 +5,10 @@ import static io.fabricwise.model.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.fabricwise.model.ClusterMap;
 import io.fabricwise.recorder.api.Majority;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,7 +25,7 @@ class MajorityTest extends Story {
     a.start();
     b.start();
 
-    save(a, entries(2, 2));
+    save(a, entries(1, 2));
     assertThat(Majority.isHeardBy(a.node())).isTrue();
   }
 
@@ -55,5 +57,35 @@ class MajorityTest extends Story {
         assertThat(machine.node().now()).isCloseTo(own.now(), within(SECOND));
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void twoSmallZonesStartWhileTheLargeOneIsDown(int nodes) {
+    Timeline own = new Timeline(1);
+    var members =
+        IntStream.range(0, nodes)
+            .mapToObj(i -> SimulatedCluster.member(i).inZone("zone-" + Math.min(i, 2)))
+            .toList();
+    var zones =
+        new SimulatedCluster(
+            own, ClusterMap.first(members, ClusterMap.DEFAULT_REPLACE_AFTER_SECONDS));
+    zones.machines.forEach(Machine::start);
+    zones.changes.start();
+    own.runFor(30 * SECOND);
+    zones.changes.led = false;
+    zones.machines.forEach(Machine::kill);
+    List<Machine> small = zones.machines.subList(0, 2);
+
+    small.forEach(Machine::start);
+    own.runFor(10 * SECOND);
+
+    assertThat(small).allMatch(each -> each.node().isReady() && Majority.isHeardBy(each.node()));
+
+    small.forEach(Machine::kill);
+    List<Machine> large = zones.machines.subList(2, nodes);
+    large.forEach(Machine::start);
+    own.runFor(5 * SECOND);
+    assertThat(large).as("it can save no shard").noneMatch(each -> Majority.isHeardBy(each.node()));
   }
 }

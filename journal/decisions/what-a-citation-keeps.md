@@ -10,7 +10,7 @@
 | Write the choice into a stub | A late record can change it, and exports would need it too |
 | **Keep neighbours for roots and their ancestors only, and check when reading** | Chosen. The others were judged on paper |
 
-The check is what makes it safe, for any subset that any release has left. For each version that a read found below the floor, it asks for the key just before the next one. Stubs and lifetimes already answer that exactly.
+The check does not depend on which release has swept. For each version that a read found below the floor, it asks for the key just before the next one. Stubs and lifetimes already answer that exactly.
 
 | On 40 random histories | |
 |---|---|
@@ -22,4 +22,4 @@ The check is what makes it safe, for any subset that any release has left. For e
 | In doubt | 3 |
 
 The histories are harsh on purpose: a third have slow clocks, and a third respell most records. Of two entries that flap 1,000 times and cite each other, fewer than 20 records stay.
-What is left is [W930](../bugs/W930-late-citation-of-a-key-without-a-past.md).
+What is left is [W930](../bugs/W930-late-citation-of-a-key-without-a-past.md) and [W932](../bugs/W932-swept-copy-differs-near-quick-edits.md).

@@ -262,10 +262,18 @@ class SweptAnswersTest {
   @Test
   void completeAnswersAreThoseOfAnUnsweptCopyAlsoAfterARestoreOrAnExport() throws Exception {
     long first = Long.getLong("sweeps.first", 1);
+    compareCopies(LongStream.range(first, first + Long.getLong("sweeps.seeds", 12)));
+  }
+
+  @Test
+  @ExpectedToFail(value = "W932", withExceptions = AssertionError.class)
+  void alsoNearARestartOrAKeyThatIsHeldInTwoSpellings() throws Exception {
+    compareCopies(LongStream.of(100_030, 100_034, 100_044, 100_046, 100_083));
+  }
+
+  private void compareCopies(LongStream seeds) throws Exception {
     List<RandomCitations> stories =
-        LongStream.range(first, first + Long.getLong("sweeps.seeds", 12))
-            .mapToObj(seed -> new RandomCitations(seed, START))
-            .toList();
+        seeds.mapToObj(seed -> new RandomCitations(seed, START)).toList();
     try (SweepRig whole = new SweepRig(folder, "whole");
         SweepRig restored = new SweepRig(folder, "restored");
         SweepRig exported = new SweepRig(folder, "exported")) {

@@ -19,23 +19,49 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A feed is sent again, in two requests, into a cluster whose backup has only the first. */
 @Timeout(600)
 class ResentFeedTest {
   private static final String NODE = "recorder-0";
 
+  @TempDir Path folder;
+
+  private final Lines lines = new Lines(Times.of(Instant.now()) - Times.MINUTE);
+
   /** L923 and C928. */
   @Test
-  void neitherALiveProgressLineNorARestartInBetweenKeepsTheRestOut(@TempDir Path folder)
-      throws Exception {
-    Lines lines = new Lines(Times.of(Instant.now()) - Times.MINUTE);
-    lines.derive("app", Tuple.of("note", Map.of("n", 1), Map.of()));
-    String first = lines.take();
-    lines.time += Times.SECOND;
-    String progressBetween = progress(lines.time);
-    lines.derive("app", Tuple.of("note", Map.of("n", 2), Map.of()));
-    String last = lines.take();
+  void neitherALiveProgressLineNorARestartInBetweenKeepsTheRestOut() throws Exception {
+    try (SupervisedCluster cluster = afterTheFirstRequest()) {
+      String live = progress(Times.of(Instant.now()));
+      assertThat(cluster.ask(NODE).record(live.getBytes(UTF_8)).join().refusal()).isNotNull();
+      cluster.stopAll();
+      cluster.startAll();
+
+      lines.time += Times.SECOND;
+      String progressBetween = progress(lines.time);
+      String last = note(2);
+      cluster.record(NODE, progressBetween + last);
+      cluster.record(NODE, last + live);
+      cluster.record(NODE, progress(Times.of(Instant.now())));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "L937", withExceptions = AssertionError.class)
+  void norDoesOneThatItsWriterHasKeptSinceBeforeTheRestore() throws Exception {
+    try (SupervisedCluster cluster = afterTheFirstRequest()) {
+      byte[] rest = note(2).getBytes(UTF_8);
+      byte[] kept = progress(lines.time + Times.SECOND).getBytes(UTF_8);
+      var _ = SupervisedCluster.insist(cluster.ask(NODE), kept);
+
+      assertThat(SupervisedCluster.insist(cluster.ask(NODE), rest).refusal()).isNull();
+    }
+  }
+
+  private SupervisedCluster afterTheFirstRequest() throws Exception {
+    String first = note(1);
     Path backup = folder.resolve("backup");
     try (var source = new SupervisedCluster(LocalCluster.create(folder.resolve("source"), 1))) {
       source.record(NODE, first);
@@ -43,18 +69,14 @@ class ResentFeedTest {
     }
     ClusterFolder target = LocalCluster.create(folder.resolve("target"), 1);
     new Restore(backup, (_, _) -> {}).into(target, target.names());
+    SupervisedCluster restored = new SupervisedCluster(target);
+    restored.record(NODE, first);
+    return restored;
+  }
 
-    try (SupervisedCluster cluster = new SupervisedCluster(target)) {
-      cluster.record(NODE, first);
-      String live = progress(Times.of(Instant.now()));
-      assertThat(cluster.ask(NODE).record(live.getBytes(UTF_8)).join().refusal()).isNotNull();
-      cluster.stopAll();
-      cluster.startAll();
-
-      cluster.record(NODE, progressBetween + last);
-      cluster.record(NODE, last + live);
-      cluster.record(NODE, progress(Times.of(Instant.now())));
-    }
+  private String note(int number) {
+    lines.derive("app", Tuple.of("note", Map.of("n", number), Map.of()));
+    return lines.take();
   }
 
   private static String progress(long time) {

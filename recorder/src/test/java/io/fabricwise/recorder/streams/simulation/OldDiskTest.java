@@ -5,8 +5,11 @@ import static io.fabricwise.recorder.streams.simulation.Batches.batch;
 import static io.fabricwise.recorder.streams.simulation.Batches.record;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fabricwise.agent.Device;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node a is put back to an earlier disk while b is down, and c has heard nothing since then. */
@@ -57,9 +60,7 @@ class OldDiskTest extends Story {
     assertNoRivalIsTakenAt(2);
   }
 
-  /** To a and c, this is {@link #twoNodesThatWentDownTogetherVouchForEachOther}. */
   @Test
-  @ExpectedToFail(value = "L30", withExceptions = AssertionError.class)
   void aSnapshotFromTheMomentWhenThePeerLeftIsNotVouchedFor() {
     save(a, entries(1, 1));
     time.runFor(SECOND);
@@ -71,6 +72,52 @@ class OldDiskTest extends Story {
     a.restore(snapshot);
 
     assertNoRivalIsTakenAt(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norIsOneOfANodeThatHadStoppedOrWhosePeerWasDown(boolean stopped) {
+    save(a, entries(1, 1));
+    (stopped ? (Runnable) a::stopCleanly : (Runnable) b::kill).run();
+    time.runFor(2 * SECOND);
+    Runnable heal = cluster.isolate(c);
+    DiskImage snapshot = a.disk.copy();
+    List.of(a, b).forEach(Machine::start);
+    save(a, entries(2, 2));
+
+    b.kill();
+    a.restore(snapshot);
+    heal.run();
+    a.start();
+    time.runFor(5 * SECOND);
+
+    assertThat(List.of(a, c)).noneMatch(this::isCertain);
+    assertNoRivalIsTakenAt(2);
+  }
+
+  @Test
+  @ExpectedToFail(value = "L950", withExceptions = AssertionError.class)
+  void anIncarnationThatTheAbsentPeerAloneHoldsIsNotBegunAgain() {
+    time.runFor(SECOND);
+    c.cutPower();
+    DiskImage snapshot = a.disk.copy();
+    save(a, entries(1, 1));
+
+    b.kill();
+    a.restore(snapshot);
+
+    assertNoRivalIsTakenAt(1);
+  }
+
+  @Test
+  void afterAPowerCutThatOneNodeDoesNotSurviveAnAgentGoesOn() {
+    Device device = open(agent());
+    List.of(a, b, c).forEach(Machine::cutPower);
+    List.of(a, c).forEach(Machine::start);
+
+    device.insert(tuple(1), null);
+
+    assertThat(time.runUntil(() -> device.acknowledgedSeq() == 1, 20 * SECOND, 1000)).isTrue();
   }
 
   /** To a and c, this is a power cut that b did not survive. So they vote, but deny nothing. */
@@ -191,7 +238,21 @@ class OldDiskTest extends Story {
     a.start();
     c.start();
 
-    save(a, entries(3, 3));
+    save(a, entries(2, 3));
+  }
+
+  /** To a and c, this is {@link #aPeerThatWasAwayCannotVouchForASnapshot}. */
+  @Test
+  @ExpectedToFail(value = "K29", withExceptions = AssertionError.class)
+  void nodesThatStoppedInTurnVoteWithoutTheLast() {
+    save(a, entries(1, 1));
+    for (Machine each : List.of(c, a, b)) {
+      each.cutPower();
+      time.runFor(2 * SECOND);
+    }
+    List.of(a, c).forEach(Machine::start);
+
+    save(c, entries(1, 2));
   }
 
   @Test

@@ -182,6 +182,17 @@ class AdmissionTest {
   }
 
   @Test
+  void onceItIsAFloodASecondThereIsTooLong() {
+    for (int i = 0; i < ClusterApi.CONNECTIONS_TO_A_NODE - 1; i++) {
+      ask("script", STEP);
+    }
+    var _ = new Question("script", STEP, 7 * SECOND, false);
+
+    assertThat(new Question("script", STEP, SECOND, false).turn).isInstanceOf(Turn.Busy.class);
+    assertThat(ask("script", STEP).turn).as("one that was not held waits").isNull();
+  }
+
+  @Test
   void neitherAnAbandonedQuestionNorAHedgeTakesAPlace() {
     ask("person", SECOND);
     assertThat(new Question("person", SECOND, 0, true).began()).isTrue();

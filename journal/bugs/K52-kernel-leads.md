@@ -11,3 +11,9 @@
 **Test.** `KernelListingTest.aBridgesOnlyPortIsSelectiveIfItFloodsNothing` and `aRuleBehindTheMainTableDivertsWhatThatHasNoRouteFor`. The older test of such a rule had an empty main table, and so asserted this bug. It now has a route.
 
 **Cost.** None.
+
+**The third lead** was real too. A discard that came during a total loss of probes was a complete answer, so undoing it was said to restore all. If no probe arrived in
+the 6 s before a fault, while the tables lost none, the answer is now incomplete (`ProbeCoverageTest.aDiscardThatCameWhileAllWereLostIsNoSureRepair`).
+
+**The fourth,** 1,481 of 1,480 probes arriving, was not reproduced. By reading, `Prober.send` leaves a probe out of `sent` if it was held up for a quarter of a second, and that one may still arrive.
+Counting it would instead make a stalled probe look like loss, so this is unchanged.

@@ -105,6 +105,20 @@ class ProbeCoverageTest {
     assertThat(answer.complete()).isEqualTo(complete);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false", "60, true"})
+  void aDiscardThatCameWhileAllWereLostIsNoSureRepair(int arriving, boolean sure) {
+    fabric.derive("tor-2", route("main", rack(2), "discard", ""), fabric.at(30).addLine(12));
+    probe(0, 10, 60, 60);
+    probe(10, 30, 60, arriving);
+    probe(30, 60, 60, 0);
+
+    Answer answer = ask(PAIR);
+
+    assertThat(answer.causes()).hasSize(1);
+    assertThat(answer.complete()).isEqualTo(sure);
+  }
+
   private void flow(int priority, int port, String action, String via) {
     Prefix any = Prefix.ANY_V4;
     state(

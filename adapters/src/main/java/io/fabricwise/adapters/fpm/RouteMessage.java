@@ -58,12 +58,12 @@ record RouteMessage(
   private static final int RTPROT_ZEBRA = 11;
   private static final Set<Integer> BLACKHOLE_UNREACHABLE_PROHIBIT = Set.of(6, 7, 8);
 
-  /** From the route's own header on. Null unless it is IPv4 or IPv6. */
+  /** From the route's own header on. Null unless it is IPv4 or IPv6, for any type of service. */
   static @Nullable RouteMessage read(ByteBuffer message) {
     ByteBuffer header = take(message, 12);
     int family = header.get(0);
     Map<Integer, ByteBuffer> attributes = attributes(message);
-    if (family != AF_INET && family != AF_INET6) {
+    if ((family != AF_INET && family != AF_INET6) || header.get(3) != 0) {
       return null;
     }
     Prefix any = family == AF_INET ? Prefix.ANY_V4 : Prefix.ANY_V6;

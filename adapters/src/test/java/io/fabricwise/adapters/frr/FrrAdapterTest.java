@@ -168,6 +168,8 @@ class FrrAdapterTest {
       String network = bench.namespace("net");
       FrrAdapter first = startIn(network, bench, agent, log);
       bench.runIn(network, "ip", "route", "add", "blackhole", "10.0.4.0/24", "proto", "196");
+      bench.runIn(network, "ip", "route", "add", "blackhole", "10.0.4.0/24", "metric", "99");
+      bench.runIn(network, "ip", "route", "add", "blackhole", "10.0.4.0/24", "tos", "0x10");
       FrrDaemons.sendRoutes(bench, network, "127.0.0.1");
       Bench.await("the route", () -> routes().contains("10.0.4.0/24 static"));
 

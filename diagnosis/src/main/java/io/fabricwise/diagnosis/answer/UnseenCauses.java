@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis.answer;
 
+import io.fabricwise.model.answer.TrafficChart;
+import io.fabricwise.model.packet.Counts;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.loss.Losses;
@@ -43,7 +45,8 @@ final class UnseenCauses {
     long made = (joint ? times.max() : times.min()).orElseThrow();
     Instant began = loss.began();
     boolean late = began != null && made - Times.of(began) > Durations.PROMPT_SAVE;
-    if (!late && !joint && began != null) {
+    boolean silentBefore = began != null && lostAllProbesUntil(losses.scope(), Times.of(began));
+    if (!late && !joint && !silentBefore && began != null) {
       return Known.fully(List.of());
     }
     Scope scope = losses.scope();
@@ -60,6 +63,15 @@ final class UnseenCauses {
         && wasAlreadyLost(losses, made - 1)) {
       late = true;
       lacks.add(Lack.of(caveats.unseen().getFirst().devices().getFirst(), Reason.UNRECORDED));
+    }
+    if (silentBefore) {
+      List<String> devices = caveats.unseen().getFirst().devices();
+      unseen.add(
+          new Answer.Unseen(
+              devices,
+              "what lost every probe until this fault began, and may still do so",
+              "look for an earlier fault in what is not seen"));
+      lacks.add(Lack.of(devices.getFirst(), Reason.UNMODELLED));
     }
     if (late) {
       unseen.add(
@@ -102,5 +114,17 @@ final class UnseenCauses {
                 lost ->
                     lost.site().equals(leak.site())
                         && lost.headers().equals(leak.branch().headers()));
+  }
+
+  /** For longer than an adapter may date a change late, and while the tables lost none. */
+  private static boolean lostAllProbesUntil(Scope scope, long began) {
+    if (!scope.counts().areProbes()) {
+      return false;
+    }
+    long from = began - 2 * Durations.PULL_BACK;
+    List<TrafficChart.Span> seconds = scope.counts().spans(from, began, 1);
+    return seconds.stream().filter(each -> each.sent() > 0).count() * Counts.INTERVAL_MICROS >= began - from
+        && seconds.stream().allMatch(each -> each.delivered() == 0)
+        && scope.paths().during(from, began - 1).allMatch(phase -> phase.failing().isEmpty());
   }
 }

@@ -12,6 +12,6 @@ the word that ends each listing. [The decision](../decisions/routes-from-the-ker
 **Tests.** `FrrAdapterTest.theDocumentedScriptNeedsNoFpmAndOutlivesTheAdapter`, and `RealFrrTest` with `-Dfrr.listed=true`.
 
 **Cost.** A change is dated about 0.1 s late, the router lags by up to 1.5 s, and a table may have 100,000 routes. FPM is still read, with a warning, so that
-existing set-ups go on; they stay at risk until they change over.
+existing set-ups go on; they stay at risk until they change over (C955). Refusing FPM would be worse: zebra crashes on connecting, and would do so again and again.
 
 **Wrong guess.** The report's rule was a relay that holds zebra's side. The first connection crashes zebra just as well, so that would not have been safe.

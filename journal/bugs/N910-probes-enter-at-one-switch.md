@@ -10,4 +10,4 @@
 
 **Test.** `ProbeCoverageTest.theyMayAllEnterAtOneOfARacksTwoSwitches`.
 
-**Cost.** On adapters, such a source never gets a complete `no_fault`. That would take a probe for each switch, which is a feature.
+**Cost.** On adapters, such a source never gets a complete `no_fault`. That would take a probe for each switch, which is a feature. It is open as C956.

@@ -11,6 +11,6 @@
 | The listings that FRR 10 already needed, alone | Chosen. No new program, and FRR takes no part |
 
 With listings alone, `RealFrrTest` named all 10 faults before and after their repair, and passed 3 of its other 4 cases. The fourth waits for a gap when FRR restarts,
-and there is none, since the kernel is listed throughout. With unnumbered sessions, all 8 faults that apply were named. It was not run on FRR 10, which was not installed.
+and there is none, since the kernel is listed throughout. With unnumbered sessions, all 8 faults that apply were named. Of `RealCasesTest`, 21 cases were run without FPM, and all passed. It was not run on FRR 10, which was not installed.
 
 The script marks its listings as standing alone. Guessing that from the absence of FPM would have restated every existing FRR 10 router twice at each start.

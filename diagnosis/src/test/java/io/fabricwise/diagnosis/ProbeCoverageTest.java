@@ -82,8 +82,7 @@ class ProbeCoverageTest {
 
   @Test
   void theyMayAllEnterAtOneOfARacksTwoSwitches() {
-    state("tor-1", "attached", Map.of("prefix", rack(0)), Map.of());
-    state("inventory", "attachment", Map.of("rack", 0, "switch", "tor-1"), Map.of());
+    attachASecondSwitch();
 
     Answer answer = afterAllArriveAt(60);
 
@@ -164,5 +163,19 @@ class ProbeCoverageTest {
   void noPathIsLeftToChance() {
     assertThat(afterAllArriveAt(60).context().assumed())
         .noneMatch(each -> each.that().contains("1 time in"));
+  }
+
+  /** Even if probes do enter at each, nothing can record that. */
+  @Test
+  @ExpectedToFail(value = "C956", withExceptions = AssertionError.class)
+  void aHealthyRackOnTwoSwitchesCanBeShownToHaveNoFault() {
+    attachASecondSwitch();
+
+    assertThat(afterAllArriveAt(60).complete()).isTrue();
+  }
+
+  private void attachASecondSwitch() {
+    state("tor-1", "attached", Map.of("prefix", rack(0)), Map.of());
+    state("inventory", "attachment", Map.of("rack", 0, "switch", "tor-1"), Map.of());
   }
 }

@@ -1,7 +1,5 @@
 package io.fabricwise.diagnosis.answer;
 
-import io.fabricwise.model.answer.TrafficChart;
-import io.fabricwise.model.packet.Counts;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.loss.Losses;
@@ -17,8 +15,10 @@ import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.CauseRelation;
 import io.fabricwise.model.answer.Loss;
 import io.fabricwise.model.answer.RootCause;
+import io.fabricwise.model.answer.TrafficChart;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.packet.Counts;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -123,7 +123,8 @@ final class UnseenCauses {
     }
     long from = began - 2 * Durations.PULL_BACK;
     List<TrafficChart.Span> seconds = scope.counts().spans(from, began, 1);
-    return seconds.stream().filter(each -> each.sent() > 0).count() * Counts.INTERVAL_MICROS >= began - from
+    return seconds.stream().filter(each -> each.sent() > 0).count() * Counts.INTERVAL_MICROS
+            >= began - from
         && seconds.stream().allMatch(each -> each.delivered() == 0)
         && scope.paths().during(from, began - 1).allMatch(phase -> phase.failing().isEmpty());
   }

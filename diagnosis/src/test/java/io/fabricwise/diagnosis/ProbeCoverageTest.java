@@ -82,8 +82,7 @@ class ProbeCoverageTest {
 
   @Test
   void theyMayAllEnterAtOneOfARacksTwoSwitches() {
-    state("tor-1", "attached", Map.of("prefix", rack(0)), Map.of());
-    state("inventory", "attachment", Map.of("rack", 0, "switch", "tor-1"), Map.of());
+    attachASecondSwitch();
 
     Answer answer = afterAllArriveAt(60);
 
@@ -103,6 +102,20 @@ class ProbeCoverageTest {
     Answer answer = ask(PAIR);
 
     assertThat(answer.complete()).isEqualTo(complete);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "60, true"})
+  void aDiscardThatCameWhileAllWereLostIsNoSureRepair(int arriving, boolean sure) {
+    fabric.derive("tor-2", route("main", rack(2), "discard", ""), fabric.at(30).addLine(12));
+    probe(0, 10, 60, 60);
+    probe(10, 30, 60, arriving);
+    probe(30, 60, 60, 0);
+
+    Answer answer = ask(PAIR);
+
+    assertThat(answer.causes()).hasSize(1);
+    assertThat(answer.complete()).isEqualTo(sure);
   }
 
   private void flow(int priority, int port, String action, String via) {
@@ -150,5 +163,19 @@ class ProbeCoverageTest {
   void noPathIsLeftToChance() {
     assertThat(afterAllArriveAt(60).context().assumed())
         .noneMatch(each -> each.that().contains("1 time in"));
+  }
+
+  /** Even if probes do enter at each, nothing can record that. */
+  @Test
+  @ExpectedToFail(value = "C956", withExceptions = AssertionError.class)
+  void aHealthyRackOnTwoSwitchesCanBeShownToHaveNoFault() {
+    attachASecondSwitch();
+
+    assertThat(afterAllArriveAt(60).complete()).isTrue();
+  }
+
+  private void attachASecondSwitch() {
+    state("tor-1", "attached", Map.of("prefix", rack(0)), Map.of());
+    state("inventory", "attachment", Map.of("rack", 0, "switch", "tor-1"), Map.of());
   }
 }

@@ -5,6 +5,7 @@ import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.server.ServerBuilder;
+import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.Times;
 import io.fabricwise.recorder.access.Gate;
 import io.fabricwise.recorder.api.Copies;
@@ -22,12 +23,14 @@ final class Probes {
   private final StreamNode node;
   private final Gate gate;
   private final Loop loop;
+  private volatile boolean foundedUnspread;
   private volatile boolean sawEveryCopy;
 
   Probes(StreamNode node, Gate gate, Loop loop) {
     this.node = node;
     this.gate = gate;
     this.loop = loop;
+    foundedUnspread = node.map().version() == 1 && !isSpreadOverZones(node.map());
   }
 
   void addTo(ServerBuilder server) {
@@ -43,9 +46,20 @@ final class Probes {
   }
 
   private Optional<String> whyNotServing() {
-    return node.isReady() && gate.isReady()
-        ? Optional.empty()
-        : Optional.of("waiting for its peers");
+    if (!node.isReady() || !gate.isReady()) {
+      return Optional.of("waiting for its peers");
+    }
+    if (foundedUnspread && isSpreadOverZones(node.map())) {
+      foundedUnspread = false;
+    }
+    // Nothing is spread while a node is away, so one that is lost ends the wait.
+    return foundedUnspread
+            && node.reports().values().stream()
+                .noneMatch(
+                    report ->
+                        report.silentMicros() > node.map().replaceAfterSeconds() * Times.SECOND)
+        ? Optional.of("the new cluster is spreading its shards over the zones")
+        : Optional.empty();
   }
 
   /**
@@ -63,6 +77,7 @@ final class Probes {
     }
     Set<String> dead =
         Maps.filterValues(node.reports(), report -> report.silentMicros() > DEAD_AFTER).keySet();
+
     // Nodes that lack a dead neighbour's word cannot catch up in full, however long they wait.
     Set<String> excused = new HashSet<>(dead);
     dead.forEach(name -> excused.addAll(node.map().neighboursOf(name)));
@@ -75,6 +90,25 @@ final class Probes {
       sawEveryCopy = true;
     }
     return shortfall;
+  }
+
+  /** The first map is not, if the zones are unequal. */
+  private static boolean isSpreadOverZones(ClusterMap map) {
+    long zones =
+        map.members().stream()
+            .filter(member -> !member.draining())
+            .map(ClusterMap.Member::failsWith)
+            .distinct()
+            .count();
+    return map.shards().stream()
+        .allMatch(
+            shard ->
+                shard.handover() == null
+                    && shard.nodes().stream()
+                            .map(name -> map.member(name).orElseThrow().failsWith())
+                            .distinct()
+                            .count()
+                        >= Math.min(zones, shard.nodes().size()));
   }
 
   private static HttpResponse reply(String word, Optional<String> whyNot) {

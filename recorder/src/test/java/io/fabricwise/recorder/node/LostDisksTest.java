@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -47,6 +48,44 @@ class LostDisksTest {
                 cluster.record(A, lines.take());
               });
     }
+  }
+
+  @Test
+  void afterABootWithoutOneNodeAWriterGoesOnByRepeatingItsLastRecord(@TempDir Path directory)
+      throws Exception {
+    Lines lines = new Lines(Times.of(Instant.now()) - Times.HOUR);
+    try (SupervisedCluster cluster = new SupervisedCluster(directory, "")) {
+      lines.derive("app", POLICY);
+      String first = lines.take();
+      cluster.record(A, first);
+      SupervisedCluster.eventually()
+          .until(
+              () ->
+                  cluster.folder.names().stream()
+                      .allMatch(name -> Files.exists(anchorOf(cluster, name))));
+      cluster.stop("recorder-2");
+      cluster.stop(A);
+      Files.writeString(anchorOf(cluster, A), "1 another boot");
+      cluster.start(A);
+
+      lines.derive("app", POLICY);
+      String next = lines.take();
+
+      SupervisedCluster.eventually()
+          .untilAsserted(
+              () ->
+                  assertThat(cluster.ask(A).record(next.getBytes(UTF_8)).join().refusal().reason())
+                      .contains("a node that is away"));
+      cluster.record(A, first + next);
+    }
+  }
+
+  private static Path anchorOf(SupervisedCluster cluster, String name) {
+    return cluster
+        .folder
+        .asNode(name)
+        .credential()
+        .resolveSibling(cluster.folder.id() + "." + name + ".anchor");
   }
 
   private static void assertRefused(SupervisedCluster cluster, String progress) {

@@ -76,6 +76,10 @@ class RivalsWithoutOneNodeTest extends Story {
   @Test
   @ExpectedToFail(value = "C13", withExceptions = AssertionError.class)
   void soDoesOneOfTwoClones() {
+    assertThat(isBusy(insist(a, raceTwoClonesWithoutC()))).isFalse();
+  }
+
+  private Batch.Builder raceTwoClonesWithoutC() {
     save(a, batch(DEVICE, 1).setBegan(T));
     c.kill();
     time.runFor(SECOND);
@@ -85,6 +89,16 @@ class RivalsWithoutOneNodeTest extends Story {
           attempt(a, original);
           attempt(b, batch(DEVICE, 1, RIVAL).setClaimed(true));
         });
+    return original;
+  }
+
+  @Test
+  @ExpectedToFail(value = "K28", withExceptions = AssertionError.class)
+  void evenIfTheThirdNodeReturnsWithAnEmptyDisk() {
+    Batch.Builder original = raceTwoClonesWithoutC();
+    c.wipe();
+    c.start();
+    time.runFor(10 * SECOND);
 
     assertThat(isBusy(insist(a, original))).isFalse();
   }

@@ -16,4 +16,4 @@ The systemd unit keeps one in memory too, for a volume that holds the whole clus
 **Cost.** After a boot with a peer away, and until that peer returns or is replaced, answers that rest on where a stream ends are incomplete, and a JSON writer repeats its last record once. Agents go on.
 A restart of the process costs nothing new. The anchor is a small unsynced write, up to ten times a second.
 
-**Left.** [L950](../bugs/L950-incarnation-begun-again.md). And with no boot, a snapshot passes if it includes every anchor, or is from the node's last 0.2 s.
+**Left.** After a boot, [L986](../bugs/L986-edited-file-after-a-snapshot.md) and [L950](../bugs/L950-incarnation-begun-again.md). And with no boot, a snapshot passes if it includes every anchor, or is from the node's last 0.2 s.

@@ -20,15 +20,14 @@ import org.jspecify.annotations.Nullable;
 final class NamedEnds {
   private final Set<StreamId> named = new HashSet<>();
 
-  /**
-   * The log is null if the stream is new here. A batch that leaves a hole writes nothing anyway.
-   */
+  /** The log is null if the stream is new here. What looks like a hole may be none. */
   boolean allowWriting(@Nullable StreamLog log, Propose proposal, int index) {
     Batch batch = proposal.getBatches(index);
     long last = log == null ? 0 : log.length();
-    boolean addsNothing = WireForms.lastSeq(batch) <= last || batch.getFirstSeq() > last + 1;
+    boolean addsNothing = WireForms.lastSeq(batch) <= last;
     if (proposal.getRanksCount() > 0) {
       return addsNothing
+          || batch.getFirstSeq() > last + 1
           || last == 0
           || named.contains(WireForms.id(batch))
           || Locks.hold(proposal.getRanks(index), new StreamEnd(WireForms.lastSeq(batch), 0))
@@ -43,7 +42,7 @@ final class NamedEnds {
 
   /** A record that is sent again by itself does not say that it is the last. */
   private static boolean namesTheEnd(Batch batch, long last) {
-    return last == 0
+    return (last == 0 && batch.getFirstSeq() == 1)
         || (batch.getFirstSeq() <= last
             && (WireForms.lastSeq(batch) > last
                 || (WireForms.lastSeq(batch) == last && batch.getCompleteThrough() != 0)));

@@ -76,6 +76,10 @@ public final class DiskWitness {
       suspect = generation > 0;
       // Release 0.1.0 kept no stamp.
       stamp = suspect && note.getStamp() != 0 ? note.getStamp() : host.diskStamp();
+      if (suspect && host.anchor().generation() > generation) {
+        // This proves a rollback. As a copy, it stays in doubt until it has caught up in full.
+        stamp = -host.diskStamp();
+      }
       if (stamp != host.diskStamp()) {
         LOG.warn("The data folder is a copy, and may be old. Catching up with every peer first");
       }
@@ -93,9 +97,7 @@ public final class DiskWitness {
       wasEmptied = generation == 0 && anchor.hasBeenSet() && host.store().origin().isEmpty();
       unanchored =
           note.getUnanchored()
-              || (generation > 0
-                  && anchor.hasBeenSet()
-                  && (anchor.generation() == 0 || anchor.generation() > generation));
+              || (generation > 0 && anchor.hasBeenSet() && anchor.generation() == 0);
       changed = note.getStopped();
       time = note.getClusterTime();
       term = note.getTerm();

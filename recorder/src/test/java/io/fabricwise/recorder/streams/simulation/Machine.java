@@ -160,6 +160,13 @@ final class Machine {
     cluster.noteLossOf(this);
   }
 
+  /** With no boot. */
+  void restoreDataAlone(DiskImage copy) {
+    long remembered = anchor.generation;
+    restore(copy);
+    anchor.generation = remembered;
+  }
+
   void pause() {
     if (run != null) {
       run.paused = true;

@@ -6,7 +6,9 @@ import static io.fabricwise.recorder.streams.simulation.Batches.record;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.agent.Device;
+import io.fabricwise.wire.Batch;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -274,6 +276,42 @@ class OldDiskTest extends Story {
     time.runFor((cluster.map.replaceAfterSeconds() + 30) * SECOND);
 
     save(c, entries(3, 3));
+  }
+
+  @Test
+  void aDiskThatItsMachineKnowsToBeOldTakesNoEditedFeed() {
+    loseTheSecondRecord(a::restoreDataAlone);
+    assertThat(isBusy(insist(c, editedFeed()))).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "L986", withExceptions = AssertionError.class)
+  void norDoesOneWhoseMachineHasBooted() {
+    loseTheSecondRecord(a::restore);
+    assertThat(isBusy(insist(c, editedFeed()))).isTrue();
+  }
+
+  @Test
+  void theRecordAfterOneThatIsAwayIsOnlyPutOff() {
+    loseTheSecondRecord(a::restore);
+    assertThat(isBusy(insist(c, entries(3, 3)))).isTrue();
+  }
+
+  private static Batch.Builder editedFeed() {
+    return batch(DEVICE, 1, entry(1), record(T + 2 * SECOND, "edited"));
+  }
+
+  private void loseTheSecondRecord(Consumer<DiskImage> putBack) {
+    save(a, entries(1, 1));
+    time.runFor(SECOND);
+    c.cutPower();
+    DiskImage snapshot = a.disk.copy();
+    save(a, entries(2, 2));
+    time.runFor(SECOND);
+    b.kill();
+    putBack.accept(snapshot);
+    List.of(a, c).forEach(Machine::start);
+    time.runFor(5 * SECOND);
   }
 
   private void assertNoRivalIsTakenAt(long seq) {

@@ -10,7 +10,9 @@ SECTIONS = {
     "L": "Lost records and wrong reads",
     "W": "Wrong answers",
     "N": "Real networks",
+    "S": "Security",
     "C": "Crashes, hangs and holes",
+    "K": "Bugs that had been on record without an id",
     "T": "The tests",
 }
 

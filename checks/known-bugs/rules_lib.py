@@ -270,7 +270,7 @@ class World:
         self.commit()
         return self
 
-    def line(self, number, relation, key, value={}, op="insert", commit=True):
+    def line(self, number, relation, key, value={}, op="insert", commit=True):  # noqa: B006
         made = self.base(
             op,
             "~config",

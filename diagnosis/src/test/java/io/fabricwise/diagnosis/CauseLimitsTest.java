@@ -1,0 +1,81 @@
+package io.fabricwise.diagnosis;
+
+import static io.fabricwise.diagnosis.TinyFabric.deny;
+import static io.fabricwise.diagnosis.TinyFabric.instant;
+import static io.fabricwise.diagnosis.TinyFabric.member;
+import static io.fabricwise.diagnosis.TinyFabric.rack;
+import static io.fabricwise.model.answer.CauseRelation.EACH_SUFFICIENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Source;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.LossList;
+import io.fabricwise.model.answer.RootCause;
+import io.fabricwise.rules.lang.Program;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Causes that are known to be missed, or never settled. */
+class CauseLimitsTest extends CauseCase {
+  @Test
+  @ExpectedToFail(value = "K9", withExceptions = AssertionError.class)
+  void aBugThatShowsOnlyOnNewInputIsNamedWithoutRules() {
+    RecordId bug = deploy(10, "app", "routing", "1.1");
+    fabric.derive("tor-2", deny(rack(2), 0), fabric.at(30).addLine(50));
+
+    assertThat(why().causes()).extracting(RootCause::vertex).contains(bug);
+  }
+
+  @Test
+  @ExpectedToFail(value = "K14", withExceptions = AssertionError.class)
+  void aChangeThatSendsMorePacketsToALossHasAnImpact() {
+    fabric.derive("agg-0-0", deny(rack(2), 0), fabric.at(10).addLine(50));
+    RecordId drain = fabric.at(50).addLine(51);
+    fabric.underive("tor-0", member(2, "agg-0-1"), drain);
+
+    LossList impact =
+        new Diagnoser()
+            .lossSearch(fabric.through(110), fabric.history.devices())
+            .impact(drain.toString(), instant(0), instant(100), 100);
+    assertThat(impact.pairs()).extracting(LossList.Pair::racks).contains(TinyFabric.PAIR);
+  }
+
+  @Test
+  @ExpectedToFail(value = "K16", withExceptions = AssertionError.class)
+  void twoFaultsOnOneEntryAreSettledWithoutStatements() {
+    RuleApp app = new RuleApp(fabric, BLOCKING, false, false);
+    RecordId first = app.put(10, line("block", "a"));
+    RecordId second = app.put(20, line("block", "b"));
+
+    assertComplete(why(), EACH_SUFFICIENT, first, second);
+  }
+
+  @Test
+  @ExpectedToFail(value = "W961", withExceptions = AssertionError.class)
+  void aBuggyRuleIsFollowedIntoANewApp() {
+    RuleApp app = new RuleApp(fabric, BLOCKING.replace("\"config\", _", "\"config\", \"none\""));
+    RecordId bug = app.deploy(10, "1.1", BLOCKING);
+    app.put(20, line("block", "b"));
+    RecordId first = deploy(30, "filters", "filters", "1");
+    Tuple listed = Tuple.of("controller", Map.of("device", "filters"), Map.of("app", "filters"));
+    fabric.insert("inventory", listed, Source.INVENTORY);
+    Program program = Program.parse("filters.rules", RuleApp.OUTPUTS + BLOCKING);
+    program
+        .declarations()
+        .forEach((name, it) -> say("declaration", "relation", name, it.text(), first));
+    say("rule", "name", "place", program.rules().getFirst().text(), first);
+
+    assertThat(why().causes()).extracting(RootCause::vertex).contains(bug);
+  }
+
+  private void say(String relation, String key, String name, String text, RecordId deploy) {
+    fabric.derive("filters", Tuple.of(relation, Map.of(key, name), Map.of("text", text)), deploy);
+  }
+
+  private RecordId deploy(double at, String device, String app, String version) {
+    Tuple deploy = Tuple.of("deploy", Map.of("app", app), Map.of("version", version));
+    return fabric.at(at).insert(device, deploy, new Source.Deploy(app, version));
+  }
+}

@@ -185,7 +185,8 @@ record Choice(
 
     private static boolean wouldTake(Outage older, Outage next) {
       HeaderSet unpermitted = Incidents.unpermitted(older);
-      return Outages.sitesAt(List.of(next), next.from())
+      return !older.headerClass().equals(next.headerClass())
+          && Outages.sitesAt(List.of(next), next.from())
               .containsAll(Outages.sitesAt(List.of(older), next.from()))
           && (unpermitted.isEmpty() || unpermitted.overlaps(next.headerClass().headers()));
     }

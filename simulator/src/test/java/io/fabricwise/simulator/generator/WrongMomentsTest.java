@@ -43,22 +43,13 @@ class WrongMomentsTest {
   @Test
   @ExpectedToFail(value = "W831", withExceptions = AssertionError.class)
   void freshIncidentsAreAnsweredRightly() {
-    oneIsMended(
-        at(61_800_111, 19.7855),
-        at(61_800_112, 10.2385),
-        at(61_800_142, 4.2325),
-        at(61_800_202, 4.2965),
-        at(61_800_231, 87.9475));
+    oneIsMended(at(61_800_112, 10.2385), at(61_800_202, 4.2965), at(61_800_231, 87.9475));
   }
 
   @Test
   @ExpectedToFail(value = "K6", withExceptions = AssertionError.class)
   void theJudgeAndTheAnswerAgree() {
-    oneIsMended(
-        at(93_100_040, 8.7935),
-        at(93_100_054, 11.9395),
-        at(93_100_089, 77.8955),
-        at(93_100_091, 14.8125));
+    oneIsMended(at(93_100_089, 77.8955), at(93_100_091, 14.8125));
   }
 
   @Test

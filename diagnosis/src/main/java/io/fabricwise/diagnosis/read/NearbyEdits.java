@@ -6,6 +6,7 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.Value;
 import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.Forgotten;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Result;
@@ -86,7 +87,10 @@ public final class NearbyEdits {
 
   /** Nothing tells a key's first version from the first that a sweep has left. */
   private boolean mayLackEarlierEdits() {
-    return Math.max(0, citation.time() - SKEW) < coverage.expiredBefore() && beginsNearby();
+    return Math.max(0, citation.time() - SKEW) < coverage.expiredBefore()
+        && beginsNearby()
+        && !Forgotten.sparesEveryVersion(
+            citation.cause().key().relation(), edits.getFirst().source());
   }
 
   private boolean beginsNearby() {
@@ -119,7 +123,13 @@ public final class NearbyEdits {
     StateRecord first = edits.getFirst();
     long incarnation = first.id().incarnation();
     List<StateRecord> entry = changes(read.apply(effects(citing)), citing.tuple().key());
-    return inOrder(citing, entry).isEmpty()
+    // An entry may be written twice for one edit, so its later changes alone show nothing.
+    boolean lags =
+        inOrder(citing, entry).isEmpty()
+            && !fits(citing, first, List.of())
+            && entry.stream()
+                .anyMatch(later -> later.time() > citing.time() && fits(later, first, List.of()));
+    return lags
         || read.apply(wholePast()).items().stream()
             .filter(each -> each.tuple().key().equals(citation.cause().key()))
             .anyMatch(each -> each.time() < first.time() && each.id().incarnation() == incarnation)
@@ -379,19 +389,15 @@ public final class NearbyEdits {
 
   /** Whether a field of this version has the entry's value, and another in all the others. */
   private static boolean fits(StateRecord citing, StateRecord version, List<StateRecord> all) {
-    List<Map<String, Value>> others =
-        all.stream()
-            .filter(other -> other.op().adds() && !other.equals(version))
-            .map(other -> other.tuple().valueFields())
-            .toList();
     return citing.op().adds()
         && version.op().adds()
         && version.tuple().valueFields().entrySet().stream()
             .filter(field -> has(citing.tuple(), field.getKey(), field.getValue()))
             .anyMatch(
                 field ->
-                    others.stream()
-                        .map(other -> other.get(field.getKey()))
+                    all.stream()
+                        .filter(other -> other.op().adds() && !other.equals(version))
+                        .map(other -> other.tuple().valueFields().get(field.getKey()))
                         .allMatch(value -> value != null && !value.equals(field.getValue())));
   }
 

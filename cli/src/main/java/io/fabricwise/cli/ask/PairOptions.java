@@ -1,5 +1,6 @@
 package io.fabricwise.cli.ask;
 
+import java.util.Locale;
 import static io.fabricwise.model.Checks.require;
 
 import java.util.ArrayList;
@@ -61,9 +62,26 @@ final class PairOptions {
     return !parameters.isEmpty();
   }
 
-  /** The words may also read "from rack 17 to rack 903". */
+  /** The source first. The words may also read "from rack 17 to rack 903", in either order. */
   List<String> racks() {
-    return words.stream().filter(word -> !word.matches("(?i)from|to|racks?")).toList();
+    List<String> racks = new ArrayList<>();
+    StringBuilder phrase = new StringBuilder();
+    for (String word : words) {
+      if (word.matches("(?i)from|to")) {
+        phrase.append(word.toLowerCase(Locale.ROOT));
+      } else if (!word.matches("(?i)racks?")) {
+        racks.add(word);
+        phrase.append('_');
+      }
+    }
+    if (racks.size() != 2 || phrase.toString().matches("(from)?_(to)?_")) {
+      return racks;
+    }
+    require(
+        phrase.toString().matches("to_(from)?_|_from_"),
+        "'%s' does not say which rack is the source: write from 17 to 903",
+        String.join(" ", words));
+    return racks.reversed();
   }
 
   Map<String, String> checked() {

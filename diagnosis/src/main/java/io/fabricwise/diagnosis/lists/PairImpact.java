@@ -118,10 +118,10 @@ final class PairImpact {
     Map<NamedChange, ChangeLoss> found = new LinkedHashMap<>();
     NavigableSet<Long> moments = stages.moments();
     List<Incidents.Explained> searched = new ArrayList<>();
-    for (long moment : moments.descendingSet()) {
-      long from = Objects.requireNonNullElse(moments.lower(moment), spell.began() - 1) + 1;
+    for (Long latest = moments.last(); latest != null; latest = moments.lower(latest)) {
+      long moment = latest;
       List<Branch> lost = spell.failingAt(moment);
-      boolean passing = moment < moments.last() && stages.isOnTheWay(from, moment);
+      boolean passing = moment < moments.last() && stages.isOnTheWay(stageFrom(spell, moments, moment), moment);
       List<NamedChange> sought =
           changes.stream()
               .filter(
@@ -134,8 +134,16 @@ final class PairImpact {
               .toList();
       Set<NamedChange> known = Set.copyOf(found.keySet());
       if (!sought.isEmpty()) {
-        searched.add(search(spell, moment, sought, found));
+        Known<Incidents.Explained> explained = search(spell, moment, sought, found);
+        searched.add(explained.value());
+        // What was lost until some devices fell behind can be judged all the same.
+        explained.lacks().stream()
+            .map(Lack::avoidedBy)
+            .min(Long::compare)
+            .filter(mark -> mark < moment && !spell.failingAt(mark).isEmpty())
+            .ifPresent(moments::add);
       }
+      long from = stageFrom(spell, moments, moment);
       found.forEach(
           (change, own) -> {
             dropsOf(change).claim(stages, own::own, Math.max(from, own.made), moment + 1);
@@ -152,6 +160,10 @@ final class PairImpact {
     if (!rest.isEmpty()) {
       attributeTriggers(stages, searched, rest);
     }
+  }
+
+  private static long stageFrom(Spell spell, NavigableSet<Long> moments, long moment) {
+    return Objects.requireNonNullElse(moments.lower(moment), spell.began() - 1) + 1;
   }
 
   /** Permits that went in one instant make one class of headers, and each is needed for a part. */
@@ -246,7 +258,7 @@ final class PairImpact {
     }
   }
 
-  private Incidents.Explained search(
+  private Known<Incidents.Explained> search(
       Spell spell, long moment, List<NamedChange> sought, Map<NamedChange, ChangeLoss> found) {
     onSearch.run();
     Known<Incidents.Explained> explained =
@@ -277,7 +289,7 @@ final class PairImpact {
             .ifPresent(app -> lacks.add(Lack.of(app, Reason.UNRECORDED)));
       }
     }
-    return explained.value();
+    return explained;
   }
 
   private static long made(NamedChange change, Findings findings, long moment) {

@@ -186,7 +186,7 @@ final class Drops {
             .values()
             .stream()
             .allMatch(seen -> seen.whole() || seen.withheld())
-        && !stretch.counter.device().isEmpty();
+        && !stretch.counter.equals(Counter.PROBES);
   }
 
   /** Some of a counter's drops, and the packets that were recorded of them. */

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.loss.counts;
 
+import com.google.common.collect.Multisets;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedHashMultiset;
@@ -59,7 +60,12 @@ final class RecordedDrops {
    * @param whole whether there were none with any other header
    * @param withheld whether the switch has shed some, or is late with them
    */
-  record Seen(Multiset<HeaderSpace> headers, boolean whole, boolean withheld) {}
+  record Seen(Multiset<HeaderSpace> headers, boolean whole, boolean withheld) {
+    Seen plus(Seen other) {
+      return new Seen(
+          LinkedHashMultiset.create(Multisets.sum(headers, other.headers)), whole && other.whole, withheld || other.withheld);
+    }
+  }
 
   private record Key(Counter counter, long from) {}
 
@@ -81,7 +87,7 @@ final class RecordedDrops {
   /** Those of some intervals with drops, or of the latest of them. */
   Map<Interval, Seen> in(Counter counter, List<Interval> dropping, Effort effort) {
     Map<Interval, Seen> found = new LinkedHashMap<>();
-    if (counter.device().isEmpty()) {
+    if (counter.equals(Counter.PROBES)) {
       return found;
     }
     SortedSet<Interval> chosen = choose(counter, dropping, effort);
@@ -130,11 +136,29 @@ final class RecordedDrops {
     return chosen;
   }
 
+  /** A loop's counter is that of several switches. */
   private void read(Counter counter, List<Interval> adjoining) {
+    Map<String, Map<Interval, Seen>> byDevice = new HashMap<>();
+    for (Interval interval : adjoining) {
+      Seen seen =
+          interval.drops.stream()
+              .filter(drop -> drop.counter().equals(counter))
+              .map(Interval.Drop::device)
+              .distinct()
+              .map(device -> byDevice.computeIfAbsent(device, _ -> read(device, counter, adjoining)))
+              .map(own -> requireNonNull(own.get(interval)))
+              .reduce(Seen::plus)
+              .orElseThrow();
+      read.put(new Key(counter, interval.from), seen);
+      spent += cost(interval);
+    }
+  }
+
+  private Map<Interval, Seen> read(String device, Counter counter, List<Interval> adjoining) {
     long last = adjoining.getLast().to - 1;
     Result<Packet> result =
         history.read(
-            new Read.Packets(counter.device(), pair, adjoining.getFirst().from, last, IN_ONE_READ));
+            new Read.Packets(device, pair, adjoining.getFirst().from, last, IN_ONE_READ));
     NavigableMap<Long, Multiset<Header>> dropped = new TreeMap<>();
     adjoining.forEach(each -> dropped.put(each.from, LinkedHashMultiset.create()));
     for (Packet packet : result.items()) {
@@ -144,6 +168,7 @@ final class RecordedDrops {
       }
     }
     long cutAt = result.items().size() < IN_ONE_READ ? 0 : result.items().getFirst().time() + 1;
+    Map<Interval, Seen> found = new HashMap<>();
     for (Interval interval : adjoining) {
       Multiset<HeaderSpace> headers = LinkedHashMultiset.create();
       requireNonNull(dropped.get(interval.from))
@@ -160,10 +185,8 @@ final class RecordedDrops {
               || (lacking == Reason.LAGGING
                   && result.coverage().completeThrough() < history.now() - Durations.PULL_BACK);
       // A writer may record counts alone, and then no packet is no news.
-      read.put(
-          new Key(counter, interval.from),
-          new Seen(headers, lacking == null && !headers.isEmpty(), withheld));
-      spent += cost(interval);
+      found.put(interval, new Seen(headers, lacking == null && !headers.isEmpty(), withheld));
     }
+    return found;
   }
 }

@@ -79,9 +79,10 @@ class RandomGapsTest {
                   fault(before.get(command), after, device)
                       .ifPresent(it -> faults.add(command + " without " + what + " " + it)));
     }
-    History unconcerned = Withheld.gap(whole, "bystander", pick(List.of(StreamKind.values())), 1, END);
+    // Only the counts can show that a device ended none of the pair's packets.
+    StreamKind stream = filters.counted ? pick(List.of(StreamKind.values())) : StreamKind.STATE;
 
-    assertThat(ask(unconcerned)).as(story).isEqualTo(before);
+    assertThat(ask(Withheld.gap(whole, "bystander", stream, 1, END))).as(story).isEqualTo(before);
     assertThat(faults).as(story).isEmpty();
   }
 
@@ -177,6 +178,9 @@ class RandomGapsTest {
     Loss loss = answer.loss();
     if (loss != null) {
       facts.put("loss", List.of(loss.symptom(), loss.at(), loss.headers()));
+      if (loss.evidence() == Loss.Evidence.OBSERVED && loss.shareBounds() == null) {
+        facts.put("percent", Math.round(100 * loss.share()));
+      }
       facts.put("began", loss.began());
       facts.put("ended", Optional.ofNullable(loss.ended()));
     }

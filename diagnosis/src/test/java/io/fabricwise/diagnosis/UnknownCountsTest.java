@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis;
 
+import static io.fabricwise.model.StreamKind.STATE;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static io.fabricwise.diagnosis.TinyFabric.micros;
 import static io.fabricwise.model.StreamKind.COUNTS;
@@ -230,6 +231,34 @@ class UnknownCountsTest extends FilterCase {
     assertThat(why(history, 1).missing()).map(Missing::device).containsOnly("tor-2");
     assertThat(impact.missing()).map(Missing::device).containsOnly("tor-2");
     assertThat(lost(impact)).isEmpty();
+  }
+
+  @Test
+  void aPortWhoseClientsGaveUpIsNotClearedByTheReopeningOfAnother() {
+    RuleApp app = new RuleApp(fabric, FILTERS);
+    app.put(10, filter("backup", 900, 873, "deny"));
+    app.put(10, filter("web", 900, 443, "deny"));
+    app.remove(30, filter("web", 900, 443, "deny"));
+    deliverAll(0, 10);
+    drop("tor-2", 10, 12, 320);
+    drop("tor-2", 12, 30, 300);
+    deliverAll(30, 55);
+
+    Answer answer = why(Withheld.expiredPackets(fabric.through(60), "tor-2", 55), 40);
+
+    assertThat(answer.missing()).map(Missing::device).containsExactly("tor-2");
+    assertThat(answer.context().unused()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 15, 30, 42, 48})
+  void anOutageThatOutlastsAGapHasOneBeginningInEveryWindow(int since) {
+    shut(10, "tor-2", 0);
+
+    Answer answer = why(Withheld.gap(fabric.through(60), "tor-2", STATE, 20, 40), since);
+
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.loss().began()).isEqualTo(instant(10));
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.lists;
 
+import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import com.google.common.collect.Iterables;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Read;
@@ -20,7 +21,7 @@ final class UncountedRacks {
 
   /** Those that keep no counts; or all, if none counted a packet, as under an adapter. */
   static Set<String> among(History history, Collection<String> switches, long from, long to) {
-    if (!anyCounted(history, switches, from, to)) {
+    if (countedNothing(history, switches, from, to)) {
       return new TreeSet<>(switches);
     }
     Iterator<Result<Counts.PairRow>> results =
@@ -40,16 +41,19 @@ final class UncountedRacks {
     return uncounted;
   }
 
-  private static boolean anyCounted(
+  /** Counts that have not arrived do not show that. */
+  private static boolean countedNothing(
       History history, Collection<String> switches, long from, long to) {
+    boolean anyKnown = false;
     for (List<String> batch : Iterables.partition(switches, SWITCHES_AT_ONCE)) {
       List<Result<Counts.PairRow>> results =
           history.read(
               batch.stream().map(name -> new Read.Traffic(name, RackPair.ANY, from, to)).toList());
       if (results.stream().anyMatch(result -> !result.items().isEmpty())) {
-        return true;
+        return false;
       }
+      anyKnown |= results.stream().anyMatch(result -> PairCounts.closedBy(result.coverage().completeThrough()) > from);
     }
-    return false;
+    return anyKnown;
   }
 }

@@ -140,7 +140,7 @@ final class Drops {
     boolean upheld =
         left.contains(whole.headers())
             && left.contains(rest.headers())
-            && seen.values().stream().noneMatch(RecordedDrops.Seen::withheld);
+            && seen.values().stream().allMatch(packets -> packets.withheld() == null);
     return bounds.plus(rest.divide(own, rivals, upheld ? left : stretch.headers));
   }
 
@@ -185,7 +185,7 @@ final class Drops {
             .in(stretch.counter, stretch.dropping(0, Long.MAX_VALUE), Effort.GLANCE)
             .values()
             .stream()
-            .allMatch(seen -> seen.whole() || seen.withheld())
+            .allMatch(seen -> seen.whole() || seen.withheld() != null)
         && !stretch.counter.equals(Counter.PROBES);
   }
 

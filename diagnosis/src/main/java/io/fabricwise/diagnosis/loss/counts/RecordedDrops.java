@@ -1,5 +1,8 @@
 package io.fabricwise.diagnosis.loss.counts;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.Optional;
 import com.google.common.collect.Multisets;
 import static java.util.Objects.requireNonNull;
 
@@ -58,12 +61,12 @@ final class RecordedDrops {
    * The dropped packets of one interval.
    *
    * @param whole whether there were none with any other header
-   * @param withheld whether the switch has shed some, or is late with them
+   * @param withheld set if the switch has shed some, or is late with them
    */
-  record Seen(Multiset<HeaderSpace> headers, boolean whole, boolean withheld) {
+  record Seen(Multiset<HeaderSpace> headers, boolean whole, @Nullable Reason withheld) {
     Seen plus(Seen other) {
       return new Seen(
-          LinkedHashMultiset.create(Multisets.sum(headers, other.headers)), whole && other.whole, withheld || other.withheld);
+          LinkedHashMultiset.create(Multisets.sum(headers, other.headers)), whole && other.whole, withheld != null ? withheld : other.withheld);
     }
   }
 
@@ -113,6 +116,14 @@ final class RecordedDrops {
     }
     chosen.forEach(each -> found.put(each, requireNonNull(read.get(new Key(counter, each.from)))));
     return found;
+  }
+
+  /** Why, if some of the packets that were asked for of a stretch are withheld. */
+  Optional<Reason> withheld(Stretch stretch) {
+    return stretch.intervals.stream()
+        .map(each -> read.get(new Key(stretch.counter, each.from)))
+        .flatMap(seen -> Stream.ofNullable(seen == null ? null : seen.withheld()))
+        .findFirst();
   }
 
   /** Why a counter's packets do not divide it. */
@@ -185,7 +196,7 @@ final class RecordedDrops {
               || (lacking == Reason.LAGGING
                   && result.coverage().completeThrough() < history.now() - Durations.PULL_BACK);
       // A writer may record counts alone, and then no packet is no news.
-      found.put(interval, new Seen(headers, lacking == null && !headers.isEmpty(), withheld));
+      found.put(interval, new Seen(headers, lacking == null && !headers.isEmpty(), withheld ? lacking : null));
     }
     return found;
   }

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.loss.counts;
 
+import com.google.common.collect.Comparators;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -14,7 +15,7 @@ import java.util.Map;
 
 /**
  * What the counts alone show of who fed a counter. They never divide it. They can only rule out
- * headers that were silent right up to its drops, or from right after them, and show that some are
+ * headers that were silent right up to its drops, or from right after drops that had kept up, and show that some are
  * in use by a step at the very moment when those came or went.
  */
 final class Suspects {
@@ -43,9 +44,18 @@ final class Suspects {
   HeaderSet of(Stretch stretch) {
     HeaderSet one = requireNonNull(sinceSilence.get(stretch));
     HeaderSet other = requireNonNull(untilSilence.get(stretch));
-    return one.equals(other)
+    return one.equals(other) || fell(stretch)
         ? one
         : one.overlaps(other) ? one.intersection(other) : stretch.headers;
+  }
+
+  /** Whether its drops ever became fewer. Clients that gave up then are silent afterwards too. */
+  private boolean fell(Stretch stretch) {
+    List<Interval> steady = ledger.steady(stretch);
+    long end = steady.isEmpty() ? stretch.from() : steady.getLast().to;
+    return !Comparators.isInOrder(
+        Interval.overlapping(stretch.intervals, stretch.from(), end),
+        Comparator.comparingDouble(each -> (double) stretch.counter.in(each) / (each.to - each.from)));
   }
 
   List<Step> steps() {

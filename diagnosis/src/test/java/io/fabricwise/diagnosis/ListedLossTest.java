@@ -51,14 +51,17 @@ class ListedLossTest extends FilterCase {
   void aDenyBetweenTwoSubnetsOfOneRackIsListed() {
     Prefix other = Prefix.parse("10.1.2.0/24");
     fabric.insert("tor-2", route("main", other, "local", ""), Source.INVENTORY);
-    fabric.insert("tor-2", Tuple.of("attached", Map.of("prefix", other), Map.of()), Source.INVENTORY);
+    fabric.insert(
+        "tor-2", Tuple.of("attached", Map.of("prefix", other), Map.of()), Source.INVENTORY);
     fabric.insert(
         "inventory",
         Tuple.of("rack", Map.of("rack", 2, "prefix", other), Map.of("switch", "tor-2")),
         Source.INVENTORY);
     RecordId line = shut(10, "tor-2", 0);
 
-    assertThat(drops(losses(), WITHIN)).map(LossList.Drop::symptom).containsExactly(Outcome.ACL_DENY);
+    assertThat(drops(losses(), WITHIN))
+        .map(LossList.Drop::symptom)
+        .containsExactly(Outcome.ACL_DENY);
     assertThat(drops(impact(line, 5), WITHIN)).hasSize(1);
   }
 
@@ -99,7 +102,8 @@ class ListedLossTest extends FilterCase {
     loopThroughBothPlanes();
 
     assertThat(drops(losses(), TinyFabric.PAIR))
-        .containsExactly(new LossList.Drop(Outcome.LOOP, List.of("agg-1-0", "agg-1-1", "tor-2"), 180));
+        .containsExactly(
+            new LossList.Drop(Outcome.LOOP, List.of("agg-1-0", "agg-1-1", "tor-2"), 180));
   }
 
   @Test
@@ -107,8 +111,10 @@ class ListedLossTest extends FilterCase {
     loopThroughBothPlanes();
     Question all = Question.of("0", "2").during(instant(5), instant(100));
 
-    assertThat(why(all.narrowed(443, null, null)).loss().evidence()).isEqualTo(Loss.Evidence.OBSERVED);
-    assertThat(why(all.narrowed(80, null, null)).loss().evidence()).isEqualTo(Loss.Evidence.PREDICTED);
+    assertThat(why(all.narrowed(443, null, null)).loss().evidence())
+        .isEqualTo(Loss.Evidence.OBSERVED);
+    assertThat(why(all.narrowed(80, null, null)).loss().evidence())
+        .isEqualTo(Loss.Evidence.PREDICTED);
   }
 
   @Test

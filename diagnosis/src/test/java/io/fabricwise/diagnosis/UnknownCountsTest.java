@@ -1,10 +1,10 @@
 package io.fabricwise.diagnosis;
 
-import static io.fabricwise.model.StreamKind.STATE;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static io.fabricwise.diagnosis.TinyFabric.micros;
 import static io.fabricwise.model.StreamKind.COUNTS;
 import static io.fabricwise.model.StreamKind.PACKETS;
+import static io.fabricwise.model.StreamKind.STATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -133,6 +133,44 @@ class UnknownCountsTest extends FilterCase {
 
     assertThat(why(history, 28).missing()).contains(new Missing("tor-2", Reason.GAP));
     assertThat(losses(history, 28).missing()).contains(new Missing("tor-2", Reason.GAP));
+  }
+
+  @Test
+  void norIfTheSourceShedTheSameSeconds() {
+    shut(15, "tor-2", 443);
+    deliverAll(0, 13);
+    deliverAll(24, 55);
+    for (String device : List.of("tor-0", "tor-2")) {
+      fabric.at(24).add(device, Op.GAP, Gaps.gap(COUNTS, micros(13), micros(23), "shed"), null);
+    }
+
+    assertThat(why(fabric.through(60), 28).missing()).contains(new Missing("tor-2", Reason.GAP));
+  }
+
+  @Test
+  void dropsUnderTablesThatAreNotKnownMakeNoShare() {
+    shut(10, "tor-2", 443);
+    drop("tor-2", 10, 20, 100);
+    drop("tor-2", 20, 40, 900);
+    drop("tor-2", 40, 55, 100);
+
+    Answer answer = why(Withheld.gap(fabric.through(60), "tor-2", STATE, 20, 40), 2);
+
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.loss().share()).isEqualTo(0.1);
+  }
+
+  @Test
+  void theImpactOfARecordThatMayStillComeIsIncomplete() {
+    RecordId line = shut(10, "tor-2", 0);
+    History history = Withheld.late(fabric.through(60), "config", STATE, 5);
+
+    LossList impact =
+        new Diagnoser()
+            .lossSearch(history, fabric.history.devices())
+            .impact(line.toString(), null, null, 100);
+
+    assertThat(impact.missing()).map(Missing::device).containsOnly("config");
   }
 
   @ParameterizedTest

@@ -1,10 +1,10 @@
 package io.fabricwise.cli.ask;
 
-import java.util.Locale;
 import static io.fabricwise.model.Checks.require;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.lists;
 
+import io.fabricwise.diagnosis.read.Marks;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.diagnosis.read.Ancestry;
@@ -122,7 +123,7 @@ final class NamedChange {
               lookBack);
       case Ancestry.Link.Broken(Missing why) -> {
         require(
-            why.reason() == Reason.EXPIRED || why.reason() == Reason.UNREACHABLE,
+            why.reason() == Reason.EXPIRED || why.reason() == Reason.UNREACHABLE || isBehind(history, why.device()),
             "no record %s is known",
             text);
         yield new Known<>(Optional.empty(), List.of(Lack.of(why)));
@@ -180,6 +181,11 @@ final class NamedChange {
               .reduce(since, Math::min);
     }
     return since;
+  }
+
+  private static boolean isBehind(History history, String device) {
+    long mark = new Marks(history).mark(device);
+    return mark > 0 && mark < history.now() - Durations.PULL_BACK;
   }
 
   private Known<List<RecordId>> latest(History history, List<String> devices) {

@@ -121,7 +121,8 @@ final class PairImpact {
     for (Long latest = moments.last(); latest != null; latest = moments.lower(latest)) {
       long moment = latest;
       List<Branch> lost = spell.failingAt(moment);
-      boolean passing = moment < moments.last() && stages.isOnTheWay(stageFrom(spell, moments, moment), moment);
+      boolean passing =
+          moment < moments.last() && stages.isOnTheWay(stageFrom(spell, moments, moment), moment);
       List<NamedChange> sought =
           changes.stream()
               .filter(

@@ -1,7 +1,7 @@
 package io.fabricwise.diagnosis.lists;
 
-import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import com.google.common.collect.Iterables;
+import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Result;
@@ -52,7 +52,9 @@ final class UncountedRacks {
       if (results.stream().anyMatch(result -> !result.items().isEmpty())) {
         return false;
       }
-      anyKnown |= results.stream().anyMatch(result -> PairCounts.closedBy(result.coverage().completeThrough()) > from);
+      anyKnown |=
+          results.stream()
+              .anyMatch(result -> PairCounts.closedBy(result.coverage().completeThrough()) > from);
     }
     return anyKnown;
   }

@@ -1,5 +1,13 @@
 package io.fabricwise.diagnosis.loss.counts;
 
+import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.history.Coverage;
+import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.loss.tables.PathHistory;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -28,16 +36,58 @@ final class Ledger {
   private final NavigableMap<Long, Feeders> tables = new TreeMap<>();
   private final List<Interval> intervals = new ArrayList<>();
   private final List<Stretch> stretches = new ArrayList<>();
+  private final SetMultimap<Counter, Uncounted.Span> unattributed = LinkedHashMultimap.create();
 
   /** {@code counts} follow on one another, the oldest first. */
   Ledger(List<PairCounts> counts, long until) {
     for (PairCounts some : counts) {
       addTables(some);
       long from = intervals.isEmpty() ? 0 : intervals.getLast().to;
-      some.overlapping(from, until).stream().filter(it -> it.from >= from).forEach(intervals::add);
+      List<Uncounted.Span> gaps = some.areProbes() ? List.of() : gapsOfTables(some);
+      for (Interval interval : some.overlapping(from, until)) {
+        if (interval.from >= from) {
+          enter(interval, gaps);
+        }
+      }
     }
     cut();
     stretches.sort(Comparator.comparingLong(Stretch::from));
+  }
+
+  private static List<Uncounted.Span> gapsOfTables(PairCounts counts) {
+    Set<Uncounted.Span> gaps = new LinkedHashSet<>();
+    for (PathHistory path : counts.paths().paths()) {
+      for (String device : counts.devices()) {
+        for (Coverage.Hole hole : path.coverage(device).holes()) {
+          if (hole.reason() == Reason.GAP && hole.to() > counts.since()) {
+            gaps.add(new Uncounted.Span(hole.from(), hole.to(), Lack.of(device, Reason.GAP), false));
+          }
+        }
+      }
+    }
+    return List.copyOf(gaps);
+  }
+
+  /** While a switch's tables are not known, neither its drops nor its silence are any entry's. */
+  private void enter(Interval interval, List<Uncounted.Span> gaps) {
+    gaps.stream()
+        .filter(gap -> gap.overlaps(interval.from, interval.to) && mayDrop(gap.device(), interval))
+        .findFirst()
+        .ifPresentOrElse(
+            gap -> interval.drops.forEach(drop -> unattributed.put(drop.counter(), gap)),
+            () -> intervals.add(interval));
+  }
+
+  private boolean mayDrop(String device, Interval interval) {
+    return interval.drops.stream().anyMatch(drop -> drop.device().equals(device))
+        || met(interval).stream()
+            .flatMap(state -> state.byCounter().keySet().stream())
+            .anyMatch(counter -> counter.device().equals(device));
+  }
+
+  /** The gaps in the tables for which some of a counter's drops were left out. */
+  Set<Uncounted.Span> unattributed(Counter counter) {
+    return unattributed.get(counter);
   }
 
   private void addTables(PairCounts counts) {

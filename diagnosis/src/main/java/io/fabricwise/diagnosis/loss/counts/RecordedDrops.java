@@ -1,13 +1,10 @@
 package io.fabricwise.diagnosis.loss.counts;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.Optional;
-import com.google.common.collect.Multisets;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Read;
@@ -25,9 +22,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The headers of the packets behind a counter, where its switch recorded them. A read cannot leave
@@ -66,7 +66,9 @@ final class RecordedDrops {
   record Seen(Multiset<HeaderSpace> headers, boolean whole, @Nullable Reason withheld) {
     Seen plus(Seen other) {
       return new Seen(
-          LinkedHashMultiset.create(Multisets.sum(headers, other.headers)), whole && other.whole, withheld != null ? withheld : other.withheld);
+          LinkedHashMultiset.create(Multisets.sum(headers, other.headers)),
+          whole && other.whole,
+          withheld != null ? withheld : other.withheld);
     }
   }
 
@@ -156,7 +158,8 @@ final class RecordedDrops {
               .filter(drop -> drop.counter().equals(counter))
               .map(Interval.Drop::device)
               .distinct()
-              .map(device -> byDevice.computeIfAbsent(device, _ -> read(device, counter, adjoining)))
+              .map(
+                  device -> byDevice.computeIfAbsent(device, _ -> read(device, counter, adjoining)))
               .map(own -> requireNonNull(own.get(interval)))
               .reduce(Seen::plus)
               .orElseThrow();
@@ -168,8 +171,7 @@ final class RecordedDrops {
   private Map<Interval, Seen> read(String device, Counter counter, List<Interval> adjoining) {
     long last = adjoining.getLast().to - 1;
     Result<Packet> result =
-        history.read(
-            new Read.Packets(device, pair, adjoining.getFirst().from, last, IN_ONE_READ));
+        history.read(new Read.Packets(device, pair, adjoining.getFirst().from, last, IN_ONE_READ));
     NavigableMap<Long, Multiset<Header>> dropped = new TreeMap<>();
     adjoining.forEach(each -> dropped.put(each.from, LinkedHashMultiset.create()));
     for (Packet packet : result.items()) {
@@ -196,7 +198,9 @@ final class RecordedDrops {
               || (lacking == Reason.LAGGING
                   && result.coverage().completeThrough() < history.now() - Durations.PULL_BACK);
       // A writer may record counts alone, and then no packet is no news.
-      found.put(interval, new Seen(headers, lacking == null && !headers.isEmpty(), withheld ? lacking : null));
+      found.put(
+          interval,
+          new Seen(headers, lacking == null && !headers.isEmpty(), withheld ? lacking : null));
     }
     return found;
   }

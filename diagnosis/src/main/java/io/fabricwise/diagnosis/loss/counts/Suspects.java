@@ -1,8 +1,8 @@
 package io.fabricwise.diagnosis.loss.counts;
 
-import com.google.common.collect.Comparators;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.math.DoubleMath;
 import io.fabricwise.rules.forwarding.HeaderSet;
@@ -15,8 +15,8 @@ import java.util.Map;
 
 /**
  * What the counts alone show of who fed a counter. They never divide it. They can only rule out
- * headers that were silent right up to its drops, or from right after drops that had kept up, and show that some are
- * in use by a step at the very moment when those came or went.
+ * headers that were silent right up to its drops, or from right after drops that had kept up, and
+ * show that some are in use by a step at the very moment when those came or went.
  */
 final class Suspects {
   /** Anything that is likelier than this by chance shows nothing. */
@@ -55,7 +55,8 @@ final class Suspects {
     long end = steady.isEmpty() ? stretch.from() : steady.getLast().to;
     return !Comparators.isInOrder(
         Interval.overlapping(stretch.intervals, stretch.from(), end),
-        Comparator.comparingDouble(each -> (double) stretch.counter.in(each) / (each.to - each.from)));
+        Comparator.comparingDouble(
+            each -> (double) stretch.counter.in(each) / (each.to - each.from)));
   }
 
   List<Step> steps() {

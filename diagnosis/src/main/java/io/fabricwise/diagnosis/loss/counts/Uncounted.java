@@ -33,6 +33,10 @@ final class Uncounted {
       return lack.missing().reason();
     }
 
+    Span within(long since, long until) {
+      return new Span(Math.max(since, from), Math.min(until, to), lack, excused);
+    }
+
     boolean overlaps(long since, long until) {
       return Math.max(since, from) < Math.min(until, to);
     }

@@ -25,6 +25,9 @@ public final class Durations {
    */
   public static final long PROMPT_SAVE = 10 * Times.SECOND;
 
+  /** A writer that has not said {@code restated} this long after a restart is taken never to. */
+  public static final long RESTATING = Times.MINUTE;
+
   public static final long DEFAULT_WINDOW = 15 * Times.MINUTE;
 
   /** The share of packets that may vanish without it being a spell. */

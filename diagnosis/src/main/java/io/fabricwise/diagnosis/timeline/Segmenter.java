@@ -107,16 +107,23 @@ final class Segmenter {
     return segments;
   }
 
-  /** A switch that was unknown on some other path cannot have lost these packets any sooner. */
+  /** Whether what a step adds to the loss is on a way that was known. Older loss dates nothing. */
   private static boolean wasSeen(Step before, Step step, HeaderSet headers) {
-    return before.unknown().isEmpty()
-        || Stream.concat(step.lost().stream(), step.passing().stream())
-            .filter(branch -> branch.sent().overlaps(headers))
+    if (before.unknown().isEmpty()) {
+      return true;
+    }
+    Set<Site> older = sites(ends(before, headers));
+    List<Branch> all = ends(step, headers);
+    List<Branch> added = all.stream().filter(branch -> !older.contains(branch.site())).toList();
+    return (added.isEmpty() ? all : added)
+        .stream()
             .anyMatch(
                 branch ->
-                    branch.hops().stream()
-                        .map(Decision::device)
-                        .noneMatch(before.unknown()::contains));
+                    branch.hops().stream().map(Decision::device).noneMatch(before.unknown()::contains));
+  }
+
+  private static List<Branch> ends(Step step, HeaderSet headers) {
+    return among(Stream.concat(step.lost().stream(), step.passing().stream()).toList(), headers);
   }
 
   private Fate fate(HeaderSet headers, Step step) {

@@ -1,0 +1,136 @@
+package io.fabricwise.diagnosis.answer;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fabricwise.diagnosis.loss.tables.Leak;
+import io.fabricwise.diagnosis.loss.tables.PathHistory;
+import io.fabricwise.diagnosis.loss.tables.Spell;
+import io.fabricwise.diagnosis.read.Ancestry;
+import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.read.Marks;
+import io.fabricwise.diagnosis.read.Proof;
+import io.fabricwise.diagnosis.trace.Findings;
+import io.fabricwise.diagnosis.trace.Incident;
+import io.fabricwise.model.Relations;
+import io.fabricwise.model.Source;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.answer.CauseRelation;
+import io.fabricwise.model.answer.Vertex;
+import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.KeyFilter;
+import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Reason;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** What switches may have done in gaps that were over by the moment which is diagnosed. */
+final class UnheardTime {
+  /** Restatements are no edits, so more than two of a table's last records are looked at. */
+  private static final int LATEST_RECORDS = 64;
+
+  private final Marks history;
+  private final Ancestry ancestry;
+
+  UnheardTime(Marks history, Ancestry ancestry) {
+    this.history = history;
+    this.ancestry = ancestry;
+  }
+
+  /**
+   * Whether what the loss needs is newer than the loss seems, and may have reached a losing switch
+   * in a gap. An entry that came back and went again in it leaves the tables as they were.
+   */
+  boolean mayHaveComeInAGap(Incident incident, long began, Findings findings, Proof proof) {
+    LongStream times = findings.causes().stream().mapToLong(cause -> Times.of(cause.time()));
+    long made =
+        (findings.relation() == CauseRelation.JOINT ? times.max() : times.min()).orElse(began);
+    if (made <= began) {
+      return false;
+    }
+    List<String> losing = losing(incident).toList();
+    long shown =
+        proof.vertices().stream()
+            .filter(vertex -> losing.contains(vertex.device()))
+            .mapToLong(vertex -> Times.of(vertex.time()))
+            .filter(time -> time >= made)
+            .reduce(incident.moment(), Math::min);
+    return losing.stream()
+        .filter(incident.excusedAsDown().negate())
+        .anyMatch(device -> !gaps(device, made, shown).isEmpty());
+  }
+
+  /** Whether a switch on any of the paths may have been losing the packets already. */
+  boolean mayHaveBegunBefore(Spell spell, long began) {
+    long before = began - 1;
+    return spell.leaks().stream()
+        .map(Leak::path)
+        .distinct()
+        .flatMap(path -> path.stretchAt(before).stream())
+        .anyMatch(
+            path -> path.switches(before, before).stream().anyMatch(it -> isUnheard(path, it, before)));
+  }
+
+  private boolean isUnheard(PathHistory path, String device, long time) {
+    return !gaps(device, time, time).isEmpty() && !path.silence(device).contains(time);
+  }
+
+  /** For a loss with no cause: the losing switches that were unheard as it began, or since. */
+  List<Lack> hidingTheCause(Incident incident, Spell spell) {
+    return losing(incident)
+        .filter(incident.excusedAsDown().negate())
+        .filter(
+            device ->
+                spell.outages().stream()
+                    .anyMatch(outage -> !gaps(device, outage.from() - 1, incident.moment()).isEmpty()))
+        .map(device -> Lack.of(device, Reason.GAP))
+        .toList();
+  }
+
+  /** The switches on the way whose removals in a proof may not be their last. */
+  List<Lack> hidingARepeat(Incident incident, Proof proof) {
+    return proof.vertices().stream()
+        .filter(it -> it.op().removes() && incident.trace().switches().contains(it.device()))
+        .filter(removal -> mayHaveBeenRepeated(removal, incident.moment()))
+        .map(removal -> Lack.of(removal.device(), Reason.GAP))
+        .toList();
+  }
+
+  /**
+   * Whether a removed entry may have come back and gone again by a time, with other edits like the
+   * one that removed it. Declared rules would say what those did, and without any nothing does.
+   */
+  boolean mayHaveBeenRepeated(Vertex removal, long until) {
+    long removed = Times.of(removal.time());
+    List<Coverage.Hole> gaps = gaps(removal.device(), removed, until).stream().filter(gap -> gap.from() > removed).toList();
+    if (gaps.isEmpty()) {
+      return false;
+    }
+    List<Vertex> ancestors = ancestry.close(List.of(removal.id())).vertices();
+    return ancestors.stream()
+            .noneMatch(it -> it.relation().equals(Relations.RULE) && removal.causes().contains(it.id()))
+        && ancestors.stream()
+            .filter(it -> it.source() instanceof Source.Line)
+            .anyMatch(line -> gaps.stream().anyMatch(gap -> editsBeside(line, gap) >= 2));
+  }
+
+  private long editsBeside(Vertex line, Coverage.Hole gap) {
+    long end = Math.min(gap.to(), history.now());
+    Read.Select table = new Read.Select(line.device(), line.relation(), KeyFilter.ALL, gap.from(), end);
+    return history.read(new Read.Latest(table, LATEST_RECORDS)).items().stream()
+        .filter(edit -> edit.time() >= gap.from())
+        .filter(edit -> edit.op().removes() || ancestry.firstStated(edit).time() >= gap.from())
+        .count();
+  }
+
+  private static Stream<String> losing(Incident incident) {
+    return incident.trace().failing().stream().map(each -> each.last().device()).distinct();
+  }
+
+  /** Those that overlap {@code [from, to]}. */
+  private List<Coverage.Hole> gaps(String device, long from, long to) {
+    return requireNonNull(history.including(List.of(device), to).get(device)).holes().stream()
+        .filter(hole -> hole.reason() == Reason.GAP && hole.from() <= to && from < hole.to())
+        .toList();
+  }
+}

@@ -1,0 +1,130 @@
+package io.fabricwise.diagnosis;
+
+import static io.fabricwise.diagnosis.TinyFabric.deny;
+import static io.fabricwise.diagnosis.TinyFabric.instant;
+import static io.fabricwise.diagnosis.TinyFabric.rack;
+import static io.fabricwise.diagnosis.TinyFabric.route;
+import static io.fabricwise.model.StreamKind.STATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.model.Gaps;
+import io.fabricwise.model.Op;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Source;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.Loss;
+import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.answer.Verdict;
+import io.fabricwise.model.history.History;
+import io.fabricwise.model.history.Reason;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a switch did while it was unheard is not known, also once it has restated its tables. */
+class UnheardSwitchesTest {
+  private static final Tuple ROUTE = route("main", rack(2), "group", "to-2");
+  private static final Tuple DISCARD = route("pinned", rack(2), "discard", "");
+  private static final RecordId ANNOUNCED = new RecordId("config", 1, 3);
+  private static final String SPINE = "spine-0-0";
+  private static final Missing UNHEARD = new Missing(SPINE, Reason.GAP);
+
+  private TinyFabric fabric = new TinyFabric();
+
+  private static Answer why(History history, double since, double until) {
+    return new Diagnoser()
+        .why(history, Question.of("0", "2").during(instant(since), instant(until)));
+  }
+
+  /** It comes back with its cables, and with no route. */
+  private void restartTheSpine(double unheardSince, double back) {
+    fabric.at(back).restart(SPINE, unheardSince);
+    for (String peer : List.of("agg-0-0", "agg-1-0")) {
+      fabric.insert(SPINE, Tuple.of("link", Map.of("peer", peer), Map.of()), Source.INVENTORY);
+    }
+    fabric.derive(SPINE, TinyFabric.member(2, "agg-1-0"), ANNOUNCED);
+    fabric.add(SPINE, Op.RESTATED, Gaps.RESTATED, null);
+  }
+
+  @Test
+  void aStandingDenyHidesNoOutageInAGap() {
+    fabric = new TinyFabric(0);
+    fabric.derive("tor-0", deny(rack(2).host(66), 0), fabric.addLine(11));
+    History history = Withheld.gap(fabric.through(110), SPINE, STATE, 20, 40);
+
+    assertThat(why(history, 10, 100).missing()).containsExactly(UNHEARD);
+    assertThat(why(history, 50, 100).missing()).isEmpty();
+  }
+
+  @Test
+  void aLossMayHaveBegunSoonerOnAnotherPath() {
+    RecordId line = fabric.at(20).addLine(11);
+    fabric.derive(SPINE, DISCARD, line);
+    fabric.at(30).derive("spine-1-1", DISCARD, line);
+
+    Answer answer = why(Withheld.gap(fabric.through(110), SPINE, STATE, 10, 40), 50, 100);
+
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.loss().began()).isNull();
+    assertThat(answer.attribution().trigger().vertex()).isEqualTo(line);
+  }
+
+  @Test
+  void aRouteThatWentInAGapIsNotDatedByTheRestart() {
+    fabric.insert(SPINE, ROUTE, Source.INVENTORY);
+    fabric.underive("spine-1-1", ROUTE, fabric.at(20).addLine(11));
+    restartTheSpine(10, 40);
+
+    Answer answer = why(fabric.through(110), 50, 100);
+
+    assertThat(answer.missing()).contains(UNHEARD);
+    assertThat(answer.loss().grew()).isNull();
+    assertThat(answer.context().earlier()).map(Loss::began).doesNotContain(instant(40));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRemovalBeforeAGapKeepsTheBlameUnlessEditsInItMayHaveRepeatedIt(boolean edited) {
+    fabric.underive(SPINE, ROUTE, fabric.at(5).addLine(11));
+    if (edited) {
+      fabric.at(20).addLine(12);
+      fabric.at(30).removeLine(12);
+    }
+    restartTheSpine(10, 40);
+
+    assertThat(why(fabric.through(110), 50, 100).missing())
+        .isEqualTo(edited ? List.of(UNHEARD) : List.of());
+  }
+
+  /** A spine's route changes just before the floor, so no earlier way can be traced. */
+  private History sweptUpTo90(int now) {
+    fabric.at(80).underive(SPINE, ROUTE, ANNOUNCED);
+    fabric.derive(SPINE, ROUTE, ANNOUNCED);
+    return new SweptHistory(fabric.through(now), SPINE::equals, TinyFabric.micros(90));
+  }
+
+  @Test
+  void aCauseThatTookOverBeforeASweepDoesNotBecomeTheTrigger() {
+    fabric.derive("tor-2", DISCARD, fabric.at(10).addLine(11));
+    fabric.derive("tor-2", deny(rack(2), 0), fabric.at(20).addLine(12));
+    fabric.underive("tor-2", DISCARD, fabric.at(30).removeLine(11));
+
+    assertThat(why(sweptUpTo90(100), 95, 100).missing())
+        .containsExactly(new Missing(SPINE, Reason.EXPIRED));
+  }
+
+  @Test
+  void aWriterThatHasJustComeBackMayHaveMoreToRestate() {
+    fabric.through(10);
+    fabric.at(13).restartWith(SPINE, Tuple.of("link", Map.of("peer", "agg-1-0"), Map.of()));
+    fabric.insert(SPINE, Tuple.of("link", Map.of("peer", "agg-0-0"), Map.of()), Source.INVENTORY);
+    fabric.install(SPINE, 2, ANNOUNCED);
+
+    assertThat(why(fabric.through(22), 14, 17).missing()).containsExactly(UNHEARD);
+    assertThat(why(fabric.through(110), 14, 17).verdict()).isEqualTo(Verdict.NO_FAULT);
+  }
+}

@@ -68,7 +68,8 @@ final class UnheardTime {
         .distinct()
         .flatMap(path -> path.stretchAt(before).stream())
         .anyMatch(
-            path -> path.switches(before, before).stream().anyMatch(it -> isUnheard(path, it, before)));
+            path ->
+                path.switches(before, before).stream().anyMatch(it -> isUnheard(path, it, before)));
   }
 
   private boolean isUnheard(PathHistory path, String device, long time) {
@@ -82,7 +83,8 @@ final class UnheardTime {
         .filter(
             device ->
                 spell.outages().stream()
-                    .anyMatch(outage -> !gaps(device, outage.from() - 1, incident.moment()).isEmpty()))
+                    .anyMatch(
+                        outage -> !gaps(device, outage.from() - 1, incident.moment()).isEmpty()))
         .map(device -> Lack.of(device, Reason.GAP))
         .toList();
   }
@@ -102,13 +104,17 @@ final class UnheardTime {
    */
   boolean mayHaveBeenRepeated(Vertex removal, long until) {
     long removed = Times.of(removal.time());
-    List<Coverage.Hole> gaps = gaps(removal.device(), removed, until).stream().filter(gap -> gap.from() > removed).toList();
+    List<Coverage.Hole> gaps =
+        gaps(removal.device(), removed, until).stream()
+            .filter(gap -> gap.from() > removed)
+            .toList();
     if (gaps.isEmpty()) {
       return false;
     }
     List<Vertex> ancestors = ancestry.close(List.of(removal.id())).vertices();
     return ancestors.stream()
-            .noneMatch(it -> it.relation().equals(Relations.RULE) && removal.causes().contains(it.id()))
+            .noneMatch(
+                it -> it.relation().equals(Relations.RULE) && removal.causes().contains(it.id()))
         && ancestors.stream()
             .filter(it -> it.source() instanceof Source.Line)
             .anyMatch(line -> gaps.stream().anyMatch(gap -> editsBeside(line, gap) >= 2));
@@ -116,7 +122,8 @@ final class UnheardTime {
 
   private long editsBeside(Vertex line, Coverage.Hole gap) {
     long end = Math.min(gap.to(), history.now());
-    Read.Select table = new Read.Select(line.device(), line.relation(), KeyFilter.ALL, gap.from(), end);
+    Read.Select table =
+        new Read.Select(line.device(), line.relation(), KeyFilter.ALL, gap.from(), end);
     return history.read(new Read.Latest(table, LATEST_RECORDS)).items().stream()
         .filter(edit -> edit.time() >= gap.from())
         .filter(edit -> edit.op().removes() || ancestry.firstStated(edit).time() >= gap.from())

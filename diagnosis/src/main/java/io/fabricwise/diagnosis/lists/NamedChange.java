@@ -1,12 +1,12 @@
 package io.fabricwise.diagnosis.lists;
 
-import io.fabricwise.diagnosis.read.Marks;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.read.Marks;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
@@ -123,7 +123,9 @@ final class NamedChange {
               lookBack);
       case Ancestry.Link.Broken(Missing why) -> {
         require(
-            why.reason() == Reason.EXPIRED || why.reason() == Reason.UNREACHABLE || isBehind(history, why.device()),
+            why.reason() == Reason.EXPIRED
+                || why.reason() == Reason.UNREACHABLE
+                || isBehind(history, why.device()),
             "no record %s is known",
             text);
         yield new Known<>(Optional.empty(), List.of(Lack.of(why)));

@@ -119,7 +119,9 @@ final class Segmenter {
         .stream()
             .anyMatch(
                 branch ->
-                    branch.hops().stream().map(Decision::device).noneMatch(before.unknown()::contains));
+                    branch.hops().stream()
+                        .map(Decision::device)
+                        .noneMatch(before.unknown()::contains));
   }
 
   private static List<Branch> ends(Step step, HeaderSet headers) {

@@ -1,19 +1,17 @@
 package io.fabricwise.diagnosis.loss.counts;
 
-import io.fabricwise.model.history.Reason;
-import io.fabricwise.model.history.Coverage;
-import io.fabricwise.diagnosis.read.Lack;
-import io.fabricwise.diagnosis.loss.tables.PathHistory;
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.SetMultimap;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
 import io.fabricwise.diagnosis.loss.tables.PairPaths;
+import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.read.Durations;
+import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.diagnosis.trace.Site;
+import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.packet.Counts;
 import io.fabricwise.rules.forwarding.HeaderSet;
 import java.util.ArrayList;
@@ -21,10 +19,12 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -60,7 +60,8 @@ final class Ledger {
       for (String device : counts.devices()) {
         for (Coverage.Hole hole : path.coverage(device).holes()) {
           if (hole.reason() == Reason.GAP && hole.to() > counts.since()) {
-            gaps.add(new Uncounted.Span(hole.from(), hole.to(), Lack.of(device, Reason.GAP), false));
+            gaps.add(
+                new Uncounted.Span(hole.from(), hole.to(), Lack.of(device, Reason.GAP), false));
           }
         }
       }

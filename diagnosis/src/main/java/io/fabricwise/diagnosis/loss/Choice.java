@@ -9,7 +9,6 @@ import io.fabricwise.diagnosis.timeline.Outage;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.model.history.Reason;
-import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.HeaderSet;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -51,7 +50,7 @@ record Choice(
         List<List<Outage>> groups = outages.byBeginning(subject);
         List<Outage> doubtful =
             groups.reversed().stream()
-                .filter(group -> !use(group).lacks().isEmpty())
+                .filter(group -> !use(group).lacks().isEmpty() || isIdle(group))
                 .findFirst()
                 .orElse(null);
         if (doubtful == null) {
@@ -91,6 +90,21 @@ record Choice(
           doubts);
     }
 
+    /** Whether they lose no packet, while another outage that lasts as long does. */
+    private boolean isIdle(List<Outage> group) {
+      long end = Collections.max(group, Outage.BY_END).to();
+      List<Outage> others =
+          outages.faults().stream().filter(it -> it.to() >= end && !group.contains(it)).toList();
+      return !others.isEmpty()
+          && group.stream().allMatch(outages::isIdle)
+          && others.stream()
+              .anyMatch(
+                  it ->
+                      it.onceWorked()
+                          && outages.use(List.of(it), it.headerClass().headers()).value()
+                              == Use.IN_USE);
+    }
+
     /** A switch counts all its denies together, so its drops may be none of these outages'. */
     private Known<Use> use(List<Outage> group) {
       long moment = Math.min(until, Collections.max(group, Outage.BY_END).to() - 1);
@@ -103,22 +117,20 @@ record Choice(
           use.value(),
           use.lacks().stream()
               .filter(lack -> lack.missing().reason() == Reason.UNRECORDED)
-              .filter(_ -> lost.stream().allMatch(branch -> branch.outcome() == Outcome.ACL_DENY))
+              .filter(_ -> lost.stream().allMatch(Branch::isBlocked))
               .toList());
     }
 
     private List<Outage> latest(List<Outage> among, Set<Outage> superseded) {
       List<Outage> last = outages.last(among);
       List<Outage> broke = among.stream().filter(Outage::onceWorked).toList();
-      if (!broke.isEmpty() && last.stream().allMatch(it -> isBackground(it, since, until))) {
+      if (!broke.isEmpty() && last.stream().allMatch(outages::isStanding)) {
         last = outages.last(broke);
       }
       List<List<Outage>> groups = outages.byBeginning(last);
       long moment = Math.min(until, last.getFirst().to() - 1);
       int old = groups.size() - 1;
-      while (old > 0
-          && !wereThereAlready(groups.subList(0, old), groups.get(old), moment)
-          && !werePermittedPast(groups.subList(0, old), groups.get(old))) {
+      while (old > 0 && !standApart(groups.subList(0, old), groups.get(old), moment)) {
         old--;
       }
       List<Outage> newer = groups.stream().skip(old).flatMap(List::stream).toList();
@@ -141,17 +153,34 @@ record Choice(
       return newer.stream().sorted(Outage.BY_END).toList();
     }
 
+    private boolean standApart(List<List<Outage>> older, List<Outage> next, long moment) {
+      return !onlyJoin(older, next)
+          && older.reversed().stream()
+              .flatMap(List::stream)
+              .allMatch(it -> wasThereAlready(it, next, moment) || wasPermittedPast(it, next));
+    }
+
+    /** Whether the next are of addresses that a rack was given, and that met the older fault. */
+    private static boolean onlyJoin(List<List<Outage>> older, List<Outage> next) {
+      List<Outage> before = older.stream().flatMap(List::stream).toList();
+      return next.stream()
+          .allMatch(
+              it ->
+                  it.neverWorked()
+                      && Outages.sitesAt(before, it.from())
+                          .containsAll(Outages.sitesAt(List.of(it), it.from())));
+    }
+
     /**
-     * Whether the change that began the older ones would have taken the next too, but for a permit
+     * Whether the change that began the older one would have taken the next too, but for a permit
      * that has now gone. No relation fits both: that change ends all the loss, the permit its own.
      * A permit that goes while the repair is on its way is only a step of that.
      */
-    private boolean werePermittedPast(List<List<Outage>> older, List<Outage> next) {
+    private boolean wasPermittedPast(Outage older, List<Outage> next) {
       return next.stream()
           .filter(outage -> !Incidents.unpermitted(outage).isEmpty())
           .filter(outage -> !outages.beganDuringItsRepair(outage))
-          .anyMatch(
-              last -> older.stream().flatMap(List::stream).allMatch(it -> wouldTake(it, last)));
+          .anyMatch(last -> wouldTake(older, last));
     }
 
     private static boolean wouldTake(Outage older, Outage next) {
@@ -161,22 +190,11 @@ record Choice(
           && (unpermitted.isEmpty() || unpermitted.overlaps(next.headerClass().headers()));
     }
 
-    /** Whether they took all their packets all through the window, and before the next began. */
-    private boolean wereThereAlready(List<List<Outage>> older, List<Outage> next, long moment) {
+    /** Whether it took all its packets all through the window, and before the next began. */
+    private boolean wasThereAlready(Outage older, List<Outage> next, long moment) {
       long before = Math.min(since, next.getFirst().from() - 1);
-      return older.reversed().stream()
-          .flatMap(List::stream)
-          .allMatch(
-              it ->
-                  (it.from() <= since || it.neverWorked())
-                      && it.headerClass().isAllLost(Math.max(it.from(), before), moment));
+      return (older.from() <= since || older.neverWorked())
+          && older.headerClass().isAllLost(Math.max(older.from(), before), moment);
     }
-  }
-
-  /** Whether it has taken all its class's packets since the records began. */
-  static boolean isBackground(Outage outage, long since, long until) {
-    return outage.isOpen()
-        && outage.neverWorked()
-        && outage.headerClass().isAllLost(Math.max(since, outage.from()), until);
   }
 }

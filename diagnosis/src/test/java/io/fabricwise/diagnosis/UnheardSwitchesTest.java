@@ -100,21 +100,18 @@ class UnheardSwitchesTest {
         .isEqualTo(edited ? List.of(UNHEARD) : List.of());
   }
 
-  /** A spine's route changes just before the floor, so no earlier way can be traced. */
-  private History sweptUpTo90(int now) {
-    fabric.at(80).underive(SPINE, ROUTE, ANNOUNCED);
-    fabric.derive(SPINE, ROUTE, ANNOUNCED);
-    return new SweptHistory(fabric.through(now), SPINE::equals, TinyFabric.micros(90));
-  }
+  @ParameterizedTest
+  @ValueSource(strings = {"tor-0", "tor-2"})
+  void aCauseThatTookOverBeforeASweepDoesNotBecomeTheTrigger(String on) {
+    RuleApp app = new RuleApp(fabric, FilterHistory.PROGRAM);
+    Tuple blackhole = new FilterHistory.Line("hole", on, 0, 0, 0, "discard").tuple();
+    app.put(10, blackhole);
+    app.put(20, new FilterHistory.Line("block", on, 900, 0, 0, "deny").tuple());
+    app.remove(30, blackhole);
+    fabric.at(80).derive(SPINE, ROUTE, ANNOUNCED);
+    History swept = new SweptHistory(fabric.through(2_000), _ -> true, TinyFabric.micros(1_900));
 
-  @Test
-  void aCauseThatTookOverBeforeASweepDoesNotBecomeTheTrigger() {
-    fabric.derive("tor-2", DISCARD, fabric.at(10).addLine(11));
-    fabric.derive("tor-2", deny(rack(2), 0), fabric.at(20).addLine(12));
-    fabric.underive("tor-2", DISCARD, fabric.at(30).removeLine(11));
-
-    assertThat(why(sweptUpTo90(100), 95, 100).missing())
-        .containsExactly(new Missing(SPINE, Reason.EXPIRED));
+    assertThat(why(swept, 1_950, 2_000).missing()).map(Missing::reason).containsOnly(Reason.EXPIRED);
   }
 
   @Test

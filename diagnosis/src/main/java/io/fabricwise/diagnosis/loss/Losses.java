@@ -161,7 +161,9 @@ public final class Losses {
         yield lacks;
       }
       case Latest.Fault(Spell spell) -> {
-        List<Lack> lacks = lacksFrom(spell.moment(until));
+        // What never worked is the answer only if nothing broke anywhere in the window.
+        boolean standing = spell.isOpen() && spell.outages().stream().allMatch(Outage::neverWorked);
+        List<Lack> lacks = lacksFrom(standing ? since : spell.moment(until));
         lacks.addAll(choice.doubts());
         if (lacks.isEmpty()
             && !spell.isOpen()
@@ -174,11 +176,6 @@ public final class Losses {
         yield lacks;
       }
     };
-  }
-
-  /** What leaves open whether the last of the faults is the one that loses the packets. */
-  public List<Lack> doubtsOfLast() {
-    return choice.doubts();
   }
 
   /** What is lacking to know all the loss from a moment on. */

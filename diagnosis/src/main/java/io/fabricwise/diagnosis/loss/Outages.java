@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.loss;
 
+import java.util.LinkedHashMap;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
 import io.fabricwise.diagnosis.loss.counts.Traffic;
@@ -51,6 +52,7 @@ public final class Outages {
   private final long floor;
   private final HeaderUse headerUse;
   private final List<Timeline> timelines = new ArrayList<>();
+  private final Map<HeaderSet, Known<Use>> parts = new LinkedHashMap<>();
   private final Map<Outage, Long> made = new HashMap<>();
   private final Map<List<Outage>, Spell> spells = new HashMap<>();
   private final IdentityHashMap<Spell, Known<Spell.Ending>> endings = new IdentityHashMap<>();
@@ -186,8 +188,7 @@ public final class Outages {
             .filter(
                 deny -> headerUse.traffic().use(deny.sent(), since, until).value() == Use.IN_USE)
             .toList();
-    Map<HeaderSet, Boolean> asked = new HashMap<>();
-    return Harmless.of(idle, used, part -> asked.computeIfAbsent(part, this::isUnusedPart));
+    return Harmless.of(idle, used, part -> parts.computeIfAbsent(part, this::useOfPart).value() == Use.UNUSED);
   }
 
   private List<Outage> findUnusedBefore() {
@@ -201,12 +202,12 @@ public final class Outages {
         .toList();
   }
 
-  /** Whether nobody uses a part of what is lost, though somebody uses the rest. */
-  private boolean isUnusedPart(HeaderSet part) {
+  /** For a part of what is lost. Unknown unless somebody uses some of the whole. */
+  private Known<Use> useOfPart(HeaderSet part) {
     List<Outage> theirs =
         faults.stream().filter(it -> it.headerClass().headers().overlaps(part)).toList();
     return theirs.stream().anyMatch(it -> use(it.headerClass()).value() == Use.IN_USE)
-        && use(theirs, part).value() == Use.UNUSED;
+        ? use(theirs, part) : Known.fully(Use.UNKNOWN);
   }
 
   private List<Branch> shutting(Stream<Outage> some) {
@@ -215,8 +216,21 @@ public final class Outages {
 
   /** What leaves open whether the filters in some outages shut anything that is in use. */
   List<Lack> doubtsOfUse(List<Outage> some) {
-    return some.stream()
-        .flatMap(outage -> use(outage.headerClass()).lacks().stream())
+    return withheld(some.stream().map(outage -> use(outage.headerClass())));
+  }
+
+  /** The same for all the faults. */
+  public List<Lack> doubtsOfUse() {
+    return doubtsOfUse(faults);
+  }
+
+  /** The same for what the replays so far have gone on losing. */
+  public List<Lack> doubtsOfReplays() {
+    return withheld(parts.values().stream());
+  }
+
+  private static List<Lack> withheld(Stream<Known<Use>> uses) {
+    return uses.flatMap(use -> use.lacks().stream())
         .filter(lack -> lack.missing().reason() != Reason.UNRECORDED)
         .toList();
   }

@@ -12,3 +12,5 @@ if such a counter rose in the intervals that it leaves out. The lists have the s
 
 **Cost.** After a filtering switch lost counts while the pair was sending, its filters are in doubt until the gap is over an hour before the window.
 In return, a gap of the other end no longer puts them in doubt.
+
+**A mistake in the first fix.** It noticed the filter's gap only in intervals that had some row, and so missed one that the source shared (`norIfTheSourceShedTheSameSeconds`).

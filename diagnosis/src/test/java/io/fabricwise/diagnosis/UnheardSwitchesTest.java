@@ -111,7 +111,21 @@ class UnheardSwitchesTest {
     fabric.at(80).derive(SPINE, ROUTE, ANNOUNCED);
     History swept = new SweptHistory(fabric.through(2_000), _ -> true, TinyFabric.micros(1_900));
 
-    assertThat(why(swept, 1_950, 2_000).missing()).map(Missing::reason).containsOnly(Reason.EXPIRED);
+    assertThat(why(swept, 1_950, 2_000).missing())
+        .map(Missing::reason)
+        .containsOnly(Reason.EXPIRED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"spine-1-1", "tor-0"})
+  void aBrokenWayBackIsNotHiddenByASwitchThatIsBehind(String behind) {
+    fabric.underive("agg-0-1", TinyFabric.member(2, "spine-1-1"), fabric.at(1).addLine(11));
+    fabric.derive("tor-0", deny(rack(0), 0), fabric.at(10).addLine(12));
+
+    Answer answer = why(Withheld.late(fabric.through(110), behind, STATE, 98), 50, 100);
+
+    assertThat(answer.context().wayBack().at()).containsExactly("tor-0");
+    assertThat(answer.missing()).containsExactly(new Missing(behind, Reason.LAGGING));
   }
 
   @Test

@@ -36,7 +36,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** The replies to a question's packets. They start where those are delivered. */
 final class WayBack {
@@ -103,7 +102,8 @@ final class WayBack {
    * Their loss at the end of a window. Replies go to the sender's port, which is not known, so a
    * leak on some ports only does not count. Nor does one that may be a transient.
    */
-  static @Nullable Loss loss(Losses losses) {
+  static Known<Optional<Loss>> loss(Losses losses) {
+    List<Lack> lacks = new ArrayList<>();
     Scope scope = losses.scope();
     long until = losses.span().until();
     List<Replies> all = of(scope, losses.inServiceAt(until), until).value();
@@ -111,7 +111,9 @@ final class WayBack {
     List<Branch> broken = new ArrayList<>();
     double share = 0;
     for (Replies some : all) {
-      List<Branch> lost = lastingLoss(scope, some.flow(), until);
+      PathHistory path =
+          new PathHistory(scope.history(), some.flow(), until - Durations.TRANSIENT, until);
+      List<Branch> lost = lastingLoss(path, until);
       if (!lost.isEmpty()) {
         int rack = some.flow().src().number();
         List<FlowClass> its =
@@ -119,21 +121,24 @@ final class WayBack {
         lost = Spell.without(unused.computeIfAbsent(rack, _ -> losses.unusedAmong(its)), lost);
       }
       broken.addAll(lost);
+      lacks.addAll(lost.isEmpty() ? List.of() : path.lacks(until, until));
       share += some.share() * Descriptions.share(lost, 1);
     }
-    return broken.isEmpty()
-        ? null
-        : Descriptions.loss(
+    if (broken.isEmpty()) {
+      return Known.fully(Optional.empty());
+    }
+    Loss loss =
+        Descriptions.loss(
             broken,
             Descriptions.rounded(share),
             null,
             Leak.OPEN,
             Loss.Evidence.PREDICTED,
             new HeaderSet(all.stream().map(some -> some.flow().headers()).toList()));
+    return new Known<>(Optional.of(loss), lacks);
   }
 
-  private static List<Branch> lastingLoss(Scope scope, FlowClass back, long until) {
-    PathHistory path = new PathHistory(scope.history(), back, until - Durations.TRANSIENT, until);
+  private static List<Branch> lastingLoss(PathHistory path, long until) {
     Set<Site> lasting =
         path.leaks().stream()
             .filter(Leak::isOpen)
@@ -141,11 +146,9 @@ final class WayBack {
                 leak -> leak.from() <= path.since() || !Leak.mayBeRerouting(leak.site().outcome()))
             .map(Leak::site)
             .collect(Collectors.toSet());
-    return lasting.isEmpty() || !path.lacks(until, until).isEmpty()
-        ? List.of()
-        : path.at(until).failing().stream()
-            .filter(branch -> branch.headers().ports() instanceof Ports.AllBut)
-            .filter(branch -> lasting.contains(branch.site()))
-            .toList();
+    return path.at(until).failing().stream()
+        .filter(branch -> branch.headers().ports() instanceof Ports.AllBut)
+        .filter(branch -> lasting.contains(branch.site()))
+        .toList();
   }
 }

@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.loss;
 
-import java.util.LinkedHashMap;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
 import io.fabricwise.diagnosis.loss.counts.Traffic;
@@ -27,6 +26,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -188,7 +188,8 @@ public final class Outages {
             .filter(
                 deny -> headerUse.traffic().use(deny.sent(), since, until).value() == Use.IN_USE)
             .toList();
-    return Harmless.of(idle, used, part -> parts.computeIfAbsent(part, this::useOfPart).value() == Use.UNUSED);
+    return Harmless.of(
+        idle, used, part -> parts.computeIfAbsent(part, this::useOfPart).value() == Use.UNUSED);
   }
 
   private List<Outage> findUnusedBefore() {
@@ -207,7 +208,8 @@ public final class Outages {
     List<Outage> theirs =
         faults.stream().filter(it -> it.headerClass().headers().overlaps(part)).toList();
     return theirs.stream().anyMatch(it -> use(it.headerClass()).value() == Use.IN_USE)
-        ? use(theirs, part) : Known.fully(Use.UNKNOWN);
+        ? use(theirs, part)
+        : Known.fully(Use.UNKNOWN);
   }
 
   private List<Branch> shutting(Stream<Outage> some) {

@@ -4,6 +4,7 @@ import static io.fabricwise.model.Times.SECOND;
 
 import io.fabricwise.recorder.store.StreamStore.Lane;
 import io.fabricwise.recorder.store.StreamStore.Room;
+import io.fabricwise.recorder.streams.DiskAnchor;
 import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.replica.Replica;
 import io.fabricwise.wire.peer.DiskNote;
@@ -44,6 +45,8 @@ public final class DiskWitness {
   private final Set<String> upAtACrash = new TreeSet<>();
   private boolean stopped;
   private volatile long stamp;
+  private final boolean wasEmptied;
+  private boolean unanchored;
   private long time;
   private long roseAt;
   private boolean suspect;
@@ -86,6 +89,13 @@ public final class DiskWitness {
       if (!note.getStopped()) {
         host.peers().stream().filter(peer -> !absent.contains(peer)).forEach(upAtACrash::add);
       }
+      DiskAnchor anchor = host.anchor();
+      wasEmptied = generation == 0 && anchor.hasBeenSet() && host.store().origin().isEmpty();
+      unanchored =
+          note.getUnanchored()
+              || (generation > 0
+                  && anchor.hasBeenSet()
+                  && (anchor.generation() == 0 || anchor.generation() > generation));
       changed = note.getStopped();
       time = note.getClusterTime();
       term = note.getTerm();
@@ -95,6 +105,19 @@ public final class DiskWitness {
     } catch (IOException e) {
       throw new UncheckedIOException("the disk's note is damaged", e);
     }
+  }
+
+  /**
+   * Whether the machine cannot rule out that the disk is a snapshot from any earlier time, as after
+   * a boot. Its note then says nothing of who shares its last votes.
+   */
+  public boolean isUnanchored() {
+    return unanchored;
+  }
+
+  /** Whether the machine knows this empty disk to replace one, which is yet to be made up for. */
+  public boolean isEmptied() {
+    return wasEmptied && generation == 0;
   }
 
   public long generation() {
@@ -165,7 +188,7 @@ public final class DiskWitness {
    * for current, and may lack votes that were shared with a peer that was up then.
    */
   public boolean mayLackVotesSharedWith(String peer) {
-    return upAtACrash.contains(peer);
+    return unanchored || upAtACrash.contains(peer);
   }
 
   /** After the node's last vote. */
@@ -242,6 +265,7 @@ public final class DiskWitness {
     boolean whole = caughtUp && host.map().version() >= newestMap;
     if (whole) {
       upAtACrash.clear();
+      unanchored = false;
     }
     boolean wrote = replica.writes() != writesNoted || wroteElsewhere;
     boolean aged = generation > 0 && host.now() - roseAt >= IDLE_GENERATION;
@@ -272,6 +296,9 @@ public final class DiskWitness {
           Lane.STATE,
           () -> {
             syncedGeneration = Math.max(syncedGeneration, written);
+            if (written > 0) {
+              host.anchor().set(syncedGeneration);
+            }
             news |= concernsAll;
             saving = false;
           });
@@ -313,6 +340,7 @@ public final class DiskWitness {
                 .addAllUpAtACrash(upAtACrash)
                 .setStopped(stopped)
                 .setStamp(stamp)
+                .setUnanchored(unanchored)
                 .setClusterTime(time)
                 .setTerm(term)
                 .putAllProbation(probation)

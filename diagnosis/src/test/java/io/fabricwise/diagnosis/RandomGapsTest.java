@@ -6,6 +6,7 @@ import static io.fabricwise.diagnosis.TinyFabric.rack;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.diagnosis.lists.TrafficSearch;
+import io.fabricwise.diagnosis.read.Marks;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.StreamKind;
@@ -33,8 +34,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * With a span of one device's changes, counts or packets shed or late, each command answers as
@@ -84,6 +87,12 @@ class RandomGapsTest {
 
     assertThat(ask(Withheld.gap(whole, "bystander", stream, 1, END))).as(story).isEqualTo(before);
     assertThat(faults).as(story).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "W944", withExceptions = AssertionError.class)
+  void aGapDoesNotJoinAnOlderOutageToTheLatest() {
+    whatIsWithheldChangesNoCompleteAnswer(217);
   }
 
   private static Optional<String> fault(Said before, Said after, String device) {
@@ -146,7 +155,15 @@ class RandomGapsTest {
   private Map<String, Said> ask(History history) {
     Map<String, Said> said = new LinkedHashMap<>();
     Diagnoser diagnoser = new Diagnoser();
-    said.put("why", said(diagnoser.why(history, question)));
+    boolean endIsKnown =
+        DEVICES.stream()
+            .map(device -> history.read(Marks.of(device, 0)).coverage())
+            .allMatch(
+                known ->
+                    known
+                        .unknownDuring(TinyFabric.micros(END - 4), TinyFabric.micros(END))
+                        .isEmpty());
+    said.put("why", said(diagnoser.why(history, question), endIsKnown));
     var trace = diagnoser.trace(history, question);
     said.put(
         "trace",
@@ -170,7 +187,7 @@ class RandomGapsTest {
     return new Said(list.missing(), Map.of("pairs", list.pairs()));
   }
 
-  private static Said said(Answer answer) {
+  private static Said said(Answer answer, boolean endIsKnown) {
     Map<String, Object> facts = new HashMap<>();
     facts.put("verdict", answer.verdict());
     facts.put("causes", answer.causes().stream().map(RootCause::vertex).sorted().toList());
@@ -178,7 +195,8 @@ class RandomGapsTest {
     Loss loss = answer.loss();
     if (loss != null) {
       facts.put("loss", List.of(loss.symptom(), loss.at(), loss.headers()));
-      if (loss.evidence() == Loss.Evidence.OBSERVED && loss.shareBounds() == null) {
+      // Right after a gap in the tables too few packets are counted, and the share is the tables'.
+      if (loss.evidence() == Loss.Evidence.OBSERVED && loss.shareBounds() == null && endIsKnown) {
         facts.put("percent", Math.round(100 * loss.share()));
       }
       facts.put("began", loss.began());

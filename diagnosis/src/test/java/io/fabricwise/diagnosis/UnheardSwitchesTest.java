@@ -98,6 +98,8 @@ class UnheardSwitchesTest {
 
     assertThat(why(fabric.through(110), 50, 100).missing())
         .isEqualTo(edited ? List.of(UNHEARD) : List.of());
+    assertThat(new Diagnoser().explain(fabric.history, SPINE, ROUTE.key(), instant(50)).missing())
+        .isEqualTo(edited ? List.of(UNHEARD) : List.of());
   }
 
   @ParameterizedTest

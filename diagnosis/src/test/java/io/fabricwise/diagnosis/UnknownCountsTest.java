@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Counts and packets that are unknown or unread are taken neither for silence nor for health. */
 class UnknownCountsTest extends FilterCase {
@@ -273,12 +274,22 @@ class UnknownCountsTest extends FilterCase {
 
   @Test
   void aPortWhoseClientsGaveUpIsNotClearedByTheReopeningOfAnother() {
+    assertTheShutPortMayBeInUse(320);
+  }
+
+  @Test
+  @ExpectedToFail(value = "K56", withExceptions = AssertionError.class)
+  void norIfTheOthersDropsTookOverInThatVerySecond() {
+    assertTheShutPortMayBeInUse(300);
+  }
+
+  private void assertTheShutPortMayBeInUse(int droppedAtFirst) {
     RuleApp app = new RuleApp(fabric, FILTERS);
     app.put(10, filter("backup", 900, 873, "deny"));
     app.put(10, filter("web", 900, 443, "deny"));
     app.remove(30, filter("web", 900, 443, "deny"));
     deliverAll(0, 10);
-    drop("tor-2", 10, 12, 320);
+    drop("tor-2", 10, 12, droppedAtFirst);
     drop("tor-2", 12, 30, 300);
     deliverAll(30, 55);
 

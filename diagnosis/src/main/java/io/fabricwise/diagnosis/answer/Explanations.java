@@ -102,12 +102,23 @@ public final class Explanations {
               .or(() -> Optional.of(Reason.UNREACHABLE).filter(_ -> !ever.coverage().reachable()));
     }
     List<RecordId> roots = version.map(StateRecord::id).stream().toList();
+    if (unknown.isEmpty() && version.isPresent() && mayHaveGoneAgain(version.get(), time)) {
+      unknown = Optional.of(Reason.GAP);
+    }
     List<Missing> missing = unknown.map(reason -> new Missing(device, reason)).stream().toList();
     long due = at == null ? marks.now() - Durations.PULL_BACK : time;
     Explanation recorded = explanation(null, roots, missing);
     return version.isEmpty()
         ? recorded
         : withCurrent(recorded, new CurrentReasons(marks, ancestry, time, due).of(version.get()));
+  }
+
+  private boolean mayHaveGoneAgain(StateRecord version, long time) {
+    return version.op().removes()
+        && ancestry.close(List.of(version.id())).vertices().stream()
+            .filter(vertex -> vertex.id().equals(version.id()))
+            .anyMatch(
+                removal -> new UnheardTime(marks, ancestry).mayHaveBeenRepeated(removal, time));
   }
 
   private Explanation withCurrent(Explanation recorded, Known<List<RecordId>> reasons) {

@@ -134,9 +134,16 @@ final class UnheardTime {
     return incident.trace().failing().stream().map(each -> each.last().device()).distinct();
   }
 
-  /** Those that overlap {@code [from, to]}. */
+  /** Those that overlap {@code [from, to]}. The index may not know that a spool has filled one. */
   private List<Coverage.Hole> gaps(String device, long from, long to) {
-    return requireNonNull(history.including(List.of(device), to).get(device)).holes().stream()
+    Coverage noted = requireNonNull(history.including(List.of(device), to).get(device));
+    return gaps(noted, from, to).isEmpty()
+        ? List.of()
+        : gaps(history.read(Marks.of(device, from)).coverage(), from, to);
+  }
+
+  private static List<Coverage.Hole> gaps(Coverage coverage, long from, long to) {
+    return coverage.holes().stream()
         .filter(hole -> hole.reason() == Reason.GAP && hole.from() <= to && from < hole.to())
         .toList();
   }

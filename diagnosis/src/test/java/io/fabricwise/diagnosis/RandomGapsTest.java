@@ -37,6 +37,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -63,6 +64,7 @@ class RandomGapsTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
+  @ValueSource(longs = {1042, 1293})
   void whatIsWithheldChangesNoCompleteAnswer(long seed) {
     String story = tell(seed);
     Map<String, Said> before = ask(whole);
@@ -93,6 +95,18 @@ class RandomGapsTest {
   @ExpectedToFail(value = "W944", withExceptions = AssertionError.class)
   void aGapDoesNotJoinAnOlderOutageToTheLatest() {
     whatIsWithheldChangesNoCompleteAnswer(217);
+  }
+
+  @Test
+  @ExpectedToFail(value = "W944", withExceptions = AssertionError.class)
+  void aGapOverTheBeginningDoesNotMakeALaterDenyTheTrigger() {
+    whatIsWithheldChangesNoCompleteAnswer(1089);
+  }
+
+  @Test
+  @ExpectedToFail(value = "W944", withExceptions = AssertionError.class)
+  void aLineThatIsRecordedLateKeepsItsDrops() {
+    whatIsWithheldChangesNoCompleteAnswer(1155);
   }
 
   private static Optional<String> fault(Said before, Said after, String device) {

@@ -105,11 +105,17 @@ final class HeaderUse {
 
   /** Whether entries took all its class's packets, and the counts show that there were none. */
   boolean isIdle(Outage outage) {
+    return whileBlocked(outage).value() == Use.UNUSED;
+  }
+
+  /** Unknown unless entries took all its class's packets. */
+  Known<Use> whileBlocked(Outage outage) {
     long moment = lastMoment(outage);
     return !scope.namesPort()
-        && outage.headerClass().isAllLost(moment, moment)
-        && lostIn(outage).allMatch(Branch::isBlocked)
-        && counted(List.of(outage), outage.headerClass().headers()).value() == Use.UNUSED;
+            && outage.headerClass().isAllLost(moment, moment)
+            && lostIn(outage).allMatch(Branch::isBlocked)
+        ? counted(List.of(outage), outage.headerClass().headers())
+        : Known.fully(Use.UNKNOWN);
   }
 
   /** What the counts show of some headers, while they were lost in these outages. */

@@ -218,7 +218,12 @@ public final class Outages {
 
   /** What leaves open whether the filters in some outages shut anything that is in use. */
   List<Lack> doubtsOfUse(List<Outage> some) {
-    return withheld(some.stream().map(outage -> use(outage.headerClass())));
+    // Were they idle, an answer would be about the others.
+    Stream<Outage> besideOthers = some.size() < faults.size() ? some.stream() : Stream.of();
+    return withheld(
+        Stream.concat(
+            some.stream().map(outage -> use(outage.headerClass())),
+            besideOthers.map(headerUse::whileBlocked)));
   }
 
   /** The same for all the faults. */

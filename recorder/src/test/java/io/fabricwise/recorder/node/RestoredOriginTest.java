@@ -1,16 +1,25 @@
 package io.fabricwise.recorder.node;
 
 import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.hash.Hashing;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.local.LocalCluster;
+import io.fabricwise.model.Gaps;
+import io.fabricwise.model.Op;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.codec.Json;
+import io.fabricwise.model.codec.RecordJson;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.recorder.backup.Backup;
 import io.fabricwise.recorder.backup.Restore;
@@ -31,6 +40,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the nodes know of their restore is one and the same, and is checked when it is read. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
@@ -101,6 +111,64 @@ class RestoredOriginTest {
         .containsExactly(first.takenAt());
     // Earlier releases would take the file for damage, so the label has to keep them out.
     assertThat(target.dataDir(C).resolve("FORMAT")).content().doesNotContain("store 4", "store 5");
+  }
+
+  @Test
+  void aCommandThatKnowsNothingOfRestoresIsGivenTheirGapsAsAnIncarnation() throws Exception {
+    try (SupervisedCluster cluster = new SupervisedCluster(target)) {
+      Origin origin = cluster.store(A).origin().orElseThrow();
+      RecordId id = new RecordId("new", origin.leastIncarnation(), 1);
+      StateRecord first =
+          new StateRecord(
+              id, cluster.streams(A).now(), Op.RESTATED, Gaps.RESTATED, "", List.of(), null);
+      cluster.record(A, Json.write(RecordJson.toJson(first)));
+
+      JsonNode streams =
+          Json.tree(cluster.ask(A).get("backup/streams", Map.of("device", "new")).join())
+              .get("streams");
+
+      assertThat(streams.findValues("incarnation"))
+          .extracting(JsonNode::asLong)
+          .containsExactly(id.incarnation() - 1, id.incarnation());
+      assertThat(streams.at("/0/mark/time").asLong()).isEqualTo(origin.takenAt() - 1);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "K3", withExceptions = AssertionError.class)
+  void suchACommandAlsoKeepsTheGapOfADeviceThatHasYetToReturn() throws Exception {
+    Path backup = directory.resolve("second-backup");
+    try (SupervisedCluster _ = new SupervisedCluster(target)) {
+      new Backup(target, backup, Set.of(StreamKind.STATE), (_, _) -> {}).take();
+    }
+    Path manifest = backup.resolve("backup.json");
+    ObjectNode contents = (ObjectNode) Json.tree(Files.readAllBytes(manifest)).get("contents");
+    contents.remove("restores");
+    String sum = Hashing.sha256().hashString(Json.write(contents), UTF_8).toString();
+    Files.writeString(
+        manifest, Json.write(Map.of("format", "1.1", "sha256", sum, "contents", contents)));
+    ClusterFolder second = LocalCluster.create(directory.resolve("second"), 1);
+
+    new Restore(backup, (_, _) -> {}).into(second, second.names());
+
+    Origin origin = requireNonNull(Origin.read(second.dataDir(A)));
+    long lost = originOf(A).takenAt();
+    assertThat(
+            origin.unknownBefore(
+                "late", new Coverage.Life(origin.leastIncarnation(), Long.MAX_VALUE, 0, 1)))
+        .anyMatch(gap -> gap.from() <= lost);
+  }
+
+  @Test
+  @ExpectedToFail(value = "W926", withExceptions = AssertionError.class)
+  void aLostAgentsGapLastsUntilItReturns() throws Exception {
+    Origin origin = originOf(A);
+    long back = origin.restoredAt() + Times.MINUTE;
+
+    assertThat(
+            origin.unknownBefore(
+                "monitor", new Coverage.Life(origin.leastIncarnation(), back, 0, 1)))
+        .anyMatch(gap -> gap.to() == back);
   }
 
   @Test

@@ -6,8 +6,8 @@
 
 **Cause.** `Why.workingFlowHasExpired` judges by the causes' times, and such a loss has no causes.
 
-**Fix.** None yet.
+**Fix.** With no cause it goes by the times of the proof's records.
 
-**Tests.** `SweptDiagnosesTest.norDoesAnUnexplainedLossLoseItsBeginning`, expected to fail.
+**Tests.** `SweptDiagnosesTest.norDoesAnUnexplainedLossLoseItsBeginning`.
 
-**Cost.** None.
+**Cost.** Those repeats are incomplete (`expired`).

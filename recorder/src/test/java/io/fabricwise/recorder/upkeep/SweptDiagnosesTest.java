@@ -33,7 +33,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After each sweep a stated window gets the answer that it had before, or an incomplete one. */
 @Timeout(value = 15, unit = TimeUnit.MINUTES)
@@ -58,7 +57,6 @@ class SweptDiagnosesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "K8", withExceptions = AssertionError.class)
   void norDoesAnUnexplainedLossLoseItsBeginning() throws Exception {
     compare(9, _ -> true);
   }

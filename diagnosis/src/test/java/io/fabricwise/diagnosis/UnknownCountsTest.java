@@ -4,6 +4,7 @@ import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static io.fabricwise.diagnosis.TinyFabric.micros;
 import static io.fabricwise.model.StreamKind.COUNTS;
 import static io.fabricwise.model.StreamKind.PACKETS;
+import static io.fabricwise.model.StreamKind.STATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Counts and packets that are unknown or unread are taken neither for silence nor for health. */
 class UnknownCountsTest extends FilterCase {
@@ -134,6 +136,44 @@ class UnknownCountsTest extends FilterCase {
     assertThat(losses(history, 28).missing()).contains(new Missing("tor-2", Reason.GAP));
   }
 
+  @Test
+  void norIfTheSourceShedTheSameSeconds() {
+    shut(15, "tor-2", 443);
+    deliverAll(0, 13);
+    deliverAll(24, 55);
+    for (String device : List.of("tor-0", "tor-2")) {
+      fabric.at(24).add(device, Op.GAP, Gaps.gap(COUNTS, micros(13), micros(23), "shed"), null);
+    }
+
+    assertThat(why(fabric.through(60), 28).missing()).contains(new Missing("tor-2", Reason.GAP));
+  }
+
+  @Test
+  void dropsUnderTablesThatAreNotKnownMakeNoShare() {
+    shut(10, "tor-2", 443);
+    drop("tor-2", 10, 20, 100);
+    drop("tor-2", 20, 40, 900);
+    drop("tor-2", 40, 55, 100);
+
+    Answer answer = why(Withheld.gap(fabric.through(60), "tor-2", STATE, 20, 40), 2);
+
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.loss().share()).isEqualTo(0.1);
+  }
+
+  @Test
+  void theImpactOfARecordThatMayStillComeIsIncomplete() {
+    RecordId line = shut(10, "tor-2", 0);
+    History history = Withheld.late(fabric.through(60), "config", STATE, 5);
+
+    LossList impact =
+        new Diagnoser()
+            .lossSearch(history, fabric.history.devices())
+            .impact(line.toString(), null, null, 100);
+
+    assertThat(impact.missing()).map(Missing::device).containsOnly("config");
+  }
+
   @ParameterizedTest
   @CsvSource({"0, NO_FAULT, true", "500, CAUSE, false"})
   void anotherSwitchsGapMattersOnlyIfTheFilterDroppedSomeInIt(
@@ -230,6 +270,44 @@ class UnknownCountsTest extends FilterCase {
     assertThat(why(history, 1).missing()).map(Missing::device).containsOnly("tor-2");
     assertThat(impact.missing()).map(Missing::device).containsOnly("tor-2");
     assertThat(lost(impact)).isEmpty();
+  }
+
+  @Test
+  void aPortWhoseClientsGaveUpIsNotClearedByTheReopeningOfAnother() {
+    assertTheShutPortMayBeInUse(320);
+  }
+
+  @Test
+  @ExpectedToFail(value = "K56", withExceptions = AssertionError.class)
+  void norIfTheOthersDropsTookOverInThatVerySecond() {
+    assertTheShutPortMayBeInUse(300);
+  }
+
+  private void assertTheShutPortMayBeInUse(int droppedAtFirst) {
+    RuleApp app = new RuleApp(fabric, FILTERS);
+    app.put(10, filter("backup", 900, 873, "deny"));
+    app.put(10, filter("web", 900, 443, "deny"));
+    app.remove(30, filter("web", 900, 443, "deny"));
+    deliverAll(0, 10);
+    drop("tor-2", 10, 12, droppedAtFirst);
+    drop("tor-2", 12, 30, 300);
+    deliverAll(30, 55);
+
+    Answer answer = why(Withheld.expiredPackets(fabric.through(60), "tor-2", 55), 40);
+
+    assertThat(answer.missing()).map(Missing::device).containsExactly("tor-2");
+    assertThat(answer.context().unused()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 15, 30, 42, 48})
+  void anOutageThatOutlastsAGapHasOneBeginningInEveryWindow(int since) {
+    shut(10, "tor-2", 0);
+
+    Answer answer = why(Withheld.gap(fabric.through(60), "tor-2", STATE, 20, 40), since);
+
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.loss().began()).isEqualTo(instant(10));
   }
 
   @ParameterizedTest

@@ -5,11 +5,13 @@ import static io.fabricwise.model.Checks.check;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Times;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 
 /**
@@ -32,6 +34,9 @@ final class ClusterClock {
   private final CompletableFuture<Void> measured = new CompletableFuture<>();
   private volatile long offset;
 
+  /** What the offset would be if the whole of each round trip had been spent on the way back. */
+  private long mostOffset;
+
   /** The caller's time, or 0 when live. */
   private volatile long setTime;
 
@@ -47,6 +52,9 @@ final class ClusterClock {
     long windowStart;
     long best;
     long bestBefore;
+
+    /** An upper bound on the offset, from this window. */
+    long most;
   }
 
   ClusterClock(LongSupplier ticker, int nodes, long startAt) {
@@ -137,6 +145,11 @@ final class ClusterClock {
     return Math.abs(one - other) <= LEAST_JUMP;
   }
 
+  /** Whether this {@link #agree agrees} with some offset that the replies' round trips allow. */
+  synchronized boolean mayHaveOffset(long other) {
+    return agree(other, Math.max(offset, Math.min(other, mostOffset)));
+  }
+
   long latest() {
     return latest.get();
   }
@@ -180,15 +193,15 @@ final class ClusterClock {
   }
 
   /** Takes a node's time from a reply that arrived at {@code ticks}. */
-  void onReading(String node, long clusterTime, long ticks) {
-    if (update(node, clusterTime - ticks, ticks)) {
+  void onReading(String node, long clusterTime, long askedAt, long ticks) {
+    if (update(node, clusterTime - ticks, clusterTime - askedAt, ticks)) {
       measured.complete(null);
     }
   }
 
   // A reply is always late, never early. So the largest recent reading is the best, and it cannot
   // put this clock ahead of the node's. The lower median then outvotes one wrong node.
-  private synchronized boolean update(String node, long reading, long ticks) {
+  private synchronized boolean update(String node, long reading, long most, long ticks) {
     if (readings.isEmpty()) {
       firstReadingAt = ticks;
     }
@@ -198,24 +211,27 @@ final class ClusterClock {
       fresh.windowStart = ticks;
       fresh.best = reading;
       fresh.bestBefore = known == null ? reading : known.best;
+      fresh.most = most;
       readings.put(node, fresh);
     } else if (reading > known.best) {
       known.best = reading;
+      known.most = Math.min(known.most, most);
     } else if (measured.isDone()) {
       return false;
     }
-    long[] offsets =
-        readings.values().stream()
-            .filter(each -> ticks - each.windowStart < 5 * WINDOW)
-            .mapToLong(each -> Math.max(each.best, each.bestBefore))
-            .sorted()
-            .toArray();
-    long median = offsets[(offsets.length - 1) / 2];
+    List<Readings> recent =
+        readings.values().stream().filter(each -> ticks - each.windowStart < 5 * WINDOW).toList();
+    long median = lowerMedian(recent, each -> Math.max(each.best, each.bestBefore));
     if (measured.isDone() && median - offset > LEAST_JUMP) {
       long before = ticks < jump.settlesAt() ? jump.offsetBefore() : offset;
       jump = new Jump(before, ticks + PacketWriter.LATENESS_MICROS);
     }
     offset = median;
-    return offsets.length > nodes / 2 || ticks - firstReadingAt >= WINDOW;
+    mostOffset = Math.max(median, lowerMedian(recent, each -> each.most));
+    return recent.size() > nodes / 2 || ticks - firstReadingAt >= WINDOW;
+  }
+
+  private static long lowerMedian(List<Readings> all, ToLongFunction<Readings> value) {
+    return all.stream().mapToLong(value).sorted().toArray()[(all.size() - 1) / 2];
   }
 }

@@ -66,6 +66,6 @@ final class LeftoverMarks {
   private boolean hasLostNoTimeSince(SpoolNote note) {
     return settled
         && ClusterClock.agree(note.getClockOrigin(), ClusterClock.origin())
-        && ClusterClock.agree(note.getClockOffset(), clock.offset());
+        && clock.mayHaveOffset(note.getClockOffset());
   }
 }

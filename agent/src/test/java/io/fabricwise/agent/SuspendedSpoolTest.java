@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An agent that is cut off cannot learn that its machine stood still, and so nor can its spool. */
 class SuspendedSpoolTest {
@@ -37,9 +38,40 @@ class SuspendedSpoolTest {
     assertThat(cluster.history.coverage("tor-1", kind).unknownDuring(reachedAt, stamp)).isEmpty();
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void lateRepliesAreNotTakenForLostTime(StreamKind kind) {
+    spoolAfterSuspending(0);
+    cluster.replyMicros = 300 * Times.MILLISECOND;
+    send();
+
+    assertThat(cluster.history.coverage("tor-1", kind).unknownDuring(reachedAt, stamp)).isEmpty();
+  }
+
+  /** In either direction: the cluster's time may also have been slewed back. */
+  @ParameterizedTest
+  @ValueSource(longs = {-Times.SECOND, Times.SECOND})
+  void theyExcuseNoMoreThanTheirRoundTrip(long shift) {
+    spoolAfterSuspending(0);
+    cluster.replyMicros = 300 * Times.MILLISECOND;
+    FakeCluster.NODES.forEach(node -> cluster.clockErrors.put(node, shift));
+    send();
+
+    Coverage coverage = cluster.history.coverage("tor-1", StreamKind.STATE);
+    assertThat(coverage.unknownDuring(stamp, stamp)).isPresent();
+  }
+
   private void spoolAndSendAfterSuspending(long micros) {
-    AgentOptions options = new AgentOptions().spool(folder, 8 << 20);
-    Agent first = cluster.agentOfThisBoot(options);
+    spoolAfterSuspending(micros);
+    send();
+  }
+
+  private Agent start() {
+    return cluster.agentOfThisBoot(new AgentOptions().spool(folder, 8 << 20));
+  }
+
+  private void spoolAfterSuspending(long micros) {
+    Agent first = start();
     Device device = cluster.open(first, "tor-1");
     cluster.run(2 * Times.SECOND);
     reachedAt = first.now();
@@ -55,9 +87,11 @@ class SuspendedSpoolTest {
       cluster.run(4 * Times.SECOND);
     }
     first.abort();
+  }
 
+  private void send() {
     cluster.heal();
-    Agent next = cluster.agentOfThisBoot(options);
+    Agent next = start();
     cluster.open(next, "tor-1");
     cluster.runUntil(() -> next.stats().spoolBytes() == 0);
     cluster.run(Times.SECOND);

@@ -45,9 +45,13 @@ abstract class CauseCase {
   }
 
   /** After a repair at second 120. */
-  void assertTheLossHasEnded() {
+  Answer whyAfterTheRepair() {
     Question later = Question.of("0", "2").during(TinyFabric.instant(125), TinyFabric.instant(130));
-    Answer after = new Diagnoser().why(fabric.through(140), later);
+    return new Diagnoser().why(fabric.through(140), later);
+  }
+
+  void assertTheLossHasEnded() {
+    Answer after = whyAfterTheRepair();
     assertThat(after.loss()).isNull();
     assertThat(after.missing()).isEmpty();
   }

@@ -10,14 +10,18 @@ import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.RootCause;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lines that have had several texts. */
 class ReplacedTextsTest extends CauseCase {
   private static final String RACK = "10.0.2.0/24";
   private static final String LOWER = "10.0.2.0/25";
   private static final String UPPER = "10.0.2.128/25";
+  private static final List<String> TEXTS = List.of(RACK, LOWER, RACK);
 
   private final Map<Integer, Tuple> lines = new HashMap<>();
   private final Map<Integer, Tuple> entries = new HashMap<>();
@@ -72,8 +76,9 @@ class ReplacedTextsTest extends CauseCase {
     assertThat(why().causes()).extracting(RootCause::vertex).contains(first);
   }
 
-  @Test
-  void puttingBackWhatWasThereBeforeTheNamedTextEndsTheLoss() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void puttingBackWhatWasThereBeforeTheNamedTextEndsTheLoss(int undone) {
     RuleApp app =
         new RuleApp(
             fabric,
@@ -81,13 +86,42 @@ class ReplacedTextsTest extends CauseCase {
             relation block(name: text | dst: prefix).
             place: acl(@"tor-2", N, 500, 0.0.0.0/0, D, 0, "deny") :- block(@"config", N, D).
             """);
-    RecordId first = app.put(10, block(RACK));
-    app.put(20, block(LOWER));
-    app.put(30, block(RACK));
+    Editor editor = (at, dst) -> app.put(at, block(dst));
+    RecordId first = narrowAndWiden(editor);
     assertConfirmed(why(), SINGLE, first);
 
-    app.remove(120, block(RACK));
-    assertTheLossHasEnded();
+    assertOnlyUndoingTheFirstEndsTheLoss(undone, editor, () -> app.remove(120, block(RACK)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void puttingBackDoesSoWithoutRulesToo(int undone) {
+    Editor editor = (at, dst) -> write(at, 7, "deny", dst, 0);
+    RecordId first = narrowAndWiden(editor);
+    assertComplete(why(), SINGLE, first);
+
+    assertOnlyUndoingTheFirstEndsTheLoss(undone, editor, () -> change(120, 7, Op.DELETE));
+  }
+
+  private interface Editor {
+    RecordId deny(double at, String dst);
+  }
+
+  private static RecordId narrowAndWiden(Editor editor) {
+    RecordId first = editor.deny(10, TEXTS.get(0));
+    editor.deny(20, TEXTS.get(1));
+    editor.deny(30, TEXTS.get(2));
+    return first;
+  }
+
+  private void assertOnlyUndoingTheFirstEndsTheLoss(int undone, Editor editor, Runnable delete) {
+    if (undone == 0) {
+      delete.run();
+      assertTheLossHasEnded();
+    } else {
+      editor.deny(120, TEXTS.get(undone - 1));
+      assertThat(whyAfterTheRepair().loss()).isNotNull();
+    }
   }
 
   private static Tuple block(String dst) {

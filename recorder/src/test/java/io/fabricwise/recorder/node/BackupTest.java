@@ -325,6 +325,13 @@ class BackupTest {
 
       cluster.record("recorder-1", line.formatted("app-1", lost, progress));
       cluster.record("recorder-1", line.formatted("idle", lost, progress));
+      for (String device : List.of("app-1", "idle")) {
+        byte[] bare = line.formatted(device, Instant.now(), progress).getBytes(UTF_8);
+        assertThat(cluster.ask("recorder-1").record(bare).join().refusal())
+            .as("a bare line of %s that passes the restore", device)
+            .isNotNull()
+            .matches(refusal -> refusal.reason().contains("restored"));
+      }
       cluster.record(
           "recorder-1",
           ofTwoApps.getFirst() + "\n" + line.formatted("app-1", Instant.now(), progress));

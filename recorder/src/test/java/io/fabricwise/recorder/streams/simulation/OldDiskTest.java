@@ -230,6 +230,22 @@ class OldDiskTest extends Story {
 
   @Test
   void twoNodesThatWentDownTogetherVouchForEachOther() {
+    cutThePowerOfTheLastTwo();
+
+    assertThat(isBusy(insist(a, entries(3, 3)))).as("a bare record is put off").isTrue();
+    save(a, entries(2, 3));
+  }
+
+  /** To a and c, this is {@link #aSnapshotFromTheMomentWhenThePeerLeftIsNotVouchedFor}. */
+  @Test
+  @ExpectedToFail(value = "C993", withExceptions = AssertionError.class)
+  void twoNodesThatWentDownTogetherTakeABareRecord() {
+    cutThePowerOfTheLastTwo();
+
+    save(a, entries(3, 3));
+  }
+
+  private void cutThePowerOfTheLastTwo() {
     save(a, entries(1, 1));
     b.kill();
     time.runFor(SECOND);
@@ -239,8 +255,6 @@ class OldDiskTest extends Story {
 
     a.start();
     c.start();
-
-    save(a, entries(2, 3));
   }
 
   /** To a and c, this is {@link #aPeerThatWasAwayCannotVouchForASnapshot}. */

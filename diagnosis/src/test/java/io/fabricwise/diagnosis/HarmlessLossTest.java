@@ -13,6 +13,8 @@ import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.CauseRelation;
+import io.fabricwise.model.answer.Loss;
+import io.fabricwise.model.answer.LossList;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.Verdict;
 import io.fabricwise.model.packet.Counts;
@@ -172,14 +174,59 @@ class HarmlessLossTest extends FilterCase {
     fabric.history.addCounts(device, List.of(row), List.of());
   }
 
-  @Test
-  void aFamilyThatWasNeverRoutedIsNotUnusedOnceHostsSendIt() {
+  private void listUnroutedIpv6() {
     for (int rack : List.of(0, 2)) {
       Map<String, Object> key =
           Map.of("rack", rack, "prefix", Prefix.parse("2001:db8:" + rack + "::/64"));
       fabric.insert(
           "inventory", Tuple.of("rack", key, Map.of("switch", "tor-" + rack)), Source.INVENTORY);
     }
+  }
+
+  private void loseHalfSilentlyBesideStrayIpv6() {
+    listUnroutedIpv6();
+    for (int second = 0; second < 105; second++) {
+      long delivered = second < 20 ? 400 : 200;
+      fabric.traffic(second, 402, delivered);
+      fabric.count("tor-0", second, Outcome.NO_ROUTE, 2);
+      fabric.transit("tor-2", second, 400, delivered);
+    }
+  }
+
+  /** W978. */
+  @ParameterizedTest
+  @ValueSource(doubles = {5, 50})
+  void whatNeverWorkedHidesNoSilentLossThatGoesOn(double since) {
+    loseHalfSilentlyBesideStrayIpv6();
+
+    Answer answer = whySince(since);
+
+    assertThat(answer.loss().symptom()).isEqualTo(Outcome.SILENT);
+    assertThat(answer.loss().at()).containsExactly("tor-2");
+    assertThat(answer.loss().began()).isEqualTo(instant(20));
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.context().unexplained()).isNull();
+    assertThat(answer.context().earlier()).map(Loss::symptom).containsExactly(Outcome.NO_ROUTE);
+  }
+
+  /** W978. */
+  @Test
+  void silentLossBesideWhatNeverWorkedIsCountedToTheEndOfTheWindow() {
+    loseHalfSilentlyBesideStrayIpv6();
+
+    LossList list =
+        new Diagnoser()
+            .lossSearch(fabric.through(110), fabric.history.devices())
+            .losses(instant(5), instant(100), 100);
+
+    assertThat(list.pairs())
+        .flatMap(LossList.Pair::drops)
+        .contains(new LossList.Drop(Outcome.SILENT, List.of("tor-2"), 80 * 200));
+  }
+
+  @Test
+  void aFamilyThatWasNeverRoutedIsNotUnusedOnceHostsSendIt() {
+    listUnroutedIpv6();
     for (int second = 0; second < 105; second++) {
       fabric.traffic(second, 1_000, 600);
       fabric.count("tor-0", second, Outcome.NO_ROUTE, 400);

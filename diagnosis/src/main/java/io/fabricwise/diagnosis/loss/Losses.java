@@ -68,8 +68,8 @@ public final class Losses {
     outages = new Outages(scope, ancestry, span, passing);
     choice = Choice.among(outages, scope, span);
     subject = choice.subject().isEmpty() ? null : outages.spell(choice.subject());
-    // A fault that is open is the answer whatever the counts say, so it waits for none of them.
-    countedUntil = subject != null && subject.isOpen() ? PairCounts.closedBy(until) : until;
+    // An answer that the counts cannot change waits for none of them.
+    countedUntil = subject != null && outranksCounts(subject) ? PairCounts.closedBy(until) : until;
     unexplained = new UnexplainedLoss(scope.history(), counts, span.since(), countedUntil);
     runs = new ArrayList<>(unexplained.runs());
 
@@ -121,15 +121,18 @@ public final class Losses {
         .filter(
             run ->
                 subject != null
-                    && subject.isOpen()
+                    && outranksCounts(subject)
                     && !run.isOver()
                     && run.lastBegan() >= subject.began());
   }
 
   private boolean isLater(Run run, Spell fault) {
-    return fault.isOpen()
-        ? run.isOver() && isBackground(fault)
-        : unexplained.outlasts(run, fault.ended());
+    return fault.isOpen() ? isBackground(fault) : unexplained.outlasts(run, fault.ended());
+  }
+
+  /** Whether it is the answer whatever the counts say. */
+  private boolean outranksCounts(Spell fault) {
+    return fault.isOpen() && !isBackground(fault);
   }
 
   /** Whether it is as old as the records, and so must hide no outage. */

@@ -209,7 +209,7 @@ final class PairImpact {
               .stream()
               .anyMatch(origin -> changes.stream().anyMatch(change -> change.is(origin)))) {
         lacks.addAll(
-            triggers.hiding(searched.getFirst().incident(), outage.earliest(), outage.from()));
+            triggers.hiding(searched.getFirst().incident(), List.of(outage)));
       }
     }
     Map<Long, List<Outage>> byBeginning =

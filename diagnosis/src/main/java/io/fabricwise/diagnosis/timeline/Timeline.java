@@ -66,6 +66,11 @@ public final class Timeline {
     return stepAt(time).map(Forwarding.Step::lost).orElse(List.of());
   }
 
+  /** The switches on the way whose tables were not known at a moment. */
+  public Set<String> unknownAt(long time) {
+    return stepAt(time).<Set<String>>map(Forwarding.Step::unknown).orElse(Set.of());
+  }
+
   /** The records that took effect at just this moment. */
   public List<StateRecord> changesAt(long time) {
     return stepAt(time)

@@ -18,6 +18,7 @@ import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.Verdict;
 import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.packet.Outcome;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -27,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the inventory says later changes nothing of what it said before. */
 class InventoryChangesTest extends FilterCase {
-  private static Tuple listing(int rack, Prefix prefix, String tor) {
+  private static Tuple listing(int rack, Object prefix, String tor) {
     return Tuple.of("rack", Map.of("rack", rack, "prefix", prefix), Map.of("switch", tor));
   }
 
@@ -129,6 +130,33 @@ class InventoryChangesTest extends FilterCase {
   }
 
   @Test
+  void aPrefixInAnotherSpellingKeepsItsMoves() {
+    RecordId line = block(10, "tor-0", rack(2));
+    rewire(20, 0);
+    list(20, 0, rack(0), "tor-1");
+    fabric.at(30).add("inventory", Op.DELETE, listing(0, rack(0), "tor-1"), Source.INVENTORY);
+    fabric.insert("inventory", listing(0, "10.0.0.1/24", "tor-1"), Source.INVENTORY);
+
+    Answer answer = whySince(5);
+
+    assertBegan(answer, 10, line);
+    assertThat(answer.loss().ended()).isEqualTo(instant(20));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 21, 22})
+  void aRackThatIsBeingWrittenBackStaysOnTheSwitchThatItHad(int since) {
+    block(10, "tor-1", rack(2));
+    unlist(20, 0);
+    list(22, 0, rack(0), "tor-0");
+    fabric.underive("tor-1", deny(rack(2), 0), fabric.at(30).removeLine(12));
+    rewire(40, 0);
+    list(40, 0, rack(0), "tor-1");
+
+    assertThat(whySince(since).verdict()).isEqualTo(Verdict.NO_FAULT);
+  }
+
+  @Test
   void aMoveAwayFromOneEndsIt() {
     block(10, "tor-0", rack(2));
     rewire(20, 0);
@@ -203,6 +231,34 @@ class InventoryChangesTest extends FilterCase {
   }
 
   @Test
+  void racksThatComeInsideItAreNotCountedAsItsPrefixes() {
+    listTheOutsideAsRack99();
+    for (int rack = 10; rack < 76; rack++) {
+      list(20, rack, rack(rack), "tor-3");
+    }
+    RecordId line = block(30, "tor-0", Prefix.ANY_V4);
+
+    assertBegan(ask("99", 5), 30, line);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, NO_FAULT", "50, CAUSE"})
+  void aFilterIsJudgedByItsDropsThoughANewRackSoonTakesSomeOfItsAddresses(
+      int dropped, Verdict verdict) {
+    shut(10, "tor-2", 23);
+    list(12, 7, Prefix.parse("10.0.2.128/25"), "tor-3");
+    for (int second = 0; second < 105; second++) {
+      int lost = second == 10 || second == 11 ? dropped : 0;
+      fabric.traffic(second, 400, 400 - lost);
+      if (lost > 0) {
+        fabric.count("tor-2", second, Outcome.ACL_DENY, lost);
+      }
+    }
+
+    assertThat(whySince(5).verdict()).isEqualTo(verdict);
+  }
+
+  @Test
   void theWindowOfAnAddressBeginsWhenItsRackGotIt() {
     block(10, "tor-0", rack(2));
     fabric.underive("tor-0", deny(rack(2), 0), fabric.at(20).removeLine(12));
@@ -214,6 +270,17 @@ class InventoryChangesTest extends FilterCase {
 
     assertThat(answer.verdict()).isEqualTo(Verdict.NO_FAULT);
     assertThat(answer.window().since()).isEqualTo(instant(30));
+  }
+
+  @Test
+  void butNotAgainWhenItsRackWasUnlistedForAWhile() {
+    listTheOutsideAsRack99();
+    RecordId line = block(10, "tor-0", rack(2));
+    fabric.underive("tor-0", deny(rack(2), 0), fabric.at(20).removeLine(12));
+    unlist(30, 2);
+    list(40, 2, rack(2), "tor-2");
+
+    assertBegan(ask("10.0.2.9", 5), 10, line);
   }
 
   @Test

@@ -135,8 +135,39 @@ public final class Outages {
   }
 
   private Known<Use> use(HeaderClass some) {
-    return headerUse.of(
-        shown(some.timeline()).stream().filter(it -> it.headerClass().equals(some)).toList());
+    Known<Use> own = ownUse(some);
+    return own.equals(Known.fully(Use.UNKNOWN))
+            && !headerUse.routineBlocks(some).isEmpty()
+            && outagesOf(some).stream().allMatch(this::isPartOfUnused)
+        ? Known.fully(Use.UNUSED)
+        : own;
+  }
+
+  /**
+   * Whether its filters shut other addresses of the pair for longer, and are unused there.
+   * Addresses that a rack has only briefly are never silent for long enough by themselves.
+   */
+  private boolean isPartOfUnused(Outage brief) {
+    return all.stream()
+        .filter(it -> !it.headerClass().timeline().equals(brief.headerClass().timeline()))
+        .filter(it -> it.from() <= brief.from() && brief.to() <= it.to())
+        .filter(it -> it.from() < brief.from() || brief.to() < it.to())
+        .filter(it -> hasTheSitesOf(it, brief))
+        .anyMatch(it -> ownUse(it.headerClass()).value() == Use.UNUSED);
+  }
+
+  private static boolean hasTheSitesOf(Outage longer, Outage brief) {
+    return brief.headerClass().segments().stream()
+        .filter(segment -> brief.covers(segment.from()))
+        .allMatch(it -> longer.headerClass().at(it.from()).sites().containsAll(it.fate().sites()));
+  }
+
+  private List<Outage> outagesOf(HeaderClass some) {
+    return shown(some.timeline()).stream().filter(it -> it.headerClass().equals(some)).toList();
+  }
+
+  private Known<Use> ownUse(HeaderClass some) {
+    return headerUse.of(outagesOf(some));
   }
 
   /** What the counts show of some headers, while they were lost in these outages. */

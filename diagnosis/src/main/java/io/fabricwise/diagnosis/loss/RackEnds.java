@@ -48,8 +48,18 @@ final class RackEnds {
   private static long handedOver(List<Rack> found, int number) {
     return found.stream()
         .filter(rack -> rack.number() != number)
+        .filter(
+            other ->
+                found.stream().noneMatch(own -> own.number() == number && standsIn(other, own)))
         .mapToLong(Rack::to)
         .reduce(0, Math::max);
+  }
+
+  /** Whether an outer rack had the addresses only because this listing had ended. */
+  private static boolean standsIn(Rack outer, Rack own) {
+    return own.to() <= outer.from()
+        && outer.prefix().contains(own.prefix())
+        && !outer.prefix().equals(own.prefix());
   }
 
   /** Before this an address of the question was another rack's, and its packets another pair's. */

@@ -1,7 +1,9 @@
 package io.fabricwise.diagnosis.read;
 
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Ints;
 import io.fabricwise.diagnosis.read.Inventory.Rack;
 import io.fabricwise.diagnosis.trace.Endpoint;
@@ -48,6 +50,7 @@ final class RackListings {
   private final List<Coverage> coverages = new ArrayList<>();
   private final TreeMap<Prefix, List<Listed>> byPrefix = new TreeMap<>();
   private final ListMultimap<Tuple.Key, StateRecord> versions;
+  private final SetMultimap<List<Object>, Tuple.Key> spellings = LinkedHashMultimap.create();
   private final ListMultimap<String, Listed> attachments;
 
   /**
@@ -92,6 +95,9 @@ final class RackListings {
         Multimaps.index(
             near.stream().flatMap(result -> result.items().stream()).distinct().iterator(),
             record -> record.tuple().key());
+    versions.values().stream()
+        .filter(version -> version.op().adds())
+        .forEach(version -> spellings.put(place(version.tuple()), version.tuple().key()));
     attachments =
         Multimaps.index(
             more.stream()
@@ -105,7 +111,7 @@ final class RackListings {
   private List<Listed> racks(Result<StateRecord> result, long from) {
     List<Listed> byKey = Listed.unbroken(Listed.in(result, from, until), it -> it.tuple().key());
     // A prefix that is written with a host's address, as 10.0.2.1/24, makes another key.
-    return Listed.unbroken(byKey, it -> List.of(number(it), prefix(it), tor(it.tuple())));
+    return Listed.unbroken(byKey, it -> place(it.tuple()));
   }
 
   /** Of the racks that hold an address, not those that another keeps it from throughout. */
@@ -217,7 +223,7 @@ final class RackListings {
                         moving(listed, moves)),
                     part.from(),
                     part.to(),
-                    moves.stream().map(move -> tor(move.tuple())).distinct().toList(),
+                    moves,
                     List.copyOf(doubts)))
         .toList();
   }
@@ -225,14 +231,26 @@ final class RackListings {
   /** A listing's first record, and each that gave it another switch. */
   private List<StateRecord> moves(Listed rack) {
     List<StateRecord> moves = new ArrayList<>();
-    for (StateRecord version : versions.get(rack.tuple().key())) {
-      if (version.op().adds()
-          && rack.overlaps(version.time(), version.time())
-          && (moves.isEmpty() || !tor(moves.getLast().tuple()).equals(tor(version.tuple())))) {
+    for (StateRecord version : records(rack)) {
+      if (moves.isEmpty() || !tor(moves.getLast().tuple()).equals(tor(version.tuple()))) {
         moves.add(version);
       }
     }
     return moves;
+  }
+
+  /** Those that wrote a listing, in order, under each of the keys that it was joined from. */
+  private List<StateRecord> records(Listed rack) {
+    return spellings.get(place(rack.tuple())).stream()
+        .flatMap(key -> versions.get(key).stream())
+        .filter(version -> version.op().adds() && rack.overlaps(version.time(), version.time()))
+        .sorted(StateRecord.ORDER)
+        .toList();
+  }
+
+  /** What a {@code rack} tuple says, however its prefix is spelled. */
+  private static List<Object> place(Tuple rack) {
+    return List.of(rack.get("rack").toString(), rack.prefix("prefix"), tor(rack));
   }
 
   private Optional<Endpoint.Changing> moving(Listed rack, List<StateRecord> moves) {

@@ -15,3 +15,5 @@ Of the 28 cases in `InventoryChangesTest`, 14 failed.
 
 All 28 cases pass. What remains: a prefix that an inner rack gave up before the window is taken to have been the outer rack's all along. A class for each of 33 days'
 removals would soon pass the limit of 64, and distort every predicted share.
+
+**Later.** These choices caused W976, W977, W980, W982 and C979. A trace's `rack` table is now made of the listing's moves, with no read, and the limit of 64 counts listed prefixes, not classes.

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy from exports vouches for what its source did, and for nothing that exports leave out. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
@@ -73,6 +74,7 @@ class ExportedCoverageTest {
     copy.record(A, export(source, "tor"));
     source.record(A, progress("tor", 2, 280));
     String lines = export(source, "tor");
+    assertThat(export(source, Map.of("device", "tor"))).isEqualTo(lines);
 
     copy.record(A, lines);
     source.record(A, lines);
@@ -100,6 +102,14 @@ class ExportedCoverageTest {
         .isEqualTo(coverage(source, "quiet", StreamKind.STATE));
   }
 
+  @Test
+  @ExpectedToFail(value = "W1007", withExceptions = AssertionError.class)
+  void theDefaultsKeepAnIncarnationsBeginningToo() {
+    source.record(A, progress("idle", 1, 0) + progress("idle", 1, 50));
+
+    assertThat(export(source, Map.of("device", "idle"))).isEqualTo(export(source, "idle"));
+  }
+
   private static Coverage coverage(SupervisedCluster cluster, String device, StreamKind kind) {
     Set<StreamKind> all = EnumSet.allOf(StreamKind.class);
     eventually()
@@ -109,7 +119,10 @@ class ExportedCoverageTest {
   }
 
   private static String export(SupervisedCluster cluster, String device) {
-    Map<String, String> asked = Map.of("device", device, "expired", "name");
+    return export(cluster, Map.of("device", device, "expired", "name"));
+  }
+
+  private static String export(SupervisedCluster cluster, Map<String, String> asked) {
     ExportPage page =
         eventually()
             .until(

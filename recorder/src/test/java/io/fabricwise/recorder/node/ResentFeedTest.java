@@ -60,6 +60,22 @@ class ResentFeedTest {
     }
   }
 
+  /** C1006. Until then, it could be a lost one that is half sent again. */
+  @Test
+  void aStreamThatTheBackupLacksTakesBareProgressOnceItHasARecordSinceTheRestore() throws Exception {
+    try (SupervisedCluster cluster = afterTheFirstRequest()) {
+      cluster.record(NODE, recordAlone("repo", 1));
+      byte[] early = progress("repo", Times.of(Instant.now())).getBytes(UTF_8);
+      assertThat(SupervisedCluster.insist(cluster.ask(NODE), early).refusal()).isNotNull();
+
+      lines.time = Times.of(Instant.now());
+      cluster.record(NODE, recordAlone("repo", 2));
+      byte[] later = progress("repo", lines.time).getBytes(UTF_8);
+
+      assertThat(SupervisedCluster.insist(cluster.ask(NODE), later).refusal()).isNull();
+    }
+  }
+
   private SupervisedCluster afterTheFirstRequest() throws Exception {
     String first = note(1);
     Path backup = folder.resolve("backup");
@@ -75,11 +91,23 @@ class ResentFeedTest {
   }
 
   private String note(int number) {
-    lines.derive("app", Tuple.of("note", Map.of("n", number), Map.of()));
+    return note("app", number);
+  }
+
+  private String note(String device, int number) {
+    lines.derive(device, Tuple.of("note", Map.of("n", number), Map.of()));
     return lines.take();
   }
 
+  private String recordAlone(String device, int number) {
+    return note(device, number).lines().findFirst().orElseThrow() + "\n";
+  }
+
   private static String progress(long time) {
-    return Json.write(RecordJson.toJson(new RecordJson.Progress("app", 1, time))) + "\n";
+    return progress("app", time);
+  }
+
+  private static String progress(String device, long time) {
+    return Json.write(RecordJson.toJson(new RecordJson.Progress(device, 1, time))) + "\n";
   }
 }

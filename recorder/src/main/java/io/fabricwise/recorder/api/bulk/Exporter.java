@@ -156,7 +156,7 @@ public final class Exporter {
       addBeginning(device, life, Long.MAX_VALUE);
     }
     if (counts == null) {
-      counts = namesExpired ? UnexportedCounts.of(history, device) : Coverage.NOTHING;
+      counts = UnexportedCounts.of(history, device);
     }
     ObjectNode line =
         RecordJson.toJson(

@@ -1,10 +1,13 @@
 package io.fabricwise.recorder.api.bulk;
 
 import com.google.common.collect.Maps;
+import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.Lookup;
+import io.fabricwise.model.history.Reason;
 import io.fabricwise.recorder.query.ClusterHistory;
 import io.fabricwise.recorder.store.Origin;
 import io.fabricwise.recorder.store.ResentFeeds;
@@ -84,8 +87,7 @@ final class RestoreGuard {
     }
     // A resend may be only half done, and this line come from a writer that has carried on.
     if (time >= origin.restoredAt()) {
-      return unless(
-          stream, life -> Math.max(life.began(), life.completeThrough()) >= origin.restoredAt());
+      return unlessPastTheRestore(origin, stream);
     }
     return unlessResumed(
         origin, stream, life -> time <= life.completeThrough() || origin.hasResumed(stream, life));
@@ -109,10 +111,31 @@ final class RestoreGuard {
     return byThePeers(stream, isSafe);
   }
 
-  private Verdict unless(StreamId stream, Predicate<Coverage.Life> isSafe) {
-    return lifeOf(stream, atHand(stream)).filter(isSafe).isPresent()
-        ? Verdict.PASSES
-        : byThePeers(stream, isSafe);
+  private Verdict unlessPastTheRestore(Origin origin, StreamId stream) {
+    if (pastTheRestore(origin, stream, atHand(stream)) == Verdict.PASSES) {
+      return Verdict.PASSES;
+    }
+    ClusterHistory.Extent extent = history.extent(stream.device());
+    Verdict verdict = pastTheRestore(origin, stream, extent.coverage());
+    return verdict == Verdict.REFUSED && !extent.certain() ? Verdict.PUT_OFF : verdict;
+  }
+
+  private Verdict pastTheRestore(Origin origin, StreamId stream, Coverage coverage) {
+    Coverage.Life life = lifeOf(stream, coverage).orElse(null);
+    if (life != null && Math.max(life.began(), life.completeThrough()) >= origin.restoredAt()) {
+      return Verdict.PASSES;
+    }
+    if (life == null || life.lastSeq() == 0 || origin.lengthOf(stream) >= 0) {
+      return Verdict.REFUSED;
+    }
+    // All of it was written here, without holes, so whatever was lost precedes a later record.
+    RecordId last = new RecordId(stream.device(), stream.incarnation(), life.lastSeq());
+    return switch (history.rangeAsStored(last, 1).getFirst()) {
+      case Lookup.Found<StateRecord>(StateRecord record) ->
+          record.time() >= origin.restoredAt() ? Verdict.PASSES : Verdict.REFUSED;
+      case Lookup.Missing<StateRecord>(Reason reason) ->
+          reason == Reason.EXPIRED ? Verdict.REFUSED : Verdict.PUT_OFF;
+    };
   }
 
   private Verdict byThePeers(StreamId stream, Predicate<Coverage.Life> isSafe) {

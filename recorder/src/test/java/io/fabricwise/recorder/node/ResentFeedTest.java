@@ -62,7 +62,8 @@ class ResentFeedTest {
 
   /** C1006. Until then, it could be a lost one that is half sent again. */
   @Test
-  void aStreamThatTheBackupLacksTakesBareProgressOnceItHasARecordSinceTheRestore() throws Exception {
+  void aStreamThatTheBackupLacksTakesBareProgressOnceItHasARecordSinceTheRestore()
+      throws Exception {
     try (SupervisedCluster cluster = afterTheFirstRequest()) {
       cluster.record(NODE, recordAlone("repo", 1));
       byte[] early = progress("repo", Times.of(Instant.now())).getBytes(UTF_8);

@@ -10,3 +10,5 @@ leave the documented writers that never say it incomplete for good.
 **Test.** `UnheardSwitchesTest.aWriterThatHasJustComeBackMayHaveMoreToRestate`.
 
 **Cost.** Those writers' switches are missing for that minute. One that takes longer to restate, sends marks meanwhile and states no gap cannot be told from them.
+
+**Not covered.** That holds even for a writer whose earlier life said `restated`, which would tell it apart. `UnheardSwitchesTest.soMayOneThatTakesOverAMinute` is expected to fail.

@@ -10,3 +10,4 @@ Doubting every gap would leave any missing route in doubt after any restart.
 **Test.** `UnheardSwitchesTest.aRemovalBeforeAGapKeepsTheBlameUnlessEditsInItMayHaveRepeatedIt`. **Cost.** Two unrelated edits have the same effect.
 
 **Not covered.** A repeat by lines of another relation, by events or by deploys. And `explain` of a key that came and went wholly in the gap is still empty.
+In `UnheardSwitchesTest`, `aRemovalBeforeAGapIsInDoubtIfEventsInItMayHaveRepeatedIt` and `aKeyThatCameAndWentInAGapIsNotExplainedAsNeverThere` are expected to fail.

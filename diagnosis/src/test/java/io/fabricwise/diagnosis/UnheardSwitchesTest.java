@@ -24,6 +24,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a switch did while it was unheard is not known, also once it has restated its tables. */
 class UnheardSwitchesTest {
@@ -102,6 +103,30 @@ class UnheardSwitchesTest {
         .isEqualTo(edited ? List.of(UNHEARD) : List.of());
   }
 
+  @Test
+  @ExpectedToFail(value = "W906", withExceptions = AssertionError.class)
+  void aRemovalBeforeAGapIsInDoubtIfEventsInItMayHaveRepeatedIt() {
+    fabric.underive(SPINE, ROUTE, fabric.at(5).link(Op.INSERT, "agg-1-0", "tor-3"));
+    fabric.at(20).link(Op.DELETE, "agg-1-0", "tor-3");
+    fabric.at(30).link(Op.INSERT, "agg-1-0", "tor-3");
+    restartTheSpine(10, 40);
+    History history = fabric.through(110);
+
+    assertThat(new Diagnoser().explain(history, SPINE, ROUTE.key(), instant(50)).missing())
+        .contains(UNHEARD);
+  }
+
+  @Test
+  @ExpectedToFail(value = "W906", withExceptions = AssertionError.class)
+  void aKeyThatCameAndWentInAGapIsNotExplainedAsNeverThere() {
+    fabric.derive(SPINE, DISCARD, fabric.at(20).addLine(11));
+    fabric.underive(SPINE, DISCARD, fabric.at(30).removeLine(11));
+    History history = Withheld.gap(fabric.through(110), SPINE, STATE, 10, 40);
+
+    assertThat(new Diagnoser().explain(history, SPINE, DISCARD.key(), instant(50)).missing())
+        .contains(UNHEARD);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"tor-0", "tor-2"})
   void aCauseThatTookOverBeforeASweepDoesNotBecomeTheTrigger(String on) {
@@ -130,14 +155,28 @@ class UnheardSwitchesTest {
     assertThat(answer.missing()).containsExactly(new Missing(behind, Reason.LAGGING));
   }
 
-  @Test
-  void aWriterThatHasJustComeBackMayHaveMoreToRestate() {
+  private void restateTheSpinesOldKeysWithoutAGap() {
     fabric.through(10);
     fabric.at(13).restartWith(SPINE, Tuple.of("link", Map.of("peer", "agg-1-0"), Map.of()));
     fabric.insert(SPINE, Tuple.of("link", Map.of("peer", "agg-0-0"), Map.of()), Source.INVENTORY);
     fabric.install(SPINE, 2, ANNOUNCED);
+  }
+
+  @Test
+  void aWriterThatHasJustComeBackMayHaveMoreToRestate() {
+    restateTheSpinesOldKeysWithoutAGap();
 
     assertThat(why(fabric.through(22), 14, 17).missing()).containsExactly(UNHEARD);
     assertThat(why(fabric.through(110), 14, 17).verdict()).isEqualTo(Verdict.NO_FAULT);
+  }
+
+  /** Its first life shows that this writer says when it has restated everything. */
+  @Test
+  @ExpectedToFail(value = "W904", withExceptions = AssertionError.class)
+  void soMayOneThatTakesOverAMinute() {
+    fabric.add(SPINE, Op.RESTATED, Gaps.RESTATED, null);
+    restateTheSpinesOldKeysWithoutAGap();
+
+    assertThat(why(fabric.through(110), 14, 17).missing()).contains(UNHEARD);
   }
 }

@@ -20,3 +20,6 @@ for the time up to the run's end, and a symptom for the packets that `OtherSwitc
 | **A gap counts where it could hide the evidence** | Built. The ten scripts and their controls pass |
 
 A wrong guess: that a gap matters to a silent loss's beginning only if it comes before the run. Runs are found among the known intervals, so they join across a gap that may hide a recovery.
+
+Another: that any switch's gap could hide a silent loss's evidence. One off the way can only change the symptom, which takes most of the run's packets (C981).
+A gap of a filter's own switch does hide the evidence, however short it is (C975).

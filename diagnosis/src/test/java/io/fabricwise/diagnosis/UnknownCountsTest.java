@@ -148,6 +148,22 @@ class UnknownCountsTest extends FilterCase {
     assertThat(why(fabric.through(60), 28).missing()).contains(new Missing("tor-2", Reason.GAP));
   }
 
+  @ParameterizedTest
+  @CsvSource({"tor-0, 0", "tor-0, 500", "tor-2, 0", "tor-2, 500"})
+  void aShortGapOfAFiltersSwitchMayHoldItsOnlyUse(String filtering, int dropped) {
+    shut(0, filtering, 23);
+    deliverAll(0, 20);
+    drop(filtering, 20, 22, dropped);
+    deliverAll(22, 55);
+
+    Answer whole = why(fabric.through(60), 40);
+
+    assertThat(whole.missing()).isEmpty();
+    assertThat(whole.verdict()).isEqualTo(dropped == 0 ? Verdict.NO_FAULT : Verdict.CAUSE);
+    assertThat(why(Withheld.gap(fabric.history, filtering, COUNTS, 20, 22), 40).missing())
+        .containsExactly(new Missing(filtering, Reason.GAP));
+  }
+
   @Test
   void dropsUnderTablesThatAreNotKnownMakeNoShare() {
     shut(10, "tor-2", 443);
@@ -223,6 +239,37 @@ class UnknownCountsTest extends FilterCase {
 
     assertThat(why(history, 2).missing()).containsExactly(new Missing(dropper, Reason.GAP));
     assertThat(losses(history, 2).missing()).containsExactly(new Missing(dropper, Reason.GAP));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"tor-3, 0, true", "tor-3, 2, true", "tor-3, 21, false", "spine-0-0, 0, false"})
+  void aGapOffTheWayMattersToASilentLossOnlyIfItCouldChangeTheSymptom(
+      String unheard, int secondsOfDrops, boolean complete) {
+    deliverAll(0, 10);
+    IntStream.range(10, 55).forEach(second -> fabric.traffic(second, 1_000, 500));
+    IntStream.range(20, 20 + secondsOfDrops)
+        .forEach(second -> fabric.count(unheard, second, Outcome.NO_ROUTE, 500));
+    Answer whole = why(fabric.through(60), 2);
+    History history = Withheld.gap(fabric.history, unheard, COUNTS, 20, 22);
+
+    List<Missing> missing = complete ? List.of() : List.of(new Missing(unheard, Reason.GAP));
+    assertThat(why(history, 2).missing()).isEqualTo(missing);
+    if (complete) {
+      assertThat(why(history, 2).verdict()).isEqualTo(Verdict.UNEXPLAINED);
+      assertThat(why(history, 2).loss()).isEqualTo(whole.loss());
+    }
+  }
+
+  @Test
+  void gapsOffTheWayAreAddedUp() {
+    deliverAll(0, 10);
+    IntStream.range(10, 55).forEach(second -> fabric.traffic(second, 1_000, 500));
+    fabric.at(22).add("tor-1", Op.GAP, Gaps.gap(COUNTS, micros(10), micros(22), "shed"), null);
+    fabric.at(34).add("tor-3", Op.GAP, Gaps.gap(COUNTS, micros(22), micros(34), "shed"), null);
+
+    assertThat(why(fabric.through(60), 2).missing())
+        .map(Missing::device)
+        .containsOnly("tor-1", "tor-3");
   }
 
   @Test

@@ -21,6 +21,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Looks for the packets that a pair's counts leave unaccounted for, on the switches where the
@@ -157,29 +159,50 @@ final class OtherSwitches {
 
   /** The switches that may have counted any of the packets that are left. */
   List<Lack> lacksOfAny() {
-    return lacks(unknown -> left(unknown) > 0);
+    return lacks(asked.keySet(), _ -> true);
   }
 
   /** Those that may have counted enough of them to be a place of the loss. */
   List<Lack> lacksOfLoss() {
-    return lacks(unknown -> LossRuns.isSignificant(left(unknown), Interval.sent(unknown)));
+    return lacks(asked.keySet(), this::mayHoldAPlace);
   }
 
-  private List<Lack> lacks(Predicate<List<Interval>> matter) {
+  /**
+   * The same for a silent loss, whose places are all on the way. A switch off it can only change
+   * the symptom, and only if all the unknown counts together may hold {@code enough} packets.
+   */
+  List<Lack> lacksOfSilentLoss(long enough) {
+    Set<Interval> hidden =
+        unknown(asked.keySet()).flatMap(span -> during(span).stream()).collect(Collectors.toSet());
+    return left(intervals.stream().filter(hidden::contains).toList()) >= enough
+        ? lacksOfLoss()
+        : lacks(onTheWay(), this::mayHoldAPlace);
+  }
+
+  private boolean mayHoldAPlace(List<Interval> some) {
+    return LossRuns.isSignificant(left(some), Interval.sent(some));
+  }
+
+  private List<Lack> lacks(Set<String> switches, Predicate<List<Interval>> matter) {
     List<Lack> lacks = new ArrayList<>(unread);
-    asked.forEach(
-        (device, known) -> {
-          for (Uncounted.Span span : uncounted(device, known).during(from, end)) {
-            // One that kept no counts has left none out.
-            if (!span.excused()
-                && span.reason() != Reason.UNRECORDED
-                && matter.test(Interval.overlapping(intervals, span.from(), span.to()))
-                && !(span.reason() == Reason.LAGGING && isRetired(device))) {
-              lacks.add(span.lack());
-            }
-          }
-        });
+    unknown(switches)
+        .filter(span -> matter.test(during(span)))
+        .forEach(span -> lacks.add(span.lack()));
     return lacks;
+  }
+
+  /** The spans that may hide packets that are left. One that kept no counts hides none. */
+  private Stream<Uncounted.Span> unknown(Set<String> switches) {
+    return asked.entrySet().stream()
+        .filter(each -> switches.contains(each.getKey()))
+        .flatMap(each -> uncounted(each.getKey(), each.getValue()).during(from, end).stream())
+        .filter(span -> !span.excused() && span.reason() != Reason.UNRECORDED)
+        .filter(span -> left(during(span)) > 0)
+        .filter(span -> span.reason() != Reason.LAGGING || !isRetired(span.device()));
+  }
+
+  private List<Interval> during(Uncounted.Span span) {
+    return Interval.overlapping(intervals, span.from(), span.to());
   }
 
   private boolean isRetired(String device) {

@@ -5,7 +5,7 @@ and in two runs of three it recorded less. The aim was half as many failures, wi
 
 ## Method
 
-    scripts/measure-scenario ../shared/scenarios/oncall.yaml
+    scripts/measure-scenario scenarios/oncall.yaml
 
 The commits ran alternately, three times each with no warm-up, on an otherwise idle 32-core AMD EPYC virtual machine. Each cell has the three runs in order.
 The simulator shared the machine and fell 96 to 120 s behind, so neither commit was offered the whole load. The first pair ran on a busy host.

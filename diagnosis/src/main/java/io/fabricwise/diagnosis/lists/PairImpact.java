@@ -208,8 +208,7 @@ final class PairImpact {
               .value()
               .stream()
               .anyMatch(origin -> changes.stream().anyMatch(change -> change.is(origin)))) {
-        lacks.addAll(
-            triggers.hiding(searched.getFirst().incident(), List.of(outage)));
+        lacks.addAll(triggers.hiding(searched.getFirst().incident(), List.of(outage)));
       }
     }
     Map<Long, List<Outage>> byBeginning =

@@ -270,9 +270,7 @@ class World:
         self.commit()
         return self
 
-    def line(self, number, relation, key, value=None, op="insert", commit=True):
-        if value is None:
-            value = {}
+    def line(self, number, relation, key, value={}, op="insert", commit=True):  # noqa: B006
         made = self.base(
             op,
             "~config",

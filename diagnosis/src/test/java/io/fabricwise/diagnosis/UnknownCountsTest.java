@@ -4,6 +4,7 @@ import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static io.fabricwise.diagnosis.TinyFabric.micros;
 import static io.fabricwise.model.StreamKind.COUNTS;
 import static io.fabricwise.model.StreamKind.PACKETS;
+import static io.fabricwise.model.StreamKind.STATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Counts and packets that are unknown or unread are taken neither for silence nor for health. */
 class UnknownCountsTest extends FilterCase {
@@ -134,6 +136,60 @@ class UnknownCountsTest extends FilterCase {
     assertThat(losses(history, 28).missing()).contains(new Missing("tor-2", Reason.GAP));
   }
 
+  @Test
+  void norIfTheSourceShedTheSameSeconds() {
+    shut(15, "tor-2", 443);
+    deliverAll(0, 13);
+    deliverAll(24, 55);
+    for (String device : List.of("tor-0", "tor-2")) {
+      fabric.at(24).add(device, Op.GAP, Gaps.gap(COUNTS, micros(13), micros(23), "shed"), null);
+    }
+
+    assertThat(why(fabric.through(60), 28).missing()).contains(new Missing("tor-2", Reason.GAP));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"tor-0, 0", "tor-0, 500", "tor-2, 0", "tor-2, 500"})
+  void aShortGapOfAFiltersSwitchMayHoldItsOnlyUse(String filtering, int dropped) {
+    shut(0, filtering, 23);
+    deliverAll(0, 20);
+    drop(filtering, 20, 22, dropped);
+    deliverAll(22, 55);
+
+    Answer whole = why(fabric.through(60), 40);
+
+    assertThat(whole.missing()).isEmpty();
+    assertThat(whole.verdict()).isEqualTo(dropped == 0 ? Verdict.NO_FAULT : Verdict.CAUSE);
+    assertThat(why(Withheld.gap(fabric.history, filtering, COUNTS, 20, 22), 40).missing())
+        .containsExactly(new Missing(filtering, Reason.GAP));
+  }
+
+  @Test
+  void dropsUnderTablesThatAreNotKnownMakeNoShare() {
+    shut(10, "tor-2", 443);
+    drop("tor-2", 10, 20, 100);
+    drop("tor-2", 20, 40, 900);
+    drop("tor-2", 40, 55, 100);
+
+    Answer answer = why(Withheld.gap(fabric.through(60), "tor-2", STATE, 20, 40), 2);
+
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.loss().share()).isEqualTo(0.1);
+  }
+
+  @Test
+  void theImpactOfARecordThatMayStillComeIsIncomplete() {
+    RecordId line = shut(10, "tor-2", 0);
+    History history = Withheld.late(fabric.through(60), "config", STATE, 5);
+
+    LossList impact =
+        new Diagnoser()
+            .lossSearch(history, fabric.history.devices())
+            .impact(line.toString(), null, null, 100);
+
+    assertThat(impact.missing()).map(Missing::device).containsOnly("config");
+  }
+
   @ParameterizedTest
   @CsvSource({"0, NO_FAULT, true", "500, CAUSE, false"})
   void anotherSwitchsGapMattersOnlyIfTheFilterDroppedSomeInIt(
@@ -185,6 +241,37 @@ class UnknownCountsTest extends FilterCase {
     assertThat(losses(history, 2).missing()).containsExactly(new Missing(dropper, Reason.GAP));
   }
 
+  @ParameterizedTest
+  @CsvSource({"tor-3, 0, true", "tor-3, 2, true", "tor-3, 21, false", "spine-0-0, 0, false"})
+  void aGapOffTheWayMattersToASilentLossOnlyIfItCouldChangeTheSymptom(
+      String unheard, int secondsOfDrops, boolean complete) {
+    deliverAll(0, 10);
+    IntStream.range(10, 55).forEach(second -> fabric.traffic(second, 1_000, 500));
+    IntStream.range(20, 20 + secondsOfDrops)
+        .forEach(second -> fabric.count(unheard, second, Outcome.NO_ROUTE, 500));
+    Answer whole = why(fabric.through(60), 2);
+    History history = Withheld.gap(fabric.history, unheard, COUNTS, 20, 22);
+
+    List<Missing> missing = complete ? List.of() : List.of(new Missing(unheard, Reason.GAP));
+    assertThat(why(history, 2).missing()).isEqualTo(missing);
+    if (complete) {
+      assertThat(why(history, 2).verdict()).isEqualTo(Verdict.UNEXPLAINED);
+      assertThat(why(history, 2).loss()).isEqualTo(whole.loss());
+    }
+  }
+
+  @Test
+  void gapsOffTheWayAreAddedUp() {
+    deliverAll(0, 10);
+    IntStream.range(10, 55).forEach(second -> fabric.traffic(second, 1_000, 500));
+    fabric.at(22).add("tor-1", Op.GAP, Gaps.gap(COUNTS, micros(10), micros(22), "shed"), null);
+    fabric.at(34).add("tor-3", Op.GAP, Gaps.gap(COUNTS, micros(22), micros(34), "shed"), null);
+
+    assertThat(why(fabric.through(60), 2).missing())
+        .map(Missing::device)
+        .containsOnly("tor-1", "tor-3");
+  }
+
   @Test
   void aGapIsNoLackWhileAnotherSwitchAccountsForTheLoss() {
     deliverAll(0, 10);
@@ -230,6 +317,44 @@ class UnknownCountsTest extends FilterCase {
     assertThat(why(history, 1).missing()).map(Missing::device).containsOnly("tor-2");
     assertThat(impact.missing()).map(Missing::device).containsOnly("tor-2");
     assertThat(lost(impact)).isEmpty();
+  }
+
+  @Test
+  void aPortWhoseClientsGaveUpIsNotClearedByTheReopeningOfAnother() {
+    assertTheShutPortMayBeInUse(320);
+  }
+
+  @Test
+  @ExpectedToFail(value = "K56", withExceptions = AssertionError.class)
+  void norIfTheOthersDropsTookOverInThatVerySecond() {
+    assertTheShutPortMayBeInUse(300);
+  }
+
+  private void assertTheShutPortMayBeInUse(int droppedAtFirst) {
+    RuleApp app = new RuleApp(fabric, FILTERS);
+    app.put(10, filter("backup", 900, 873, "deny"));
+    app.put(10, filter("web", 900, 443, "deny"));
+    app.remove(30, filter("web", 900, 443, "deny"));
+    deliverAll(0, 10);
+    drop("tor-2", 10, 12, droppedAtFirst);
+    drop("tor-2", 12, 30, 300);
+    deliverAll(30, 55);
+
+    Answer answer = why(Withheld.expiredPackets(fabric.through(60), "tor-2", 55), 40);
+
+    assertThat(answer.missing()).map(Missing::device).containsExactly("tor-2");
+    assertThat(answer.context().unused()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 15, 30, 42, 48})
+  void anOutageThatOutlastsAGapHasOneBeginningInEveryWindow(int since) {
+    shut(10, "tor-2", 0);
+
+    Answer answer = why(Withheld.gap(fabric.through(60), "tor-2", STATE, 20, 40), since);
+
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.loss().began()).isEqualTo(instant(10));
   }
 
   @ParameterizedTest

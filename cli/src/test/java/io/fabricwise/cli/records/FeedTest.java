@@ -19,6 +19,7 @@ class FeedTest {
   private final Map<String, Long> lengths = new HashMap<>();
   private final Feed feed = new Feed(body -> completedFuture(load(body)));
   private int requests;
+  private boolean wantsTheLastRecordFirst;
   private boolean refusesForGood = true;
 
   private Recorded load(byte[] body) {
@@ -35,6 +36,10 @@ class FeedTest {
       long seq = line.path("seq").asLong();
       if (seq == 0 && !numbered.contains(device)) {
         return new Recorded(saved, new Recorded.Refusal(i + 1, "two disks", refusesForGood));
+      } else if (wantsTheLastRecordFirst
+          && seq > lengths.get(device)
+          && !numbered.contains(device)) {
+        return new Recorded(saved, new Recorded.Refusal(i + 1, "a node is away", false));
       } else if (seq > lengths.getOrDefault(device, 0L) + 1) {
         return new Recorded(saved, new Recorded.Refusal(i + 1, "a hole", true));
       }
@@ -94,11 +99,36 @@ class FeedTest {
   }
 
   @Test
+  void aDeviceWithoutRecordsGoesBackToItsFirstLine() throws Exception {
+    String first = progress("idle") + " ";
+    Recorded refused = new Recorded(0, new Recorded.Refusal(1, "restored", true));
+    Feed resent =
+        new Feed(
+            body -> {
+              String lines = new String(body, UTF_8);
+              return completedFuture(
+                  lines.startsWith(first) ? new Recorded(lines.lines().count(), null) : refused);
+            });
+    resent.send((first + "\n" + progress("idle")).getBytes(UTF_8));
+
+    assertThat(resent.send(progress("idle").getBytes(UTF_8))).isEqualTo(new Recorded(1, null));
+  }
+
+  @Test
   void longRecordsAreRepeatedInSeveralRequests() throws Exception {
     String padding = " ".repeat(3 << 20);
     send(record("a", 1) + padding, record("b", 1) + padding);
 
     assertThat(send(progress("a"), progress("b"))).isEqualTo(new Recorded(2, null));
     assertThat(requests).isEqualTo(4);
+  }
+
+  @Test
+  void aRecordThatIsPutOffIsSentAgainBehindTheLast() throws Exception {
+    send(record("a", 1), record("b", 1));
+    wantsTheLastRecordFirst = true;
+
+    assertThat(send(record("a", 2), record("b", 2), record("a", 3)))
+        .isEqualTo(new Recorded(3, null));
   }
 }

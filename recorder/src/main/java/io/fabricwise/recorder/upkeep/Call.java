@@ -2,6 +2,7 @@ package io.fabricwise.recorder.upkeep;
 
 import static io.fabricwise.model.Checks.require;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.fabricwise.model.StreamId;
@@ -169,11 +170,13 @@ sealed interface Call<T> {
    * What these records cite, of the devices' records that are {@code atRisk}.
    *
    * @param withNeighbours also the versions that settle their citations by key
+   * @param deep also what those cite in turn, as far as the node holds them
    * @param respelled what {@link Roots} replied of their devices
    */
   record Causes(
       RecordSet of,
       boolean withNeighbours,
+      boolean deep,
       RecordSet respelled,
       Map<String, Risk> atRisk,
       Destinations destinations)
@@ -245,7 +248,12 @@ sealed interface Call<T> {
   }
 
   record Restored() implements Call<Restored.Reply> {
-    record Reply(@Nullable Origin origin) {}
+    /**
+     * {@code hasOwnRecords} only without an origin, and an earlier release cannot read that reply.
+     */
+    record Reply(
+        @Nullable Origin origin,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasOwnRecords) {}
 
     @Override
     public Class<Restored.Reply> replyType() {

@@ -294,8 +294,9 @@ class BackupTest {
       cluster.record(
           A,
           line.formatted(
-              1, new Restore(shared.resolve("all"), (_, _) -> {}).summary().takenAt(), second));
-      cluster.record(A, line.formatted(1, now, progress));
+                  1, new Restore(shared.resolve("all"), (_, _) -> {}).summary().takenAt(), second)
+              + "\n"
+              + line.formatted(1, now, progress));
     }
   }
 
@@ -322,8 +323,19 @@ class BackupTest {
       cluster.record(A, line.formatted("app-4", lost, progress).replace(":1,", ":2,"));
       cluster.stop(A);
 
-      cluster.record("recorder-1", line.formatted("app-1", Instant.now(), progress));
-      cluster.record("recorder-1", line.formatted("idle", Instant.now(), progress));
+      cluster.record("recorder-1", line.formatted("app-1", lost, progress));
+      cluster.record("recorder-1", line.formatted("idle", lost, progress));
+      for (String device : List.of("app-1", "idle")) {
+        byte[] bare = line.formatted(device, Instant.now(), progress).getBytes(UTF_8);
+        assertThat(cluster.ask("recorder-1").record(bare).join().refusal())
+            .as("a bare line of %s that passes the restore", device)
+            .isNotNull()
+            .matches(refusal -> refusal.reason().contains("restored"));
+      }
+      cluster.record(
+          "recorder-1",
+          ofTwoApps.getFirst() + "\n" + line.formatted("app-1", Instant.now(), progress));
+      cluster.record("recorder-1", idle + "\n" + line.formatted("idle", Instant.now(), progress));
       cluster.record(
           "recorder-2", line.formatted("app-2", Instant.now(), "\"restated\",\"seq\":2"));
       cluster.stopAll();
@@ -369,6 +381,7 @@ class BackupTest {
 
       assertThat(unknown.apply("loaded", old)).contains(Reason.GAP);
       assertThat(unknown.apply("by-clock", old)).contains(Reason.GAP);
+      assertThat(unknown.apply("loaded", now.minusNanos(1_000))).contains(Reason.GAP);
       assertThat(unknown.apply("loaded", now)).isEmpty();
       assertThat(unknown.apply("agent", takenAt)).contains(Reason.GAP);
       assertThat(unknown.apply("agent", old)).isEmpty();
@@ -505,6 +518,19 @@ class BackupTest {
     new Restore(shared.resolve("all"), (_, _) -> {}).into(target, List.of(A));
 
     assertRefused(target, "have not been restored");
+  }
+
+  @Test
+  void norDoesOneThatWasRestoredIntoAClusterWithData() throws Exception {
+    ClusterFolder target = LocalCluster.create(directory, 3);
+    try (SupervisedCluster cluster = new SupervisedCluster(target)) {
+      begin(cluster, "app-1", 1);
+      cluster.stop(A);
+      cluster.wipe(A);
+    }
+    new Restore(shared.resolve("all"), (_, _) -> {}).into(target, List.of(A));
+
+    assertRefused(target, "already has data");
   }
 
   private static void assertRefused(ClusterFolder target, String reason) throws Exception {

@@ -91,6 +91,7 @@ class MarkerTest {
         new Call.Causes(
             citing,
             true,
+            false,
             new RecordSet(),
             Map.of("app", new Call.Causes.Risk(CUTOFF, Map.of(2L, 9L))),
             Destinations.ANY);
@@ -109,12 +110,13 @@ class MarkerTest {
     citing.add(new RecordId("tor", 1, 1));
     Call.Causes.Risk all = new Call.Causes.Risk(CUTOFF, Map.of(1L, 1L, 2L, 1L, 3L, 1L));
 
-    RecordSet cited =
+    Call.Causes.Reply reply =
         marker(EnumSet.allOf(StreamKind.class))
             .causes(
                 new Call.Causes(
-                    citing, true, new RecordSet(), Map.of("app", all), Destinations.ANY))
-            .neighbours();
+                    citing, true, false, new RecordSet(), Map.of("app", all), Destinations.ANY));
+    RecordSet cited = reply.causes();
+    cited.addAll(reply.neighbours());
 
     assertThat(cited.streams().keySet())
         .extracting(StreamId::incarnation)
@@ -141,6 +143,7 @@ class MarkerTest {
         new Call.Causes(
             citing,
             true,
+            false,
             new RecordSet(),
             Map.of("app", new Call.Causes.Risk(CUTOFF, Map.of(1L, 50L))),
             Destinations.ANY);

@@ -13,6 +13,7 @@ import io.fabricwise.recorder.query.WithheldRecords;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever befalls a sweep, a cause that was shown stays, and one that expired never returns. */
 @Timeout(value = 15, unit = TimeUnit.MINUTES)
@@ -120,6 +122,86 @@ class SweepFaultsTest {
   }
 
   @Test
+  void aNodeThatMissedASweepLeavesOldRecordsToItsPeersWhileItCatchesUp() throws Exception {
+    SweepRig.Node away = rig.node("c");
+    beginStory("away");
+    away.up = false;
+    rig.sweep();
+    away.up = true;
+    List<Seen> meanwhile = new ArrayList<>();
+    away.onItsCalls =
+        (_, call) -> {
+          if (call instanceof Call.Stubs) {
+            meanwhile.add(look(away, version(1)));
+          }
+        };
+
+    rig.hearPeers();
+
+    assertThat(meanwhile).isNotEmpty().doesNotContain(Seen.SHOWN);
+    assertThat(look(away, version(VERSIONS))).isEqualTo(Seen.SHOWN);
+  }
+
+  @Test
+  void oneThatReturnsDuringTheRemovalTakesOnTheDecision() throws Exception {
+    rig.node("c").up = false;
+
+    sweepUntil(
+        Call.Sweep.class,
+        "b",
+        (_, _) -> {
+          rig.node("c").up = true;
+          var _ = rig.node("c").member.hearPeers();
+          citeAndLook();
+        });
+
+    recover();
+  }
+
+  @Test
+  void aNodeThatCanSaveNothingHoldsUpNoOther() throws Exception {
+    Path ledger = rig.node("c").data.resolve("sweeps.json");
+    Files.delete(ledger);
+    Files.createDirectories(ledger.resolve("in the way"));
+    beginStory("cannot save");
+
+    rig.sweep();
+
+    for (SweepRig.Node node : rig.up()) {
+      assertThat(look(node, version(1))).isEqualTo(Seen.EXPIRED);
+    }
+  }
+
+  @Test
+  void norDoesOneThatCanRemoveNothing() throws Exception {
+    beginStory("cannot remove");
+    rig.node("a").onItsCalls =
+        (to, call) -> {
+          if (to.equals("c") && call instanceof Call.Sweep) {
+            throw new IOException("No space left on device");
+          }
+        };
+
+    rig.sweep();
+
+    assertThat(progressOf(rig.node("a")).withholding()).isZero();
+    citeAndLook();
+    recover();
+  }
+
+  @Test
+  @ExpectedToFail(value = "K4", withExceptions = AssertionError.class)
+  void aNodeThatMissedASweepShowsNoExpiredCauseEvenBeforeItHasAskedItsPeers() throws Exception {
+    beginStory("away");
+    rig.node("c").up = false;
+    rig.sweep();
+
+    bringBack(rig.node("c"), Fault.KILL);
+
+    assertThat(look(rig.node("c"), version(1))).isNotEqualTo(Seen.SHOWN);
+  }
+
+  @Test
   void aNodeWhoseLedgerIsDamagedLearnsOfTheSweepFromItsPeers() throws Exception {
     sweepUntil(Call.Decide.class, "a", (_, _) -> rig.node("c").up = false);
     goOnWithoutIt();
@@ -148,13 +230,15 @@ class SweepFaultsTest {
 
   @Test
   void upgradedNodesWaitForOneThatTheyHaveNotHeardSince() throws Exception {
-    beginStory("upgraded");
     rig.node("c").up = false;
     for (SweepRig.Node node : rig.up()) {
       Files.delete(node.data.resolve("sweeps.json"));
-      node.start();
+      Files.writeString(node.data.resolve("FORMAT"), "fabricwise store 5\n");
+      bringBack(node, Fault.KILL);
     }
     rig.hearPeers();
+    assertThat(rig.node("a").history.mayHaveOlderNodes()).isTrue();
+    beginStory("upgraded");
     assertThatThrownBy(rig::sweep).hasMessageContaining("c is down, and may still run an older");
 
     rig.node("c").up = true;

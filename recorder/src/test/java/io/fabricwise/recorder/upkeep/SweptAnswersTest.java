@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Verify;
 import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.fabricwise.diagnosis.answer.Explanations;
@@ -24,8 +25,12 @@ import io.fabricwise.model.answer.Vertex;
 import io.fabricwise.model.api.ExportPage;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.codec.RecordJson;
+import io.fabricwise.model.history.ForwardingHistory;
+import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Lookup;
+import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Result;
 import io.fabricwise.recorder.api.bulk.Exporter;
 import io.fabricwise.recorder.query.ClusterHistory;
 import io.fabricwise.recorder.store.Store;
@@ -38,6 +43,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -47,6 +53,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -142,6 +149,96 @@ class SweptAnswersTest {
     assertThat(explain(swept, entry).complete()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLongChainOfCausesIsKeptInAFewCalls(boolean byKey) throws Exception {
+    RecordId last = add("app", 0, Op.DERIVE, route("10.0.2.0/24", "isp-0"));
+    for (int turn = 1; turn < 1_000; turn++) {
+      Tuple route = route("10.0.2.0/24", "isp-" + turn);
+      last = add("app", turn, Op.DERIVE, route, byKey ? new Cause.ByKey("app", route.key()) : last);
+    }
+    AtomicInteger calls = new AtomicInteger();
+    swept.node("swept").onItsCalls = (_, _) -> calls.incrementAndGet();
+
+    markAndSweep();
+
+    assertThat(keptOf("app")).isEqualTo(1_000);
+    assertThat(calls).hasValueLessThan(50);
+  }
+
+  @Test
+  void aKeyThatWasNeverEditedStaysClearThoughItsEntryWasWrittenTwice() throws Exception {
+    Tuple line = route("10.0.2.0/24", "isp-0");
+    RecordId only = add("app", 0, Op.DERIVE, line);
+    for (int turn = 1; turn < 5; turn++) {
+      add("app", 100 * turn, Op.DERIVE, route("10.0.3.0/24", "isp-" + turn));
+    }
+    for (int weight = 1; weight <= 2; weight++) {
+      Tuple entry = Tuple.of("entry", Map.of(), Map.of("via", "isp-0", "weight", weight));
+      add("tor", 0.05 * weight, Op.DERIVE, entry, new Cause.ByKey("app", line.key()));
+    }
+
+    markAndSweep();
+
+    assertCause(new RecordId("tor", 1, 1), only);
+    assertCause(new RecordId("tor", 1, 2), only);
+  }
+
+  @Test
+  void ofABusyKeyTheMarkReadsOnlyAFewVersionsForEachCitation() {
+    for (int turn = 0; turn < 4_000; turn++) {
+      add("app", turn / 500.0, Op.DERIVE, route("10.0.2.0/24", "isp-" + turn));
+    }
+    Tuple entry = route("10.0.2.0/24", "app");
+    Cause.ByKey cause = new Cause.ByKey("app", entry.key());
+    var citing =
+        new StateRecord(
+            new RecordId("tor", 1, 1),
+            START + 2_001_000,
+            Op.DERIVE,
+            entry,
+            "r",
+            List.of(cause),
+            null);
+    AtomicInteger versionsRead = new AtomicInteger();
+    History counting =
+        new ForwardingHistory<History>(historyOf(swept)) {
+          @Override
+          public <T> List<Result<T>> read(List<? extends Read<? extends T>> reads) {
+            List<Result<T>> results = history.read(reads);
+            results.forEach(result -> versionsRead.addAndGet(result.items().size()));
+            return results;
+          }
+        };
+
+    CitedVersions cited = CitedVersions.of(counting, List.of(Map.entry(cause, citing)));
+
+    assertThat(cited.causes()).containsExactly(new RecordId("app", 1, 1_001));
+    assertThat(versionsRead).hasValueLessThan(300);
+  }
+
+  @Test
+  @ExpectedToFail(value = "L70", withExceptions = AssertionError.class)
+  void aCopyResolvesACitationFromFarBeforeItsExportsFirstExpiredLine() throws Exception {
+    Tuple cited = route("10.0.2.0/24", "isp-0");
+    add("app", 0, Op.DERIVE, cited);
+    RecordId entry = add("tor", 10, Op.DERIVE, cited, new Cause.ByKey("app", cited.key()));
+    for (int n = 0; n < 70_000; n++) {
+      add("app", 1, Op.DERIVE, Tuple.of("note", Map.of("n", n), Map.of()));
+    }
+    for (int turn = 1; turn < 5; turn++) {
+      add("app", 100 * turn, Op.DERIVE, route("10.0.2.0/24", "isp-" + turn));
+    }
+    markAndSweep();
+    Verify.verify(explain(swept, entry).complete());
+
+    try (SweepRig copy = new SweepRig(folder, "copy")) {
+      lengths.keySet().forEach(device -> export(device, copy));
+
+      assertThat(explain(copy, entry).missing()).isEmpty();
+    }
+  }
+
   @Test
   void twoEntriesThatFlapAndCiteEachOtherStillExpire() throws Exception {
     Tuple.Key key = route("10.0.2.0/24", "").key();
@@ -165,10 +262,18 @@ class SweptAnswersTest {
   @Test
   void completeAnswersAreThoseOfAnUnsweptCopyAlsoAfterARestoreOrAnExport() throws Exception {
     long first = Long.getLong("sweeps.first", 1);
+    compareCopies(LongStream.range(first, first + Long.getLong("sweeps.seeds", 12)));
+  }
+
+  @Test
+  @ExpectedToFail(value = "W932", withExceptions = AssertionError.class)
+  void alsoNearARestartOrAKeyThatIsHeldInTwoSpellings() throws Exception {
+    compareCopies(LongStream.of(100_030, 100_034, 100_044, 100_046, 100_083));
+  }
+
+  private void compareCopies(LongStream seeds) throws Exception {
     List<RandomCitations> stories =
-        LongStream.range(first, first + Long.getLong("sweeps.seeds", 12))
-            .mapToObj(seed -> new RandomCitations(seed, START))
-            .toList();
+        seeds.mapToObj(seed -> new RandomCitations(seed, START)).toList();
     try (SweepRig whole = new SweepRig(folder, "whole");
         SweepRig restored = new SweepRig(folder, "restored");
         SweepRig exported = new SweepRig(folder, "exported")) {
@@ -266,9 +371,13 @@ class SweptAnswersTest {
   }
 
   private void export(String device, SweepRig into) {
-    ExportPage page = Exporter.page(historyOf(swept), new RecordId(device, 1, 1), true, null);
-    assertThat(page.next()).isNull();
-    for (JsonNode written : page.lines()) {
+    List<JsonNode> lines = new ArrayList<>();
+    for (RecordId from = new RecordId(device, 1, 1); from != null; ) {
+      ExportPage page = Exporter.page(historyOf(swept), from, true, null);
+      lines.addAll(page.lines());
+      from = page.next();
+    }
+    for (JsonNode written : lines) {
       JsonNode line = Json.tree(Json.write(written).getBytes(UTF_8));
       if (Expired.isLine(line)) {
         Expired.fromJson(line).records().forEach(into::record);

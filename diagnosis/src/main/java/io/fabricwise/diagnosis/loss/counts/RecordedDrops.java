@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Read;
@@ -21,9 +22,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The headers of the packets behind a counter, where its switch recorded them. A read cannot leave
@@ -57,9 +61,16 @@ final class RecordedDrops {
    * The dropped packets of one interval.
    *
    * @param whole whether there were none with any other header
-   * @param withheld whether the switch has shed some, or is late with them
+   * @param withheld set if the switch has shed some, or is late with them
    */
-  record Seen(Multiset<HeaderSpace> headers, boolean whole, boolean withheld) {}
+  record Seen(Multiset<HeaderSpace> headers, boolean whole, @Nullable Reason withheld) {
+    Seen plus(Seen other) {
+      return new Seen(
+          LinkedHashMultiset.create(Multisets.sum(headers, other.headers)),
+          whole && other.whole,
+          withheld != null ? withheld : other.withheld);
+    }
+  }
 
   private record Key(Counter counter, long from) {}
 
@@ -81,7 +92,7 @@ final class RecordedDrops {
   /** Those of some intervals with drops, or of the latest of them. */
   Map<Interval, Seen> in(Counter counter, List<Interval> dropping, Effort effort) {
     Map<Interval, Seen> found = new LinkedHashMap<>();
-    if (counter.device().isEmpty()) {
+    if (counter.equals(Counter.PROBES)) {
       return found;
     }
     SortedSet<Interval> chosen = choose(counter, dropping, effort);
@@ -109,6 +120,14 @@ final class RecordedDrops {
     return found;
   }
 
+  /** Why, if some of the packets that were asked for of a stretch are withheld. */
+  Optional<Reason> withheld(Stretch stretch) {
+    return stretch.intervals.stream()
+        .map(each -> read.get(new Key(stretch.counter, each.from)))
+        .flatMap(seen -> Stream.ofNullable(seen == null ? null : seen.withheld()))
+        .findFirst();
+  }
+
   /** Why a counter's packets do not divide it. */
   Reason shortfall(Counter counter) {
     return shortfalls.getOrDefault(counter, Reason.UNRECORDED);
@@ -130,11 +149,29 @@ final class RecordedDrops {
     return chosen;
   }
 
+  /** A loop's counter is that of several switches. */
   private void read(Counter counter, List<Interval> adjoining) {
+    Map<String, Map<Interval, Seen>> byDevice = new HashMap<>();
+    for (Interval interval : adjoining) {
+      Seen seen =
+          interval.drops.stream()
+              .filter(drop -> drop.counter().equals(counter))
+              .map(Interval.Drop::device)
+              .distinct()
+              .map(
+                  device -> byDevice.computeIfAbsent(device, _ -> read(device, counter, adjoining)))
+              .map(own -> requireNonNull(own.get(interval)))
+              .reduce(Seen::plus)
+              .orElseThrow();
+      read.put(new Key(counter, interval.from), seen);
+      spent += cost(interval);
+    }
+  }
+
+  private Map<Interval, Seen> read(String device, Counter counter, List<Interval> adjoining) {
     long last = adjoining.getLast().to - 1;
     Result<Packet> result =
-        history.read(
-            new Read.Packets(counter.device(), pair, adjoining.getFirst().from, last, IN_ONE_READ));
+        history.read(new Read.Packets(device, pair, adjoining.getFirst().from, last, IN_ONE_READ));
     NavigableMap<Long, Multiset<Header>> dropped = new TreeMap<>();
     adjoining.forEach(each -> dropped.put(each.from, LinkedHashMultiset.create()));
     for (Packet packet : result.items()) {
@@ -144,6 +181,7 @@ final class RecordedDrops {
       }
     }
     long cutAt = result.items().size() < IN_ONE_READ ? 0 : result.items().getFirst().time() + 1;
+    Map<Interval, Seen> found = new HashMap<>();
     for (Interval interval : adjoining) {
       Multiset<HeaderSpace> headers = LinkedHashMultiset.create();
       requireNonNull(dropped.get(interval.from))
@@ -160,10 +198,10 @@ final class RecordedDrops {
               || (lacking == Reason.LAGGING
                   && result.coverage().completeThrough() < history.now() - Durations.PULL_BACK);
       // A writer may record counts alone, and then no packet is no news.
-      read.put(
-          new Key(counter, interval.from),
-          new Seen(headers, lacking == null && !headers.isEmpty(), withheld));
-      spent += cost(interval);
+      found.put(
+          interval,
+          new Seen(headers, lacking == null && !headers.isEmpty(), withheld ? lacking : null));
     }
+    return found;
   }
 }

@@ -1,10 +1,13 @@
 package io.fabricwise.recorder.api.bulk;
 
 import com.google.common.collect.Maps;
+import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.Lookup;
+import io.fabricwise.model.history.Reason;
 import io.fabricwise.recorder.query.ClusterHistory;
 import io.fabricwise.recorder.store.Origin;
 import io.fabricwise.recorder.store.ResentFeeds;
@@ -23,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RestoreGuard {
   static final String REASON =
-      "this cluster was restored from a backup that may lack records of this incarnation: begin a new one with a record, or send the feed again, starting no later than the backup's last record. If it began after the backup, leave out its progress lines up to its first record";
+      "this cluster was restored from a backup that may lack records of this incarnation: begin a new one with a record, or send the feed again, starting no later than the backup's last record, and put its first progress line since the restore in one request with the record before it. If it began after the backup, leave out its progress lines up to its first record";
 
   enum Verdict {
     PASSES,
@@ -35,7 +38,9 @@ final class RestoreGuard {
   private final @Nullable Origin origin;
   private final ClusterHistory history;
   private final ResentFeeds resent;
-  private final Set<StreamId> withRecords = new HashSet<>();
+
+  /** The streams of which this request has a record, or else the first line. */
+  private final Set<StreamId> anchored = new HashSet<>();
 
   /** The line at which each stream of this request repeats the backup's end. */
   private final Map<StreamId, Long> resentAt = new HashMap<>();
@@ -51,7 +56,7 @@ final class RestoreGuard {
       return Verdict.PASSES;
     }
     StreamId stream = record.id().stream();
-    withRecords.add(stream);
+    anchored.add(stream);
     if (record.id().seq() == origin.lengthOf(stream)) {
       resentAt.putIfAbsent(stream, line);
     }
@@ -62,13 +67,16 @@ final class RestoreGuard {
 
   /** A progress line after a record names that record's seq, which the voters check. */
   Verdict check(StreamId stream, long time, long line) {
-    if (origin == null || withRecords.contains(stream) || resentAt.containsKey(stream)) {
+    if (origin == null || anchored.contains(stream) || resentAt.containsKey(stream)) {
       return Verdict.PASSES;
     }
     // A feed without records can go back only to its first line.
-    if (origin.lengthOf(stream) == 0
+    if (origin.lengthOf(stream) <= 0
         && lifeOf(stream, atHand(stream)).filter(life -> time <= life.began()).isPresent()) {
-      resentAt.put(stream, line);
+      anchored.add(stream);
+      if (origin.lengthOf(stream) == 0) {
+        resentAt.put(stream, line);
+      }
       return Verdict.PASSES;
     }
     if (origin.lengthOf(stream) < 0
@@ -76,6 +84,10 @@ final class RestoreGuard {
         && followsAResend(origin, stream)) {
       resentAt.put(stream, line);
       return Verdict.PASSES;
+    }
+    // A resend may be only half done, and this line come from a writer that has carried on.
+    if (time >= origin.restoredAt()) {
+      return unlessPastTheRestore(origin, stream);
     }
     return unlessResumed(
         origin, stream, life -> time <= life.completeThrough() || origin.hasResumed(stream, life));
@@ -96,6 +108,37 @@ final class RestoreGuard {
         || (origin.lengthOf(stream) >= 0 && resent.contains(stream))) {
       return Verdict.PASSES;
     }
+    return byThePeers(stream, isSafe);
+  }
+
+  private Verdict unlessPastTheRestore(Origin origin, StreamId stream) {
+    if (pastTheRestore(origin, stream, atHand(stream)) == Verdict.PASSES) {
+      return Verdict.PASSES;
+    }
+    ClusterHistory.Extent extent = history.extent(stream.device());
+    Verdict verdict = pastTheRestore(origin, stream, extent.coverage());
+    return verdict == Verdict.REFUSED && !extent.certain() ? Verdict.PUT_OFF : verdict;
+  }
+
+  private Verdict pastTheRestore(Origin origin, StreamId stream, Coverage coverage) {
+    Coverage.Life life = lifeOf(stream, coverage).orElse(null);
+    if (life != null && Math.max(life.began(), life.completeThrough()) >= origin.restoredAt()) {
+      return Verdict.PASSES;
+    }
+    if (life == null || life.lastSeq() == 0 || origin.lengthOf(stream) >= 0) {
+      return Verdict.REFUSED;
+    }
+    // All of it was written here, without holes, so whatever was lost precedes a later record.
+    RecordId last = new RecordId(stream.device(), stream.incarnation(), life.lastSeq());
+    return switch (history.rangeAsStored(last, 1).getFirst()) {
+      case Lookup.Found<StateRecord>(StateRecord record) ->
+          record.time() >= origin.restoredAt() ? Verdict.PASSES : Verdict.REFUSED;
+      case Lookup.Missing<StateRecord>(Reason reason) ->
+          reason == Reason.EXPIRED ? Verdict.REFUSED : Verdict.PUT_OFF;
+    };
+  }
+
+  private Verdict byThePeers(StreamId stream, Predicate<Coverage.Life> isSafe) {
     ClusterHistory.Extent extent = history.extent(stream.device());
     if (lifeOf(stream, extent.coverage()).filter(isSafe).isPresent()) {
       return Verdict.PASSES;

@@ -1,0 +1,114 @@
+package io.fabricwise.recorder.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.client.ClusterFolder;
+import io.fabricwise.client.local.LocalCluster;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.codec.Json;
+import io.fabricwise.model.codec.RecordJson;
+import io.fabricwise.recorder.backup.Backup;
+import io.fabricwise.recorder.backup.Restore;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.EnumSet;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A feed is sent again, in two requests, into a cluster whose backup has only the first. */
+@Timeout(600)
+class ResentFeedTest {
+  private static final String NODE = "recorder-0";
+
+  @TempDir Path folder;
+
+  private final Lines lines = new Lines(Times.of(Instant.now()) - Times.MINUTE);
+
+  /** L923 and C928. */
+  @Test
+  void neitherALiveProgressLineNorARestartInBetweenKeepsTheRestOut() throws Exception {
+    try (SupervisedCluster cluster = afterTheFirstRequest()) {
+      String live = progress(Times.of(Instant.now()));
+      assertThat(cluster.ask(NODE).record(live.getBytes(UTF_8)).join().refusal()).isNotNull();
+      cluster.stopAll();
+      cluster.startAll();
+
+      lines.time += Times.SECOND;
+      String progressBetween = progress(lines.time);
+      String last = note(2);
+      cluster.record(NODE, progressBetween + last);
+      cluster.record(NODE, last + live);
+      cluster.record(NODE, progress(Times.of(Instant.now())));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "L937", withExceptions = AssertionError.class)
+  void norDoesOneThatItsWriterHasKeptSinceBeforeTheRestore() throws Exception {
+    try (SupervisedCluster cluster = afterTheFirstRequest()) {
+      byte[] rest = note(2).getBytes(UTF_8);
+      byte[] kept = progress(lines.time + Times.SECOND).getBytes(UTF_8);
+      var _ = SupervisedCluster.insist(cluster.ask(NODE), kept);
+
+      assertThat(SupervisedCluster.insist(cluster.ask(NODE), rest).refusal()).isNull();
+    }
+  }
+
+  /** C1006. Until then, it could be a lost one that is half sent again. */
+  @Test
+  void aStreamThatTheBackupLacksTakesBareProgressOnceItHasARecordSinceTheRestore()
+      throws Exception {
+    try (SupervisedCluster cluster = afterTheFirstRequest()) {
+      cluster.record(NODE, recordAlone("repo", 1));
+      byte[] early = progress("repo", Times.of(Instant.now())).getBytes(UTF_8);
+      assertThat(SupervisedCluster.insist(cluster.ask(NODE), early).refusal()).isNotNull();
+
+      lines.time = Times.of(Instant.now());
+      cluster.record(NODE, recordAlone("repo", 2));
+      byte[] later = progress("repo", lines.time).getBytes(UTF_8);
+
+      assertThat(SupervisedCluster.insist(cluster.ask(NODE), later).refusal()).isNull();
+    }
+  }
+
+  private SupervisedCluster afterTheFirstRequest() throws Exception {
+    String first = note(1);
+    Path backup = folder.resolve("backup");
+    try (var source = new SupervisedCluster(LocalCluster.create(folder.resolve("source"), 1))) {
+      source.record(NODE, first);
+      new Backup(source.folder, backup, EnumSet.allOf(StreamKind.class), (_, _) -> {}).take();
+    }
+    ClusterFolder target = LocalCluster.create(folder.resolve("target"), 1);
+    new Restore(backup, (_, _) -> {}).into(target, target.names());
+    SupervisedCluster restored = new SupervisedCluster(target);
+    restored.record(NODE, first);
+    return restored;
+  }
+
+  private String note(int number) {
+    return note("app", number);
+  }
+
+  private String note(String device, int number) {
+    lines.derive(device, Tuple.of("note", Map.of("n", number), Map.of()));
+    return lines.take();
+  }
+
+  private String recordAlone(String device, int number) {
+    return note(device, number).lines().findFirst().orElseThrow() + "\n";
+  }
+
+  private static String progress(long time) {
+    return progress("app", time);
+  }
+
+  private static String progress(String device, long time) {
+    return Json.write(RecordJson.toJson(new RecordJson.Progress(device, 1, time))) + "\n";
+  }
+}

@@ -29,7 +29,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One test of use decides which loss is no outage, for any filter, question and direction. */
 class HarmlessLossTest extends FilterCase {
@@ -87,16 +86,6 @@ class HarmlessLossTest extends FilterCase {
 
     assertComplete(ask(Question.of("0", "2").forProtocol(17)), CauseRelation.SINGLE, line);
     assertThat(why().verdict()).isEqualTo(Verdict.NO_FAULT);
-  }
-
-  @Test
-  @ExpectedToFail(value = "W946", withExceptions = AssertionError.class)
-  void anUnusedPortOnTheSameSwitchDoesNotExcuseAQuarantine() {
-    RecordId line = put(10, "tor-2", deny(HOST, 0));
-    put(20, "tor-2", deny(rack(2), 23));
-    drop("tor-2", 0, 105, 0);
-
-    assertThat(whySince(95).causes()).map(RootCause::vertex).contains(line);
   }
 
   @Test

@@ -49,7 +49,7 @@ class NeutralChangesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "W946", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "W1080", withExceptions = AssertionError.class)
   void alsoWhereASecondDenyTakesTheSamePackets() {
     assertThat(LongStream.of(77_001_309, 77_001_402)).anySatisfy(this::completeAnswersStayTheSame);
   }

@@ -58,6 +58,30 @@ class WrongMomentsTest {
     oneIsMended(withoutStatements(71_000_034, 7.2895), withoutStatements(71_000_052, 11.507745));
   }
 
+  @Test
+  @ExpectedToFail(value = "W1081", withExceptions = AssertionError.class)
+  void theLastWayOutFailsTogetherWithTheOthers() {
+    oneIsMended(at(27_010_902, 3.2445));
+  }
+
+  @Test
+  @ExpectedToFail(value = "W1082", withExceptions = AssertionError.class)
+  void aTransientThatAFaultTakesOverDoesNotDateIt() {
+    oneIsMended(at(27_010_910, 12));
+  }
+
+  @Test
+  @ExpectedToFail(value = "W1083", withExceptions = AssertionError.class)
+  void aLossThatMovesAfterItsRepairIsDescribedWhole() {
+    oneIsMended(at(27_010_948, 12));
+  }
+
+  @Test
+  @ExpectedToFail(value = "W1084", withExceptions = AssertionError.class)
+  void anOutageOfOtherHeadersDoesNotDateTheLoss() {
+    oneIsMended(at(27_010_975, 4.3945));
+  }
+
   private static void oneIsMended(Inspection... moments) {
     assertThat(moments).anyMatch(Inspection::held);
   }

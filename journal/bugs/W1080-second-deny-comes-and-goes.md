@@ -1,4 +1,4 @@
-# W946: a second deny of the same packets is a cause or not by chance
+# W1080: a second deny of the same packets is a cause or not by chance
 
 **Found by** a model, with `NeutralChangesTest` (2 of 1,000 seeds from 77001000).
 

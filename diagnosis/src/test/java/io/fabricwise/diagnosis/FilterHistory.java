@@ -91,7 +91,7 @@ final class FilterHistory {
 
   private final SplittableRandom random;
   private final RuleApp app;
-  final boolean packetsRecorded;
+  private final boolean packetsRecorded;
   private final NeutralChange neutral;
   private int neutralAt;
   private int linkFails = Integer.MAX_VALUE;

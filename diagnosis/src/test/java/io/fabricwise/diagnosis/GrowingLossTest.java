@@ -9,7 +9,6 @@ import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.RootCause;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two discard routes, on a switch that the packets cross only because of an old pinned route. */
 class GrowingLossTest extends CauseCase {
@@ -41,7 +40,6 @@ class GrowingLossTest extends CauseCase {
   }
 
   @Test
-  @ExpectedToFail(value = "W372", withExceptions = AssertionError.class)
   void alsoIfItTakesTheRacksFirstAddresses() {
     assertBothAreNamed(Prefix.parse("10.0.2.0/25"));
   }

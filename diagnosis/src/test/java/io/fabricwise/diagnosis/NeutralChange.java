@@ -34,19 +34,12 @@ enum NeutralChange {
     return compareTo(EACH_FILTER_IS_TWO_ENTRIES) >= 0;
   }
 
-  /**
-   * Only counts show that nobody sends some headers, and behind an earlier allow-list only its
-   * dropped packets do. A host that worked once is an outage.
-   */
+  /** Only counts show that nobody sends some headers. A host that worked once is an outage. */
   boolean isNeutralIn(FilterHistory history) {
-    boolean showsUse =
-        history.packetsRecorded
-            || (history.counted
-                && history.edits.stream().noneMatch(edit -> edit.name().equals("default-tor-0")));
     return switch (this) {
-      case TELNET_WAS_ALWAYS_DENIED -> showsUse;
+      case TELNET_WAS_ALWAYS_DENIED -> history.counted;
       case IDLE_HOST_WAS_ALWAYS_DENIED, IDLE_HOST_WAS_ALWAYS_DISCARDED ->
-          showsUse && history.filteredFromTheStart;
+          history.counted && history.filteredFromTheStart;
       default -> true;
     };
   }

@@ -48,10 +48,16 @@ class NeutralChangesTest {
     assertThat(gist(history, ask(history, "2", 35))).isEqualTo(gist(history, ask(history, "2", 5)));
   }
 
-  @Test
-  @ExpectedToFail(value = "W1080", withExceptions = AssertionError.class)
-  void alsoWhereASecondDenyTakesTheSamePackets() {
-    assertThat(LongStream.of(77_001_309, 77_001_402)).anySatisfy(this::completeAnswersStayTheSame);
+  @ParameterizedTest
+  @ValueSource(longs = {77_001_309, 77_001_402})
+  void alsoWhereASecondDenyTakesTheSamePackets(long seed) {
+    completeAnswersStayTheSame(seed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {77_001_124, 77_001_169})
+  void alsoWhereAnAllowListKeepsThePacketsFromAnOldDeny(long seed) {
+    completeAnswersStayTheSame(seed);
   }
 
   /** {@code -Dhistories=N -Dfirst=SEED} prints each difference. */

@@ -6,7 +6,6 @@ import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.answer.CauseRelation;
-import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.HeaderSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,11 +24,13 @@ final class WhatBeganIt {
   private WhatBeganIt() {}
 
   static Solution inPlaceOf(Solution found, Trials trials, LossOnset onset) {
-    if (!onset.mayHaveWorked() || !isOneOldChange(found, trials, onset)) {
+    Trial rest =
+        onset.mayHaveWorked() ? allButOneOldChange(found, trials, onset).orElse(null) : null;
+    if (rest == null) {
       return found;
     }
     List<Trial> steps = new ArrayList<>(found.steps());
-    Trial latest = trials.root();
+    Trial latest = rest;
     while (!latest.trace().failing().isEmpty()) {
       Trial parent = latest;
       Branch branch = parent.trace().failing().getFirst();
@@ -44,19 +45,29 @@ final class WhatBeganIt {
     }
     latest = trials.minimal(latest);
     // No relation says "this line, or else all of those".
-    return latest.undone().size() > 1 && latest.delivered() && eachBeganSome(latest, trials)
+    return latest.undone().size() > rest.undone().size() + 1
+            && latest.delivered()
+            && eachBeganSome(latest, rest, trials)
         ? new Solution(latest.undone(), CauseRelation.EACH_SUFFICIENT, List.of(latest), steps)
         : found;
   }
 
-  private static boolean isOneOldChange(Solution found, Trials trials, LossOnset onset) {
+  /** Undoes the causes that came with the loss or later, if it then takes just one older one. */
+  private static Optional<Trial> allButOneOldChange(
+      Solution found, Trials trials, LossOnset onset) {
     Set<Change> idle = IdleEdits.among(found, trials);
     Predicate<Trial.Undo> counts = undo -> !idle.contains(undo.change());
-    return found.proofs().stream()
-            .anyMatch(proof -> proof.undone().stream().filter(counts).count() == 1)
-        && found.causes().stream()
+    List<Trial.Undo> recent =
+        found.causes().stream()
             .filter(counts)
-            .noneMatch(undo -> onset.includes(undo.change(), undo.branch()));
+            .filter(undo -> onset.includes(undo.change(), undo.branch()))
+            .toList();
+    return found.proofs().stream()
+        .map(proof -> proof.undone().stream().filter(counts).map(Trial.Undo::change).toList())
+        .filter(all -> all.size() == recent.size() + 1)
+        .filter(all -> recent.stream().map(Trial.Undo::change).allMatch(all::contains))
+        .findFirst()
+        .map(_ -> recent.isEmpty() ? trials.root() : trials.run(recent));
   }
 
   /**
@@ -67,7 +78,7 @@ final class WhatBeganIt {
     List<Trial> children = trials.extend(parent, wanted);
     Optional<Trial> better =
         children.stream()
-            .filter(child -> savesSomeHeaders(start, child) || passesTheDeny(start, child))
+            .filter(child -> savesSomeHeaders(start, child) || passesTheBlock(start, child))
             .findFirst();
     for (Trial child : children) {
       StateRecord undone = child.last().change().record();
@@ -89,8 +100,9 @@ final class WhatBeganIt {
    * A second fault for packets that are lost anyway begins nothing. The first began their loss,
    * though it takes the undoing of the later ones to show that.
    */
-  private static boolean eachBeganSome(Trial all, Trials trials) {
+  private static boolean eachBeganSome(Trial all, Trial rest, Trials trials) {
     return all.undone().stream()
+        .filter(undo -> !rest.undone().contains(undo))
         .collect(
             Collectors.groupingBy(
                 undo -> DeviceKey.of(undo.change().record()), TreeMap::new, Collectors.toList()))
@@ -117,9 +129,9 @@ final class WhatBeganIt {
   }
 
   /** The packets may still be lost further on, or on the other paths. */
-  private static boolean passesTheDeny(Trial parent, Trial child) {
+  private static boolean passesTheBlock(Trial parent, Trial child) {
     Branch branch = child.last().branch();
-    return branch.outcome() == Outcome.ACL_DENY
+    return branch.isBlocked()
         && Steering.reaches(child.trace(), branch)
         && Branch.sent(parent.trace().failing()).contains(Branch.sent(child.trace().failing()))
         && losesFewer(parent, child, other -> other.site().equals(branch.site()));

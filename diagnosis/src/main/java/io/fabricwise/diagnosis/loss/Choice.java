@@ -98,12 +98,7 @@ record Choice(
           outages.faults().stream().filter(it -> it.to() >= end && !group.contains(it)).toList();
       return !others.isEmpty()
           && group.stream().allMatch(outages::isIdle)
-          && others.stream()
-              .anyMatch(
-                  it ->
-                      it.onceWorked()
-                          && outages.use(List.of(it), it.headerClass().headers()).value()
-                              == Use.IN_USE);
+          && others.stream().anyMatch(it -> it.onceWorked() && outages.lostPackets(it));
     }
 
     /** A switch counts all its denies together, so its drops may be none of these outages'. */

@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis.loss;
 
+import io.fabricwise.diagnosis.loss.counts.Use;
+import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.model.Tuple;
@@ -8,7 +10,7 @@ import io.fabricwise.rules.forwarding.HeaderSpace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -17,25 +19,25 @@ import java.util.stream.Collectors;
  * @param sites where it may end
  * @param headers those that nobody misses there
  * @param anyFilter whether it may end at any deny too
- * @param idle whether the traffic shows that nobody uses a part of the lost headers
+ * @param use what the traffic shows of a part of the lost headers
  */
 public record Harmless(
-    Set<Site> sites, HeaderSet headers, boolean anyFilter, Predicate<HeaderSet> idle) {
+    Set<Site> sites, HeaderSet headers, boolean anyFilter, Function<HeaderSet, Known<Use>> use) {
   /** For one leak by itself. A deny that an undo uncovers is another loss. */
   static Harmless beside(Set<Site> others) {
-    return new Harmless(others, HeaderSet.NONE, true, _ -> false);
+    return new Harmless(others, HeaderSet.NONE, true, _ -> Known.fully(Use.UNKNOWN));
   }
 
   /**
    * A port that no host uses is taken to be unused also by one whose packets a fault keeps from the
    * deny.
    */
-  static Harmless of(List<Branch> unused, List<Branch> used, Predicate<HeaderSet> idle) {
+  static Harmless of(List<Branch> unused, List<Branch> used, Function<HeaderSet, Known<Use>> use) {
     return new Harmless(
         unused.stream().map(Branch::site).collect(Collectors.toSet()),
         forAllHosts(unused).minus(forAllHosts(used)).union(Branch.sent(unused)),
         false,
-        idle);
+        use);
   }
 
   private static HeaderSet forAllHosts(List<Branch> denies) {

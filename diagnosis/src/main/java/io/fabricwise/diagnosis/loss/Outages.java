@@ -175,6 +175,11 @@ public final class Outages {
     return headerUse.counted(outages, headers);
   }
 
+  /** Whether the counts show that it did. */
+  boolean lostPackets(Outage outage) {
+    return use(List.of(outage), outage.headerClass().headers()).value() == Use.IN_USE;
+  }
+
   /** See {@link HeaderUse#isIdle}. */
   boolean isIdle(Outage outage) {
     return headerUse.isIdle(outage);
@@ -219,8 +224,7 @@ public final class Outages {
             .filter(
                 deny -> headerUse.traffic().use(deny.sent(), since, until).value() == Use.IN_USE)
             .toList();
-    return Harmless.of(
-        idle, used, part -> parts.computeIfAbsent(part, this::useOfPart).value() == Use.UNUSED);
+    return Harmless.of(idle, used, part -> parts.computeIfAbsent(part, this::useOfPart));
   }
 
   private List<Outage> findUnusedBefore() {
@@ -238,7 +242,7 @@ public final class Outages {
   private Known<Use> useOfPart(HeaderSet part) {
     List<Outage> theirs =
         faults.stream().filter(it -> it.headerClass().headers().overlaps(part)).toList();
-    return theirs.stream().anyMatch(it -> use(it.headerClass()).value() == Use.IN_USE)
+    return theirs.stream().anyMatch(this::lostPackets)
         ? use(theirs, part)
         : Known.fully(Use.UNKNOWN);
   }

@@ -132,11 +132,10 @@ public final class Judge {
         .orElse(ruling);
   }
 
-  /** Whether a listed spell is that of a leak which lasts all through the window. */
+  /** Whether a listed spell is that of a leak at the window's start. A newer one may hide it. */
   private boolean stands(Loss spell, Span window) {
     return spell.ended() == null
         && oracle.timeline().leaksAt(window.from()).stream()
-            .filter(leak -> leak.span().to() >= window.to())
             .anyMatch(
                 leak ->
                     leak.site().outcome().equals(spell.symptom().word())

@@ -99,14 +99,20 @@ final class SpellCheck {
     }
     double stated = judge.seconds(began);
     boolean fits =
-        DoubleStream.of(from, timeline.spell(finding.moment(), _ -> true).from(), beganAsThisSort())
+        Stream.<Predicate<Leak>>of(counts, _ -> true, counts.and(this::isSameSort))
+            .flatMap(
+                among -> described().stream().flatMap(at -> timeline.lostSince(at, among).stream()))
             .anyMatch(
                 each ->
                     Math.abs(stated - Math.max(each, judge.recordedFrom())) <= slackSeconds(each));
     // The counts from before the window need not be read.
     fits |=
         finding.cures().isEmpty() && from < stated && stated < window.from() + slackSeconds(from);
-    return complain(!fits, "began at %s, not %s", stated, from);
+    return complain(
+        !fits,
+        "began at %s, not %s",
+        stated,
+        timeline.lostSince(finding.moment(), counts).orElse(from));
   }
 
   /** Silent loss may bridge two faults, and the picture of the first says nothing of the second. */
@@ -140,9 +146,22 @@ final class SpellCheck {
    */
   private List<Double> described() {
     if (!finding.isOver()) {
-      return List.of(finding.moment());
+      return List.of(beforeATransient(finding.moment()), finding.moment());
     }
     return timeline.at(ends).origins().stream().flatMap(this::before).sorted().toList();
+  }
+
+  /** The same leaks before a transient took some of their packets first; else the moment itself. */
+  private double beforeATransient(double moment) {
+    List<Leak> faults = timeline.leaksAt(moment).stream().filter(counts).toList();
+    double share = Way.share(timeline.lostAt(moment, counts));
+    return timeline.leaksAt(moment).stream()
+        .filter(counts.negate())
+        .mapToDouble(passing -> Math.nextDown(passing.span().from()))
+        .filter(before -> faults.stream().allMatch(leak -> leak.span().contains(before)))
+        .filter(before -> Way.share(timeline.lostAt(before, faults::contains)) > share)
+        .min()
+        .orElse(moment);
   }
 
   /** A step that began loss as well, as a failure does, has no one first effect as a repair. */
@@ -347,10 +366,18 @@ final class SpellCheck {
       stated = judge.seconds(loss.grew());
     }
     double made = judge.seconds(trigger.time());
-    // A write is dated by the latest step that it needs, though an earlier one may arrive last.
-    double at = stated;
-    boolean arrivedLast =
-        finding.cures().stream()
+    return complain(
+        DoubleStream.of(stated + Judge.STAMP_SECONDS, beganAsThisSort())
+            .noneMatch(from -> tookEffect(made, from)),
+        "the change made at %s did not begin the loss",
+        made);
+  }
+
+  /** A write is dated by the latest step that it needs, though an earlier one may arrive last. */
+  private boolean tookEffect(double made, double at) {
+    Set<Double> origins = timeline.at(at).origins();
+    return origins.stream().anyMatch(step -> judge.isAt(made, step))
+        || finding.cures().stream()
             .filter(cure -> cure.size() == 1)
             .map(cure -> cure.getFirst().at())
             .filter(step -> judge.isAt(made, step))
@@ -358,16 +385,7 @@ final class SpellCheck {
             .anyMatch(
                 heard ->
                     heard <= at
-                        && timeline.at(at + Judge.STAMP_SECONDS).origins().stream()
-                            .anyMatch(origin -> made < origin && origin < heard));
-    return complain(
-        !arrivedLast
-            && DoubleStream.of(stated + Judge.STAMP_SECONDS, beganAsThisSort())
-                .mapToObj(from -> timeline.at(from).origins())
-                .flatMap(Set::stream)
-                .noneMatch(step -> judge.isAt(made, step)),
-        "the change made at %s did not begin the loss",
-        made);
+                        && origins.stream().anyMatch(origin -> made < origin && origin < heard));
   }
 
   /** When each cause is taken back. */

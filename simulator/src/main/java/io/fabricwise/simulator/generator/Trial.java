@@ -37,7 +37,7 @@ final class Trial {
   private final BiFunction<History, Question, Answer> why;
   private final VirtualRun run;
   private final Judge judge;
-  private final Supplier<List<Twin>> twins = Suppliers.memoize(this::playTwins);
+  private final Supplier<List<Twin>> twins = Suppliers.memoize(() -> playTwins(afterwards()));
 
   Trial(Generated incident, List<Moment> moments, BiFunction<History, Question, Answer> why) {
     this.incident = incident;
@@ -77,15 +77,15 @@ final class Trial {
 
   /** Plays to the end, with a stop at each moment. The stops are part of what makes a history. */
   void play(Consumer<Moment> atEach) {
-    play(run, atEach);
+    play(run, afterwards(), atEach);
   }
 
-  private void play(VirtualRun played, Consumer<Moment> atEach) {
-    for (Moment moment : moments) {
+  private void play(VirtualRun played, double end, Consumer<Moment> atEach) {
+    for (Moment moment : moments.stream().filter(each -> each.seconds() <= end).toList()) {
       played.playUntil(moment.seconds());
       atEach.accept(moment);
     }
-    played.playUntil(afterwards());
+    played.playUntil(end);
   }
 
   private double afterwards() {
@@ -124,19 +124,21 @@ final class Trial {
   /** Later records do not count, since nothing may overturn a complete answer. */
   private boolean isATwins(Moment moment, double now, Answer answer) {
     long until = Times.of(answer.window().until());
-    return twins.get().stream()
-        .anyMatch(
-            twin ->
-                twin.judge().rule(moment, now, answer).grade() != Grade.WRONG
-                    && Twins.recordAlike(run.history(), twin.run().history(), until));
+    return (now < afterwards() ? playTwins(now) : twins.get())
+        .stream()
+            .anyMatch(
+                twin ->
+                    twin.judge().rule(moment, now, answer).grade() != Grade.WRONG
+                        && Twins.recordAlike(run.history(), twin.run().history(), until));
   }
 
-  private List<Twin> playTwins() {
+  /** Only as far as the original: a dead switch hands over its records when it is back. */
+  private List<Twin> playTwins(double now) {
     var pair = incident.question();
     List<Twin> played = new ArrayList<>();
     for (Scenario scenario : Twins.of(incident)) {
       VirtualRun twin = start(scenario);
-      play(twin, _ -> {});
+      play(twin, now, _ -> {});
       var oracle = new Oracle(scenario, pair.src(), pair.dst());
       played.add(new Twin(twin, new Judge(scenario, oracle, twin.happenings())));
     }

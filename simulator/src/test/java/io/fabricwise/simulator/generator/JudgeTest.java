@@ -36,16 +36,44 @@ class JudgeTest {
             questions: [{at: 12, src: 0, dst: 1, about: [0, 12]}]
           """);
 
+  private static final Scenario HALVES_IN_TURN =
+      ScenarioReader.parse(
+          "test",
+          """
+          duration_s: 12
+          fabric: {pod_groups: [{pods: 2, tors_per_pod: 1, planes: [0, 1]}], spines_per_plane: [1, 1]}
+          incidents:
+          - changes:
+            - {id: low, at: 1, until: 5, kind: config, file: te.conf, line: 1, stmt: {type: route, devices: tor-0, dst: 'rack:1/lo', via: discard}}
+            - {id: high, at: 3, kind: config, file: te.conf, line: 2, stmt: {type: route, devices: tor-0, dst: 'rack:1/hi', via: discard}}
+            questions: [{at: 12, src: 0, dst: 1, about: [0, 12]}]
+          """);
+
   private static Ruling rule(Consumer<ObjectNode> spoil) throws IOException {
-    Question asked = PINNED_AND_CUT_TWICE.questions().getFirst();
-    var run = new VirtualRun(PINNED_AND_CUT_TWICE);
+    return rule(PINNED_AND_CUT_TWICE, spoil);
+  }
+
+  private static Ruling rule(Scenario scenario, Consumer<ObjectNode> spoil) throws IOException {
+    Question asked = scenario.questions().getFirst();
+    var run = new VirtualRun(scenario);
     run.playUntil(asked.at());
     ObjectNode answer =
         Json.MAPPER.valueToTree(
             GeneratorTest.why(run.history(), run.question(0, 1, asked.about())));
     spoil.accept(answer);
-    return new Judge(PINNED_AND_CUT_TWICE, new Oracle(PINNED_AND_CUT_TWICE, 0, 1), run.happenings())
+    return new Judge(scenario, new Oracle(scenario, 0, 1), run.happenings())
         .rule(asked, Json.MAPPER.treeToValue(answer, Answer.class));
+  }
+
+  @Test
+  void theBeginningOfOtherHeadersLossIsWrong() throws IOException {
+    Ruling ruling =
+        rule(
+            HALVES_IN_TURN,
+            answer -> ((ObjectNode) answer.get("loss")).put("began", "2026-06-01T12:00:01Z"));
+
+    assertThat(rule(HALVES_IN_TURN, _ -> {}).grade()).isEqualTo(Grade.RIGHT);
+    assertThat(ruling.reason()).startsWith("loss: began at 1, not 3");
   }
 
   @Test

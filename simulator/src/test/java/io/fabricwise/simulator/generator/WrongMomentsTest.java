@@ -11,12 +11,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Timeout(400)
 class WrongMomentsTest {
   @Test
-  @ExpectedToFail(value = "W400", withExceptions = AssertionError.class)
-  void theShareOfOneSecondOfSilentLossIsNearItsRate() {
-    oneIsMended(at(93_100_076, 9.962318));
-  }
-
-  @Test
   @ExpectedToFail(value = "W410", withExceptions = AssertionError.class)
   void aBugThatIsOnItsWayMayDefeatTheUndoOfAFailure() {
     oneIsMended(at(93_100_010, 18.701));
@@ -29,21 +23,9 @@ class WrongMomentsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "W412", withExceptions = AssertionError.class)
-  void theShareOfALossThatComesAndGoesIsTheCountedOne() {
-    oneIsMended(at(133_000_059, 19.835414));
-  }
-
-  @Test
-  @ExpectedToFail(value = "W413", withExceptions = AssertionError.class)
-  void bothCausesAreNamedJustAfterOneOfTheirLossesEnds() {
-    oneIsMended(at(133_000_102, 44.3795));
-  }
-
-  @Test
   @ExpectedToFail(value = "W831", withExceptions = AssertionError.class)
   void freshIncidentsAreAnsweredRightly() {
-    oneIsMended(at(61_800_112, 10.2385), at(61_800_202, 4.2965), at(61_800_231, 87.9475));
+    oneIsMended(at(61_800_202, 4.2965));
   }
 
   @Test
@@ -56,30 +38,6 @@ class WrongMomentsTest {
   @ExpectedToFail(value = "K7", withExceptions = AssertionError.class)
   void noAnswerIsWrongForLackOfStatements() {
     oneIsMended(withoutStatements(71_000_034, 7.2895), withoutStatements(71_000_052, 11.507745));
-  }
-
-  @Test
-  @ExpectedToFail(value = "W1081", withExceptions = AssertionError.class)
-  void theLastWayOutFailsTogetherWithTheOthers() {
-    oneIsMended(at(27_010_902, 3.2445));
-  }
-
-  @Test
-  @ExpectedToFail(value = "W1082", withExceptions = AssertionError.class)
-  void aTransientThatAFaultTakesOverDoesNotDateIt() {
-    oneIsMended(at(27_010_910, 12));
-  }
-
-  @Test
-  @ExpectedToFail(value = "W1083", withExceptions = AssertionError.class)
-  void aLossThatMovesAfterItsRepairIsDescribedWhole() {
-    oneIsMended(at(27_010_948, 12));
-  }
-
-  @Test
-  @ExpectedToFail(value = "W1084", withExceptions = AssertionError.class)
-  void anOutageOfOtherHeadersDoesNotDateTheLoss() {
-    oneIsMended(at(27_010_975, 4.3945));
   }
 
   private static void oneIsMended(Inspection... moments) {

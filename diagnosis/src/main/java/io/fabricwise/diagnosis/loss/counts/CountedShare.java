@@ -134,7 +134,8 @@ final class CountedShare {
     Loss.Bounds bounds =
         new Loss.Bounds(Math.min(cap, lost.least() / sent), Math.min(cap, lost.most() / sent));
     return Optional.of(
-        new Loss.Share(bounds.most(), Loss.Evidence.OBSERVED, lost.isExact() ? null : bounds));
+        new Loss.Share(
+            bounds.most(), Loss.Evidence.OBSERVED, lost.least() == lost.most() ? null : bounds));
   }
 
   /** Whether it takes some ports on every path. Those may well be all that the pair uses. */

@@ -283,6 +283,34 @@ class InventoryChangesTest extends FilterCase {
     assertBegan(ask("10.0.2.9", 5), 10, line);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAddressIsTracedWhileItsRackIsUnlisted(boolean insideAnother) {
+    if (insideAnother) {
+      listTheOutsideAsRack99();
+    }
+    unlist(10, 2);
+    RecordId line = block(15, "tor-0", rack(2));
+    fabric.underive("tor-0", deny(rack(2), 0), fabric.at(25).removeLine(12));
+    list(30, 2, rack(2), "tor-2");
+
+    assertBegan(ask("10.0.2.9", 5), 15, line);
+  }
+
+  @Test
+  void anAddressThatLeftItsSwitchMeanwhileWasTheOutsides() {
+    listTheOutsideAsRack99();
+    unlist(10, 2);
+    fabric.add("tor-2", Op.DELETE, attached(rack(2)), Source.INVENTORY);
+    fabric.at(29).insert("tor-2", attached(rack(2)), Source.INVENTORY);
+    list(30, 2, rack(2), "tor-2");
+
+    Answer answer = ask("10.0.2.9", 5);
+
+    assertThat(answer.verdict()).isEqualTo(Verdict.NO_FAULT);
+    assertThat(answer.window().since()).isEqualTo(instant(30));
+  }
+
   @Test
   void alsoIfItWasTheOutsidesBefore() {
     listTheOutsideAsRack99();

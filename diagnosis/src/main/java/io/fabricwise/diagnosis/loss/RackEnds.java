@@ -55,9 +55,9 @@ final class RackEnds {
         .reduce(0, Math::max);
   }
 
-  /** Whether an outer rack had the addresses only because this listing had ended. */
+  /** Whether an outer rack had the addresses only during a break that is traced as this rack's. */
   private static boolean standsIn(Rack outer, Rack own) {
-    return own.to() <= outer.from()
+    return own.from() <= outer.from() && outer.to() < own.to()
         && outer.prefix().contains(own.prefix())
         && !outer.prefix().equals(own.prefix());
   }

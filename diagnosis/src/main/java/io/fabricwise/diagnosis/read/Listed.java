@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.read;
 
+import java.util.function.BiPredicate;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.model.StateRecord;
@@ -64,11 +65,16 @@ record Listed(StateRecord record, long from, long to) {
    * again takes a moment, which is no break.
    */
   static List<Listed> unbroken(List<Listed> listings, Function<Listed, Object> thing) {
+    return joined(listings, thing, (before, next) -> next.from - Durations.PULL_BACK <= before.to);
+  }
+
+  /** Joins each to the one before it of the same thing, where it continues that. */
+  static List<Listed> joined(List<Listed> listings, Function<Listed, Object> thing, BiPredicate<Listed, Listed> continues) {
     List<Listed> all = new ArrayList<>();
     Map<Object, Listed> last = new LinkedHashMap<>();
     for (Listed next : listings.stream().sorted(Comparator.comparingLong(Listed::from)).toList()) {
       Listed before = last.put(thing.apply(next), next);
-      if (before != null && next.from - Durations.PULL_BACK <= before.to) {
+      if (before != null && continues.test(before, next)) {
         Listed later = Collections.max(List.of(before, next), BY_END);
         last.put(thing.apply(next), new Listed(later.record, before.from, later.to));
       } else if (before != null) {

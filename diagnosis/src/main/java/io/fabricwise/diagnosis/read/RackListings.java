@@ -155,8 +155,9 @@ final class RackListings {
   }
 
   private List<Rack> racks(List<Listed> listed, @Nullable Prefix address) {
-    return listed.stream()
-        .map(this::whole)
+    List<Listed> all = listed.stream().map(this::whole).toList();
+    // A rack's number means nothing while it is unlisted, but its addresses are still sent to.
+    return (address == null ? all : Listed.joined(all, it -> place(it.tuple()), this::stayedAttached)).stream()
         .flatMap(each -> parts(each).stream())
         .filter(rack -> address == null || rack.endpoint().addresses().overlaps(address))
         .sorted(Comparator.comparing(Rack::prefix).thenComparingLong(Rack::from))
@@ -301,6 +302,16 @@ final class RackListings {
         .distinct()
         .filter(device -> !device.equals(tor(rack.tuple())) && hasAttached(device, prefix(rack)))
         .toList();
+  }
+
+  /** Whether its switch had the prefix all the time from one listing to the next. */
+  private boolean stayedAttached(Listed before, Listed next) {
+    KeyFilter filter = KeyFilter.ALL.where("prefix", prefix(next));
+    long from = Math.min(before.to(), next.from());
+    Result<StateRecord> own =
+        history.read(new Read.Select(tor(next.tuple()), Relations.ATTACHED, filter, from, next.from()));
+    return Listed.unbroken(Listed.in(own, from, next.from()), it -> it.tuple().key()).stream()
+        .anyMatch(it -> it.from() <= from && next.from() < it.to());
   }
 
   private boolean hasAttached(String device, Prefix prefix) {

@@ -85,8 +85,8 @@ final class ChangeSweep {
   }
 
   /**
-   * @param lastTime what the last sweep returned; if no more is old than then, nothing is marked
-   * @return a number that says how much was old or spent, and which nodes were there to sweep it
+   * @param lastTime what the last sweep returned; if the same is old as then, nothing is marked
+   * @return a fingerprint of what was old or spent, and of the nodes that were there to sweep it
    */
   long run(long lastTime) throws IOException, InterruptedException {
     long began = System.nanoTime();
@@ -109,9 +109,10 @@ final class ChangeSweep {
               respelled.addAll(reply.respelled());
               taken.putAll(reply.taken());
             });
-    long old = doomed.size() + stubs.size();
-    long thisTime = 31 * old + List.of(sound, term.behind(), spent).hashCode();
-    if (old == 0 || thisTime == lastTime) {
+    RecordSet old = new RecordSet();
+    List.of(doomed, stubs).forEach(old::addAll);
+    long thisTime = old.fingerprint() + List.of(sound, term.behind(), spent).hashCode();
+    if (old.size() == 0 || thisTime == lastTime) {
       markNanos = System.nanoTime() - began;
       return thisTime;
     }

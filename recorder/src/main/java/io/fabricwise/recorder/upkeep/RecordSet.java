@@ -2,6 +2,7 @@ package io.fabricwise.recorder.upkeep;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.google.common.hash.Hashing;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import io.fabricwise.model.RecordId;
@@ -73,6 +74,10 @@ final class RecordSet {
 
   long size() {
     return streams().values().stream().mapToLong(Roaring64NavigableMap::getLongCardinality).sum();
+  }
+
+  long fingerprint() throws IOException {
+    return Hashing.farmHashFingerprint64().hashBytes(Nodes.JSON.writeValueAsBytes(this)).asLong();
   }
 
   void addAll(RecordSet other) {

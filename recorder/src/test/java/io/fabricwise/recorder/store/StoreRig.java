@@ -24,22 +24,31 @@ public final class StoreRig implements AutoCloseable {
   final FakeDisk disk = new FakeDisk();
   final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
   final Path directory;
-  StoreOptions options =
-      new StoreOptions(
-          disk,
-          4 << 20,
-          16 << 20,
-          1 << 30,
-          1 << 30,
-          1 << 30,
-          RESERVE_BYTES,
-          64 << 10,
-          StoreOptions.DEFAULTS.streamsWithRoom());
+  StoreOptions options = withJournalFilesOf(64 << 10);
   public Store store;
 
   public StoreRig(Path directory) throws IOException {
     this.directory = directory;
     open();
+  }
+
+  private StoreOptions withJournalFilesOf(long bytes) {
+    return new StoreOptions(
+        disk,
+        4 << 20,
+        16 << 20,
+        1 << 30,
+        1 << 30,
+        1 << 30,
+        RESERVE_BYTES,
+        bytes,
+        StoreOptions.DEFAULTS.streamsWithRoom());
+  }
+
+  /** Each checkpoint ends a file of blocks, so this lets a test choose which blocks share one. */
+  public void restartWithRareCheckpoints() throws IOException {
+    options = withJournalFilesOf(64 << 20);
+    restart();
   }
 
   public void leaveFree(double reserves) {

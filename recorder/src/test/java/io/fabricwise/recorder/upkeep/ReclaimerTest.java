@@ -40,6 +40,8 @@ class ReclaimerTest {
   void fillAndSweep() throws Exception {
     rig = new SweepRig(folder, "a");
     node = rig.node("a");
+    node.disk.restartWithRareCheckpoints();
+    node.start();
     Random random = new Random(1);
     for (int seq = 1; seq <= 1_024; seq++) {
       Tuple tuple =

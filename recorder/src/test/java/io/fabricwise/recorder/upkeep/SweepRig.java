@@ -107,9 +107,13 @@ final class SweepRig implements AutoCloseable {
     }
 
     void leadSweep() throws IOException, InterruptedException {
+      var _ = leadSweepAfter(0);
+    }
+
+    long leadSweepAfter(long last) throws IOException, InterruptedException {
       Placement placement = streamsOf(List.copyOf(nodes.keySet())).placement();
       try {
-        var _ = new ChangeSweep(peers, peers.sound(), history, placement).run(0);
+        return new ChangeSweep(peers, peers.sound(), history, placement).run(last);
       } finally {
         // A sweep that fails does not wait for its last call.
         calling.lock();

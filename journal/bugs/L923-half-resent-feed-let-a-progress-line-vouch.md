@@ -13,4 +13,4 @@
 
 **Cost.** A writer that uses HTTP, and goes on with an incarnation from before a restore, must repeat one record once.
 
-**What remains** is L937. A bare line that is dated before the restore still passes during a resend, so that a feed can be cut anywhere. A live writer that kept such a line through the outage could still send it in between.
+**What remained** was [L937](L937-kept-progress-line-in-a-resend.md).

@@ -10,6 +10,6 @@
 
 **Cost.** One more read for a page with a progress line, and `unreachable` if that read is uncertain. Earlier releases refuse to record the field.
 
-**What is left.** The defaults still leave out C921's opening line, so such a copy says `unknown` between an incarnation's beginning and its first record.
-The plan was to add it too. But the fixtures of `StoredDataTest` pin the number of lines that the defaults give, and their `tor-3` would gain one: a reply may gain fields, not lines.
-`ExportedCoverageTest.theDefaultsKeepAnIncarnationsBeginningToo` is expected to fail.
+**The second fix.** The defaults still left out C921's opening line, so such a copy said `unknown` between an incarnation's beginning and its first record. Every export now has it, unless records before it have expired unnamed
+(`ExportedCoverageTest.theDefaultsKeepAnIncarnationsBeginningToo`). The fixtures of `StoredDataTest` pin the lines, so it passes over a new progress line that opens an incarnation, and over nothing else.
+A field on the first record would have spared that, but earlier releases refuse to record a field that they do not know.

@@ -13,3 +13,7 @@
 **Cost.** The packets of every device that has drops are read, and a switch that drops in every second keeps them all.
 
 **What failed, and what is left.** Rewriting blocks with only their drops was rejected on paper: ids would change, and lists would be complete without the delivered packets. `SomeHeaders` reads delivered packets during a silent loss, which no single device's counts show. Those are still left out, and such an answer about one port or host becomes incomplete.
+
+A second look found no fix short of keeping them. A question may name any header and end at any time after the pair's counts began to differ, and is cleared by one delivered packet of that header near its end.
+So each second's distinct headers would have to stay, at every destination, which is nearly every block. A count's witness is of one header only.
+`HostWithoutPacketsTest` shows that the copy's answer is incomplete and not wrong. Its second test asks for the source's answer, and is expected to fail.

@@ -1,5 +1,9 @@
 package io.fabricwise.cli.stored;
 
+import com.google.common.collect.Iterables;
+import java.util.Iterator;
+import java.util.HashSet;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -205,7 +209,7 @@ class StoredDataTest {
             reading ->
                 assertHolds(
                     reading.path() + reading.parameters(),
-                    withoutCutIntervals(firstAnswer(reading, node)),
+                    withoutNewOpenings(withoutCutIntervals(firstAnswer(reading, node)), reading.expected()),
                     reading.expected()));
   }
 
@@ -231,6 +235,22 @@ class StoredDataTest {
     } else {
       assertThat(reply.toString()).as(where).isEqualTo(expected.toString());
     }
+  }
+
+  /** An export has gained the progress line that says when an incarnation began. */
+  private static JsonNode withoutNewOpenings(JsonNode reply, JsonNode expected) {
+    if (reply.get("lines") instanceof ArrayNode lines) {
+      Set<Long> begun = new HashSet<>();
+      for (Iterator<JsonNode> each = lines.iterator(); each.hasNext(); ) {
+        JsonNode line = each.next();
+        if (begun.add(line.path("incarnation").asLong())
+            && line.path("op").asText().equals("progress")
+            && !Iterables.contains(expected.path("lines"), line)) {
+          each.remove();
+        }
+      }
+    }
+    return reply;
   }
 
   /** The chart of 0.1.0 left out the intervals that the window cut, or ended before they closed. */

@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.store;
 
+import io.fabricwise.model.Times;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -48,6 +49,12 @@ public record Origin(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Break> earlier,
     boolean agreed) {
   private static final String FILE = "restored.json";
+
+  /**
+   * How long agents have to return after a restore. Nothing tells a lost device from a new one, so
+   * without a limit each switch that is ever added would put all that came before it in doubt.
+   */
+  private static final long RETURN_MICROS = 7 * Times.DAY;
 
   /**
    * One restore, as far as it bears on the devices that its backup lacked.
@@ -167,8 +174,7 @@ public record Origin(
     for (Break each : restores) {
       if (!each.held.contains(device)) {
         long from = agent ? each.takenAt : 0;
-        // Every device that an agent ever adds has such a number, so it shows no earlier life.
-        long to = agent ? Math.min(first.began(), each.restoredAt) : first.began();
+        long to = agent ? Math.min(first.began(), each.restoredAt + RETURN_MICROS) : first.began();
         unknown.add(Range.closedOpen(from, Math.max(from, to)));
       }
     }

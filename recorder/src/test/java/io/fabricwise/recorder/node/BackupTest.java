@@ -323,8 +323,13 @@ class BackupTest {
       cluster.record(A, line.formatted("app-4", lost, progress).replace(":1,", ":2,"));
       cluster.stop(A);
 
-      cluster.record("recorder-1", line.formatted("app-1", lost, progress));
-      cluster.record("recorder-1", line.formatted("idle", lost, progress));
+      for (var before : Map.of("app-1", ofTwoApps.getFirst(), "idle", idle).entrySet()) {
+        String bare = line.formatted(before.getKey(), lost, progress);
+        assertThat(SupervisedCluster.insist(cluster.ask("recorder-1"), bare.getBytes(UTF_8)).refusal())
+            .isNotNull();
+        cluster.record("recorder-1", before.getValue() + "\n" + bare);
+        cluster.record("recorder-1", bare);
+      }
       for (String device : List.of("app-1", "idle")) {
         byte[] bare = line.formatted(device, Instant.now(), progress).getBytes(UTF_8);
         assertThat(cluster.ask("recorder-1").record(bare).join().refusal())
@@ -418,10 +423,9 @@ class BackupTest {
     ClusterFolder first = LocalCluster.create(directory.resolve("first"), 1);
     restore(shared.resolve("all"), first);
     long lost = takenAt(shared.resolve("all"));
-    long between;
+    long back;
     try (SupervisedCluster cluster = new SupervisedCluster(first)) {
-      between = cluster.streams(A).now();
-      begin(cluster, "early", cluster.status(A).leastIncarnation());
+      back = begin(cluster, "early", cluster.status(A).leastIncarnation());
       new Backup(first, directory.resolve("backup"), Set.of(StreamKind.STATE), (_, _) -> {}).take();
     }
     ClusterFolder second = LocalCluster.create(directory.resolve("second"), 1);
@@ -434,8 +438,10 @@ class BackupTest {
       for (String agent : List.of("early", "late")) {
         assertThat(unknown(cluster, agent, lost - 1)).isEmpty();
         assertThat(unknown(cluster, agent, lost)).contains(Reason.GAP);
-        assertThat(unknown(cluster, agent, between)).isEmpty();
+        assertThat(unknown(cluster, agent, back - 1)).contains(Reason.GAP);
       }
+      assertThat(unknown(cluster, "early", back)).isEmpty();
+      assertThat(unknown(cluster, "late", back)).contains(Reason.GAP);
       assertThat(unknown(cluster, "late", lostAgain)).contains(Reason.GAP);
     }
     // Earlier releases read the first format, and must not restore the second without its gaps.

@@ -103,7 +103,6 @@ class ExportedCoverageTest {
   }
 
   @Test
-  @ExpectedToFail(value = "W1007", withExceptions = AssertionError.class)
   void theDefaultsKeepAnIncarnationsBeginningToo() {
     source.record(A, progress("idle", 1, 0) + progress("idle", 1, 50));
 

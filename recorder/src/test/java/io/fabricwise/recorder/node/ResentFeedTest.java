@@ -1,5 +1,10 @@
 package io.fabricwise.recorder.node;
 
+import java.util.List;
+import io.fabricwise.model.Op;
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Gaps;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -49,7 +54,6 @@ class ResentFeedTest {
   }
 
   @Test
-  @ExpectedToFail(value = "L937", withExceptions = AssertionError.class)
   void norDoesOneThatItsWriterHasKeptSinceBeforeTheRestore() throws Exception {
     try (SupervisedCluster cluster = afterTheFirstRequest()) {
       byte[] rest = note(2).getBytes(UTF_8);
@@ -58,6 +62,36 @@ class ResentFeedTest {
 
       assertThat(SupervisedCluster.insist(cluster.ask(NODE), rest).refusal()).isNull();
     }
+  }
+
+  @Test
+  void norOfAStreamThatBeganAfterTheBackup() throws Exception {
+    try (SupervisedCluster cluster = afterTheFirstRequest()) {
+      long lost = cluster.store(NODE).origin().orElseThrow().takenAt();
+      cluster.record(NODE, restated("repo", 1, lost));
+      byte[] kept = progress("repo", lost + 2).getBytes(UTF_8);
+
+      assertThat(SupervisedCluster.insist(cluster.ask(NODE), kept).refusal()).isNotNull();
+      cluster.record(NODE, restated("repo", 2, lost + 1) + progress("repo", lost + 2));
+    }
+  }
+
+  @Test
+  void norOneThatComesWithARecordFromBeyondTheRest() throws Exception {
+    try (SupervisedCluster cluster = afterTheFirstRequest()) {
+      String rest = note(2);
+      String kept = progress(lines.time + 1) + restated("app", 3, lines.time + 2);
+
+      assertThat(SupervisedCluster.insist(cluster.ask(NODE), kept.getBytes(UTF_8)).acknowledged())
+          .isZero();
+      cluster.record(NODE, rest);
+    }
+  }
+
+  private static String restated(String device, long seq, long time) {
+    RecordId id = new RecordId(device, 1, seq);
+    var record = new StateRecord(id, time, Op.RESTATED, Gaps.RESTATED, "", List.of(), null);
+    return Json.write(RecordJson.toJson(record)) + "\n";
   }
 
   /** C1006. Until then, it could be a lost one that is half sent again. */

@@ -160,10 +160,20 @@ class RestoredOriginTest {
   }
 
   @Test
-  @ExpectedToFail(value = "W926", withExceptions = AssertionError.class)
   void aLostAgentsGapLastsUntilItReturns() throws Exception {
+    assertGapLastsUntilAReturnAfter(Times.MINUTE);
+    assertGapLastsUntilAReturnAfter(6 * Times.DAY);
+  }
+
+  @Test
+  @ExpectedToFail(value = "W926", withExceptions = AssertionError.class)
+  void evenAfterMoreThanAWeek() throws Exception {
+    assertGapLastsUntilAReturnAfter(8 * Times.DAY);
+  }
+
+  private void assertGapLastsUntilAReturnAfter(long micros) throws IOException {
     Origin origin = originOf(A);
-    long back = origin.restoredAt() + Times.MINUTE;
+    long back = origin.restoredAt() + micros;
 
     assertThat(
             origin.unknownBefore(

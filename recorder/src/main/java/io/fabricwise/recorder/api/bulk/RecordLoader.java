@@ -190,8 +190,10 @@ public final class RecordLoader {
     for (Line line : slice) {
       if (line instanceof Line.Entry(StateRecord record, byte[] _)) {
         seen.add(record.id().stream());
+        guard.expect(record.id());
       } else if (line instanceof Line.Absent(Expired run)) {
         seen.add(run.first().stream());
+        guard.expect(run.first());
       } else if (line instanceof Line.Mark(RecordJson.Progress progress, boolean _)
           && !nextSeqs.containsKey(streamOf(progress))
           && seen.add(streamOf(progress))) {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RestoreGuard {
   static final String REASON =
-      "this cluster was restored from a backup that may lack records of this incarnation: begin a new one with a record, or send the feed again, starting no later than the backup's last record, and put its first progress line since the restore in one request with the record before it. If it began after the backup, leave out its progress lines up to its first record";
+      "this cluster was restored from a backup that may lack records of this incarnation: begin a new one with a record, or send the feed again, starting no later than the backup's last record, and put each progress line, up to the first since the restore, in one request with the record before it. If it began after the backup, leave out its progress lines up to its first record";
 
   enum Verdict {
     PASSES,
@@ -45,10 +45,20 @@ final class RestoreGuard {
   /** The line at which each stream of this request repeats the backup's end. */
   private final Map<StreamId, Long> resentAt = new HashMap<>();
 
+  /** Each stream's first record in this request, as far as that has been read. */
+  private final Map<StreamId, Long> firstSeqs = new HashMap<>();
+
   RestoreGuard(@Nullable Origin origin, ClusterHistory history, ResentFeeds resent) {
     this.origin = origin;
     this.history = history;
     this.resent = resent;
+  }
+
+  /** Hears of a record before the progress lines that precede it are checked. */
+  void expect(RecordId id) {
+    if (origin != null) {
+      firstSeqs.putIfAbsent(id.stream(), id.seq());
+    }
   }
 
   Verdict check(StateRecord record, long line) {
@@ -79,18 +89,40 @@ final class RestoreGuard {
       }
       return Verdict.PASSES;
     }
-    if (origin.lengthOf(stream) < 0
-        && time < origin.restoredAt()
-        && followsAResend(origin, stream)) {
-      resentAt.put(stream, line);
-      return Verdict.PASSES;
-    }
     // A resend may be only half done, and this line come from a writer that has carried on.
     if (time >= origin.restoredAt()) {
       return unlessPastTheRestore(origin, stream);
     }
+    Verdict place = unlessItsPlaceIsKnown(origin, stream, time);
+    if (place != Verdict.PASSES) {
+      return place;
+    }
+    if (origin.lengthOf(stream) < 0 && followsAResend(origin, stream)) {
+      resentAt.put(stream, line);
+      return Verdict.PASSES;
+    }
     return unlessResumed(
         origin, stream, life -> time <= life.completeThrough() || origin.hasResumed(stream, life));
+  }
+
+  /**
+   * A writer may have kept a line since the source was lost, and send it in the middle of a resend.
+   * A stream that the backup lacks, with lines from before it, is loaded and has no such writer.
+   */
+  private Verdict unlessItsPlaceIsKnown(Origin origin, StreamId stream, long time) {
+    Predicate<Coverage.Life> isKnown =
+        life ->
+            time <= Math.max(life.began(), life.completeThrough())
+                || firstSeqs.getOrDefault(stream, Long.MAX_VALUE) <= life.lastSeq() + 1;
+    if ((origin.lengthOf(stream) < 0 && time < origin.takenAt())
+        || lifeOf(stream, atHand(stream)).filter(isKnown).isPresent()) {
+      return Verdict.PASSES;
+    }
+    ClusterHistory.Extent extent = history.extent(stream.device());
+    if (lifeOf(stream, extent.coverage()).map(isKnown::test).orElse(extent.certain())) {
+      return Verdict.PASSES;
+    }
+    return extent.certain() ? Verdict.REFUSED : Verdict.PUT_OFF;
   }
 
   /** A stream that began after the backup has no end to go back to, so its feed speaks for it. */

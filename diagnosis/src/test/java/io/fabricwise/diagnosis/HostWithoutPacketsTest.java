@@ -5,21 +5,21 @@ import static io.fabricwise.diagnosis.TinyFabric.micros;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fabricwise.model.packet.Flow;
-import io.fabricwise.model.packet.Header;
-import io.fabricwise.model.packet.Hop;
-import io.fabricwise.model.packet.Packet;
-import io.fabricwise.model.packet.PacketId;
-import io.fabricwise.model.packet.Outcome;
-import io.fabricwise.model.history.History;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.Verdict;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import io.fabricwise.model.history.History;
+import io.fabricwise.model.packet.Flow;
+import io.fabricwise.model.packet.Header;
+import io.fabricwise.model.packet.Hop;
+import io.fabricwise.model.packet.Outcome;
+import io.fabricwise.model.packet.Packet;
+import io.fabricwise.model.packet.PacketId;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A pair's counts lack a few packets, and only delivered ones show that they are not a host's. */
 class HostWithoutPacketsTest {
@@ -33,7 +33,8 @@ class HostWithoutPacketsTest {
     Header header = new Header(rack(0).host(1), rack(2).host(7), 6, 999, 443);
     Hop hop = new Hop(new RecordId("tor-2", 1, 1), List.of());
     Flow flow = new Flow(TinyFabric.PAIR, header, List.of(hop), Outcome.DELIVERED);
-    fabric.history.addPacket(new Packet(new PacketId("tor-2", 1, 1, 0), micros(109.5), 66, 1, flow));
+    fabric.history.addPacket(
+        new Packet(new PacketId("tor-2", 1, 1, 0), micros(109.5), 66, 1, flow));
   }
 
   @Test

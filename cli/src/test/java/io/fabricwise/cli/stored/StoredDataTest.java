@@ -1,9 +1,5 @@
 package io.fabricwise.cli.stored;
 
-import com.google.common.collect.Iterables;
-import java.util.Iterator;
-import java.util.HashSet;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.AgentOptions;
@@ -37,7 +34,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -209,7 +209,8 @@ class StoredDataTest {
             reading ->
                 assertHolds(
                     reading.path() + reading.parameters(),
-                    withoutNewOpenings(withoutCutIntervals(firstAnswer(reading, node)), reading.expected()),
+                    withoutNewOpenings(
+                        withoutCutIntervals(firstAnswer(reading, node)), reading.expected()),
                     reading.expected()));
   }
 

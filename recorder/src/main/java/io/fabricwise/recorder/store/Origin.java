@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.store;
 
-import io.fabricwise.model.Times;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -11,6 +10,7 @@ import com.google.common.collect.TreeRangeSet;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
+import io.fabricwise.model.Times;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Reason;

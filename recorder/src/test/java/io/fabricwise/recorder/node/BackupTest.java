@@ -325,7 +325,8 @@ class BackupTest {
 
       for (var before : Map.of("app-1", ofTwoApps.getFirst(), "idle", idle).entrySet()) {
         String bare = line.formatted(before.getKey(), lost, progress);
-        assertThat(SupervisedCluster.insist(cluster.ask("recorder-1"), bare.getBytes(UTF_8)).refusal())
+        assertThat(
+                SupervisedCluster.insist(cluster.ask("recorder-1"), bare.getBytes(UTF_8)).refusal())
             .isNotNull();
         cluster.record("recorder-1", before.getValue() + "\n" + bare);
         cluster.record("recorder-1", bare);

@@ -31,7 +31,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy from exports vouches for what its source did, and for nothing that exports leave out. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES)

@@ -1,15 +1,14 @@
 package io.fabricwise.recorder.node;
 
-import java.util.List;
-import io.fabricwise.model.Op;
-import io.fabricwise.model.StateRecord;
-import io.fabricwise.model.RecordId;
-import io.fabricwise.model.Gaps;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.local.LocalCluster;
+import io.fabricwise.model.Gaps;
+import io.fabricwise.model.Op;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
@@ -20,11 +19,11 @@ import io.fabricwise.recorder.backup.Restore;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A feed is sent again, in two requests, into a cluster whose backup has only the first. */
 @Timeout(600)

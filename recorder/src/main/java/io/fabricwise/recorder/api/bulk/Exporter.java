@@ -145,7 +145,9 @@ public final class Exporter {
 
   /** Without this line a copy's incarnation would begin with whatever comes {@code next}. */
   private void addBeginning(String device, Coverage.Life life, long next) {
-    if (lacking == null && (namesExpired || !expired) && life.began() < Math.min(next, life.completeThrough())) {
+    if (lacking == null
+        && (namesExpired || !expired)
+        && life.began() < Math.min(next, life.completeThrough())) {
       lines.add(
           RecordJson.toJson(new RecordJson.Progress(device, life.incarnation(), life.began())));
     }

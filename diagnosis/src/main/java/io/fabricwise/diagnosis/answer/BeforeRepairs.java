@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.answer;
 
+import io.fabricwise.diagnosis.loss.tables.Origins;
 import io.fabricwise.diagnosis.loss.Incidents.Explained;
 import io.fabricwise.diagnosis.loss.tables.Spell;
 import io.fabricwise.diagnosis.read.Ancestry;
@@ -35,7 +36,26 @@ record BeforeRepairs(
     LongFunction<Known<Explained>> explainer) {
 
   Known<Explained> explain(Known<Explained> last) {
-    return beforeAll(last).orElseGet(() -> beforeTheLast(last));
+    Known<Explained> found = beforeAll(last).orElseGet(() -> beforeTheLast(last));
+    return found.lacks().isEmpty() && leavesOutWhatCameBack(found.value().findings())
+        ? new Known<>(found.value(), inFlight(found))
+        : found;
+  }
+
+  /**
+   * A link or switch ended the loss by coming back, and yet no replay without its failure delivers.
+   * Then only some write was still to come, and no record says when it would have.
+   */
+  private boolean leavesOutWhatCameBack(Findings findings) {
+    return repair.source() instanceof Source.Event
+        && Origins.isRecovery(repair)
+        && !findings.causes().isEmpty()
+        && findings.causes().stream().noneMatch(cause -> undoing(cause).equals(Optional.of(repair)));
+  }
+
+  private static List<Lack> inFlight(Known<Explained> found) {
+    String device = found.value().incident().trace().failing().getFirst().last().device();
+    return List.of(Lack.of(device, Reason.IN_FLIGHT));
   }
 
   /**
@@ -148,8 +168,7 @@ record BeforeRepairs(
         || then.containsAll(findings.causes())) {
       return last;
     }
-    String device = last.value().incident().trace().failing().getFirst().last().device();
-    return new Known<>(earlier.value(), List.of(Lack.of(device, Reason.IN_FLIGHT)));
+    return new Known<>(earlier.value(), inFlight(last));
   }
 
   /** An entry that nobody made, and that came after the repair, shows only that it was slow. */

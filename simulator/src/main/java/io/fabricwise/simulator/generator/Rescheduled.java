@@ -1,5 +1,9 @@
 package io.fabricwise.simulator.generator;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.model.Tuple;
@@ -81,6 +85,7 @@ final class Rescheduled {
     }
     var rescheduled = new Rescheduled(rerun, reruns);
     rescheduled.restoreCancelled(prompt);
+    rescheduled.restoreOvertaken(prompt);
     return rerun.withStates(rescheduled.play(pace));
   }
 
@@ -126,6 +131,29 @@ final class Rescheduled {
         // The next real write to the entry is its repair.
         overlapped.add(Place.of(real));
         insert(real);
+      }
+    }
+  }
+
+  /**
+   * So may two different changes. An entry that the rerun never writes gets its real writes back, if
+   * the rerun makes just those without delays.
+   */
+  private void restoreOvertaken(Supplier<ControlRun> prompt) {
+    Set<Double> steps = new HashSet<>();
+    rerun.changes().forEach(change -> Collections.addAll(steps, change.at(), change.until()));
+    ListMultimap<Place, Write> unwritten = LinkedListMultimap.create(Multimaps.index(actual.laterWrites(), Place::of));
+    writes.forEach(write -> unwritten.removeAll(Place.of(write)));
+    for (Place place : unwritten.keySet()) {
+      List<Arrival> real = Lists.transform(unwritten.get(place), Write::arrival);
+      if (real.size() > 1
+          && real.stream().map(Arrival::origin).allMatch(steps::contains)
+          && prompt.get().laterWrites().stream()
+              .filter(write -> Place.of(write).equals(place))
+              .map(Write::arrival)
+              .toList()
+              .equals(real)) {
+        unwritten.get(place).forEach(this::insert);
       }
     }
   }

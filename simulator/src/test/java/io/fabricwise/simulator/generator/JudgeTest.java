@@ -72,7 +72,7 @@ class JudgeTest {
             HALVES_IN_TURN,
             answer -> ((ObjectNode) answer.get("loss")).put("began", "2026-06-01T12:00:01Z"));
 
-    assertThat(rule(HALVES_IN_TURN, _ -> {}).grade()).isEqualTo(Grade.RIGHT);
+    assertThat(rule(HALVES_IN_TURN, _ -> {})).isEqualTo(new Ruling(Grade.RIGHT, ""));
     assertThat(ruling.reason()).startsWith("loss: began at 1, not 3");
   }
 

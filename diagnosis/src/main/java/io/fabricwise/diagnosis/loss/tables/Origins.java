@@ -43,7 +43,7 @@ public final class Origins {
         && relation.equals(origin.op().adds() ? Relations.PORT_DOWN : Relations.LINK);
   }
 
-  static boolean isRecovery(StateRecord origin) {
+  public static boolean isRecovery(StateRecord origin) {
     if (origin.source() instanceof Source.Event event) {
       return event.event().equals(Source.Event.LINK_UP)
           || event.event().equals(Source.Event.SWITCH_UP);

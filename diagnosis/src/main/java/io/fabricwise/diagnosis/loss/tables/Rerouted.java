@@ -1,5 +1,10 @@
 package io.fabricwise.diagnosis.loss.tables;
 
+import java.util.ArrayList;
+import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.KeyFilter;
+import io.fabricwise.model.history.History;
+import io.fabricwise.model.Tuple;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.model.StateRecord;
@@ -20,7 +25,7 @@ public record Rerouted(long moment, List<Leak> leaks, boolean moved) {
 
   /** Empty if none of the leaks is at a next hop that has only just died. */
   public static Optional<Rerouted> after(
-      Ancestry ancestry, List<Leak> leaks, Spell spell, long moment) {
+      History history, Ancestry ancestry, List<Leak> leaks, Spell spell, long moment) {
     PathHistory path = leaks.getFirst().path();
     if (path.at(moment).failing().stream().allMatch(each -> Leak.death(each) == null)) {
       return Optional.empty();
@@ -55,9 +60,9 @@ public record Rerouted(long moment, List<Leak> leaks, boolean moved) {
                     .filter(Objects::nonNull)
                     .toList()));
     List<StateRecord> failures = Origins.of(ancestry, deaths).value();
-    long later = unbroken;
+    long later = stillDown(history, failures, moment, unbroken);
 
-    for (PathHistory.Phase phase : path.during(moment + 1, unbroken)) {
+    for (PathHistory.Phase phase : path.during(moment + 1, later)) {
       if (phase.from() > moment
           && whole.stream().anyMatch(leak -> leak.to() == phase.from())
           && (phase.failing().isEmpty()
@@ -82,5 +87,21 @@ public record Rerouted(long moment, List<Leak> leaks, boolean moved) {
     return at > moment && !then.isEmpty()
         ? Optional.of(new Rerouted(at, then, whole.stream().allMatch(leak -> leak.to() <= at)))
         : Optional.empty();
+  }
+
+  /** A second failure may keep a port down after these are over, and then has the loss to itself. */
+  private static long stillDown(History history, List<StateRecord> failures, long moment, long until) {
+    List<Read.Select> reads = new ArrayList<>();
+    for (StateRecord failure : failures) {
+      Tuple.Key key = failure.tuple().key();
+      if (Origins.isFailure(failure) && moment < until) {
+        reads.add(new Read.Select(failure.device(), key.relation(), KeyFilter.exactly(key), moment, until));
+      }
+    }
+    return history.<StateRecord>read(reads).stream()
+        .flatMap(found -> found.items().stream())
+        .filter(record -> record.time() > moment && Origins.isRecovery(record))
+        .mapToLong(recovery -> recovery.time() - 1)
+        .reduce(until, Math::min);
   }
 }

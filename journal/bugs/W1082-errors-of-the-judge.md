@@ -1,4 +1,4 @@
-# W1082: the judge called right answers wrong, with W1084, W413 and two seeds of W831
+# W1082: the judge called right answers wrong, with W1084, W410, W411, W413 and two seeds of W831
 
 **Found by** models running generated incidents. Each answer was held to docs/answers.md and docs/diagnosis.md by a model.
 
@@ -9,6 +9,8 @@
 | W413, 133000102 | A deny from before the window is listed apart, behind a newer failure | It allowed that only while packets reached the deny | Still requires that its headers are lost on every path all through the window |
 | W831, 61800112 | The share is that from just before a transient took half of the deny's packets | It wanted a count of the last 0.5 ms | Also allows the same leaks just before a transient that lessened them |
 | W831, 61800231 | Unconfirmed, and assumes the version with the undeclared bug | It compared a live run with a twin that was played to the end, and so had a dead switch's late records | Plays the twin as far as the run |
+| W410, 93100010 | Undoing one failure ends the loss, in the half second between a rerouting and a bug that takes it back | Its rerun had a shorter queue, in which those two writes cancelled each other. It put such writes back only for a change and its own repair | Also puts them back for an entry that the rerun never writes, if a rerun without delays makes just the real writes |
+| W411, 133000041 | Without a pinned route, a write that was really made had ended the loss by the moment | It took every shorter leak with the same beginning and end for the real one, shifted in time | Not if it began when the real one did, and ended at a real write |
 
 **Test.** `HardMomentsTest` has the seeds. `JudgeTest.theBeginningOfOtherHeadersLossIsWrong` shows the second.
 

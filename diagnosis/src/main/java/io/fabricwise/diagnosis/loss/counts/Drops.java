@@ -205,8 +205,10 @@ final class Drops {
       } else if (!rivals.overlaps(fed)) {
         return DropBounds.exactly(counted);
       }
-      long least = Math.min(counted, seen(own, rivals));
-      return new DropBounds(least, Math.max(least, counted - seen(rivals, own)));
+      long its = Math.min(counted, seen(own, rivals));
+      // More packets may be recorded than were counted, and the surplus may be anybody's.
+      long left = Math.max(Math.min(1, its), counted - seen(rivals, own));
+      return new DropBounds(Math.min(its, left), Math.max(its, left));
     }
 
     private long seen(HeaderSet among, HeaderSet butNot) {

@@ -1,7 +1,7 @@
 package io.fabricwise.diagnosis.answer;
 
-import io.fabricwise.diagnosis.loss.tables.Origins;
 import io.fabricwise.diagnosis.loss.Incidents.Explained;
+import io.fabricwise.diagnosis.loss.tables.Origins;
 import io.fabricwise.diagnosis.loss.tables.Spell;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Known;
@@ -50,7 +50,8 @@ record BeforeRepairs(
     return repair.source() instanceof Source.Event
         && Origins.isRecovery(repair)
         && !findings.causes().isEmpty()
-        && findings.causes().stream().noneMatch(cause -> undoing(cause).equals(Optional.of(repair)));
+        && findings.causes().stream()
+            .noneMatch(cause -> undoing(cause).equals(Optional.of(repair)));
   }
 
   private static List<Lack> inFlight(Known<Explained> found) {

@@ -57,7 +57,8 @@ final class RackEnds {
 
   /** Whether an outer rack had the addresses only during a break that is traced as this rack's. */
   private static boolean standsIn(Rack outer, Rack own) {
-    return own.from() <= outer.from() && outer.to() < own.to()
+    return own.from() <= outer.from()
+        && outer.to() < own.to()
         && outer.prefix().contains(own.prefix())
         && !outer.prefix().equals(own.prefix());
   }

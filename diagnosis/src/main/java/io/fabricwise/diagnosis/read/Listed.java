@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.read;
 
-import java.util.function.BiPredicate;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.model.StateRecord;
@@ -14,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 
 /** A tuple that the inventory lists over {@code [from, to)}, with its last record in that time. */
@@ -69,7 +69,10 @@ record Listed(StateRecord record, long from, long to) {
   }
 
   /** Joins each to the one before it of the same thing, where it continues that. */
-  static List<Listed> joined(List<Listed> listings, Function<Listed, Object> thing, BiPredicate<Listed, Listed> continues) {
+  static List<Listed> joined(
+      List<Listed> listings,
+      Function<Listed, Object> thing,
+      BiPredicate<Listed, Listed> continues) {
     List<Listed> all = new ArrayList<>();
     Map<Object, Listed> last = new LinkedHashMap<>();
     for (Listed next : listings.stream().sorted(Comparator.comparingLong(Listed::from)).toList()) {

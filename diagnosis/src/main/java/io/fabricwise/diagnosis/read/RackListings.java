@@ -157,11 +157,14 @@ final class RackListings {
   private List<Rack> racks(List<Listed> listed, @Nullable Prefix address) {
     List<Listed> all = listed.stream().map(this::whole).toList();
     // A rack's number means nothing while it is unlisted, but its addresses are still sent to.
-    return (address == null ? all : Listed.joined(all, it -> place(it.tuple()), this::stayedAttached)).stream()
-        .flatMap(each -> parts(each).stream())
-        .filter(rack -> address == null || rack.endpoint().addresses().overlaps(address))
-        .sorted(Comparator.comparing(Rack::prefix).thenComparingLong(Rack::from))
-        .toList();
+    return (address == null
+            ? all
+            : Listed.joined(all, it -> place(it.tuple()), this::stayedAttached))
+        .stream()
+            .flatMap(each -> parts(each).stream())
+            .filter(rack -> address == null || rack.endpoint().addresses().overlaps(address))
+            .sorted(Comparator.comparing(Rack::prefix).thenComparingLong(Rack::from))
+            .toList();
   }
 
   /** The span shows only when a listing was last recorded, and not when it began. */
@@ -309,7 +312,8 @@ final class RackListings {
     KeyFilter filter = KeyFilter.ALL.where("prefix", prefix(next));
     long from = Math.min(before.to(), next.from());
     Result<StateRecord> own =
-        history.read(new Read.Select(tor(next.tuple()), Relations.ATTACHED, filter, from, next.from()));
+        history.read(
+            new Read.Select(tor(next.tuple()), Relations.ATTACHED, filter, from, next.from()));
     return Listed.unbroken(Listed.in(own, from, next.from()), it -> it.tuple().key()).stream()
         .anyMatch(it -> it.from() <= from && next.from() < it.to());
   }

@@ -20,7 +20,8 @@ record Counterfactual(
 
   boolean cures(Reading reading) {
     Timeline rerun = oracle.without(undos, reading.pace());
-    return faults(rerun, reading).noneMatch(leak -> leak.span().contains(moment) || (isReal(leak) && !isCutShort(leak)))
+    return faults(rerun, reading)
+            .noneMatch(leak -> leak.span().contains(moment) || (isReal(leak) && !isCutShort(leak)))
         && !shortensNothing(rerun)
         && !(reading.doubtfulInReruns() && (hidesTheFault(rerun) || onlyDelays()))
         && !(reading.isSupposed() && reading.doubtfulInReruns() && onlyShortens(rerun));
@@ -108,13 +109,16 @@ record Counterfactual(
         && leaks.stream().filter(leak::isShifted).allMatch(oracle.timeline()::movesOn);
   }
 
-  /** Whether it was over by the moment, through a write that the real run made at that very time. */
+  /**
+   * Whether it was over by the moment, through a write that the real run made at that very time.
+   */
   private boolean isCutShort(Leak leak) {
     Timeline.Stage real = oracle.timeline().stages().get(leak.span().to());
     return leak.span().to() <= moment
         && real != null
         && real.origins().containsAll(leak.endedBy())
-        && leaks.stream().anyMatch(own -> own.isShifted(leak) && own.span().from() == leak.span().from());
+        && leaks.stream()
+            .anyMatch(own -> own.isShifted(leak) && own.span().from() == leak.span().from());
   }
 
   /** Whether it is one of the real leaks, which may come at another time. */

@@ -1,11 +1,11 @@
 package io.fabricwise.simulator.generator;
 
-import com.google.common.collect.Lists;
-import com.google.common.collect.Multimaps;
-import com.google.common.collect.LinkedListMultimap;
-import com.google.common.collect.ListMultimap;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.simulator.generator.ControlRun.State;
 import io.fabricwise.simulator.generator.PlainNetwork.Arrival;
@@ -136,13 +136,14 @@ final class Rescheduled {
   }
 
   /**
-   * So may two different changes. An entry that the rerun never writes gets its real writes back, if
-   * the rerun makes just those without delays.
+   * So may two different changes. An entry that the rerun never writes gets its real writes back,
+   * if the rerun makes just those without delays.
    */
   private void restoreOvertaken(Supplier<ControlRun> prompt) {
     Set<Double> steps = new HashSet<>();
     rerun.changes().forEach(change -> Collections.addAll(steps, change.at(), change.until()));
-    ListMultimap<Place, Write> unwritten = LinkedListMultimap.create(Multimaps.index(actual.laterWrites(), Place::of));
+    ListMultimap<Place, Write> unwritten =
+        LinkedListMultimap.create(Multimaps.index(actual.laterWrites(), Place::of));
     writes.forEach(write -> unwritten.removeAll(Place.of(write)));
     for (Place place : unwritten.keySet()) {
       List<Arrival> real = Lists.transform(unwritten.get(place), Write::arrival);

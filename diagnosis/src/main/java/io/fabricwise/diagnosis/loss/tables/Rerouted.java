@@ -1,14 +1,14 @@
 package io.fabricwise.diagnosis.loss.tables;
 
-import java.util.ArrayList;
-import io.fabricwise.model.history.Read;
-import io.fabricwise.model.history.KeyFilter;
-import io.fabricwise.model.history.History;
-import io.fabricwise.model.Tuple;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.history.History;
+import io.fabricwise.model.history.KeyFilter;
+import io.fabricwise.model.history.Read;
 import io.fabricwise.rules.forwarding.Entry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -89,13 +89,18 @@ public record Rerouted(long moment, List<Leak> leaks, boolean moved) {
         : Optional.empty();
   }
 
-  /** A second failure may keep a port down after these are over, and then has the loss to itself. */
-  private static long stillDown(History history, List<StateRecord> failures, long moment, long until) {
+  /**
+   * A second failure may keep a port down after these are over, and then has the loss to itself.
+   */
+  private static long stillDown(
+      History history, List<StateRecord> failures, long moment, long until) {
     List<Read.Select> reads = new ArrayList<>();
     for (StateRecord failure : failures) {
       Tuple.Key key = failure.tuple().key();
       if (Origins.isFailure(failure) && moment < until) {
-        reads.add(new Read.Select(failure.device(), key.relation(), KeyFilter.exactly(key), moment, until));
+        reads.add(
+            new Read.Select(
+                failure.device(), key.relation(), KeyFilter.exactly(key), moment, until));
       }
     }
     return history.<StateRecord>read(reads).stream()

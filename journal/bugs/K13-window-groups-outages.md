@@ -20,3 +20,8 @@
 | Join them, unless the older never worked | 18 | A quarantine from long ago lends its `began` and trigger to every later outage |
 
 A fixed time between the beginnings was not built: it would be a threshold with no reason behind it.
+
+**No rule can keep the documented answers.** "A blackhole behind an old deny" in docs/diagnosis.md gives one history two answers, by the window, and released programs may rely on both.
+`OutagesTest.aBlackholeBehindAnOldDenyIsTotalWithIt` asserts the later window's, and `MixedFiltersTest.aNewPermitAndABlackholeHideNoRemoval` the earlier one's for a like history. The faults are 20 s apart
+in the first and 50 s in the second, so no threshold passes both either. Ending K13 means withdrawing one of those answers.
+`SlidingWindowTest.eachOutageKeepsItsBeginningInBothWindows` shows what does hold.

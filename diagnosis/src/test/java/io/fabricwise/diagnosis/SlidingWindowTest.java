@@ -1,8 +1,10 @@
 package io.fabricwise.diagnosis;
 
+import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.model.RecordId;
+import io.fabricwise.model.answer.Loss;
 import io.fabricwise.model.answer.RootCause;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,6 +34,14 @@ class SlidingWindowTest extends FilterCase {
   @ExpectedToFail(value = "K13", withExceptions = AssertionError.class)
   void theCausesAreTheSameInBothWindows() {
     assertThat(causesSince(30)).containsExactlyInAnyOrderElementsOf(causesSince(5));
+  }
+
+  @Test
+  void eachOutageKeepsItsBeginningInBothWindows() {
+    assertThat(whySince(5).loss().began()).isEqualTo(instant(10));
+    assertThat(whySince(5).loss().grew()).isEqualTo(instant(50));
+    assertThat(whySince(30).loss().began()).isEqualTo(instant(50));
+    assertThat(whySince(30).context().earlier()).map(Loss::began).containsExactly(instant(10));
   }
 
   private List<RecordId> causesSince(double since) {

@@ -14,6 +14,7 @@ import io.fabricwise.model.answer.CauseRelation;
 import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Reason;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -47,11 +48,14 @@ record BeforeRepairs(
    * Then only some write was still to come, and no record says when it would have.
    */
   private boolean leavesOutWhatCameBack(Findings findings) {
-    return repair.source() instanceof Source.Event
+    return repair.source() instanceof Source.Event back
         && Origins.isRecovery(repair)
         && !findings.causes().isEmpty()
         && findings.causes().stream()
-            .noneMatch(cause -> undoing(cause).equals(Optional.of(repair)));
+            .noneMatch(
+                cause ->
+                    cause instanceof RootCause.Event down
+                        && !Collections.disjoint(down.devices(), back.devices()));
   }
 
   private static List<Lack> inFlight(Known<Explained> found) {

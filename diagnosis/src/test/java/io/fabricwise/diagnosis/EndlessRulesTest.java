@@ -8,14 +8,18 @@ import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.history.Reason;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An app may declare anything. A replay that would never end stops, and says so. */
+@Timeout(value = 10, unit = TimeUnit.MINUTES)
 class EndlessRulesTest {
   private static final Map<String, String> DECLARATIONS =
       new TreeMap<>(
@@ -58,7 +62,6 @@ class EndlessRulesTest {
   }
 
   @ParameterizedTest
-  @Timeout(50)
   @ValueSource(
       strings = {
         "count(@\"app\", N), M = N + 1",
@@ -68,13 +71,20 @@ class EndlessRulesTest {
         "count(@\"app\", N), N == 99, A in range(0, 4000), B in range(0, 4000), M = 100 + A * 4000 + B"
       })
   void oneThatDoesNotIsTooLarge(String counting) {
+    Duration before = cpuTime();
+
     assertThat(whyDenied(counting).missing())
         .extracting(Missing::reason)
         .contains(Reason.TOO_LARGE);
+    // Its count of steps must stop it, and not the last resort of a minute on a core.
+    assertThat(cpuTime().minus(before)).isLessThan(Duration.ofSeconds(50));
+  }
+
+  private static Duration cpuTime() {
+    return Duration.ofNanos(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
   }
 
   @Test
-  @Timeout(50)
   void soIsOneThatMatchesLongLiteralsAgainAndAgain() {
     oneThatDoesNotIsTooLarge(
         "count(@\"app\", N), M in range(0, 60000), glob(\"*%sb\", concat(\"%s\", text(M)))"

@@ -1,6 +1,6 @@
 # T1111: `ReclaimerTest` depended on when checkpoints came
 
-**Found by** a model running the tests in real time beside other load. `withoutAnyRoomItStaysOwed` found the space already given back, in one run of four.
+**Found by** a model running the tests in real time beside other load. `withoutAnyRoomItStaysOwed` found the space already given back, in two runs of four.
 
 **Cause.** The test needs a live block in the same file as the swept ones, or RocksDB can drop that file without any room. But its store had journal files of 64 KiB,
 so checkpoints ran in the background while it was filled, and each ended a file. With three files, the deletions made the fourth, at which RocksDB compacts by itself. The product was right.

@@ -136,7 +136,8 @@ class LargeReadsTest {
 
     assertThat(page.incomplete()).isNull();
     assertThat(page.lines()).hasSizeBetween(1, 90);
-    assertThat(page.next()).isEqualTo(new RecordId("wide", 1, page.lines().size() + 1));
+    assertThat(page.lines().getFirst().path("op").asText()).isEqualTo("progress");
+    assertThat(page.next()).isEqualTo(new RecordId("wide", 1, page.lines().size()));
   }
 
   @Test

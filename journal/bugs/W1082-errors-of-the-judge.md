@@ -1,4 +1,4 @@
-# W1082: the judge called right answers wrong, with W1084, W410, W411, W413 and two seeds of W831
+# W1082: the judge called right answers wrong, with W1084, W410, W411, W413 and a seed of W831
 
 **Found by** models running generated incidents. Each answer was held to docs/answers.md and docs/diagnosis.md by a model.
 
@@ -6,8 +6,7 @@
 |---|---|---|---|
 | W1082, 27010910 | The trigger is a line that reached its app after a later deploy | It knew that rule, but not for the start of a fault that a transient ran into | Applies one rule to both beginnings |
 | W1084, 27010975 | `began` is that of the upper half's outage. The lower half's had ended sooner | It dated the loss of the whole pair, where an outage is that of one class | Dates the headers that are lost, and refuses the pair's beginning |
-| W413, 133000102 | A deny from before the window is listed apart, behind a newer failure | It allowed that only while packets reached the deny | Still requires that its headers are lost on every path all through the window |
-| W831, 61800112 | The share is that from just before a transient took half of the deny's packets | It wanted a count of the last 0.5 ms | Also allows the same leaks just before a transient that lessened them |
+| W413, 133000102 | A deny from before the window is listed apart, behind a newer failure | It allowed that only while packets reached the deny | Requires that its change stands, and that its headers are lost on every path all through the window |
 | W831, 61800231 | Unconfirmed, and assumes the version with the undeclared bug | It compared a live run with a twin that was played to the end, and so had a dead switch's late records | Plays the twin as far as the run |
 | W410, 93100010 | Undoing one failure ends the loss, in the half second between a rerouting and a bug that takes it back | Its rerun had a shorter queue, in which those two writes cancelled each other. It put such writes back only for a change and its own repair | Also puts them back for an entry that the rerun never writes, if a rerun without delays makes just the real writes |
 | W411, 133000041 | Without a pinned route, a write that was really made had ended the loss by the moment | It took every shorter leak with the same beginning and end for the real one, shifted in time | Not if it began when the real one did, and ended at a real write |
@@ -17,3 +16,5 @@
 **Cost.** A wrong live answer plays its twins again.
 
 **What failed.** For W1082, not dating an outage by the transient before it was weighed and not built. Transients before the window are not sorted out, so `began` would have depended on the window.
+
+**Review.** Another model checked the first four rows. It found a fifth change, for seed 61800112, to be a loosening: that was taken back, and the product fixed. It also had W413's rule tightened. The last two rows await review.

@@ -6,7 +6,7 @@
 
 **Cause.** The packets of a shared counter gave 620 to 626. Bounds within 1% passed as exact.
 
-**Fix.** A share is exact only if its bounds meet. Otherwise it is from a time when the counter was its own, or has `share_bounds`.
+**Fix.** A share is exact only if its bounds meet. Otherwise it has `share_bounds`. The first version caused W1120.
 
 **Test.** `HardMomentsTest`, that seed.
 

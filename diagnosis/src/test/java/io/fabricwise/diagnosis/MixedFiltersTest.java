@@ -209,6 +209,32 @@ class MixedFiltersTest extends FilterCase {
   }
 
   @Test
+  void aMovedPermitSetsOnlyItsOwnOutageApart() {
+    allow(0, FAR, 443);
+    app.put(0, entry("web", FAR, 600, rack(2), 80, "permit"));
+    app.put(10, entry("web", FAR, 600, rack(2), 8080, "permit"));
+    RecordId quarantine = app.put(20, quarantine(NEAR));
+    app.remove(30, entry("web", FAR, 600, rack(2), 8080, "permit"));
+
+    assertThat(whySince(5).causes()).extracting(RootCause::vertex).contains(quarantine);
+  }
+
+  @Test
+  void aFewSharedDropsDoNotMakeAQuietTimeTheShare() {
+    app.put(10, deny(FAR, 443));
+    app.put(50, deny(FAR, 80));
+    app.remove(55, deny(FAR, 80));
+    drop(FAR, 0, 10, 0);
+    drop(FAR, 10, 48, 800);
+    drop(FAR, 48, 105, 10);
+
+    Loss loss = whySince(5).loss();
+
+    assertThat(loss.share()).isBetween(0.33, 0.35);
+    assertThat(loss.shareBounds().least()).isBetween(0.33, loss.share());
+  }
+
+  @Test
   void aNewPermitAndABlackholeHideNoRemoval() {
     RecordId deny = allow(0, FAR, 443, 22);
     RecordId removal = app.remove(20, open(FAR, 443));

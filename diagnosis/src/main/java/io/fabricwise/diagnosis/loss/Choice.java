@@ -132,7 +132,7 @@ record Choice(
       if (!broke.isEmpty() && last.stream().allMatch(outages::isStanding)) {
         last = outages.last(broke);
       }
-      List<List<Outage>> groups = outages.byBeginning(last);
+      List<List<Outage>> groups = outages.byBeginning(withoutPermitGivers(last));
       long moment = Math.min(until, last.getFirst().to() - 1);
       int old = groups.size() - 1;
       while (old > 0 && !standApart(groups.subList(0, old), groups.get(old), moment)) {
@@ -159,25 +159,31 @@ record Choice(
     }
 
     private boolean standApart(List<List<Outage>> older, List<Outage> next, long moment) {
-      if (older.stream().flatMap(List::stream).anyMatch(it -> gaveItsPermitTo(it, next))) {
-        return true;
-      }
       return !onlyJoin(older, next)
           && older.reversed().stream()
               .flatMap(List::stream)
               .allMatch(it -> wasThereAlready(it, next, moment) || wasPermittedPast(it, next));
     }
 
+    private List<Outage> withoutPermitGivers(List<Outage> some) {
+      List<List<Outage>> groups = outages.byBeginning(some);
+      return some.stream()
+          .filter(
+              it ->
+                  !Incidents.beganAsItsPermitMoved(it)
+                      || groups.stream().noneMatch(next -> gaveItsPermitTo(it, next)))
+          .toList();
+    }
+
     /** Whether the edit that began an outage opened the next ones' headers. No undo ends both. */
     private static boolean gaveItsPermitTo(Outage older, List<Outage> next) {
       long edited = older.from();
-      return Incidents.beganAsItsPermitMoved(older)
-          && next.stream()
-              .allMatch(
-                  it ->
-                      it.headerClass().isAllLost(edited - 1, edited - 1)
-                          && it.headerClass().at(edited) instanceof Fate.Delivered
-                          && !Incidents.unpermitted(it).isEmpty());
+      return next.stream()
+          .allMatch(
+              it ->
+                  it.headerClass().isAllLost(edited - 1, edited - 1)
+                      && it.headerClass().at(edited) instanceof Fate.Delivered
+                      && !Incidents.unpermitted(it).isEmpty());
     }
 
     /** Whether the next are of addresses that a rack was given, and that met the older fault. */

@@ -11,6 +11,7 @@ import io.fabricwise.model.codec.Json;
 import io.fabricwise.simulator.run.check.CountedShares;
 import io.fabricwise.simulator.run.check.Happenings;
 import io.fabricwise.simulator.run.check.Proofs;
+import io.fabricwise.simulator.scenario.Change;
 import io.fabricwise.simulator.scenario.Question;
 import io.fabricwise.simulator.scenario.RecorderFault;
 import io.fabricwise.simulator.scenario.Scenario;
@@ -136,10 +137,21 @@ public final class Judge {
   private boolean stands(Loss spell, Span window) {
     return spell.ended() == null
         && oracle.timeline().leaksAt(window.from()).stream()
+            .filter(leak -> leak.span().to() >= window.to() || !isUndone(leak, window.to()))
             .anyMatch(
                 leak ->
                     leak.site().outcome().equals(spell.symptom().word())
                         && spell.at().containsAll(leak.site().places()));
+  }
+
+  private boolean isUndone(Leak leak, double by) {
+    return scenario.changes().stream()
+        .anyMatch(
+            change ->
+                (leak.begunBy().contains(change.at()) && change.until() < by)
+                    || (change.action() instanceof Change.RemoveLine removal
+                        && leak.begunBy().contains(scenario.change(removal.of()).at())
+                        && change.at() < by));
   }
 
   private Ruling byAnyReading(Span window, Answer answer) {

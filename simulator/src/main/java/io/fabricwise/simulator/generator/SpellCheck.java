@@ -146,22 +146,9 @@ final class SpellCheck {
    */
   private List<Double> described() {
     if (!finding.isOver()) {
-      return List.of(beforeATransient(finding.moment()), finding.moment());
+      return List.of(finding.moment());
     }
     return timeline.at(ends).origins().stream().flatMap(this::before).sorted().toList();
-  }
-
-  /** The same leaks before a transient took some of their packets first; else the moment itself. */
-  private double beforeATransient(double moment) {
-    List<Leak> faults = timeline.leaksAt(moment).stream().filter(counts).toList();
-    double share = Way.share(timeline.lostAt(moment, counts));
-    return timeline.leaksAt(moment).stream()
-        .filter(counts.negate())
-        .mapToDouble(passing -> Math.nextDown(passing.span().from()))
-        .filter(before -> faults.stream().allMatch(leak -> leak.span().contains(before)))
-        .filter(before -> Way.share(timeline.lostAt(before, faults::contains)) > share)
-        .min()
-        .orElse(moment);
   }
 
   /** A step that began loss as well, as a failure does, has no one first effect as a repair. */

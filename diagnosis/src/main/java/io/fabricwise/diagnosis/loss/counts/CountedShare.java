@@ -39,7 +39,7 @@ final class CountedShare {
   private Optional<Loss.Share> during(long from, long to) {
     List<Interval> steady = steady(from, to);
     Optional<Loss.Share> whole = over(steady);
-    if (whole.isEmpty() || whole.get().bounds() == null) {
+    if (whole.isEmpty() || isTight(whole.get())) {
       return whole;
     }
     // It may have had its counters to itself for a time, or its packets may be known for the last.
@@ -59,10 +59,16 @@ final class CountedShare {
             .flatMap(part -> over(part).stream())
             .toList();
     return parts.stream()
-        .filter(part -> part.bounds() == null)
+        .filter(CountedShare::isTight)
         .findFirst()
         .or(() -> parts.stream().findFirst())
         .or(() -> whole);
+  }
+
+  /** Whether its bounds are so close that no other time is worth looking at. */
+  static boolean isTight(Loss.Share share) {
+    Loss.Bounds bounds = share.bounds();
+    return bounds == null || DropBounds.areTight(bounds.least(), bounds.most());
   }
 
   private static long floor(NavigableSet<Long> cuts, long end) {

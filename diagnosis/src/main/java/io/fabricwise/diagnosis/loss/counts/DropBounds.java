@@ -22,6 +22,10 @@ public record DropBounds(long least, long most) {
   }
 
   public boolean isExact() {
+    return areTight((double) least, (double) most);
+  }
+
+  static boolean areTight(double least, double most) {
     return most - least <= SLACK * most;
   }
 }

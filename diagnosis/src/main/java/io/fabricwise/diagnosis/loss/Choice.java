@@ -165,25 +165,20 @@ record Choice(
               .allMatch(it -> wasThereAlready(it, next, moment) || wasPermittedPast(it, next));
     }
 
-    private List<Outage> withoutPermitGivers(List<Outage> some) {
-      List<List<Outage>> groups = outages.byBeginning(some);
-      return some.stream()
-          .filter(
-              it ->
-                  !Incidents.beganAsItsPermitMoved(it)
-                      || groups.stream().noneMatch(next -> gaveItsPermitTo(it, next)))
-          .toList();
+    private static List<Outage> withoutPermitGivers(List<Outage> some) {
+      return some.stream().filter(it -> !gaveItsPermitTo(it, some)).toList();
     }
 
-    /** Whether the edit that began an outage opened the next ones' headers. No undo ends both. */
-    private static boolean gaveItsPermitTo(Outage older, List<Outage> next) {
+    /** Whether the edit that began an outage opened another one's headers. No undo ends both. */
+    private static boolean gaveItsPermitTo(Outage older, List<Outage> others) {
       long edited = older.from();
-      return next.stream()
-          .allMatch(
-              it ->
-                  it.headerClass().isAllLost(edited - 1, edited - 1)
-                      && it.headerClass().at(edited) instanceof Fate.Delivered
-                      && !Incidents.unpermitted(it).isEmpty());
+      return Incidents.beganAsItsPermitMoved(older)
+          && others.stream()
+              .anyMatch(
+                  it ->
+                      it.headerClass().isAllLost(edited - 1, edited - 1)
+                          && it.headerClass().at(edited) instanceof Fate.Delivered
+                          && !Incidents.unpermitted(it).isEmpty());
     }
 
     /** Whether the next are of addresses that a rack was given, and that met the older fault. */

@@ -66,7 +66,7 @@ final class CountedShare {
   }
 
   /** Whether its bounds are so close that no other time is worth looking at. */
-  static boolean isTight(Loss.Share share) {
+  private static boolean isTight(Loss.Share share) {
     Loss.Bounds bounds = share.bounds();
     return bounds == null || DropBounds.areTight(bounds.least(), bounds.most());
   }

@@ -60,6 +60,12 @@ class NeutralChangesTest {
     completeAnswersStayTheSame(seed);
   }
 
+  @Test
+  @ExpectedToFail(value = "W1086", withExceptions = AssertionError.class)
+  void alsoWhereAPermitWasMovedAndRemovedBesideADeny() {
+    completeAnswersStayTheSame(77_001_360);
+  }
+
   /** {@code -Dhistories=N -Dfirst=SEED} prints each difference. */
   @Test
   @Timeout(value = 1, unit = TimeUnit.DAYS)

@@ -6,7 +6,7 @@
 
 **Cause.** `WhatBeganIt` counts one line's edit and removal as several changes.
 
-**Fix.** Not fixed. It should count lines.
+**Fix.** Beside later causes it counts lines.
 
 **Test.** `NeutralChangesTest.alsoWhereAPermitWasMovedAndRemovedBesideADeny`.
 

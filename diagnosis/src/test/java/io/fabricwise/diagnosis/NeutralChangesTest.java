@@ -61,7 +61,6 @@ class NeutralChangesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "W1086", withExceptions = AssertionError.class)
   void alsoWhereAPermitWasMovedAndRemovedBesideADeny() {
     completeAnswersStayTheSame(77_001_360);
   }

@@ -45,11 +45,19 @@ final class WhatBeganIt {
     }
     latest = trials.minimal(latest);
     // No relation says "this line, or else all of those".
-    return latest.undone().size() > rest.undone().size() + 1
-            && latest.delivered()
-            && eachBeganSome(latest, rest, trials)
+    return addsSeveral(latest, rest) && latest.delivered() && eachBeganSome(latest, rest, trials)
         ? new Solution(latest.undone(), CauseRelation.EACH_SUFFICIENT, List.of(latest), steps)
         : found;
+  }
+
+  /** Beside later causes, the edits of one line only stand in for the old change. */
+  private static boolean addsSeveral(Trial all, Trial rest) {
+    List<DeviceKey> lines =
+        all.undone().stream()
+            .filter(undo -> !rest.undone().contains(undo))
+            .map(undo -> DeviceKey.of(undo.change().record()))
+            .toList();
+    return (rest.undone().isEmpty() ? lines : Set.copyOf(lines)).size() > 1;
   }
 
   /** Undoes the causes that came with the loss or later, if it then takes just one older one. */

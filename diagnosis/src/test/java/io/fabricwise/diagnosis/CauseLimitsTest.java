@@ -12,7 +12,6 @@ import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.LossList;
 import io.fabricwise.model.answer.RootCause;
-import io.fabricwise.rules.lang.Program;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -50,32 +49,6 @@ class CauseLimitsTest extends CauseCase {
     RecordId second = app.put(20, line("block", "b"));
 
     assertComplete(why(), EACH_SUFFICIENT, first, second);
-  }
-
-  @Test
-  @ExpectedToFail(value = "W961", withExceptions = AssertionError.class)
-  void aBuggyRuleIsFollowedIntoANewApp() {
-    RuleApp app = new RuleApp(fabric, BLOCKING.replace("\"config\", _", "\"config\", \"none\""));
-    RecordId bug = app.deploy(10, "1.1", BLOCKING);
-    RecordId line = app.put(20, line("block", "b"));
-    RecordId first = deploy(30, "filters", "filters", "1");
-    Tuple listed = Tuple.of("controller", Map.of("device", "filters"), Map.of("app", "filters"));
-    fabric.insert("inventory", listed, Source.INVENTORY);
-    Program program =
-        Program.parse("filters.rules", RuleApp.OUTPUTS + BLOCKING.replace("tor-2", "tor-0"));
-    program
-        .declarations()
-        .forEach((name, it) -> say("declaration", "relation", name, it.text(), first));
-    RecordId rule = say("rule", "name", "place", program.rules().getFirst().text(), first);
-    fabric.by("place").derive("tor-0", deny(rack(2), 0), line, rule);
-    app.deploy(40, "1.2", "");
-
-    assertThat(why().causes()).extracting(RootCause::vertex).contains(bug);
-  }
-
-  private RecordId say(String relation, String key, String name, String text, RecordId deploy) {
-    return fabric.derive(
-        "filters", Tuple.of(relation, Map.of(key, name), Map.of("text", text)), deploy);
   }
 
   private RecordId deploy(double at, String device, String app, String version) {

@@ -10,6 +10,7 @@ import io.fabricwise.model.answer.RootCause;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which of several versions is blamed, and in which of its rules. */
 class LaterVersionsTest extends CauseCase {
@@ -26,6 +27,8 @@ class LaterVersionsTest extends CauseCase {
   private static final String DIRECT = "place: " + DENY + ENFORCED;
   private static final String WANT = "want: wanted(@\"app\", N) :- " + ENFORCED;
   private static final String PLACE = "place: " + DENY + "wanted(@\"app\", N).\n";
+  private static final String GUARD =
+      "guard: " + DENY.replace("500", "300") + "site(@\"config\", N).\n";
 
   /** The pair needs both the route and its group to get past a discard. */
   private static final String ROUTING =
@@ -77,7 +80,7 @@ class LaterVersionsTest extends CauseCase {
     RecordId first = app.deploy(10, "1.1", DECLARED + buggy(ROUTING) + DIRECT);
     String both = DECLARED + buggy(ROUTING + DIRECT);
     RecordId second = app.deploy(20, "1.2", both);
-    app.deploy(30, "1.3", both.replace("up:", "out:").replace("place:", "put:"));
+    app.deploy(30, "1.3", both.replace("\nup:", "\nout:").replace("place:", "put:"));
 
     assertConfirmed(why(), EACH_SUFFICIENT, first, second);
   }
@@ -105,6 +108,90 @@ class LaterVersionsTest extends CauseCase {
 
     assertThat(why().complete()).isFalse();
     assertThat(why().confirmed()).isFalse();
+  }
+
+  @Test
+  void aHarmlessVersionBeneathTwoBugsIsNoCause() {
+    RuleApp app = new RuleApp(fabric, DECLARED + ROUTING + DIRECT);
+    app.describe(line("site", "s"));
+    app.describe(line("block", "audit"));
+    String routing = ROUTING.replace("N != ", "N != \"y\", N != ");
+    String direct = DIRECT.replace("500", "600");
+    app.deploy(10, "1.1", DECLARED + routing + direct);
+    RecordId first = app.deploy(20, "1.2", DECLARED + buggy(routing) + direct);
+    RecordId second = app.deploy(30, "1.3", DECLARED + buggy(routing + direct));
+
+    assertConfirmed(why(), EACH_SUFFICIENT, first, second);
+  }
+
+  @Test
+  void removingAnOlderBugDoesNotClearANewerOne() {
+    String stale = "stale: " + DENY + "site(@\"config\", N).\n";
+    RuleApp app = new RuleApp(fabric, DECLARED + stale + DIRECT);
+    app.describe(line("site", "s"));
+    RecordId bug = app.deploy(10, "1.1", DECLARED + stale + buggy(DIRECT));
+    app.deploy(20, "1.2", DECLARED + buggy(DIRECT));
+    RecordId block = app.put(30, line("block", "audit"));
+
+    assertConfirmed(why(), JOINT, bug, block);
+  }
+
+  @Test
+  void aSecondBugThatRemovesARuleIsNamed() {
+    RuleApp app = new RuleApp(fabric, DECLARED + GUARD + permit(400) + DIRECT);
+    app.describe(line("site", "s"));
+    app.describe(line("block", "audit"));
+    RecordId first = app.deploy(10, "1.1", DECLARED + GUARD + permit(400) + buggy(DIRECT));
+    RecordId second = app.deploy(20, "1.2", DECLARED + GUARD + buggy(DIRECT));
+
+    assertThat(why().causes()).extracting(RootCause::vertex).contains(first, second);
+  }
+
+  @Test
+  void aBugThatARemovedPermitHadCoveredIsNamed() {
+    RuleApp app = new RuleApp(fabric, DECLARED + permit(900) + DIRECT);
+    app.describe(line("site", "s"));
+    RecordId block = app.put(1, line("block", "audit"));
+    RecordId bug = app.deploy(10, "1.1", DECLARED + permit(900) + buggy(DIRECT));
+    RecordId removal = app.deploy(20, "1.2", DECLARED + buggy(DIRECT));
+
+    assertConfirmed(why(), JOINT, block, bug, removal);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBuggyRuleIsFollowedIntoAnotherApp(boolean isNew) {
+    RuleApp app = new RuleApp(fabric, DECLARED + DIRECT);
+    RecordId bug = app.deploy(10, "1.1", DECLARED + buggy(DIRECT));
+    RecordId block = app.put(20, line("block", "audit"));
+    RuleApp filters = app.another("filters");
+    if (!isNew) {
+      filters.deploy(20, "0", DECLARED + GUARD);
+    }
+    RecordId heir = filters.deploy(30, "1", DECLARED + buggy(DIRECT).replace("tor-2", "tor-0"));
+    app.deploy(40, "1.2", DECLARED);
+
+    assertConfirmed(why(), EACH_SUFFICIENT, bug, block, heir);
+  }
+
+  @Test
+  void anAppThatTakesOverASoundRuleIsNoCause() {
+    String sound = GUARD.replace("tor-2", "tor-0").replace("deny", "permit");
+    String renumbered = sound.replace("300", "301");
+    RuleApp app = new RuleApp(fabric, DECLARED + sound + DIRECT);
+    RuleApp edge = app.another("edge");
+    edge.deploy(0, "2.0", DECLARED);
+    app.describe(line("site", "s"));
+    RecordId bug = app.deploy(10, "1.1", DECLARED + renumbered + buggy(DIRECT));
+    app.deploy(20, "1.2", DECLARED + buggy(DIRECT));
+    edge.deploy(21, "2.1", DECLARED + renumbered);
+    RecordId block = app.put(30, line("block", "audit"));
+
+    assertConfirmed(why(), JOINT, bug, block);
+  }
+
+  private static String permit(int priority) {
+    return GUARD.replace("guard", "pass").replace("300", "" + priority).replace("deny", "permit");
   }
 
   @ParameterizedTest

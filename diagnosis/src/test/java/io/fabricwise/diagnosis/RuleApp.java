@@ -12,6 +12,7 @@ import io.fabricwise.model.Tuple;
 import io.fabricwise.rules.engine.Engine;
 import io.fabricwise.rules.engine.Listener;
 import io.fabricwise.rules.lang.Program;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,6 +32,9 @@ final class RuleApp implements Listener<RecordId> {
   private record Held(Tuple tuple, String rule, RecordId id) {}
 
   private final TinyFabric fabric;
+  private final String process;
+  private final String name;
+  private final List<RuleApp> others = new ArrayList<>();
   private final boolean makesStatements;
   private final boolean citesByKey;
   private final Map<Tuple.Key, Held> lines = new LinkedHashMap<>();
@@ -45,6 +49,8 @@ final class RuleApp implements Listener<RecordId> {
   }
 
   RuleApp(TinyFabric fabric, String program, boolean makesStatements, boolean citesByKey) {
+    process = "app";
+    name = "routing";
     this.makesStatements = makesStatements;
     this.citesByKey = citesByKey;
     this.fabric = fabric.at(0);
@@ -56,7 +62,24 @@ final class RuleApp implements Listener<RecordId> {
                   record.op() == Op.DERIVE && SwitchRelations.isWritten(record.tuple().relation()))
           .forEach(record -> fabric.insert(device, record.tuple(), Source.INVENTORY));
     }
-    run(new RecordId("app", 1, 1), program);
+    run(new RecordId(process, 1, 1), program);
+  }
+
+  private RuleApp(RuleApp first, String name) {
+    this.name = name;
+    process = name;
+    fabric = first.fabric;
+    makesStatements = first.makesStatements;
+    citesByKey = first.citesByKey;
+    lines.putAll(first.lines);
+  }
+
+  /** An app that reads the same lines, from its first deploy on. */
+  RuleApp another(String app) {
+    Tuple listed = Tuple.of("controller", Map.of("device", app), Map.of("app", app));
+    fabric.insert("inventory", listed, Source.INVENTORY);
+    others.add(new RuleApp(this, app));
+    return others.getLast();
   }
 
   RecordId deploy(double at, String version, String program) {
@@ -64,26 +87,26 @@ final class RuleApp implements Listener<RecordId> {
         fabric
             .at(at)
             .insert(
-                "app",
-                Tuple.of("deploy", Map.of("app", "routing"), Map.of("version", version)),
-                new Source.Deploy("routing", version));
+                process,
+                Tuple.of("deploy", Map.of("app", name), Map.of("version", version)),
+                new Source.Deploy(name, version));
     run(deploy, program);
     return deploy;
   }
 
   /** The new process records what it has, and knows nothing of what the old one had. */
   RecordId restart(double at, String version, String program) {
-    fabric.at(at).restart("app", at);
-    held.keySet().removeIf(place -> place.device().equals("app"));
+    fabric.at(at).restart(process, at);
+    held.keySet().removeIf(place -> place.device().equals(process));
     RecordId deploy = deploy(at, version, program);
-    fabric.add("app", Op.RESTATED, Gaps.RESTATED, null);
+    fabric.add(process, Op.RESTATED, Gaps.RESTATED, null);
     return deploy;
   }
 
   /** Changes the rules, and records no deploy. */
   void reload(double at, String program) {
     fabric.at(at);
-    run(new RecordId("app", 1, 1), program);
+    run(new RecordId(process, 1, 1), program);
   }
 
   private void run(RecordId deploy, String text) {
@@ -92,18 +115,19 @@ final class RuleApp implements Listener<RecordId> {
     engine = new Engine<>(this);
     program
         .declarations()
-        .forEach((name, it) -> say(deploy, "declaration", "relation", name, it.text()));
+        .forEach((relation, it) -> say(deploy, "declaration", "relation", relation, it.text()));
     engine.deploy(
-        "app", program, deploy, rule -> say(deploy, "rule", "name", rule.name(), rule.text()));
+        process, program, deploy, rule -> say(deploy, "rule", "name", rule.name(), rule.text()));
     lines.values().stream()
         .filter(line -> program.declarations().containsKey(line.tuple().relation()))
         .forEach(line -> engine.insert("config", line.tuple(), line.id()));
     engine.commit();
     for (DeviceKey place : List.copyOf(outdated)) {
       Held gone = held.get(place);
-      Held rule = held.get(new DeviceKey("app", Tuple.Key.of("rule", Map.of("name", gone.rule()))));
+      Held rule =
+          held.get(new DeviceKey(process, Tuple.Key.of("rule", Map.of("name", gone.rule()))));
       underived(
-          "app",
+          process,
           gone.rule(),
           place.device(),
           gone.tuple(),
@@ -115,9 +139,9 @@ final class RuleApp implements Listener<RecordId> {
 
   private RecordId say(RecordId deploy, String relation, String key, String name, String text) {
     return derived(
-        "app",
+        process,
         "declare",
-        "app",
+        process,
         Tuple.of(relation, Map.of(key, name), Map.of("text", text)),
         List.of(deploy));
   }
@@ -134,6 +158,7 @@ final class RuleApp implements Listener<RecordId> {
 
   private RecordId take(Tuple line, RecordId id) {
     lines.put(line.key(), new Held(line, "", id));
+    others.forEach(other -> other.take(line, id));
     engine.insert("config", line, id);
     engine.commit();
     settle();
@@ -141,7 +166,11 @@ final class RuleApp implements Listener<RecordId> {
   }
 
   RecordId remove(double at, Tuple line) {
-    RecordId id = write(at, Op.DELETE, line);
+    return drop(line, write(at, Op.DELETE, line));
+  }
+
+  private RecordId drop(Tuple line, RecordId id) {
+    others.forEach(other -> other.drop(line, id));
     lines.remove(line.key());
     engine.delete("config", line, id);
     engine.commit();
@@ -162,7 +191,7 @@ final class RuleApp implements Listener<RecordId> {
 
   private void settle() {
     if (makesStatements) {
-      fabric.settle("tor-0", "tor-2", "agg-0-0", "agg-0-1");
+      fabric.settle("tor-0", "tor-2", "agg-0-0", "agg-0-1", "spine-0-0");
     }
   }
 

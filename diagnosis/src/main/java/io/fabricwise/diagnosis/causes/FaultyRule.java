@@ -4,14 +4,11 @@ import io.fabricwise.diagnosis.control.App;
 import io.fabricwise.diagnosis.control.Change;
 import io.fabricwise.diagnosis.control.ControlHistory;
 import io.fabricwise.diagnosis.control.Rulebook;
-import io.fabricwise.diagnosis.replay.Counterfactual;
 import io.fabricwise.rules.lang.RuleException;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -31,7 +28,6 @@ final class FaultyRule {
   private final ControlHistory past;
   private final Trials trials;
   private final List<Trial> proofs;
-  private final Map<Set<Change>, Boolean> delivered = new HashMap<>();
 
   FaultyRule(ControlHistory past, Trials trials, List<Trial> proofs) {
     this.past = past;
@@ -113,17 +109,8 @@ final class FaultyRule {
     Set<Change> undone = new LinkedHashSet<>(proof.get().world().undone());
     undone.remove(deploy);
     rules.forEach(rule -> undone.add(new Change.RuleText(deploy, rule.name())));
-    return delivered.computeIfAbsent(undone, this::delivers);
-  }
-
-  private boolean delivers(Set<Change> undone) {
-    Counterfactual world = new Counterfactual(past, undone);
-    Trial root = trials.root();
     try {
-      return !past.reads()
-              .complete(() -> world.differences(root.world(), root.failingProbes()))
-              .isEmpty()
-          && trials.trace(world).delivered();
+      return trials.delivers(undone);
     } catch (RuleException _) {
       // An old text need not fit its new neighbours.
       return false;

@@ -79,6 +79,14 @@ public sealed interface Change {
     }
   }
 
+  /** An exception to the undoing of a deploy: this rule keeps the text that the deploy gave it. */
+  record KeptText(RuleText text) implements Change {
+    @Override
+    public StateRecord record() {
+      return text.record();
+    }
+  }
+
   /**
    * Stands for a record, and is undone by putting in other tuples: the working flow's equivalents
    * for a line's first value, or what was still on its way.

@@ -1,14 +1,10 @@
 package io.fabricwise.diagnosis.control;
 
-import static java.util.Collections.disjoint;
+import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.Multisets;
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Sets;
-import io.fabricwise.model.Relations;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -16,171 +12,212 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * How the deploys that changed rules build on each other. Taking one out from under those that
- * build on it leaves a program that never was, with faults and cures of its own. Safe to share.
- */
+/** What the deploys did to the rules, and which rule carries on which. Safe to share. */
 public final class Releases {
+  private final List<Rulebook.Named> rules;
+  private final Map<Change.Deploy, Integer> order = new HashMap<>();
+  private final ListMultimap<Rulebook.Named, RuleEdit> byRule = ArrayListMultimap.create();
+  private final Map<Rulebook.Named, RuleForm> firstForms = new HashMap<>();
+
   /** Oldest first. */
-  private final List<Release> all;
+  private final List<RuleEdit> edits;
 
-  private final Map<Change, List<Change.Deploy>> builtOn = new ConcurrentHashMap<>();
+  /** The rules with which apps began. They are undone only as the heirs of other apps' rules. */
+  private final List<RuleEdit> firstTexts = new ArrayList<>();
 
-  /** The rules that one deploy changed, as they were on one side of it. */
-  private static final class Side {
-    final Multiset<String> heads = HashMultiset.create();
-    final SetMultimap<String, String> headsByPremise = HashMultimap.create();
-    final Set<String> bodies = new HashSet<>();
+  private final ListMultimap<RuleEdit, RuleEdit> successors = ArrayListMultimap.create();
+  private final List<Rewrite> moves = new ArrayList<>();
+  private final List<Rewrite> possibleMoves = new ArrayList<>();
+  private final Map<Set<Handover>, EditGraph> graphs = new ConcurrentHashMap<>();
 
-    void add(@Nullable DeclaredRule rule) {
-      if (rule == null) {
-        return;
-      }
-      String head = rule.head().name();
-      heads.add(head);
-      bodies.add(head + rule.body());
-      rule.compiled().atoms().forEach(atom -> headsByPremise.put(atom.declaration().name(), head));
-      if (head.equals(Relations.ROUTE) || head.equals(Relations.FLOW)) {
-        // The switch joins these, by the group's name.
-        headsByPremise.put(Relations.MEMBER, head);
-      }
+  /** An edit that made one rule do the work of another, which was then removed. */
+  public record Handover(Change.RuleText removal, Change.RuleText taker, boolean isNewRule) {
+    private Handover(Rewrite move) {
+      this(move.from().text(), move.to().text(), move.to().adds());
     }
   }
 
-  private record Release(Change.Deploy deploy, Set<Rulebook.Named> rules, Side before, Side after) {
-    boolean isOfSameApp(Release other) {
-      return deploy.app().equals(other.deploy.app());
-    }
-
-    /** The relations that it leaves with fewer rules. */
-    Set<String> thinned() {
-      return Multisets.difference(before.heads, after.heads).elementSet();
-    }
-
-    boolean startsOrStopsReading(String relation) {
-      return !before.headsByPremise.get(relation).equals(after.headsByPremise.get(relation));
-    }
-
-    /** Whether a rule of this one may do the work of a rule that the other removed. */
-    boolean takesOverFrom(Release other) {
-      return isOfSameApp(other)
-          ? !disjoint(after.heads, other.thinned())
-          : !disjoint(
-              Sets.difference(after.bodies, before.bodies),
-              Sets.difference(other.before.bodies, other.after.bodies));
-    }
-
-    boolean buildsOn(Release earlier) {
-      return follows(earlier)
-          && (!disjoint(rules, earlier.rules)
-              || earlier.after.heads.stream().anyMatch(this::startsOrStopsReading)
-              || after.heads.stream().anyMatch(earlier::startsOrStopsReading)
-              || !disjoint(thinned(), earlier.before.headsByPremise.keySet()));
-    }
-
-    boolean editsAPremiseOf(Release earlier) {
-      return follows(earlier) && !disjoint(before.heads, earlier.before.headsByPremise.keySet());
-    }
-
-    boolean follows(Release earlier) {
-      return isOfSameApp(earlier) && Change.ORDER.compare(earlier.deploy, deploy) < 0;
-    }
-  }
-
-  Releases(Collection<Rulebook.Named> rules) {
-    Map<Change.Deploy, Release> byDeploy = new HashMap<>();
-    for (Rulebook.Named rule : rules) {
-      DeclaredRule before = null;
-      for (App.Text text : rule.texts()) {
-        if (text.deploy() != null) {
-          Release release =
-              byDeploy.computeIfAbsent(
-                  text.deploy(), it -> new Release(it, new HashSet<>(), new Side(), new Side()));
-          release.rules().add(rule);
-          release.before().add(before);
-          release.after().add(text.rule());
-        }
-        before = text.rule();
-      }
-    }
-    all =
-        byDeploy.values().stream()
-            .sorted(Comparator.comparing(Release::deploy, Change.ORDER))
+  Releases(List<Rulebook.Named> rules) {
+    this.rules = rules;
+    rules.stream()
+        .map(Rulebook.Named::app)
+        .distinct()
+        .flatMap(app -> app.deploys().stream())
+        .sorted(Change.ORDER)
+        .forEach(deploy -> order.putIfAbsent(deploy, order.size()));
+    rules.forEach(this::addEdits);
+    edits =
+        rules.stream()
+            .flatMap(rule -> byRule.get(rule).stream())
+            .distinct()
+            .sorted(Comparator.comparingInt(RuleEdit::release))
             .toList();
+    Stream.concat(edits.stream().filter(RuleEdit::adds), firstTexts.stream())
+        .forEach(this::findOriginals);
+    List<RuleEdit> removals = new ArrayList<>(edits.stream().filter(RuleEdit::removes).toList());
+    removals.forEach(this::findCopies);
+    Set<RuleEdit> copied = ends(moves);
+    removals.removeAll(copied);
+    removals.forEach(removal -> possibleMoves.addAll(takers(removal, copied)));
   }
 
-  /**
-   * The later deploys that an undo of this change has to take with it. None if they changed only
-   * its own rules, whose later texts go anyway.
-   */
-  public List<Change.Deploy> builtOn(Change change) {
-    return change instanceof Change.Deploy
-        ? builtOn.computeIfAbsent(change, this::dependants)
-        : List.of();
-  }
-
-  private List<Change.Deploy> dependants(Change change) {
-    List<Release> left = new ArrayList<>(from(change));
-    if (left.isEmpty()) {
-      return List.of();
+  private void addEdits(Rulebook.Named rule) {
+    RuleForm before = null;
+    for (App.Text text : rule.texts()) {
+      RuleForm after = RuleForm.of(text.rule());
+      if (text.deploy() != null) {
+        byRule.put(rule, edit(text.deploy(), rule, before, after));
+      } else if (after != null) {
+        firstForms.put(rule, after);
+        if (rule.origin() != null) {
+          firstTexts.add(edit(rule.origin(), rule, null, after));
+        }
+      }
+      before = after;
     }
-    Release first = left.removeFirst();
-    List<Release> gone = new ArrayList<>(List.of(first));
-    for (int i = 0; i < gone.size(); i++) {
-      Release undone = gone.get(i);
-      // An edit above the suspect may be a second bug. Above one that was only taken along, it may
-      // finish what that one began.
-      boolean takenAlong = i > 0;
-      List<Release> next =
-          left.stream()
-              .filter(
-                  each ->
-                      each.buildsOn(undone)
-                          || each.takesOverFrom(undone)
-                          || undone.takesOverFrom(each)
-                          || (takenAlong && each.editsAPremiseOf(undone)))
-              .toList();
-      gone.addAll(next);
-      left.removeAll(Set.copyOf(next));
-    }
-    return gone.stream().allMatch(each -> first.rules().containsAll(each.rules()))
-        ? List.of()
-        : gone.stream().skip(1).map(Release::deploy).sorted(Change.ORDER).toList();
+    List<RuleEdit> history = byRule.get(rule);
+    Streams.forEachPair(history.stream(), history.stream().skip(1), successors::put);
   }
 
-  /** The earlier deploys whose work a change may carry on, as under another rule's name. */
-  public List<Change.Deploy> beneath(Change change) {
-    return change instanceof Change.Deploy deploy
-        ? all.stream().map(Release::deploy).filter(each -> builtOn(each).contains(deploy)).toList()
-        : List.of();
+  private RuleEdit edit(
+      Change.Deploy deploy,
+      Rulebook.Named rule,
+      @Nullable RuleForm before,
+      @Nullable RuleForm after) {
+    var text = new Change.RuleText(deploy, rule.name());
+    return new RuleEdit(text, requireNonNull(order.get(deploy)), rule, before, after);
   }
 
-  /** The deploys that have moved a change's rules to other apps, out of its own app's reach. */
-  public List<Change.Deploy> heirs(Change change) {
-    List<Change.Deploy> along = builtOn(change);
-    List<Release> gone = all.stream().filter(each -> along.contains(each.deploy())).toList();
-    return gone.stream()
-        .filter(each -> !each.isOfSameApp(from(change).getFirst()))
+  private void findOriginals(RuleEdit added) {
+    edits.stream()
+        .takeWhile(edit -> edit.release() <= added.release())
+        .filter(edit -> Objects.equals(edit.after(), added.after()))
         .filter(
-            each -> gone.stream().anyMatch(it -> !each.isOfSameApp(it) && each.takesOverFrom(it)))
-        .map(Release::deploy)
+            edit ->
+                nextEdit(edit.rule(), edit.release()).stream()
+                    .allMatch(next -> next.release() >= added.release()))
+        .forEach(original -> successors.put(original, added));
+  }
+
+  /** The rules under whose names a removed rule's text goes on. */
+  private void findCopies(RuleEdit removal) {
+    RuleForm gone = requireNonNull(removal.before());
+    int born =
+        byRule.get(removal.rule()).stream()
+            .filter(edit -> edit.adds() && edit.release() < removal.release())
+            .mapToInt(RuleEdit::release)
+            .max()
+            .orElse(-1);
+    Stream.concat(edits.stream(), firstTexts.stream().filter(it -> !it.isOfSameApp(removal)))
+        .filter(added -> added.adds() && added.release() > born && isCopy(added, removal))
+        .forEach(added -> moves.add(new Rewrite(removal, added, gone, gone)));
+  }
+
+  /** Two apps are not deployed at once, and each may put the entries in a place of its own. */
+  private boolean isCopy(RuleEdit added, RuleEdit removal) {
+    RuleForm gone = requireNonNull(removal.before());
+    boolean sameApp = added.isOfSameApp(removal);
+    return (!sameApp || added.release() <= removal.release())
+        && Stream.of(removal.release() - 1, removal.release())
+            .map(release -> formAfter(Math.max(added.release(), release), added.rule()))
+            .anyMatch(heir -> heir != null && (sameApp ? heir.equals(gone) : heir.actsLike(gone)));
+  }
+
+  private List<Rewrite> takers(RuleEdit removal, Set<RuleEdit> copied) {
+    RuleForm gone = requireNonNull(removal.before());
+    return edits.stream()
+        .filter(edit -> edit.isOfSameApp(removal) && edit.release() <= removal.release())
+        .filter(edit -> edit.after() != null && edit.after().mayDoTheWorkOf(gone))
+        .filter(edit -> !Objects.equals(edit.before(), edit.after()) && !copied.contains(edit))
+        .filter(edit -> !edit.text().rule().equals(removal.text().rule()))
+        .filter(edit -> goesOn(edit, removal.release()))
+        .map(edit -> new Rewrite(removal, edit))
         .toList();
+  }
+
+  /** Whether an edited rule is still there after a release, under any name. */
+  private boolean goesOn(RuleEdit edit, int release) {
+    return formAfter(release, edit.rule()) != null
+        || moves.stream()
+            .filter(move -> move.from().rule().equals(edit.rule()))
+            .anyMatch(move -> move.to().release() > edit.release() && goesOn(move.to(), release));
+  }
+
+  private @Nullable RuleForm formAfter(int release, Rulebook.Named rule) {
+    RuleForm form = firstForms.get(rule);
+    for (RuleEdit edit : byRule.get(rule)) {
+      form = edit.release() <= release ? edit.after() : form;
+    }
+    return form;
+  }
+
+  /** Whether any rule reads a relation, once a release is out. */
+  boolean isRead(String relation, int release) {
+    return rules.stream()
+        .map(rule -> formAfter(release, rule))
+        .anyMatch(form -> form != null && form.premises().contains(relation));
+  }
+
+  private static Set<RuleEdit> ends(List<Rewrite> rewrites) {
+    Set<RuleEdit> ends = new HashSet<>();
+    rewrites.forEach(each -> ends.addAll(List.of(each.from(), each.to())));
+    return ends;
+  }
+
+  /** The handovers that the texts allow and do not show, by removal and then by taker's age. */
+  public List<Handover> possibleHandovers() {
+    return possibleMoves.stream().map(Handover::new).toList();
+  }
+
+  /** How the edits rest on each other, if these of the possible handovers took place. */
+  public EditGraph given(Collection<Handover> handovers) {
+    return graphs.computeIfAbsent(Set.copyOf(handovers), this::graph);
+  }
+
+  private EditGraph graph(Set<Handover> handovers) {
+    List<Rewrite> rewrites = new ArrayList<>(moves);
+    possibleMoves.stream()
+        .filter(it -> handovers.contains(new Handover(it)))
+        .forEach(rewrites::add);
+    Set<RuleEdit> moved = ends(rewrites);
+    edits.stream()
+        .map(edit -> new Rewrite(edit, edit))
+        .filter(own -> own.replaces() || !moved.contains(own.to()))
+        .forEach(rewrites::add);
+    return new EditGraph(this, rewrites);
+  }
+
+  List<RuleEdit> edits() {
+    return edits;
+  }
+
+  /** The edits that start from the text which this one gave: its rule's next, and any copy. */
+  List<RuleEdit> successors(RuleEdit edit) {
+    return successors.get(edit);
+  }
+
+  Optional<RuleEdit> nextEdit(Rulebook.Named rule, int release) {
+    return byRule.get(rule).stream().filter(edit -> edit.release() > release).findFirst();
+  }
+
+  /** The earlier deploys whose work a rule's text may carry on from other rules. */
+  public List<Change.Deploy> beneath(Change.RuleText text) {
+    return given(possibleHandovers()).beneath(text);
   }
 
   /** Undoing these leaves the app with the whole version that a deploy brought. */
-  public List<Change> after(Change deploy) {
-    List<Release> since = from(deploy);
-    return since.stream()
-        .filter(each -> each.follows(since.getFirst()))
-        .<Change>map(Release::deploy)
+  public List<Change.RuleText> after(Change.Deploy deploy) {
+    int release = order.getOrDefault(deploy, Integer.MAX_VALUE);
+    return edits.stream()
+        .filter(edit -> edit.release() > release && edit.text().deploy().app().equals(deploy.app()))
+        .map(RuleEdit::text)
         .toList();
-  }
-
-  private List<Release> from(Change change) {
-    return all.stream().dropWhile(each -> !each.deploy().equals(change)).toList();
   }
 }

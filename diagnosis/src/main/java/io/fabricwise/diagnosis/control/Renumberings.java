@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * An entry's name and priority are in its key, so a deploy that changes them breaks its history.
  */
 final class Renumberings {
-  private static final Set<String> LABELS = Set.of("name", "priority");
+  static final Set<String> LABELS = Set.of("name", "priority");
 
   private Renumberings() {}
 

@@ -1,0 +1,127 @@
+package io.fabricwise.diagnosis.causes;
+
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
+import io.fabricwise.diagnosis.control.App;
+import io.fabricwise.diagnosis.control.Change;
+import io.fabricwise.diagnosis.control.ControlHistory;
+import io.fabricwise.diagnosis.control.DeviceKey;
+import io.fabricwise.diagnosis.control.EditGraph;
+import io.fabricwise.diagnosis.control.Query;
+import io.fabricwise.diagnosis.control.Releases;
+import io.fabricwise.diagnosis.control.Releases.Handover;
+import io.fabricwise.diagnosis.replay.Counterfactual;
+import io.fabricwise.diagnosis.trace.Probe;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.Value;
+import io.fabricwise.rules.lang.Expr;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds which rule took over a removed rule's work, where the texts differ too much to tell: the
+ * one that gives the lost packets the entries which the removed one would have given them.
+ */
+final class Handovers {
+  private final ControlHistory past;
+  private final Map<Set<Change>, Counterfactual> worlds = new HashMap<>();
+  private final Table<Set<Probe>, Handover, Boolean> seen = HashBasedTable.create();
+
+  /** What becomes of some packets on a switch. */
+  private record Effect(String device, Tuple.Key match, @Nullable Object action) {}
+
+  Handovers(ControlHistory past) {
+    this.past = past;
+  }
+
+  /** The steps of a change, as far as some looks into tables show. */
+  List<EditGraph.Step> steps(Change change, Set<Probe> looks) {
+    if (past.rulebook().changedBy(change).isEmpty()) {
+      return List.of();
+    }
+    Releases releases = past.rulebook().releases();
+    List<Handover> since =
+        releases.possibleHandovers().stream()
+            .filter(each -> each.removal().time() >= change.time())
+            .toList();
+    Map<Handover, Boolean> known = seen.row(looks);
+    past.reads()
+        .<Handover>completeEach(
+            since.stream().filter(each -> !known.containsKey(each)).toList(),
+            each -> known.put(each, tookPlace(each, looks)));
+    // Undoing a rule's earlier edits undoes the one that took over, too.
+    Map<List<Object>, Handover> latest = new HashMap<>();
+    since.stream()
+        .filter(each -> known.getOrDefault(each, false))
+        .forEach(each -> latest.put(List.of(each.removal(), each.taker().rule()), each));
+    return releases.given(latest.values()).steps(change);
+  }
+
+  void forget() {
+    worlds.clear();
+    seen.clear();
+  }
+
+  private boolean tookPlace(Handover handover, Set<Probe> looks) {
+    List<Change> undone =
+        new ArrayList<>(past.rulebook().releases().after(handover.removal().deploy()));
+    Counterfactual withNew = world(undone);
+    undone.addAll(handover.isNewRule() ? List.of(handover.taker()) : step(handover.taker()).own());
+    undone.addAll(step(handover.taker()).along());
+    Counterfactual withNeither = world(undone);
+    undone.addAll(step(handover.removal()).own());
+    undone.addAll(step(handover.removal()).along());
+    Counterfactual withOld = world(undone);
+
+    boolean byName = passesNamesOn(handover.taker()) && passesNamesOn(handover.removal());
+    Set<Effect> ofNew = effects(withNew, withNeither, looks, byName);
+    Set<Effect> ofOld = effects(withOld, withNeither, looks, byName);
+    return !Collections.disjoint(ofNew, ofOld) || (handover.isNewRule() && ofNew.equals(ofOld));
+  }
+
+  private EditGraph.Step step(Change.RuleText edit) {
+    return past.rulebook().releases().given(List.of()).stepOf(edit);
+  }
+
+  private Counterfactual world(List<Change> undone) {
+    return worlds.computeIfAbsent(new LinkedHashSet<>(undone), it -> new Counterfactual(past, it));
+  }
+
+  /** Whether a rule's entries bear the names of its inputs, and not one that the rule makes up. */
+  private boolean passesNamesOn(Change.RuleText edit) {
+    return past.rulebook().changedBy(edit).stream()
+        .flatMap(rule -> rule.texts().stream())
+        .map(App.Text::rule)
+        .filter(Objects::nonNull)
+        .allMatch(rule -> rule.term("name") instanceof Expr.Variable);
+  }
+
+  private Set<Effect> effects(
+      Counterfactual with, Counterfactual without, Set<Probe> looks, boolean byName) {
+    Set<Effect> effects = new HashSet<>();
+    past.reads()
+        .<Probe>each(
+            looks,
+            look -> {
+              for (DeviceKey place : with.differences(without, List.of(look))) {
+                Map<String, Value> match = new HashMap<>(place.key().fields());
+                match.keySet().removeAll(byName ? Set.of("priority") : Set.of("priority", "name"));
+                Tuple entry = with.tupleAt(place, Query.of(look));
+                effects.add(
+                    new Effect(
+                        place.device(),
+                        Tuple.Key.of(place.key().relation(), match),
+                        entry == null ? null : entry.find("action")));
+              }
+            });
+    return effects;
+  }
+}

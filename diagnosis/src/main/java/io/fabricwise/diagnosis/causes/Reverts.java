@@ -1,0 +1,103 @@
+package io.fabricwise.diagnosis.causes;
+
+import com.google.common.collect.Sets;
+import io.fabricwise.diagnosis.control.Change;
+import io.fabricwise.diagnosis.control.EditGraph.Step;
+import io.fabricwise.diagnosis.control.Rulebook;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Settles the conflicts of undoing deploys. A step of a deploy is in conflict if later edits rest
+ * on it. It can go together with them, or stay together with them, and its deploy must get neither
+ * credit nor blame for what undoing those does.
+ */
+final class Reverts {
+  private static final int MAX_CHOICES = 16;
+
+  private final List<Trial.Undo> undos;
+  private final Predicate<List<Change>> delivers;
+
+  /**
+   * @param delivers whether undoing some changes ends the loss
+   */
+  Reverts(List<Trial.Undo> undos, Predicate<List<Change>> delivers) {
+    this.undos = undos;
+    this.delivers = delivers;
+  }
+
+  /** For undos that end the loss. A step stays if it is enough to undo what rests on it. */
+  List<Trial.Undo> keepingSoundSteps() {
+    Set<Step> kept = new HashSet<>();
+    for (Step step : steps()) {
+      List<Change> rest = Trial.changes(keeping(Sets.union(kept, Set.of(step))));
+      if (step.beyond().isEmpty()
+          || !delivers.test(Stream.concat(rest.stream(), step.beyond().stream()).toList())) {
+        continue;
+      } else if (!delivers.test(rest)) {
+        // A later edit is at fault, and its undoing may have made the other steps look sound.
+        List<Trial.Undo> others = keeping(Set.of(step));
+        return delivers.test(Trial.changes(others))
+            ? new Reverts(others, delivers).keepingSoundSteps()
+            : others;
+      }
+      kept.add(step);
+    }
+    return keeping(kept);
+  }
+
+  /**
+   * For undos that do not. Steps stay if the pair needs what rests on them, and undoing the others
+   * of their deploy ends the loss.
+   */
+  List<Trial.Undo> keepingNeededSteps(Rulebook rulebook) {
+    Set<Step> open = new LinkedHashSet<>();
+    undos.stream()
+        .filter(undo -> undo.steps().size() > 1)
+        .flatMap(undo -> undo.steps().stream())
+        .filter(step -> !step.along().isEmpty() || mayHaveTakenOver(step, rulebook))
+        .forEach(open::add);
+    // A needed step is one among sound ones, so most may as well stay.
+    return IntStream.iterate(open.size(), size -> size > 0, size -> size - 1)
+        .boxed()
+        .flatMap(size -> Sets.combinations(open, size).stream())
+        .limit(MAX_CHOICES + (long) open.size())
+        .filter(kept -> undos.stream().noneMatch(undo -> undoesNothing(undo, kept)))
+        .map(this::keeping)
+        .filter(choice -> delivers.test(Trial.changes(choice)))
+        .map(choice -> new Reverts(choice, delivers).keepingSoundSteps())
+        .filter(choice -> delivers.test(Trial.changes(choice)))
+        .findFirst()
+        .orElse(undos);
+  }
+
+  private static boolean undoesNothing(Trial.Undo undo, Set<Step> kept) {
+    return !undo.steps().isEmpty() && kept.containsAll(undo.steps());
+  }
+
+  /** {@link Handovers} sees only the switches that the lost packets reach. */
+  private static boolean mayHaveTakenOver(Step step, Rulebook rulebook) {
+    return rulebook.releases().possibleHandovers().stream()
+        .anyMatch(handover -> step.own().contains(handover.taker()));
+  }
+
+  /** Those that are undone, oldest first: undoing an older one hides what a later one does. */
+  private List<Step> steps() {
+    return undos.stream()
+        .sorted(Comparator.comparing(Trial.Undo::change, Change.ORDER))
+        .flatMap(undo -> undo.reverted().stream())
+        .toList();
+  }
+
+  private List<Trial.Undo> keeping(Set<Step> more) {
+    return undos.stream()
+        .map(undo -> undo.keeping(step -> more.contains(step) || undo.kept().contains(step)))
+        .toList();
+  }
+}

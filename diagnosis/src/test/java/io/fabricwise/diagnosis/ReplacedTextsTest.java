@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis;
 
+import static io.fabricwise.model.answer.CauseRelation.JOINT;
 import static io.fabricwise.model.answer.CauseRelation.SINGLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +23,16 @@ class ReplacedTextsTest extends CauseCase {
   private static final String LOWER = "10.0.2.0/25";
   private static final String UPPER = "10.0.2.128/25";
   private static final List<String> TEXTS = List.of(RACK, LOWER, RACK);
+  private static final String DRAINING =
+      """
+      relation spine(name: text | state: text, ticket: text).
+      relation site(name: text).
+      relation shut(name: text).
+      output member(group: text, next: text).
+      sink: route(@"tor-0", "main", 10.0.2.0/24, "a", "discard", "") :- site(@"config", _).
+      up: route(@"tor-0", "pinned", 10.0.2.0/24, "a", "group", "g") :- site(@"config", _).
+      spread: member(@"tor-0", "g", S) :- spine(@"config", S, "active", _), not shut(@"config", S).
+      """;
 
   private final Map<Integer, Tuple> lines = new HashMap<>();
   private final Map<Integer, Tuple> entries = new HashMap<>();
@@ -55,6 +66,44 @@ class ReplacedTextsTest extends CauseCase {
     RecordId deny = write(80, 8, "deny", UPPER, 0);
 
     assertThat(whySince(70).causes()).extracting(RootCause::vertex).containsExactly(narrowed, deny);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void soIsADrainWhoseTicketHasBeenEdited(int edits) {
+    RuleApp app = new RuleApp(fabric, DRAINING);
+    app.put(0, spine("agg-0-0", "active", ""));
+    app.put(0, spine("agg-0-1", "active", ""));
+    app.describe(line("site", "s"));
+    RecordId drain = app.put(10, spine("agg-0-1", "drained", "T-0"));
+    for (int edit = 1; edit <= edits; edit++) {
+      app.put(10 + edit, spine("agg-0-1", "drained", "T-" + edit));
+    }
+    RecordId last = app.put(50, line("shut", "agg-0-0"));
+
+    assertConfirmed(why(), JOINT, drain, last);
+  }
+
+  @Test
+  void thatHoldsWithoutRulesToo() {
+    writeSpine(0, "active", "");
+    RecordId drain = writeSpine(10, "drained", "T-0");
+    fabric.underive("tor-0", TinyFabric.member(2, "agg-0-1"), drain);
+    writeSpine(20, "drained", "T-1");
+    RecordId last = fabric.at(50).addLine(51);
+    fabric.underive("tor-0", TinyFabric.member(2, "agg-0-0"), last);
+
+    assertComplete(why(), JOINT, drain, last);
+  }
+
+  private RecordId writeSpine(double at, String state, String ticket) {
+    Tuple text = spine("agg-0-1", state, ticket);
+    Source source = new Source.Line("net.conf", 50, "r" + at, "ops", text.toString());
+    return fabric.at(at).add("config", Op.INSERT, text, source);
+  }
+
+  private static Tuple spine(String name, String state, String ticket) {
+    return Tuple.of("spine", Map.of("name", name), Map.of("state", state, "ticket", ticket));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.causes;
 
+import io.fabricwise.diagnosis.control.BaseChanges;
 import io.fabricwise.diagnosis.control.Change;
 import io.fabricwise.diagnosis.control.DeviceKey;
 import io.fabricwise.diagnosis.trace.Branch;
@@ -51,14 +52,10 @@ final class IdleEdits {
   }
 
   private static boolean isEarlierText(Trial.Undo one, Trial.Undo edit) {
-    return writesALine(one.change())
+    return BaseChanges.writesALine(one.change().record())
         && edit.change().record().source() instanceof Source.Line
         && DeviceKey.of(one.change().record()).equals(DeviceKey.of(edit.change().record()))
         && Change.ORDER.compare(one.change(), edit.change()) < 0;
-  }
-
-  private static boolean writesALine(Change change) {
-    return change.record().source() instanceof Source.Line && change.record().op().adds();
   }
 
   private static boolean loseAlike(Trace one, Trace other) {

@@ -1,12 +1,16 @@
 package io.fabricwise.diagnosis.causes;
 
+import io.fabricwise.diagnosis.control.Change;
 import io.fabricwise.diagnosis.control.ControlHistory;
 import io.fabricwise.diagnosis.control.Fact;
+import io.fabricwise.diagnosis.replay.Counterfactual;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,14 +27,12 @@ final class ReplacedTexts {
     }
     List<Trial> standing =
         past.reads()
-            .complete(
-                () ->
-                    past.reads()
-                        .filter(enough, it -> !isGone(it.last().change().record(), past, onset)));
+            .complete(() -> past.reads().filter(enough, it -> !isGone(it.last(), past, onset)));
     return standing.isEmpty() ? enough : standing;
   }
 
-  private static boolean isGone(StateRecord edit, ControlHistory past, LossOnset onset) {
+  private static boolean isGone(Trial.Undo undo, ControlHistory past, LossOnset onset) {
+    StateRecord edit = undo.change().record();
     if (!(edit.source() instanceof Source.Line)) {
       return false;
     }
@@ -38,19 +40,30 @@ final class ReplacedTexts {
     if (before == null) {
       return false;
     }
-    StateRecord present =
-        past.restatements(past.reads().versions(edit, past.time()).getLast()).getFirst();
-    return !keeps(Fact.heldAfter(present), Fact.heldAfter(before), Fact.heldAfter(edit))
-        && present.time() < onset.time();
+    List<StateRecord> versions = past.reads().versions(edit, past.time());
+    StateRecord present = past.restatements(versions.getLast()).getFirst();
+    Set<Boolean> kept = kept(Fact.heldAfter(present), Fact.heldAfter(before), Fact.heldAfter(edit));
+    return present.time() < onset.time()
+        && kept.contains(false)
+        && (!kept.contains(true)
+            || matter(versions.subList(versions.indexOf(edit) + 1, versions.size()), undo, past));
   }
 
-  /** Whether a line still has all that an edit of it changed. */
-  private static boolean keeps(@Nullable Tuple now, @Nullable Tuple from, @Nullable Tuple to) {
+  /** For each thing that an edit changed, whether the line still has it. */
+  private static Set<Boolean> kept(@Nullable Tuple now, @Nullable Tuple from, @Nullable Tuple to) {
     if (now == null || from == null || to == null) {
-      return (now == null) == (to == null);
+      return Set.of((now == null) == (to == null));
     }
     return to.shape().valueNames().stream()
         .filter(field -> !Objects.equals(from.find(field), to.find(field)))
-        .allMatch(field -> Objects.equals(now.find(field), to.find(field)));
+        .map(field -> Objects.equals(now.find(field), to.find(field)))
+        .collect(Collectors.toSet());
+  }
+
+  /** Whether a line's later texts have changed any entry that the lost packets meet. */
+  private static boolean matter(List<StateRecord> later, Trial.Undo undo, ControlHistory past) {
+    return !new Counterfactual(past, List.of(new Change.Edit(later)))
+        .differences(new Counterfactual(past, List.of()), Trial.probes(undo.branch().hops()))
+        .isEmpty();
   }
 }

@@ -6,7 +6,7 @@
 
 **Cause.** An undo put back only the deploy's own rules. That ran 1.2's reader without 1.1's helper, a program that never was.
 
-**Fix.** `Releases` says which later deploys build on one, and the undo takes them along. `WholeVersions` then checks each blamed deploy against the versions that really ran. [The decision](../decisions/undoing-a-deploy.md) has the options.
+**Fix.** `Releases` says which later deploys build on one, and the undo takes them along. `WholeVersions` then checks each blamed deploy against the versions that really ran. [The decision](../decisions/undoing-a-deploy.md) has the options, and how [W1000](W1000-undoing-a-deploy-takes-too-much-along.md) changed it.
 
 **Test.** `LaterVersionsTest.aHelperThatALaterVersionReadsIsNoCause` and `whatOnlyAMixOfVersionsBearsOutIsNotConfirmed`. `HarmlessDeploysTest` failed on 39 of 60 seeds, and now passes 1,000.
 

@@ -10,4 +10,4 @@
 
 **Test.** `LaterVersionsTest.renamingABuggyRuleDoesNotClearItsVersion`, `HarmlessDeploysTest`.
 
-**Cost.** None. A rule that moves into a new app's first version is not followed, since a first text is never undone.
+**Cost.** None. A rule that moves into a new app's first version was not followed until [W961](W961-rule-moves-into-a-new-app.md).

@@ -10,6 +10,8 @@
 
 **Test.** `ReplacedTextsTest.soIsADrainWhoseTicketHasBeenEdited` and `thatHoldsWithoutRulesToo`.
 
+A test in `HiddenReasonsTest` had pinned the same mistake: a faulty line and an edit of its note were "each enough alone". It now expects the line alone, and checks that undoing it ends the loss.
+
 **Cost.** One look at the path's entries for each idle edit, up to 100 a line.
 
 **Not taken.** Keeping every edit of which one field stands brings W640 back: its overwritten deny had also widened the prefix.

@@ -115,7 +115,7 @@ class HiddenReasonsTest extends CauseCase {
   }
 
   @Test
-  void aFaultyLineThatIsEditedAndStillMisroutesIsNamedWithItsEdit() {
+  void anEditOfAMisroutingLinesNoteIsNoCause() {
     RuleApp app =
         new RuleApp(
             fabric,
@@ -124,9 +124,12 @@ class HiddenReasonsTest extends CauseCase {
             pin: route(@"tor-0", "pinned", 10.0.2.0/24, "r", "local", "") :- pin(@"config", _, _).
             """);
     RecordId first = app.put(10, Tuple.of("pin", Map.of("name", "p"), Map.of("note", 1)));
-    RecordId edit = app.put(20, Tuple.of("pin", Map.of("name", "p"), Map.of("note", 2)));
+    Tuple edited = Tuple.of("pin", Map.of("name", "p"), Map.of("note", 2));
+    app.put(20, edited);
 
-    assertConfirmed(why(), EACH_SUFFICIENT, first, edit);
+    assertConfirmed(why(), SINGLE, first);
+    app.remove(120, edited);
+    assertTheLossHasEnded();
   }
 
   private void moveTheRackHome(double at, RecordId... inputs) {

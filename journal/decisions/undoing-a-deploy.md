@@ -37,7 +37,8 @@ The texts may still hide a link. If the whole versions before and after the depl
 | Heads with other constants never hand over; an earlier deploy yields only if it takes the later one's *fault* along | 14 of 400 |
 | A copy made in the same deploy counts. One spine had lacked its statements in the test, which left answers `in_flight` | 9 of 1,500 |
 | No guess that a rule which came as another went replaces it | 1 of 1,500 |
-| A new rule's entries are judged without the rest of its step | 0 of 1,500 |
+| A new rule's entries are judged without the rest of its step | 0 of 1,500. Of 1,000 unused seeds, 2, and 1 incomplete |
+| A rule that came as another went replaces it, if it gives these packets nothing | 0 of those three |
 
 ## Wrong guesses
 

@@ -84,7 +84,11 @@ final class Handovers {
     boolean byName = passesNamesOn(handover.taker()) && passesNamesOn(handover.removal());
     Set<Effect> ofNew = effects(withNew, withNeither, looks, byName);
     Set<Effect> ofOld = effects(withOld, withNeither, looks, byName);
-    return !Collections.disjoint(ofNew, ofOld) || (handover.isNewRule() && ofNew.equals(ofOld));
+    // A rule may be renamed and spoiled at once.
+    boolean leavesOut =
+        ofNew.isEmpty() && handover.taker().deploy().equals(handover.removal().deploy());
+    return !Collections.disjoint(ofNew, ofOld)
+        || (handover.isNewRule() && (ofNew.equals(ofOld) || leavesOut));
   }
 
   private EditGraph.Step step(Change.RuleText edit) {

@@ -19,6 +19,7 @@ import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.answer.Verdict;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,20 @@ class CauseSearchTest extends CauseCase {
 
     assertComplete(why(), SINGLE, pin);
     assertThat(why().verdict()).isEqualTo(Verdict.CAUSE);
+  }
+
+  @Test
+  void aLineIsNamedThoughItsUndoLeavesSomePortsShut() {
+    Tuple ssh = deny(rack(2), 22);
+    Map<String, Object> above = new HashMap<>(ssh.keyFields());
+    above.put("priority", 900);
+    fabric.insert("tor-0", Tuple.of("acl", above, Map.of("action", "permit")), Source.INVENTORY);
+    RecordId line = fabric.at(10).addLine(50);
+    fabric.derive("tor-0", deny(rack(2), 0), line);
+    fabric.at(20).insert("tor-2", deny(rack(2), 23), Source.INVENTORY);
+    fabric.insert("tor-2", deny(rack(2), 25), Source.INVENTORY);
+
+    assertThat(why().causes()).extracting(RootCause::vertex).containsExactly(line);
   }
 
   @Test

@@ -124,7 +124,7 @@ final class WhatBeganIt {
             trials.run(later), trials.run(Stream.concat(later.stream(), line.stream()).toList()));
   }
 
-  private static boolean savesSomeHeaders(Trial parent, Trial child) {
+  static boolean savesSomeHeaders(Trial parent, Trial child) {
     return losesFewer(parent, child, _ -> true);
   }
 

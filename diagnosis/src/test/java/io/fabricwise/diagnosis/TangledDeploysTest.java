@@ -34,7 +34,7 @@ class TangledDeploysTest extends CauseCase {
 
   @ParameterizedTest
   @MethodSource("io.fabricwise.diagnosis.HarmlessDeploysTest#seeds")
-  @ValueSource(ints = {210_235, 210_330, 210_687})
+  @ValueSource(ints = {210_235, 210_330, 210_687, 220_038, 220_208, 220_545, 220_943})
   void everyBugIsNamedAndNothingElse(int seed) {
     random.setSeed(seed * 0x9E3779B97F4A7C15L);
     deploys.add(deploy(1));

@@ -1,5 +1,9 @@
 package io.fabricwise.diagnosis.causes;
 
+import java.util.Optional;
+import com.google.common.collect.Sets;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import io.fabricwise.diagnosis.control.App;
@@ -36,7 +40,13 @@ final class Handovers {
   private final Table<Set<Probe>, Handover, Boolean> seen = HashBasedTable.create();
 
   /** What becomes of some packets on a switch. */
-  private record Effect(String device, Tuple.Key match, @Nullable Object action) {}
+  private record Effect(String device, Tuple.Key match, @Nullable Object action) {
+    static Effect of(String device, Tuple entry, boolean byName) {
+      Map<String, Value> match = new HashMap<>(entry.keyFields());
+      match.keySet().removeAll(byName ? Set.of("priority") : Set.of("priority", "name"));
+      return new Effect(device, Tuple.Key.of(entry.relation(), match), entry.find("action"));
+    }
+  }
 
   Handovers(ControlHistory past) {
     this.past = past;
@@ -85,8 +95,7 @@ final class Handovers {
     Set<Effect> ofNew = effects(withNew, withNeither, looks, byName);
     Set<Effect> ofOld = effects(withOld, withNeither, looks, byName);
     // A rule may be renamed and spoiled at once.
-    boolean leavesOut =
-        ofNew.isEmpty() && handover.taker().deploy().equals(handover.removal().deploy());
+    boolean leavesOut = ofNew.isEmpty() && handover.isSwap();
     return !Collections.disjoint(ofNew, ofOld)
         || (handover.isNewRule() && (ofNew.equals(ofOld) || leavesOut));
   }
@@ -108,24 +117,21 @@ final class Handovers {
         .allMatch(rule -> rule.term("name") instanceof Expr.Variable);
   }
 
+  /** Those that only one of two worlds has. */
   private Set<Effect> effects(
       Counterfactual with, Counterfactual without, Set<Probe> looks, boolean byName) {
-    Set<Effect> effects = new HashSet<>();
+    SetMultimap<Counterfactual, Effect> effects = HashMultimap.create();
     past.reads()
         .<Probe>each(
             looks,
             look -> {
               for (DeviceKey place : with.differences(without, List.of(look))) {
-                Map<String, Value> match = new HashMap<>(place.key().fields());
-                match.keySet().removeAll(byName ? Set.of("priority") : Set.of("priority", "name"));
-                Tuple entry = with.tupleAt(place, Query.of(look));
-                effects.add(
-                    new Effect(
-                        place.device(),
-                        Tuple.Key.of(place.key().relation(), match),
-                        entry == null ? null : entry.find("action")));
+                for (Counterfactual world : List.of(with, without)) {
+                  Optional.ofNullable(world.tupleAt(place, Query.of(look)))
+                      .ifPresent(entry -> effects.put(world, Effect.of(place.device(), entry, byName)));
+                }
               }
             });
-    return effects;
+    return Sets.symmetricDifference(effects.get(with), effects.get(without));
   }
 }

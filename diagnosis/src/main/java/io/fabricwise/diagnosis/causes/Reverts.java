@@ -32,22 +32,20 @@ final class Reverts {
     this.delivers = delivers;
   }
 
-  /** For undos that end the loss. A step stays if it is enough to undo what rests on it. */
+  /** For undos that end the loss. A step in conflict stays unless its own undoing is needed. */
   List<Trial.Undo> keepingSoundSteps() {
     Set<Step> kept = new HashSet<>();
-    for (Step step : steps()) {
+    for (Step step : conflicts()) {
       List<Change> rest = Trial.changes(keeping(Sets.union(kept, Set.of(step))));
-      if (step.beyond().isEmpty()
-          || !delivers.test(Stream.concat(rest.stream(), step.beyond().stream()).toList())) {
-        continue;
-      } else if (!delivers.test(rest)) {
+      if (delivers.test(rest)) {
+        kept.add(step);
+      } else if (delivers.test(Stream.concat(rest.stream(), step.beyond().stream()).toList())) {
         // A later edit is at fault, and its undoing may have made the other steps look sound.
         List<Trial.Undo> others = keeping(Set.of(step));
         return delivers.test(Trial.changes(others))
             ? new Reverts(others, delivers).keepingSoundSteps()
             : others;
       }
-      kept.add(step);
     }
     return keeping(kept);
   }
@@ -87,11 +85,12 @@ final class Reverts {
         .anyMatch(handover -> step.own().contains(handover.taker()));
   }
 
-  /** Those that are undone, oldest first: undoing an older one hides what a later one does. */
-  private List<Step> steps() {
+  /** Oldest first: undoing an older one hides what a later one does. */
+  private List<Step> conflicts() {
     return undos.stream()
         .sorted(Comparator.comparing(Trial.Undo::change, Change.ORDER))
         .flatMap(undo -> undo.reverted().stream())
+        .filter(step -> !step.beyond().isEmpty())
         .toList();
   }
 

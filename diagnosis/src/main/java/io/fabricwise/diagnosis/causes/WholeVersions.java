@@ -42,7 +42,7 @@ final class WholeVersions {
     if (!undone.addAll(rulebook.releases().after(deploy)) || cause.steps().isEmpty()) {
       return true;
     }
-    undone.removeIf(Change.KeptText.class::isInstance);
+    undone.removeIf(each -> each instanceof Change.KeptText kept && kept.text().deploy().equals(deploy));
     Counterfactual before = new Counterfactual(past, undone);
     undone.remove(cause.change());
     Counterfactual after = new Counterfactual(past, undone);

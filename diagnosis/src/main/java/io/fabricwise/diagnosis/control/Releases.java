@@ -37,10 +37,15 @@ public final class Releases {
   private final List<Rewrite> possibleMoves = new ArrayList<>();
   private final Map<Set<Handover>, EditGraph> graphs = new ConcurrentHashMap<>();
 
-  /** An edit that made one rule do the work of another, which was then removed. */
-  public record Handover(Change.RuleText removal, Change.RuleText taker, boolean isNewRule) {
+  /**
+   * An edit that made one rule do the work of another, which was then removed.
+   *
+   * @param isSwap whether one deploy did both, and the two rules read the same relations
+   */
+  public record Handover(Change.RuleText removal, Change.RuleText taker, boolean isNewRule, boolean isSwap) {
     private Handover(Rewrite move) {
-      this(move.from().text(), move.to().text(), move.to().adds());
+      this(move.from().text(), move.to().text(), move.to().adds(),
+          move.from().release() == move.to().release() && requireNonNull(move.before()).premises().equals(requireNonNull(move.after()).premises()));
     }
   }
 

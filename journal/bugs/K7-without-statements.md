@@ -8,10 +8,10 @@
 
 **Fix.** Without statements, the entry's own versions tell: it shows the undone change, and not one made up to 5 s before. While writes are seen to be slow, the replay is repeated with what that one would have given the entry (`UndoResults.byAnOvertakenChange`). No record says when it would have come, so a disagreement is `in_flight`.
 
-71000052 left out a switch whose repair ended the loss. The fix for [K6's 93100091](W831-overlapping-faults.md) makes it `in_flight` too.
+71000052 left out a switch whose repair ended the loss. The fix for [K6's 93100091](W831-overlapping-faults.md) makes it `in_flight` once the loss is over. Three earlier moments stayed wrong. Now `InFlight` also doubts an answer if a late entry that matters waits for the repair of a failure which is not named.
 
 **Test.** `UnstatedMomentsTest`.
 
-**Cost.** Those answers are incomplete.
+**Cost.** Those answers are incomplete, and still lack a cause. On 30 seeds from 71000030 the first rule touched one answer of 1,200. The second was run on three of those seeds, and touched only the three wrong answers.
 
 **A wrong guess.** That such an entry is among the late ones. A route that a full table has refused never is.

@@ -7,9 +7,11 @@ import io.fabricwise.diagnosis.control.BatchedReads;
 import io.fabricwise.diagnosis.control.Change;
 import io.fabricwise.diagnosis.control.Conformance;
 import io.fabricwise.diagnosis.control.ControlHistory;
+import io.fabricwise.diagnosis.control.DeviceKey;
 import io.fabricwise.diagnosis.control.RecordedState;
 import io.fabricwise.diagnosis.control.Statements;
 import io.fabricwise.diagnosis.replay.Counterfactual;
+import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.history.Reason;
@@ -74,6 +76,10 @@ final class InFlight {
             boolean unexplained = causes.isEmpty();
             List<Conformance.Late> open =
                 unexplained ? all : suspects.isEmpty() ? List.of() : neverCame(all);
+            if (trials.matter(
+                reads.filter(all, late -> outlastsAnUnnamedFailure(late, causes)), step)) {
+              outstanding.undecided().add(new Missing(app.device(), Reason.IN_FLIGHT));
+            }
             if (!trials.matter(open, step)) {
               return;
             } else if (unexplained || open.stream().anyMatch(late -> answers(late, blamed))) {
@@ -114,6 +120,19 @@ final class InFlight {
   /** An app that makes no statements will never show an output to be overdue. */
   private boolean isUnstated(Conformance.Late late) {
     return Statements.on(past, late.rule().app().device(), late.place()).through() == 0;
+  }
+
+  /**
+   * An entry that waits for a link or switch to be back may have come sooner had that never failed.
+   * Without statements, no replay can tell.
+   */
+  private boolean outlastsAnUnnamedFailure(Conformance.Late late, Set<Change> causes) {
+    StateRecord repair = isUnstated(late) ? past.onItsWayTo(late.place()) : null;
+    return repair != null
+        && repair.source() instanceof Source.Event
+        && repair.op().removes()
+        && causes.stream()
+            .noneMatch(cause -> DeviceKey.of(cause.record()).equals(DeviceKey.of(repair)));
   }
 
   /** Then it is no repair. Had it come, there might have been no loss. */

@@ -11,9 +11,18 @@ import org.junit.jupiter.api.Timeout;
 class UnstatedMomentsTest {
   @Test
   void aSlowWithdrawalThatALaterOneOvertookMayStillCome() {
-    var moment = new Inspection(71_000_034, 7.2895, new Options(20, false, 1), GeneratorTest::why);
+    assertIsNotWrong(71_000_034, 7.2895);
+  }
 
-    assertThat(moment.answers()).hasSize(2);
-    assertThat(moment.held()).isTrue();
+  @Test
+  void aSwitchWhoseReturnIsOnItsWayIsNotCleared() {
+    assertIsNotWrong(71_000_052, 8.3665);
+  }
+
+  private static void assertIsNotWrong(long seed, double moment) {
+    var inspection = new Inspection(seed, moment, new Options(20, false, 1), GeneratorTest::why);
+
+    assertThat(inspection.answers()).hasSize(2);
+    assertThat(inspection.held()).isTrue();
   }
 }

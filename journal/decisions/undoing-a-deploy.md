@@ -38,10 +38,14 @@ The texts may still hide a link. If the whole versions before and after the depl
 | A copy made in the same deploy counts. One spine had lacked its statements in the test, which left answers `in_flight` | 9 of 1,500 |
 | No guess that a rule which came as another went replaces it | 1 of 1,500 |
 | A new rule's entries are judged without the rest of its step | 0 of 1,500. Of 1,000 unused seeds, 2, and 1 incomplete |
-| A rule that came as another went replaces it, if it gives these packets nothing | 0 of those three |
+| A rule that came as another went replaces it, if it gives these packets nothing | 0 of those three. Of 1,000 more, 4, and 18 incomplete by a slip in `WholeVersions` |
+| Only if both read the same relations; a renumbering is no effect; a step also stays if the cure does not need it | 0 of those 2,000. Of 1,000 more, 1 |
+
+That one is W1076, and is open. A buggy rule had a reworded copy, and one deploy replaced both by a third wording. The copy's entry hides the handover, so the buggy version is cleared. Letting a rule that goes in the same deploy take over broke another seed, and was taken back.
 
 ## Wrong guesses
 
+- That a rollback is a later edit like any other. While entries outlive it, its undo can seem to end the loss, which cleared the buggy version (93100040).
 - That a later deploy is at fault too whenever its undo makes the drop go. The packets may only die sooner, or a still later edit may be the fault.
 - That two deploys of which one takes some of the other along cannot both be causes. They may share only a renumbering.
 - That a rule which is added as another is removed is that one renamed. A deploy may as well do two unrelated things.

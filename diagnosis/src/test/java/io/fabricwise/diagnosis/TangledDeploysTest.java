@@ -13,9 +13,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Bugs, mends and steps of refactorings share their deploys. Other seeds: {@code -Dfirst=1000
@@ -60,6 +62,12 @@ class TangledDeploysTest extends CauseCase {
         .extracting(RootCause::vertex)
         .containsExactlyElementsOf(causes);
     assertConfirmed(answer, relation, causes.toArray(RecordId[]::new));
+  }
+
+  @Test
+  @ExpectedToFail(value = "W1076", withExceptions = AssertionError.class)
+  void aBugIsFollowedWhenTwoWordingsGiveWayToAThird() {
+    everyBugIsNamedAndNothingElse(230_927);
   }
 
   private CauseRelation separateBugs(int count) {

@@ -1,10 +1,9 @@
 package io.fabricwise.diagnosis.causes;
 
-import java.util.Optional;
-import com.google.common.collect.Sets;
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Table;
 import io.fabricwise.diagnosis.control.App;
 import io.fabricwise.diagnosis.control.Change;
@@ -22,11 +21,11 @@ import io.fabricwise.rules.lang.Expr;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -128,7 +127,8 @@ final class Handovers {
               for (DeviceKey place : with.differences(without, List.of(look))) {
                 for (Counterfactual world : List.of(with, without)) {
                   Optional.ofNullable(world.tupleAt(place, Query.of(look)))
-                      .ifPresent(entry -> effects.put(world, Effect.of(place.device(), entry, byName)));
+                      .ifPresent(
+                          entry -> effects.put(world, Effect.of(place.device(), entry, byName)));
                 }
               }
             });

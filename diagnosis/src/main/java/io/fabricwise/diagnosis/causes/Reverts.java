@@ -1,6 +1,7 @@
 package io.fabricwise.diagnosis.causes;
 
 import com.google.common.collect.Sets;
+import io.fabricwise.diagnosis.control.BaseChanges;
 import io.fabricwise.diagnosis.control.Change;
 import io.fabricwise.diagnosis.control.EditGraph.Step;
 import io.fabricwise.diagnosis.control.Rulebook;
@@ -21,13 +22,15 @@ import java.util.stream.Stream;
 final class Reverts {
   private static final int MAX_CHOICES = 16;
 
+  private final Rulebook rulebook;
   private final List<Trial.Undo> undos;
   private final Predicate<List<Change>> delivers;
 
   /**
    * @param delivers whether undoing some changes ends the loss
    */
-  Reverts(List<Trial.Undo> undos, Predicate<List<Change>> delivers) {
+  Reverts(Rulebook rulebook, List<Trial.Undo> undos, Predicate<List<Change>> delivers) {
+    this.rulebook = rulebook;
     this.undos = undos;
     this.delivers = delivers;
   }
@@ -43,7 +46,7 @@ final class Reverts {
         // A later edit is at fault, and its undoing may have made the other steps look sound.
         List<Trial.Undo> others = keeping(Set.of(step));
         return delivers.test(Trial.changes(others))
-            ? new Reverts(others, delivers).keepingSoundSteps()
+            ? new Reverts(rulebook, others, delivers).keepingSoundSteps()
             : others;
       }
     }
@@ -54,12 +57,12 @@ final class Reverts {
    * For undos that do not. Steps stay if the pair needs what rests on them, and undoing the others
    * of their deploy ends the loss.
    */
-  List<Trial.Undo> keepingNeededSteps(Rulebook rulebook) {
+  List<Trial.Undo> keepingNeededSteps() {
     Set<Step> open = new LinkedHashSet<>();
     undos.stream()
         .filter(undo -> undo.steps().size() > 1)
         .flatMap(undo -> undo.steps().stream())
-        .filter(step -> !step.along().isEmpty() || mayHaveTakenOver(step, rulebook))
+        .filter(step -> !step.along().isEmpty() || mayHaveTakenOver(step))
         .forEach(open::add);
     // A needed step is one among sound ones, so most may as well stay.
     return IntStream.iterate(open.size(), size -> size > 0, size -> size - 1)
@@ -69,7 +72,7 @@ final class Reverts {
         .filter(kept -> undos.stream().noneMatch(undo -> undoesNothing(undo, kept)))
         .map(this::keeping)
         .filter(choice -> delivers.test(Trial.changes(choice)))
-        .map(choice -> new Reverts(choice, delivers).keepingSoundSteps())
+        .map(choice -> new Reverts(rulebook, choice, delivers).keepingSoundSteps())
         .filter(choice -> delivers.test(Trial.changes(choice)))
         .findFirst()
         .orElse(undos);
@@ -80,7 +83,7 @@ final class Reverts {
   }
 
   /** {@link Handovers} sees only the switches that the lost packets reach. */
-  private static boolean mayHaveTakenOver(Step step, Rulebook rulebook) {
+  private boolean mayHaveTakenOver(Step step) {
     return rulebook.releases().possibleHandovers().stream()
         .anyMatch(handover -> step.own().contains(handover.taker()));
   }
@@ -90,8 +93,13 @@ final class Reverts {
     return undos.stream()
         .sorted(Comparator.comparing(Trial.Undo::change, Change.ORDER))
         .flatMap(undo -> undo.reverted().stream())
-        .filter(step -> !step.beyond().isEmpty())
+        .filter(step -> !step.beyond().isEmpty() && !isRolledBack(step))
         .toList();
+  }
+
+  /** Its entries may outlive the rollback, which is never at fault in its place. */
+  private boolean isRolledBack(Step step) {
+    return BaseChanges.tookAway(step.beyond().getLast().deploy(), rulebook);
   }
 
   private List<Trial.Undo> keeping(Set<Step> more) {

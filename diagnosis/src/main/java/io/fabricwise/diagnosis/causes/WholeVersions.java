@@ -42,7 +42,8 @@ final class WholeVersions {
     if (!undone.addAll(rulebook.releases().after(deploy)) || cause.steps().isEmpty()) {
       return true;
     }
-    undone.removeIf(each -> each instanceof Change.KeptText kept && kept.text().deploy().equals(deploy));
+    undone.removeIf(
+        each -> each instanceof Change.KeptText kept && kept.text().deploy().equals(deploy));
     Counterfactual before = new Counterfactual(past, undone);
     undone.remove(cause.change());
     Counterfactual after = new Counterfactual(past, undone);

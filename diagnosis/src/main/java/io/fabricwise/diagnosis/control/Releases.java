@@ -42,10 +42,17 @@ public final class Releases {
    *
    * @param isSwap whether one deploy did both, and the two rules read the same relations
    */
-  public record Handover(Change.RuleText removal, Change.RuleText taker, boolean isNewRule, boolean isSwap) {
+  public record Handover(
+      Change.RuleText removal, Change.RuleText taker, boolean isNewRule, boolean isSwap) {
     private Handover(Rewrite move) {
-      this(move.from().text(), move.to().text(), move.to().adds(),
-          move.from().release() == move.to().release() && requireNonNull(move.before()).premises().equals(requireNonNull(move.after()).premises()));
+      this(
+          move.from().text(),
+          move.to().text(),
+          move.to().adds(),
+          move.from().release() == move.to().release()
+              && requireNonNull(move.before())
+                  .premises()
+                  .equals(requireNonNull(move.after()).premises()));
     }
   }
 

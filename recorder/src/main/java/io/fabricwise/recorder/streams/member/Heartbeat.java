@@ -21,6 +21,7 @@ import io.fabricwise.recorder.streams.replica.ShardLoads;
 import io.fabricwise.wire.peer.PeerMessage;
 import io.fabricwise.wire.peer.Ping;
 import io.fabricwise.wire.peer.Pong;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -162,8 +163,8 @@ final class Heartbeat {
   /** Pings two peers out of turn, so that one answers though the other has just failed. */
   private void pingNow() {
     Ping ping = asOfNow(told).setRun(run).build();
-    host.peers().stream()
-        .filter(peer -> peers.isUp(peer) && rota.isClosest(peer))
+    clockCheck.witnesses().stream()
+        .sorted(Comparator.comparing(peer -> !rota.isClosest(peer)))
         .limit(2)
         .forEach(
             peer ->
@@ -233,7 +234,7 @@ final class Heartbeat {
         peers.heardClock(from, clock.now() - pong.getClusterTime());
       }
       stopClaim.onPong(from, pong);
-      clockCheck.onPong(pong.getPing().getSentAt(), pong.getClusterTime());
+      clockCheck.onPong(from, pong.getPing().getSentAt(), pong.getClusterTime());
       rota.answered(from, pong.getPing().getSentAt());
       readiness.onRoundTrip(host.now() - pong.getPing().getSentAt());
     }

@@ -2,8 +2,11 @@ package io.fabricwise.recorder.streams.peers;
 
 import static io.fabricwise.model.Times.SECOND;
 
+import io.fabricwise.model.ClusterMap;
 import io.fabricwise.recorder.streams.Host;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
 
@@ -39,7 +42,22 @@ public final class ClockCheck {
     }
   }
 
-  public void onPong(long pingSentAt, long peerTime) {
+  /** The peers whose word counts. A zone may have been frozen as a whole, so others come first. */
+  public List<String> witnesses() {
+    List<String> up = host.peers().stream().filter(peers::isUp).toList();
+    Optional<String> own = zoneOf(host.name());
+    List<String> elsewhere = up.stream().filter(peer -> !zoneOf(peer).equals(own)).toList();
+    return elsewhere.isEmpty() ? up : elsewhere;
+  }
+
+  private Optional<String> zoneOf(String node) {
+    return host.map().member(node).map(ClusterMap.Member::failsWith);
+  }
+
+  public void onPong(String peer, long pingSentAt, long peerTime) {
+    if (waiting.isEmpty() || !witnesses().contains(peer)) {
+      return;
+    }
     boolean answered = false;
     while (peerTime != 0 && !waiting.isEmpty() && waiting.element().takenAt() <= pingSentAt) {
       Waiter first = waiting.remove();

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.Device;
+import io.fabricwise.model.ClusterMap;
 import io.fabricwise.wire.FrameReply;
 import io.fabricwise.wire.Refusal;
 import java.util.Collection;
@@ -120,6 +121,30 @@ class ClockFaultTest extends Story {
 
     c.freeze();
     assertThat(takesItsTimeForThePresent(a)).isTrue();
+  }
+
+  /** W1020. The first reply comes from the node that stood still with it. */
+  @Test
+  void aZoneThatWasFrozenDoesNotVouchForItsOwnTime() {
+    List<ClusterMap.Member> members =
+        IntStream.range(0, 5)
+            .mapToObj(i -> SimulatedCluster.member(i).inZone("zone-" + i / 2))
+            .toList();
+    var zoned =
+        new SimulatedCluster(
+            time, ClusterMap.first(members, ClusterMap.DEFAULT_REPLACE_AFTER_SECONDS));
+    zoned.machines.forEach(Machine::start);
+    assertThat(time.runUntil(zoned::isSettled, 20 * SECOND, 10 * MILLISECOND)).isTrue();
+    List<Machine> frozen = zoned.machines.subList(0, 2);
+    frozen.forEach(Machine::freeze);
+    time.runFor(10 * SECOND);
+    zoned.machines.forEach(Machine::pause);
+    frozen.forEach(Machine::resume);
+    time.after(20 * MILLISECOND, () -> zoned.machines.forEach(Machine::resume));
+
+    assertThat(takesItsTimeForThePresent(frozen.getFirst())).isFalse();
+    time.runFor(SECOND);
+    assertThat(takesItsTimeForThePresent(frozen.getFirst())).isTrue();
   }
 
   /** K5. */

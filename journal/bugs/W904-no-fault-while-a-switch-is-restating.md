@@ -4,11 +4,13 @@ Found by a model testing late spools. A deny came in the writer's gap, and was r
 
 **Cause.** For writers that never say `restated`, a restart is over once the old keys are back. Nothing awaited a new key.
 
-**Fix.** After unrecorded time, that applies only once the writer's marks are a minute past the restart. Waiting for `restated` for ever would be exact, but would
-leave the documented writers that never say it incomplete for good.
+**Fix.** If an earlier incarnation ended its start with `restated`, `Coverage.of` makes a restart a gap until the writer says so again. For any other writer, the old keys count
+only once its marks are a minute past the restart.
 
-**Test.** `UnheardSwitchesTest.aWriterThatHasJustComeBackMayHaveMoreToRestate`.
+**What failed.** The first fix had only the minute, which a slow writer outlasts. Waiting for every writer's `restated` would leave the documented writers that never say it incomplete for good.
+A `restated` that closes a stated gap is no sign of the habit, since an agent or a restore may have written it.
 
-**Cost.** Those writers' switches are missing for that minute. One that takes longer to restate, sends marks meanwhile and states no gap cannot be told from them.
+**Tests.** `UnheardSwitchesTest.aWriterThatHasJustComeBackMayHaveMoreToRestate` and `soMayOneThatTakesOverAMinute`.
 
-**Not covered.** That holds even for a writer whose earlier life said `restated`, which would tell it apart. `UnheardSwitchesTest.soMayOneThatTakesOverAMinute` is expected to fail.
+**Cost.** A writer that says `restated` at one start and not at a later one has an open gap until it does. One that has never said it, states no gap, sends marks and is still restating after a minute
+writes the very records of one whose switch changed later, so no rule can tell them apart.

@@ -1,15 +1,14 @@
-# W944: where faults overlap, a gap still changes some complete answers
+# W944: where faults overlap, a gap changed some complete answers
 
-Found by `RandomGapsTest`. Of 400 unused seeds from 1000, eight differed. Two of those are mended under [W942](W942-doubts-of-use-are-dropped.md). The rest are not fixed, for want of time, and their causes are not traced.
+Found by `RandomGapsTest`, which a model wrote. Of the seeds from 2000 to 2999, four differed. Each seed here is a case of that test, and failed before its fix.
 
-| Seed | What differs |
-|---|---|
-| 217 | An older outage's true cause is named too |
-| 1089 | A gap over the loss's beginning makes a later deny the trigger |
-| 1155 | A line that is recorded only as its repository's gap ends has an impact of 0 packets, for 3,300 |
-| 1251 | The answer is about an idle quarantine, and not the older loss |
-| 1359 | `loss.headers` has only the port in use |
-| 1050 | The totals leave out the window's last second |
-| 1008 | The answer is incomplete, but names another switch |
+| Seeds | What differed | Cause and fix |
+|---|---|---|
+| 217, 1089, 2521, 2642 | A later deny became the trigger, or an older outage's cause was named too | `Triggers` took the first dated outage, though an undated one came before it. That is now the lack |
+| 1155 | A line's impact was 0 packets, for 3,300 | Drops were claimed from the line's date, which was its repository's return. They now count from its first effect |
+| 2875 | Another loss was the latest | An unexplained loss dropped the doubts of the outages that were passed over for it |
+| 3802 | `began` was a later fault's | An outage of unknown use was left out of the spell without its lacks |
+| 3067, 4355 | An `observed` share was the tables' | It is `predicted` if the counts that would have given it are withheld |
+| 2198, 3438, 3993 | The answer was incomplete, but named another device | A lack that follows from a wrong or unknown date now comes with that date's gap |
 
-The first three are tests that are expected to fail.
+**Cost.** Those answers are incomplete.

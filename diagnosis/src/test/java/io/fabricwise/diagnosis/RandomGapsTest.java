@@ -64,7 +64,11 @@ class RandomGapsTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  @ValueSource(longs = {1042, 1293})
+  @ValueSource(
+      longs = {
+        217, 1008, 1042, 1050, 1089, 1155, 1251, 1293, 2198, 2521, 2642, 2875, 3067, 3438, 3802,
+        3993, 4355
+      })
   void whatIsWithheldChangesNoCompleteAnswer(long seed) {
     String story = tell(seed);
     Map<String, Said> before = ask(whole);
@@ -93,20 +97,8 @@ class RandomGapsTest {
 
   @Test
   @ExpectedToFail(value = "W944", withExceptions = AssertionError.class)
-  void aGapDoesNotJoinAnOlderOutageToTheLatest() {
-    whatIsWithheldChangesNoCompleteAnswer(217);
-  }
-
-  @Test
-  @ExpectedToFail(value = "W944", withExceptions = AssertionError.class)
-  void aGapOverTheBeginningDoesNotMakeALaterDenyTheTrigger() {
-    whatIsWithheldChangesNoCompleteAnswer(1089);
-  }
-
-  @Test
-  @ExpectedToFail(value = "W944", withExceptions = AssertionError.class)
-  void aLineThatIsRecordedLateKeepsItsDrops() {
-    whatIsWithheldChangesNoCompleteAnswer(1155);
+  void aGapInTheCountsDoesNotNarrowTheLostHeaders() {
+    whatIsWithheldChangesNoCompleteAnswer(1359);
   }
 
   private static Optional<String> fault(Said before, Said after, String device) {

@@ -24,7 +24,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a switch did while it was unheard is not known, also once it has restated its tables. */
 class UnheardSwitchesTest {
@@ -104,7 +103,6 @@ class UnheardSwitchesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "W906", withExceptions = AssertionError.class)
   void aRemovalBeforeAGapIsInDoubtIfEventsInItMayHaveRepeatedIt() {
     fabric.underive(SPINE, ROUTE, fabric.at(5).link(Op.INSERT, "agg-1-0", "tor-3"));
     fabric.at(20).link(Op.DELETE, "agg-1-0", "tor-3");
@@ -117,14 +115,38 @@ class UnheardSwitchesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "W906", withExceptions = AssertionError.class)
+  void orIfItsCauseWasUndoneThereAndSomethingElseKeepsTheEntryAway() {
+    fabric.underive(SPINE, ROUTE, fabric.at(5).addLine(11));
+    fabric.at(20).removeLine(11);
+    fabric.at(30).link(Op.INSERT, "agg-1-0", "tor-3");
+    restartTheSpine(10, 40);
+
+    assertThat(why(fabric.through(110), 50, 100).missing()).contains(UNHEARD);
+    assertThat(new Diagnoser().explain(fabric.history, SPINE, ROUTE.key(), instant(50)).missing())
+        .contains(UNHEARD);
+  }
+
+  @Test
+  void butNotForFailuresAloneSinceTheyBringNothingBack() {
+    fabric.underive(SPINE, ROUTE, fabric.at(5).link(Op.INSERT, "agg-1-0", "tor-3"));
+    fabric.at(20).link(Op.INSERT, "agg-0-0", "tor-1");
+    fabric.at(30).link(Op.INSERT, "agg-0-1", "tor-1");
+    restartTheSpine(10, 40);
+    History history = fabric.through(110);
+
+    assertThat(new Diagnoser().explain(history, SPINE, ROUTE.key(), instant(50)).missing())
+        .isEmpty();
+  }
+
+  @Test
   void aKeyThatCameAndWentInAGapIsNotExplainedAsNeverThere() {
-    fabric.derive(SPINE, DISCARD, fabric.at(20).addLine(11));
-    fabric.underive(SPINE, DISCARD, fabric.at(30).removeLine(11));
-    History history = Withheld.gap(fabric.through(110), SPINE, STATE, 10, 40);
+    restartTheSpine(10, 40);
+    History history = fabric.through(110);
 
     assertThat(new Diagnoser().explain(history, SPINE, DISCARD.key(), instant(50)).missing())
         .contains(UNHEARD);
+    assertThat(new Diagnoser().explain(history, "tor-0", DISCARD.key(), instant(50)).missing())
+        .isEmpty();
   }
 
   @ParameterizedTest
@@ -172,7 +194,6 @@ class UnheardSwitchesTest {
 
   /** Its first life shows that this writer says when it has restated everything. */
   @Test
-  @ExpectedToFail(value = "W904", withExceptions = AssertionError.class)
   void soMayOneThatTakesOverAMinute() {
     fabric.add(SPINE, Op.RESTATED, Gaps.RESTATED, null);
     restateTheSpinesOldKeysWithoutAGap();

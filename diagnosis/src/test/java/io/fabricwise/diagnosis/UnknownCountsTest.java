@@ -23,6 +23,7 @@ import io.fabricwise.model.answer.Verdict;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.packet.Outcome;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -96,6 +97,31 @@ class UnknownCountsTest extends FilterCase {
     assertThat(lost(losses(history, 20))).containsExactly(10_000L);
     assertThat(TrafficSearch.chart(history, since(20)).missing()).isEmpty();
     assertThat(TrafficSearch.chart(history, since(20)).spans()).hasSize(30);
+  }
+
+  /** W1060. The other source's counts show the first loss, and only the spine's the second. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theLastSecondOfASourcesSecondSwitchHidesNoLoss(boolean inThePairsCounts) {
+    deliverAll(0, 9);
+    fabric.traffic(9, 500, inThePairsCounts ? 0 : 500);
+    fabric.transit("spine-0-0", 9, inThePairsCounts ? 0 : 500, 0);
+    deliverAll(10, 55);
+    killTheSecondSwitch(10);
+
+    assertThat(why(fabric.through(60), 2).missing()).map(Missing::device).containsOnly("tor-1");
+  }
+
+  /** W1091. */
+  @Test
+  void aPairThatCountedNoReplyDoesNotShowThatNoneIsDenied() {
+    TinyFabric fresh = new TinyFabric(0);
+    Map<String, Object> key = new HashMap<>(TinyFabric.deny(TinyFabric.rack(0), 0).keyFields());
+    key.put("protocol", 6);
+    fresh.derive("tor-0", Tuple.of("acl", key, Map.of("action", "deny")), fresh.addLine(11));
+    IntStream.range(0, 55).forEach(second -> fresh.traffic(second, 1_000, 1_000));
+
+    assertThat(why(fresh.through(60), 2).context().wayBack().at()).containsExactly("tor-0");
   }
 
   @Test

@@ -102,7 +102,10 @@ public final class Explanations {
               .or(() -> Optional.of(Reason.UNREACHABLE).filter(_ -> !ever.coverage().reachable()));
     }
     List<RecordId> roots = version.map(StateRecord::id).stream().toList();
-    if (unknown.isEmpty() && version.isPresent() && mayHaveGoneAgain(version.get(), time)) {
+    if (unknown.isEmpty()
+        && (version.isPresent()
+            ? mayHaveGoneAgain(version.get(), time)
+            : new UnheardTime(marks, ancestry).wasEverUnheard(device, time))) {
       unknown = Optional.of(Reason.GAP);
     }
     List<Missing> missing = unknown.map(reason -> new Missing(device, reason)).stream().toList();

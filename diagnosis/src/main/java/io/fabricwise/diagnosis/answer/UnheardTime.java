@@ -13,7 +13,9 @@ import io.fabricwise.diagnosis.trace.Findings;
 import io.fabricwise.diagnosis.trace.Incident;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Source;
+import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Times;
+import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.CauseRelation;
 import io.fabricwise.model.answer.Vertex;
 import io.fabricwise.model.history.Coverage;
@@ -99,8 +101,8 @@ final class UnheardTime {
   }
 
   /**
-   * Whether a removed entry may have come back and gone again by a time, with other edits like the
-   * one that removed it. Declared rules would say what those did, and without any nothing does.
+   * Whether a removed entry may have come back and gone again by a time. Declared rules would say
+   * what the changes in a gap did, and without any nothing does.
    */
   boolean mayHaveBeenRepeated(Vertex removal, long until) {
     long removed = Times.of(removal.time());
@@ -116,33 +118,67 @@ final class UnheardTime {
             .noneMatch(
                 it -> it.relation().equals(Relations.RULE) && removal.causes().contains(it.id()))
         && ancestors.stream()
-            .filter(it -> it.source() instanceof Source.Line)
-            .anyMatch(line -> gaps.stream().anyMatch(gap -> editsBeside(line, gap) >= 2));
+            .anyMatch(cause -> gaps.stream().anyMatch(gap -> mayHaveBeenReplaced(cause, gap)));
   }
 
-  private long editsBeside(Vertex line, Coverage.Hole gap) {
+  /** The devices that recorded a cause only as a gap ended, so that it may be dated too late. */
+  List<Lack> hidingDates(Proof proof) {
+    return proof.vertices().stream()
+        .filter(it -> it.source() != null && followsAGap(it.device(), Times.of(it.time())))
+        .map(it -> Lack.of(it.device(), Reason.GAP))
+        .toList();
+  }
+
+  private boolean followsAGap(String device, long time) {
+    return !gaps(device, time - 1, time - 1).isEmpty();
+  }
+
+  /** Whether a key of which a device has no record may have come and gone by a time. */
+  boolean wasEverUnheard(String device, long until) {
+    return !gaps(device, 0, until).isEmpty();
+  }
+
+  /**
+   * If a cause was itself changed in a gap, a change of any kind may have taken its place.
+   * Otherwise it takes two of its kind: one to bring the entry back, and one to remove it.
+   */
+  private boolean mayHaveBeenReplaced(Vertex cause, Coverage.Hole gap) {
+    if (cause.source() == null
+        || cause.source() instanceof Source.Inventory
+        || cause.source() instanceof Source.Clock) {
+      return false;
+    }
+    List<StateRecord> edits = editsBeside(cause, gap);
+    Tuple.Key key = Ancestry.found(ancestry.records(List.of(cause.id()))).getFirst().tuple().key();
+    if (edits.stream().anyMatch(edit -> edit.tuple().key().equals(key))) {
+      return true;
+    }
+    // A failure brings back nothing that another failure took.
+    return cause.source() instanceof Source.Event
+        ? edits.stream()
+            .dropWhile(edit -> edit.op() == cause.op())
+            .anyMatch(edit -> edit.op() == cause.op())
+        : edits.size() >= 2;
+  }
+
+  private List<StateRecord> editsBeside(Vertex cause, Coverage.Hole gap) {
     long end = Math.min(gap.to(), history.now());
     Read.Select table =
-        new Read.Select(line.device(), line.relation(), KeyFilter.ALL, gap.from(), end);
+        new Read.Select(cause.device(), cause.relation(), KeyFilter.ALL, gap.from(), end);
     return history.read(new Read.Latest(table, LATEST_RECORDS)).items().stream()
         .filter(edit -> edit.time() >= gap.from())
         .filter(edit -> edit.op().removes() || ancestry.firstStated(edit).time() >= gap.from())
-        .count();
+        .sorted(StateRecord.ORDER)
+        .toList();
   }
 
   private static Stream<String> losing(Incident incident) {
     return incident.trace().failing().stream().map(each -> each.last().device()).distinct();
   }
 
-  /** Those that overlap {@code [from, to]}. The index may not know that a spool has filled one. */
+  /** Those that overlap {@code [from, to]}. */
   private List<Coverage.Hole> gaps(String device, long from, long to) {
-    Coverage noted = requireNonNull(history.including(List.of(device), to).get(device));
-    return gaps(noted, from, to).isEmpty()
-        ? List.of()
-        : gaps(history.read(Marks.of(device, from)).coverage(), from, to);
-  }
-
-  private static List<Coverage.Hole> gaps(Coverage coverage, long from, long to) {
+    Coverage coverage = requireNonNull(history.including(List.of(device), to).get(device));
     return coverage.holes().stream()
         .filter(hole -> hole.reason() == Reason.GAP && hole.from() <= to && from < hole.to())
         .toList();

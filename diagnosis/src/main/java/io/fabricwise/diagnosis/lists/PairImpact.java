@@ -276,7 +276,8 @@ final class PairImpact {
       // A list cannot say of one pair that its cause is only likely.
       if (isNamed.test(change) && explained.lacks().isEmpty()) {
         ChangeLoss own =
-            found.computeIfAbsent(change, _ -> new ChangeLoss(made(change, findings, moment)));
+            found.computeIfAbsent(
+                change, _ -> new ChangeLoss(made(change, findings, spell, moment)));
         if (!own.judge(lost, findings, change::is)) {
           lacks.add(Lack.of(lost.getFirst().last().device(), Reason.TOO_LARGE));
         }
@@ -292,11 +293,15 @@ final class PairImpact {
     return explained;
   }
 
-  private static long made(NamedChange change, Findings findings, long moment) {
-    return findings.causes().stream()
-        .filter(change::is)
-        .map(RootCause::time)
-        .mapToLong(Times::of)
-        .reduce(moment, Math::min);
+  private long made(NamedChange change, Findings findings, Spell spell, long moment) {
+    long dated =
+        findings.causes().stream()
+            .filter(change::is)
+            .map(RootCause::time)
+            .mapToLong(Times::of)
+            .reduce(moment, Math::min);
+    return dated <= spell.began()
+        ? dated
+        : new Stages(spell, ancestry, until).made(change, dated, spell.failingAt(moment));
   }
 }

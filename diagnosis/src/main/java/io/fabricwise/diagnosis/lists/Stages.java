@@ -8,8 +8,10 @@ import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.trace.Branch;
+import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -53,14 +55,36 @@ record Stages(Spell spell, Ancestry ancestry, long until) {
 
   /** Whether a change set off any of the spell's changes of tables, or an entry on its way. */
   boolean hasShown(NamedChange change, List<Branch> lost) {
-    Stream<StateRecord> entries =
-        Ancestry.found(
-            ancestry.records(lost.stream().flatMap(each -> each.records().stream()).toList()))
-            .stream();
-    Stream<StateRecord> changes = phases(0, until).flatMap(each -> each.changes().stream());
-    Known<List<StateRecord>> origins =
-        Origins.of(ancestry, Stream.concat(entries, changes).distinct().toList());
+    Known<List<StateRecord>> origins = Origins.of(ancestry, records(lost).distinct().toList());
     return !origins.lacks().isEmpty() || origins.value().stream().anyMatch(change::is);
+  }
+
+  /**
+   * When a change was made: at its date, or with its first effect if that is sooner. A line is
+   * dated late if it was typed before it was saved, or its repository had a gap.
+   */
+  long made(NamedChange change, long dated, List<Branch> lost) {
+    Stream<StateRecord> beginnings =
+        spell.outages().stream()
+            .flatMap(it -> it.headerClass().timeline().changesAt(it.from()).stream());
+    List<StateRecord> sooner =
+        Stream.concat(records(lost), beginnings).filter(it -> it.time() < dated).toList();
+    Map<RecordId, Ancestry.Link> origins = Origins.byRecord(ancestry, sooner);
+    return sooner.stream()
+        .filter(
+            it ->
+                origins.get(it.id()) instanceof Ancestry.Link.To(StateRecord origin)
+                    && origin.time() >= dated
+                    && change.is(origin))
+        .mapToLong(StateRecord::time)
+        .reduce(dated, Math::min);
+  }
+
+  private Stream<StateRecord> records(List<Branch> lost) {
+    List<RecordId> entries = lost.stream().flatMap(each -> each.records().stream()).toList();
+    return Stream.concat(
+        Ancestry.found(ancestry.records(entries)).stream(),
+        phases(0, until).flatMap(each -> each.changes().stream()));
   }
 
   Stream<PathHistory.Phase> phases(long from, long to) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Range;
 import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.counts.Run;
 import io.fabricwise.diagnosis.loss.counts.SomeHeaders;
+import io.fabricwise.diagnosis.loss.counts.Traffic;
 import io.fabricwise.diagnosis.loss.counts.UnexplainedLoss;
 import io.fabricwise.diagnosis.loss.tables.FlowClass;
 import io.fabricwise.diagnosis.loss.tables.Leak;
@@ -58,7 +59,18 @@ public final class Losses {
   private final long recordedFrom;
   private final long since;
 
+  /** For an answer about the latest loss. */
   public Losses(Scope scope, Ancestry ancestry, Incidents incidents, Scope.Span span) {
+    this(scope, ancestry, incidents, span, false);
+  }
+
+  /** For a list, which needs all the window's counts whatever the latest loss is. */
+  public static Losses whollyCounted(Scope scope, Ancestry ancestry, Incidents incidents) {
+    return new Losses(scope, ancestry, incidents, scope.span(), true);
+  }
+
+  private Losses(
+      Scope scope, Ancestry ancestry, Incidents incidents, Scope.Span span, boolean allCounts) {
     this.scope = scope;
     this.ancestry = ancestry;
     this.incidents = incidents;
@@ -69,7 +81,10 @@ public final class Losses {
     choice = Choice.among(outages, scope, span);
     subject = choice.subject().isEmpty() ? null : outages.spell(choice.subject());
     // An answer that the counts cannot change waits for none of them.
-    countedUntil = subject != null && outranksCounts(subject) ? PairCounts.closedBy(until) : until;
+    countedUntil =
+        !allCounts && subject != null && outranksCounts(subject)
+            ? PairCounts.closedBy(until)
+            : until;
     unexplained = new UnexplainedLoss(scope.history(), counts, span.since(), countedUntil);
     runs = new ArrayList<>(unexplained.runs());
 
@@ -161,6 +176,11 @@ public final class Losses {
         if (unexplained.mayBeOver(run) || !scope.isWholePair()) {
           lacks.add(untold);
         }
+        // Were those in use, one of them would be the latest loss.
+        if (choice.passedOver().stream()
+            .anyMatch(outage -> !isLater(run, outages.spell(List.of(outage))))) {
+          lacks.addAll(choice.doubts());
+        }
         yield lacks;
       }
       case Latest.Fault(Spell spell) -> {
@@ -168,6 +188,13 @@ public final class Losses {
         boolean standing = spell.isOpen() && spell.outages().stream().allMatch(Outage::neverWorked);
         List<Lack> lacks = lacksFrom(standing ? since : spell.moment(until));
         lacks.addAll(choice.doubts());
+        // Were those in use, they would be a part of it, and might be its beginning.
+        lacks.addAll(
+            outages.doubtsOfUse(
+                choice.others().stream()
+                    .filter(it -> it.onceWorked() && it.from() > since)
+                    .filter(it -> it.covers(spell.moment(until)))
+                    .toList()));
         if (lacks.isEmpty()
             && !spell.isOpen()
             && !runs.isEmpty()
@@ -298,11 +325,18 @@ public final class Losses {
         .toList();
   }
 
-  /** What a question about some other pair's flow classes would call unused at the window's end. */
+  /**
+   * What the traffic of some other pair's flow classes shows to be unused at the window's end. A
+   * pair that has sent nothing shows nothing of the replies that it owes.
+   */
   public HeaderSet unusedAmong(List<FlowClass> flows) {
     Scope other = scope.about(flows, span());
     Outages theirs = new Outages(other, ancestry, other.span(), (_, _, _) -> false);
-    return Outage.headers(theirs.unused().stream().filter(Outage::isOpen).toList());
+    Traffic traffic = theirs.traffic(PairCounts.closedBy(until));
+    return Outage.headers(
+        theirs.unused().stream()
+            .filter(it -> it.isOpen() && !traffic.showsNoPacket(it.from(), it.to()))
+            .toList());
   }
 
   public Scope scope() {

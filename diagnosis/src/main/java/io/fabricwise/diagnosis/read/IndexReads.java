@@ -7,6 +7,7 @@ import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,7 +96,11 @@ public final class IndexReads {
       return null;
     }
     Coverage told = told(device, until, known);
-    if (told == null || !isPlain(told, since) || !hasAll(tables.coverage(), told, since, until)) {
+    // In a gap the tables are those from before it, which only the store has.
+    if (told == null
+        || told.unknownDuring(since, until).equals(Optional.of(Reason.GAP))
+        || !isPlain(told, since)
+        || !hasAll(tables.coverage(), told, since, until)) {
       return null;
     }
     floors.putIfAbsent(device, told.expiredBefore());

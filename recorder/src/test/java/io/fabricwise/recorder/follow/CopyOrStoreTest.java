@@ -26,6 +26,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,6 +48,18 @@ class CopyOrStoreTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void memoryChangesNoReadAndNoAnswer(int seed, @TempDir Path folder) throws IOException {
+    compare(seed, folder, false);
+  }
+
+  /** The questions come before the feed can have told of the spool. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void norJustAfterALateSpool(int seed, @TempDir Path folder) throws IOException {
+    compare(seed, folder, true);
+  }
+
+  private static void compare(int seed, Path folder, boolean withSpools) throws IOException {
+    Queue<Runnable> spools = new ArrayDeque<>();
     Random random = new Random(seed);
     try (Store store = Store.open(folder, StoreOptions.DEFAULTS, _ -> {})) {
       FedFabric fabric = new FedFabric(store, random);
@@ -55,8 +68,14 @@ class CopyOrStoreTest {
       int spared = 0;
       for (int step = 0; step < 100; step++) {
         fabric.step();
+        if (withSpools && random.nextInt(8) == 0) {
+          spools.add(fabric.restartWithASpool());
+        }
         node = random.nextInt(40) == 0 ? new Follower(store, stored, random) : node;
         node.tick();
+        if (!spools.isEmpty() && random.nextInt(3) == 0) {
+          spools.remove().run();
+        }
         for (int asked = 0; asked < 3; asked++) {
           int pair = random.nextInt(fabric.pairs);
           long until = fabric.now - random.nextLong(1, 12 * SECOND);
@@ -65,9 +84,15 @@ class CopyOrStoreTest {
           for (String relation : RELATIONS) {
             var select =
                 new Read.Select(FedFabric.TIERS.get(asked) + pair, relation, toRack, since, until);
-            assertThat(node.cluster.followed().read(select))
+            // Until the feed has told of a spool, only a read that reaches into its gap does.
+            Function<Result<?>, Object> shown =
+                it ->
+                    withSpools
+                        ? List.of(it.items(), it.coverage().unknownDuring(since, until))
+                        : it;
+            assertThat(shown.apply(node.cluster.followed().read(select)))
                 .as("step %s: %s", step, select)
-                .isEqualTo(stored.read(select));
+                .isEqualTo(shown.apply(stored.read(select)));
           }
           Question why =
               Question.of("" + 2 * pair, "" + (2 * pair + 1))

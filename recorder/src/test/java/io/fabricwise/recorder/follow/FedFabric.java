@@ -75,6 +75,31 @@ final class FedFabric {
                   Map.of("name", "a", "priority", 10, "src", Prefix.ANY_V4, "dst", dst, "port", 0),
                   Map.of("action", "deny")));
     }
+    markAll();
+  }
+
+  /**
+   * A switch changes while it is cut off, and then restarts. The result delivers the spool with
+   * that change.
+   */
+  Runnable restartWithASpool() {
+    int pair = random.nextInt(pairs);
+    String device = "mid-" + pair;
+    StreamLog old = log(device);
+    now += SECOND;
+    toggle(device, route(rack(2 * pair + 1), "next", "dst-" + pair));
+    now += SECOND;
+    Mark end = new Mark(old.length(), now - 1);
+    store.create(new StreamId(device, old.id().incarnation() + 1, StreamKind.STATE), now);
+    restate(device);
+    markAll();
+    return () -> {
+      old.mark(end);
+      old.confirm(new StreamLog.Confirmed(old.length(), end));
+    };
+  }
+
+  private void markAll() {
     now += SECOND;
     for (String each : held.keySet()) {
       StreamLog log = log(each);

@@ -2,6 +2,7 @@ package io.fabricwise.diagnosis.loss.counts;
 
 import com.google.common.math.Quantiles;
 import io.fabricwise.diagnosis.read.Durations;
+import io.fabricwise.model.packet.Counts;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -54,6 +55,16 @@ public final class LossRuns {
       first = last + 1;
     }
     return search.runs;
+  }
+
+  /** Whether one pair's rows have a run, if all that was not delivered was lost. */
+  public static boolean anyIn(List<Counts.PairRow> rows) {
+    List<Interval> intervals =
+        Interval.of(rows.stream().map(row -> new Interval.Row("", row)).toList()).stream()
+            .filter(each -> each.sent > 0)
+            .toList();
+    long[] lost = intervals.stream().mapToLong(each -> each.sent - each.delivered).toArray();
+    return !find(intervals, lost).isEmpty();
   }
 
   /** Where the loss from here on is furthest above the floor, before it sinks back to it. */

@@ -33,6 +33,10 @@ final class Uncounted {
       return lack.missing().reason();
     }
 
+    Span needed() {
+      return new Span(from, to, lack, false);
+    }
+
     Span within(long since, long until) {
       return new Span(Math.max(since, from), Math.min(until, to), lack, excused);
     }

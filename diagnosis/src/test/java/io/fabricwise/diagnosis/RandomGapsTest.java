@@ -66,8 +66,8 @@ class RandomGapsTest {
   @MethodSource("seeds")
   @ValueSource(
       longs = {
-        217, 1008, 1042, 1050, 1089, 1155, 1251, 1293, 2198, 2521, 2642, 2875, 3067, 3438, 3802,
-        3993, 4355
+        217, 1008, 1042, 1050, 1089, 1155, 1251, 1293, 1359, 2198, 2521, 2642, 2875, 3067, 3300, 3438, 3802,
+        3993, 4355, 4632, 4721
       })
   void whatIsWithheldChangesNoCompleteAnswer(long seed) {
     String story = tell(seed);
@@ -93,12 +93,6 @@ class RandomGapsTest {
 
     assertThat(ask(Withheld.gap(whole, "bystander", stream, 1, END))).as(story).isEqualTo(before);
     assertThat(faults).as(story).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(value = "W944", withExceptions = AssertionError.class)
-  void aGapInTheCountsDoesNotNarrowTheLostHeaders() {
-    whatIsWithheldChangesNoCompleteAnswer(1359);
   }
 
   private static Optional<String> fault(Said before, Said after, String device) {

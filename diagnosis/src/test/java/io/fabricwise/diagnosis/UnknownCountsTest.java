@@ -112,6 +112,17 @@ class UnknownCountsTest extends FilterCase {
     assertThat(why(fabric.through(60), 2).missing()).map(Missing::device).containsOnly("tor-1");
   }
 
+  /** W1063. */
+  @Test
+  void aStandingDenyHidesNoCountedLossFromAQuestionAboutAPort() {
+    TinyFabric fresh = new TinyFabric(0);
+    fresh.derive("tor-2", TinyFabric.deny(TinyFabric.rack(2).host(66), 0), fresh.addLine(11));
+    IntStream.range(0, 55).forEach(it -> fresh.traffic(it, 400, it / 10 == 3 ? 0 : 400));
+
+    assertThat(new Diagnoser().why(fresh.through(60), since(2).narrowed(443, null, null)).missing())
+        .contains(new Missing("tor-0", Reason.UNRECORDED));
+  }
+
   /** W1091. */
   @Test
   void aPairThatCountedNoReplyDoesNotShowThatNoneIsDenied() {

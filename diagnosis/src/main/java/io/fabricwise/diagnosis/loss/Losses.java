@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.loss;
 
+import io.fabricwise.diagnosis.timeline.Segment;
 import com.google.common.collect.Range;
 import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.counts.Run;
@@ -188,13 +189,11 @@ public final class Losses {
         boolean standing = spell.isOpen() && spell.outages().stream().allMatch(Outage::neverWorked);
         List<Lack> lacks = lacksFrom(standing ? since : spell.moment(until));
         lacks.addAll(choice.doubts());
-        // Were those in use, they would be a part of it, and might be its beginning.
-        lacks.addAll(
-            outages.doubtsOfUse(
-                choice.others().stream()
-                    .filter(it -> it.onceWorked() && it.from() > since)
-                    .filter(it -> it.covers(spell.moment(until)))
-                    .toList()));
+        if (standing && !runs.isEmpty() && !scope.isWholePair()) {
+          // Counts do not say whether the packets that they lack are among those asked about.
+          lacks.add(scope.uncounted());
+        }
+        lacks.addAll(lacksOfExtent(spell));
         if (lacks.isEmpty()
             && !spell.isOpen()
             && !runs.isEmpty()
@@ -206,6 +205,24 @@ public final class Losses {
         yield lacks;
       }
     };
+  }
+
+  /** What leaves open which of the outages that overlap a spell are a part of it. */
+  private List<Lack> lacksOfExtent(Spell spell) {
+    List<Outage> leftOut = new ArrayList<>(choice.passedOver());
+    choice.others().stream()
+        .filter(it -> it.onceWorked() && it.from() > since && it.covers(spell.moment(until)))
+        .filter(it -> !choice.passedOver().contains(it))
+        .forEach(leftOut::add);
+    List<Lack> lacks = new ArrayList<>(outages.doubtsOfUse(leftOut));
+    // An outage from before the window stands apart from newer ones, unless it had a break.
+    long newest = spell.outages().stream().mapToLong(Outage::from).max().orElseThrow();
+    spell.outages().stream()
+        .filter(it -> it.from() <= since && it.from() < newest)
+        .flatMap(it -> it.headerClass().segments().stream())
+        .filter(it -> it.start() == Segment.Start.ANEW && it.from() > since)
+        .forEach(it -> lacks.addAll(scope.paths().lacks(it.from() - 1, it.from() - 1)));
+    return lacks;
   }
 
   /** What is lacking to know all the loss from a moment on. */

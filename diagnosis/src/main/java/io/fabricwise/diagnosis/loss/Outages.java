@@ -104,9 +104,17 @@ public final class Outages {
         .toList();
   }
 
-  /** As far as the last delivery. A port that nobody uses is not worth that. */
+  /**
+   * As far as the last delivery. A port that nobody uses is not worth that. Nor is one whose counts
+   * are withheld, beside an open outage: a longer look would divide that one's headers differently.
+   */
   private Timeline followedBack(Timeline timeline) {
-    return shown(timeline).stream().allMatch(it -> it.onceWorked() || isUnused(it.headerClass()))
+    List<Outage> shown = shown(timeline);
+    boolean beside = shown.stream().anyMatch(it -> it.onceWorked() && it.isOpen());
+    return shown.stream()
+            .filter(it -> !it.onceWorked())
+            .map(it -> use(it.headerClass()))
+            .allMatch(use -> use.value() == Use.UNUSED || (beside && isWithheld(use)))
         ? timeline
         : timeline.longer().map(this::followedBack).orElse(timeline);
   }
@@ -265,6 +273,10 @@ public final class Outages {
   /** The same for what the replays so far have gone on losing. */
   public List<Lack> doubtsOfReplays() {
     return withheld(parts.values().stream());
+  }
+
+  private static boolean isWithheld(Known<Use> use) {
+    return !withheld(Stream.of(use)).isEmpty();
   }
 
   private static List<Lack> withheld(Stream<Known<Use>> uses) {

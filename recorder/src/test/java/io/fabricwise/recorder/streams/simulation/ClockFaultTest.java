@@ -128,14 +128,14 @@ class ClockFaultTest extends Story {
   void aZoneThatWasFrozenDoesNotVouchForItsOwnTime() {
     List<ClusterMap.Member> members =
         IntStream.range(0, 5)
-            .mapToObj(i -> SimulatedCluster.member(i).inZone("zone-" + i / 2))
+            .mapToObj(i -> SimulatedCluster.member(i).inZone("zone-" + i % 3))
             .toList();
     var zoned =
         new SimulatedCluster(
             time, ClusterMap.first(members, ClusterMap.DEFAULT_REPLACE_AFTER_SECONDS));
     zoned.machines.forEach(Machine::start);
     assertThat(time.runUntil(zoned::isSettled, 20 * SECOND, 10 * MILLISECOND)).isTrue();
-    List<Machine> frozen = zoned.machines.subList(0, 2);
+    List<Machine> frozen = List.of(zoned.machines.get(0), zoned.machines.get(3));
     frozen.forEach(Machine::freeze);
     time.runFor(10 * SECOND);
     zoned.machines.forEach(Machine::pause);

@@ -10,6 +10,7 @@ Found by `RandomGapsTest`, which a model wrote. Of the seeds from 2000 to 2999, 
 | 3802 | `began` was a later fault's | An outage of unknown use was left out of the spell without its lacks |
 | 4721 | An older outage's cause was named too | It joined the spell since it may have had a break in the gap. That gap is now named |
 | 1359, 3300 | `loss.headers` had only the port in use | An old deny whose counts were shed was followed further back, which divided all classes more finely. Beside an open outage it no longer is |
+| 4830 | `loss.headers` had one prefix in nine pieces | Classes that had differed earlier were listed apart |
 | 3067, 4355 | An `observed` share was the tables' | It is `predicted` if the counts that would have given it are withheld |
 | 2198, 3438, 3993, 4632 | The answer was incomplete, but named another device | A lack that follows from a wrong or unknown date now comes with that date's gap |
 

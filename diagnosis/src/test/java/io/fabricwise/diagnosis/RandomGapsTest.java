@@ -67,7 +67,7 @@ class RandomGapsTest {
   @ValueSource(
       longs = {
         217, 1008, 1042, 1050, 1089, 1155, 1251, 1293, 1359, 2198, 2521, 2642, 2875, 3067, 3300, 3438, 3802,
-        3993, 4355, 4632, 4721
+        3993, 4355, 4632, 4721, 4830
       })
   void whatIsWithheldChangesNoCompleteAnswer(long seed) {
     String story = tell(seed);

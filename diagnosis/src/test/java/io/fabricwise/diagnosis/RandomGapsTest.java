@@ -34,11 +34,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * With a span of one device's changes, counts or packets shed or late, each command answers as
@@ -66,8 +64,8 @@ class RandomGapsTest {
   @MethodSource("seeds")
   @ValueSource(
       longs = {
-        217, 1008, 1042, 1050, 1089, 1155, 1251, 1293, 1359, 2198, 2521, 2642, 2875, 3067, 3300, 3438, 3802,
-        3993, 4355, 4632, 4721, 4830
+        217, 1008, 1042, 1050, 1089, 1155, 1251, 1293, 1359, 2198, 2521, 2642, 2875, 3067, 3300,
+        3438, 3802, 3993, 4355, 4632, 4721, 4830
       })
   void whatIsWithheldChangesNoCompleteAnswer(long seed) {
     String story = tell(seed);

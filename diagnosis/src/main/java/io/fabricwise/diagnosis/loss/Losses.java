@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.loss;
 
-import io.fabricwise.diagnosis.timeline.Segment;
 import com.google.common.collect.Range;
 import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.counts.Run;
@@ -14,6 +13,7 @@ import io.fabricwise.diagnosis.loss.tables.Spell;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.diagnosis.timeline.Outage;
+import io.fabricwise.diagnosis.timeline.Segment;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.rules.forwarding.HeaderSet;
 import java.util.ArrayList;

@@ -8,7 +8,8 @@
 
 **Not taken.** Stepping at once: cluster time never goes back, so one wrong moment of the wall clocks would be kept. Refusing with 503: every node would, and the answer is at most 5 s away.
 
-**What remains.** While the wall clocks are as old as the monotonic ones, no node has any sign of the freeze.
+**What remains.** While the wall clocks are as old as the monotonic ones, no node has any sign of the freeze. Its only other input is a writer whose times are ahead, and that is just what a writer with a fast clock sends.
+Believing it would let any one writer hold up every question. So no fix is possible within the cluster. Most of the nodes are enough for this, if they share a machine and have [no zone](W1020-frozen-zone-vouches-for-its-own-time.md).
 
 **Tests.** `ClockFaultTest.afterAllWereFrozenNoneIsSureOfItsTimeUntilThatIsRight`, and `RoutesTest`. Both need the new method, so neither was run on the old code.
 

@@ -13,3 +13,6 @@ A test for a significant fall was not chosen, since a small client would hide in
 
 **What is left.** If the other port's drops rise by as much in the very second in which the first one's stop, the counts are those of one port alone, and it still reads as unused.
 `UnknownCountsTest.norIfTheOthersDropsTookOverInThatVerySecond` is expected to fail.
+
+**Tried again.** Those counts are the very ones of a forgotten permit that is added, so only dropping the evidence of a later silence helps. With that the test passed, but four tests of such repairs turned incomplete,
+and `MixedFiltersTest.anOutageThatIsOverIsNoEvidenceForAnIdleQuarantine` turned wrong. It was undone.

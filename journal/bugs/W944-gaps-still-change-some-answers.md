@@ -14,4 +14,6 @@ Found by `RandomGapsTest`, which a model wrote. Of the seeds from 2000 to 2999, 
 | 3067, 4355 | An `observed` share was the tables' | It is `predicted` if the counts that would have given it are withheld |
 | 2198, 3438, 3993, 4632 | The answer was incomplete, but named another device | A lack that follows from a wrong or unknown date now comes with that date's gap |
 
-**Cost.** Those answers are incomplete.
+**Result.** The seeds from 10000 to 10999, which no fix had seen, all pass. Before the fixes 13 of 3,000 differed, from eight causes, so rarer ones are likely to be left.
+
+**Cost.** Most of those answers are now incomplete.

@@ -140,7 +140,7 @@ class ClockFaultTest extends Story {
     time.runFor(10 * SECOND);
     zoned.machines.forEach(Machine::pause);
     frozen.forEach(Machine::resume);
-    time.after(20 * MILLISECOND, () -> zoned.machines.forEach(Machine::resume));
+    time.after(150 * MILLISECOND, () -> zoned.machines.forEach(Machine::resume));
 
     assertThat(takesItsTimeForThePresent(frozen.getFirst())).isFalse();
     time.runFor(SECOND);

@@ -4,6 +4,7 @@ import com.google.common.collect.Range;
 import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.counts.Run;
 import io.fabricwise.diagnosis.loss.counts.SomeHeaders;
+import io.fabricwise.diagnosis.loss.counts.Traffic;
 import io.fabricwise.diagnosis.loss.counts.UnexplainedLoss;
 import io.fabricwise.diagnosis.loss.tables.FlowClass;
 import io.fabricwise.diagnosis.loss.tables.Leak;
@@ -12,6 +13,7 @@ import io.fabricwise.diagnosis.loss.tables.Spell;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.diagnosis.timeline.Outage;
+import io.fabricwise.diagnosis.timeline.Segment;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.rules.forwarding.HeaderSet;
 import java.util.ArrayList;
@@ -58,7 +60,18 @@ public final class Losses {
   private final long recordedFrom;
   private final long since;
 
+  /** For an answer about the latest loss. */
   public Losses(Scope scope, Ancestry ancestry, Incidents incidents, Scope.Span span) {
+    this(scope, ancestry, incidents, span, false);
+  }
+
+  /** For a list, which needs all the window's counts whatever the latest loss is. */
+  public static Losses whollyCounted(Scope scope, Ancestry ancestry, Incidents incidents) {
+    return new Losses(scope, ancestry, incidents, scope.span(), true);
+  }
+
+  private Losses(
+      Scope scope, Ancestry ancestry, Incidents incidents, Scope.Span span, boolean allCounts) {
     this.scope = scope;
     this.ancestry = ancestry;
     this.incidents = incidents;
@@ -69,7 +82,10 @@ public final class Losses {
     choice = Choice.among(outages, scope, span);
     subject = choice.subject().isEmpty() ? null : outages.spell(choice.subject());
     // An answer that the counts cannot change waits for none of them.
-    countedUntil = subject != null && outranksCounts(subject) ? PairCounts.closedBy(until) : until;
+    countedUntil =
+        !allCounts && subject != null && outranksCounts(subject)
+            ? PairCounts.closedBy(until)
+            : until;
     unexplained = new UnexplainedLoss(scope.history(), counts, span.since(), countedUntil);
     runs = new ArrayList<>(unexplained.runs());
 
@@ -161,6 +177,11 @@ public final class Losses {
         if (unexplained.mayBeOver(run) || !scope.isWholePair()) {
           lacks.add(untold);
         }
+        // Were those in use, one of them would be the latest loss.
+        if (choice.passedOver().stream()
+            .anyMatch(outage -> !isLater(run, outages.spell(List.of(outage))))) {
+          lacks.addAll(choice.doubts());
+        }
         yield lacks;
       }
       case Latest.Fault(Spell spell) -> {
@@ -168,6 +189,11 @@ public final class Losses {
         boolean standing = spell.isOpen() && spell.outages().stream().allMatch(Outage::neverWorked);
         List<Lack> lacks = lacksFrom(standing ? since : spell.moment(until));
         lacks.addAll(choice.doubts());
+        if (standing && !runs.isEmpty() && !scope.isWholePair()) {
+          // Counts do not say whether the packets that they lack are among those asked about.
+          lacks.add(scope.uncounted());
+        }
+        lacks.addAll(lacksOfExtent(spell));
         if (lacks.isEmpty()
             && !spell.isOpen()
             && !runs.isEmpty()
@@ -179,6 +205,24 @@ public final class Losses {
         yield lacks;
       }
     };
+  }
+
+  /** What leaves open which of the outages that overlap a spell are a part of it. */
+  private List<Lack> lacksOfExtent(Spell spell) {
+    List<Outage> leftOut = new ArrayList<>(choice.passedOver());
+    choice.others().stream()
+        .filter(it -> it.onceWorked() && it.from() > since && it.covers(spell.moment(until)))
+        .filter(it -> !choice.passedOver().contains(it))
+        .forEach(leftOut::add);
+    List<Lack> lacks = new ArrayList<>(outages.doubtsOfUse(leftOut));
+    // An outage from before the window stands apart from newer ones, unless it had a break.
+    long newest = spell.outages().stream().mapToLong(Outage::from).max().orElseThrow();
+    spell.outages().stream()
+        .filter(it -> it.from() <= since && it.from() < newest)
+        .flatMap(it -> it.headerClass().segments().stream())
+        .filter(it -> it.start() == Segment.Start.ANEW && it.from() > since)
+        .forEach(it -> lacks.addAll(scope.paths().lacks(it.from() - 1, it.from() - 1)));
+    return lacks;
   }
 
   /** What is lacking to know all the loss from a moment on. */
@@ -298,11 +342,18 @@ public final class Losses {
         .toList();
   }
 
-  /** What a question about some other pair's flow classes would call unused at the window's end. */
+  /**
+   * What the traffic of some other pair's flow classes shows to be unused at the window's end. A
+   * pair that has sent nothing shows nothing of the replies that it owes.
+   */
   public HeaderSet unusedAmong(List<FlowClass> flows) {
     Scope other = scope.about(flows, span());
     Outages theirs = new Outages(other, ancestry, other.span(), (_, _, _) -> false);
-    return Outage.headers(theirs.unused().stream().filter(Outage::isOpen).toList());
+    Traffic traffic = theirs.traffic(PairCounts.closedBy(until));
+    return Outage.headers(
+        theirs.unused().stream()
+            .filter(it -> it.isOpen() && !traffic.showsNoPacket(it.from(), it.to()))
+            .toList());
   }
 
   public Scope scope() {

@@ -83,7 +83,7 @@ final class Claim {
       lead = Math.min(2 * lead + clock.ticks() - askedAt, MOST_LEAD);
     }
     boolean quick = ++refusals <= QUICK_RETRIES;
-    if (!insisting || !(quick || passing)) {
+    if (!(insisting || refusal.getLeftOut()) || !(quick || passing)) {
       throw new RefusedException(name + " cannot begin recording: " + refusal.getMessage());
     } else if (refusals == QUICK_RETRIES + 1) {
       // The name's marks are ahead of this clock, as after the recorders' were set back.

@@ -163,7 +163,7 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
   }
 
   /** The map that was saved in a folder, unless there is none or the given one is as new. */
-  private static ClusterMap newerOf(ClusterMap map, Path folder) throws IOException {
+  public static ClusterMap newerOf(ClusterMap map, Path folder) throws IOException {
     Path file = folder.resolve(MAP_FILE);
     if (!Files.exists(file)) {
       return map;
@@ -179,7 +179,7 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
   }
 
   /** Returns once the map is synced. */
-  private static void save(ClusterMap map, Path folder) throws IOException {
+  public static void save(ClusterMap map, Path folder) throws IOException {
     PrivateFiles.replace(
         folder.resolve(MAP_FILE), Json.write(new SavedMap(MAP_FORMAT, map)) + "\n");
   }

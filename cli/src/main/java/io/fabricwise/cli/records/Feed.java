@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends one input in many requests. A cluster that may have lost records refuses or puts off a
  * progress line that follows no record of its request, so that line is sent again behind the
- * input's last record, or its first line if it has none. So is a record that is put off.
+ * input's last record, or its first line if it has none.
  */
 final class Feed {
   /** Beyond this, the quietest devices are forgotten, and their refusals stand. */
@@ -72,8 +72,7 @@ final class Feed {
       lines.subList(Math.clamp(tried, 0, saved), saved).forEach(this::remember);
       if (refusal == null
           || saved <= tried
-          || follows(lines.get(saved)) == null
-          || (refusal.bad() && lines.get(saved).seq() != 0)) {
+          || follows(lines.get(saved)) == null) {
         return outcome;
       }
       tried = saved;
@@ -112,12 +111,9 @@ final class Feed {
         new Recorded.Refusal(refused + 1, refusal.reason(), refusal.bad()));
   }
 
-  /** The line that shows where a progress line or a new record belongs, if it is known. */
+  /** The line that shows where a progress line belongs, if it is known. */
   private @Nullable Line follows(Line line) {
-    Line last = line.incarnation() == null ? null : lastRecords.get(line.incarnation());
-    return last != null && (line.seq() == 0 || (last.seq() != 0 && line.seq() > last.seq()))
-        ? last
-        : null;
+    return line.incarnation() == null || line.seq() != 0 ? null : lastRecords.get(line.incarnation());
   }
 
   /** The highest seq counts, since an input may repeat older lines. */

@@ -19,7 +19,6 @@ class FeedTest {
   private final Map<String, Long> lengths = new HashMap<>();
   private final Feed feed = new Feed(body -> completedFuture(load(body)));
   private int requests;
-  private boolean wantsTheLastRecordFirst;
   private boolean refusesForGood = true;
 
   private Recorded load(byte[] body) {
@@ -36,10 +35,6 @@ class FeedTest {
       long seq = line.path("seq").asLong();
       if (seq == 0 && !numbered.contains(device)) {
         return new Recorded(saved, new Recorded.Refusal(i + 1, "two disks", refusesForGood));
-      } else if (wantsTheLastRecordFirst
-          && seq > lengths.get(device)
-          && !numbered.contains(device)) {
-        return new Recorded(saved, new Recorded.Refusal(i + 1, "a node is away", false));
       } else if (seq > lengths.getOrDefault(device, 0L) + 1) {
         return new Recorded(saved, new Recorded.Refusal(i + 1, "a hole", true));
       }
@@ -121,14 +116,5 @@ class FeedTest {
 
     assertThat(send(progress("a"), progress("b"))).isEqualTo(new Recorded(2, null));
     assertThat(requests).isEqualTo(4);
-  }
-
-  @Test
-  void aRecordThatIsPutOffIsSentAgainBehindTheLast() throws Exception {
-    send(record("a", 1), record("b", 1));
-    wantsTheLastRecordFirst = true;
-
-    assertThat(send(record("a", 2), record("b", 2), record("a", 3)))
-        .isEqualTo(new Recorded(3, null));
   }
 }

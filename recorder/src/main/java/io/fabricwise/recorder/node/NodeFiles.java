@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.node;
 
+import java.util.Optional;
+import java.util.List;
 import static io.fabricwise.model.Checks.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -45,6 +47,7 @@ final class NodeFiles implements KnownMap.Disk {
   private final Path data;
   private final Path mapFile;
   private final OwnerFile owner;
+  private volatile List<String> toldMembers = List.of();
 
   /** Refuses another node's data folder, before anything in it is opened. */
   NodeFiles(ClusterFolder folder, String name) throws IOException {
@@ -83,7 +86,45 @@ final class NodeFiles implements KnownMap.Disk {
       write(map);
     }
     folder.remember(map);
-    return saved || map.version() == 1 ? new KnownMap(map, this) : KnownMap.awaited(map, this);
+    if (saved) {
+      tellTheMachine(map);
+      return new KnownMap(map, this);
+    }
+    ClusterMap latest = used || store.origin().isPresent() ? map : askTheMachine(map);
+    return latest.version() == 1 ? new KnownMap(latest, this) : KnownMap.awaited(latest, this);
+  }
+
+  /** A cluster folder that has been copied afresh may lack members that the machine knows of. */
+  private ClusterMap askTheMachine(ClusterMap inFolder) {
+    Path machine = MachineFolder.of(folder, name).orElse(null);
+    try {
+      ClusterMap last = machine == null ? inFolder : ClusterFolder.newerOf(inFolder, machine);
+      if (!inFolder.names().containsAll(last.names())) {
+        LOG.warn(
+            "This machine has known the nodes {}, and waits for them. If they are gone for good, delete {} and restart",
+            last.names(),
+            machine);
+        return last;
+      }
+    } catch (IOException | BadInputException e) {
+      LOG.warn("Going by the cluster folder's map: {}", e.getMessage());
+    }
+    return inFolder;
+  }
+
+  private void tellTheMachine(ClusterMap map) {
+    if (map.names().equals(toldMembers)) {
+      return;
+    }
+    toldMembers = map.names();
+    try {
+      Optional<Path> own = MachineFolder.of(folder, name);
+      if (own.isPresent()) {
+        ClusterFolder.save(map, own.get());
+      }
+    } catch (IOException e) {
+      LOG.warn("The machine will not remember map {}: {}", map.version(), e.toString());
+    }
   }
 
   /** For a folder that names no owner, as after a restore. No disk remembers itself as a peer. */
@@ -165,6 +206,7 @@ final class NodeFiles implements KnownMap.Disk {
     PrivateFiles.replace(mapFile, text(map));
     // This outlives an emptied data folder, and then keeps the node from founding the cluster anew.
     folder.remember(map);
+    tellTheMachine(map);
     LOG.info(
         "Map {}: {} nodes, {} shards moving",
         map.version(),

@@ -8,6 +8,6 @@ public interface DiskAnchor {
   /** Whether one has ever been set. */
   boolean hasBeenSet();
 
-  /** This generation is on the disk. Never waits. */
+  /** This generation is on the disk. Once this returns, a kill cannot undo it. Any thread. */
   void set(long generation);
 }

@@ -1,5 +1,9 @@
 package io.fabricwise.recorder.node;
 
+import io.fabricwise.client.local.LocalCluster;
+import io.fabricwise.client.ClusterFolder;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.io.MoreFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -51,7 +55,7 @@ class LostDisksTest {
   }
 
   @Test
-  void afterABootWithoutOneNodeAWriterGoesOnByRepeatingItsLastRecord(@TempDir Path directory)
+  void afterABootWithoutOneNodeAJsonWriterWaitsForIt(@TempDir Path directory)
       throws Exception {
     Lines lines = new Lines(Times.of(Instant.now()) - Times.HOUR);
     try (SupervisedCluster cluster = new SupervisedCluster(directory, "")) {
@@ -69,23 +73,35 @@ class LostDisksTest {
       cluster.start(A);
 
       lines.derive("app", POLICY);
-      String next = lines.take();
+      String next = first + lines.take();
 
       SupervisedCluster.eventually()
           .untilAsserted(
               () ->
                   assertThat(cluster.ask(A).record(next.getBytes(UTF_8)).join().refusal().reason())
                       .contains("a node that is away"));
-      cluster.record(A, first + next);
+      cluster.startAll();
+      assertThat(SupervisedCluster.insist(cluster.ask(A), next.getBytes(UTF_8)).refusal()).isNull();
+    }
+  }
+
+  @Test
+  void theAnchorOutlivesTheWholeClusterFolder(@TempDir Path directory) throws Exception {
+    ClusterFolder folder = LocalCluster.create(directory, 3);
+    try (AnchorFile anchor = new AnchorFile(folder, A)) {
+      assertThat(anchor.hasBeenSet()).isFalse();
+      anchor.set(7);
+    }
+    MoreFiles.deleteDirectoryContents(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+
+    try (AnchorFile anchor = new AnchorFile(folder, A)) {
+      assertThat(anchor.hasBeenSet()).isTrue();
+      assertThat(anchor.generation()).isEqualTo(7);
     }
   }
 
   private static Path anchorOf(SupervisedCluster cluster, String name) {
-    return cluster
-        .folder
-        .asNode(name)
-        .credential()
-        .resolveSibling(cluster.folder.id() + "." + name + ".anchor");
+    return MachineFolder.of(cluster.folder, name).orElseThrow().resolve("anchor");
   }
 
   private static void assertRefused(SupervisedCluster cluster, String progress) {

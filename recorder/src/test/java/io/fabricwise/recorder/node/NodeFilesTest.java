@@ -206,6 +206,24 @@ class NodeFilesTest {
     assertThat(new NodeFiles(folder, A).stamp()).isNotEqualTo(stamp);
   }
 
+  @Test
+  void itsMachineRemembersThatTheClusterHasGrownWhenTheFolderIsCopiedAfresh() throws IOException {
+    open().disk().write(zoned("east"));
+    setUpAgain();
+    assertThat(open().isAwaited()).as("it knows every member").isFalse();
+
+    open().disk().write(Membership.add(folder.map(), new ClusterMap.Member("later", "localhost", 1)));
+    setUpAgain();
+    assertThat(open().isAwaited()).isTrue();
+    assertThat(open().map().names()).contains("later");
+  }
+
+  private void setUpAgain() throws IOException {
+    Files.delete(data.resolve("map.json"));
+    Files.delete(folder.path().resolve("map.json"));
+    folder = ClusterFolder.read(folder.path());
+  }
+
   private ClusterMap zoned(String zone) {
     return Membership.add(folder.map(), folder.map().members().getFirst().inZone(zone));
   }

@@ -43,7 +43,6 @@ public final class Losses {
   /** The peers that answered with a disk that nobody had vouched for, and its generation. */
   private final Map<String, Long> unvouched = new TreeMap<>();
 
-  /** All that was acknowledged before this run of the node is dated before this. */
   private long startedBefore = UNDATED;
 
   public Losses(String self, DiskWitness witness, Standing standing, LongSupplier clusterTime) {
@@ -84,12 +83,18 @@ public final class Losses {
    * before its start, so a stream that has gone on since then lacks none.
    */
   public boolean mayPassAbsentRecords(String device, @Nullable StreamLog log, long markTime) {
-    dateStart();
     return !standing.isWitness(device, Lane.STATE)
-        && mayPassRecordsBefore(startedBefore, log, markTime);
+        && mayPassRecordsBefore(startedBefore(), log, markTime);
   }
 
-  private void dateStart() {
+  /** All that was acknowledged before this run of the node is dated before this. */
+  public long startedBefore() {
+    dateStart();
+    return startedBefore;
+  }
+
+  /** Has an effect once, as soon as cluster time is known. */
+  public void dateStart() {
     long now = clusterTime.getAsLong();
     if (startedBefore == UNDATED && now != 0) {
       startedBefore = now + AHEAD;

@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.streams.peers;
 
+import com.google.common.primitives.Longs;
+import java.util.List;
 import static io.fabricwise.model.Times.SECOND;
 
 import io.fabricwise.recorder.store.StreamStore.Lane;
@@ -27,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * it counts generations as it writes and its peers remember the highest that they have heard.
  *
  * <p>A peer that remembers no later one vouches for the disk, unless it was away while the disk was
- * last in use. So do all its neighbours together. Nobody vouches for a disk whose files have been
+ * last in use and the machine has booted since. So do all its neighbours together. Nobody vouches for a disk whose files have been
  * copied. A disk that is not vouched for has to catch up with all its peers.
  */
 public final class DiskWitness {
@@ -41,6 +43,13 @@ public final class DiskWitness {
   private final Map<String, Long> peerGenerations = new TreeMap<>();
   private final Set<String> blank = new HashSet<>();
   private final Set<String> answered = new HashSet<>();
+
+  /** Those that answered with a disk in use, and so would remember this one. */
+  private final Set<String> established = new HashSet<>();
+
+  /** The peers of which no generation is on this disk yet, though one has been heard. */
+  private final Set<String> newlyMet = new HashSet<>();
+
   private final Set<String> absent = new TreeSet<>();
   private final Set<String> upAtACrash = new TreeSet<>();
   private boolean stopped;
@@ -52,10 +61,11 @@ public final class DiskWitness {
   private boolean suspect;
   private long generation;
   private long syncedGeneration;
+  private long anchoredGeneration;
   private long highestRemembered;
   private long writesNoted;
   private boolean changed;
-  private boolean saving;
+  private int saving;
   private boolean vouchedFor;
   private long newestMap;
   private boolean wroteElsewhere;
@@ -76,7 +86,8 @@ public final class DiskWitness {
       suspect = generation > 0;
       // Release 0.1.0 kept no stamp.
       stamp = suspect && note.getStamp() != 0 ? note.getStamp() : host.diskStamp();
-      if (suspect && host.anchor().generation() > generation) {
+      anchoredGeneration = host.anchor().generation();
+      if (suspect && anchoredGeneration > generation) {
         // This proves a rollback. As a copy, it stays in doubt until it has caught up in full.
         stamp = -host.diskStamp();
       }
@@ -84,20 +95,15 @@ public final class DiskWitness {
         LOG.warn("The data folder is a copy, and may be old. Catching up with every peer first");
       }
       absent.addAll(note.getAbsentList());
-      if (!absent.isEmpty()) {
-        LOG.info(
-            "{} was away when this disk was last in use. Unless another peer vouches for it, it votes on a shard only once both others are up, or the missing one is replaced",
-            absent);
-      }
       upAtACrash.addAll(note.getUpAtACrashList());
       if (!note.getStopped()) {
         host.peers().stream().filter(peer -> !absent.contains(peer)).forEach(upAtACrash::add);
       }
-      DiskAnchor anchor = host.anchor();
-      wasEmptied = generation == 0 && anchor.hasBeenSet() && host.store().origin().isEmpty();
-      unanchored =
-          note.getUnanchored()
-              || (generation > 0 && anchor.hasBeenSet() && anchor.generation() == 0);
+      wasEmptied = generation == 0 && host.anchor().hasBeenSet() && host.store().origin().isEmpty();
+      boolean keptUp =
+          note.hasAnchoredGeneration()
+              && anchoredGeneration >= Math.max(1, note.getAnchoredGeneration());
+      unanchored = note.getUnanchored() || (generation > 0 && !keptUp);
       changed = note.getStopped();
       time = note.getClusterTime();
       term = note.getTerm();
@@ -128,7 +134,20 @@ public final class DiskWitness {
 
   /** Whether its pings have yet to give the other founders something to remember it by. */
   public boolean isFounding() {
-    return syncedGeneration == 0 && host.map().version() == 1;
+    return (syncedGeneration == 0 || !isRemembered()) && host.map().version() == 1;
+  }
+
+  /**
+   * Whether a peer remembers the disk, which this brings about if not. A node casts no vote until
+   * then, so an empty disk that nobody remembers has lost none.
+   */
+  public boolean askToVote() {
+    wroteElsewhere |= generation == 0;
+    return isRemembered();
+  }
+
+  private boolean isRemembered() {
+    return highestRemembered > 0 || host.map().members().size() == 1;
   }
 
   /** The highest generation that each peer has announced. */
@@ -201,15 +220,18 @@ public final class DiskWitness {
     }
   }
 
-  /** Notes a peer's generation, and returns the highest that it has ever announced. */
+  /** Notes a peer's generation, and returns the highest that it has announced, once any is synced. */
   public long remember(String peer, long announced) {
     long highest = peerGenerations.getOrDefault(peer, 0L);
     noteIfBlank(peer, Math.max(highest, announced));
     if (announced > highest) {
       peerGenerations.put(peer, announced);
       changed = true;
+      if (highest == 0) {
+        newlyMet.add(peer);
+      }
     }
-    return Math.max(highest, announced);
+    return newlyMet.contains(peer) ? 0 : Math.max(highest, announced);
   }
 
   /**
@@ -234,9 +256,13 @@ public final class DiskWitness {
     answered.add(peer);
     boolean wouldKnow =
         closest
-            && ((pong.getMyGeneration() > 0 && !absent.contains(peer))
+            && ((pong.getMyGeneration() > 0 && !(unanchored && absent.contains(peer)))
                 || haveAllNeighboursAnswered());
     vouchedFor |= wouldKnow && generation > 0 && stamp == host.diskStamp();
+    if (generation == 0 && pong.getMyGeneration() > 0 && !pong.getRestored()) {
+      established.add(peer);
+      vouchedFor |= established.containsAll(host.peers()) && host.map().version() >= newestMap;
+    }
     suspect &= !isVouchedFor();
     if (isRolledBack() && !known) {
       LOG.warn("{} remembers a later state of this disk; copying what is missing first", peer);
@@ -260,51 +286,82 @@ public final class DiskWitness {
 
   /** The generation stands still while the disk is in doubt, so the doubt survives a restart. */
   public void save(boolean caughtUp) {
-    if ((saving && generation > 0) || !host.store().room(Lane.STATE).takes(Room.MARKS)) {
+    if ((saving > 0 && generation > 0) || !host.store().room(Lane.STATE).takes(Room.MARKS)) {
       return;
     }
     // Under an old map, a node may not know of all the shards that it has to catch up on.
     boolean whole = caughtUp && host.map().version() >= newestMap;
     if (whole) {
+      changed |= unanchored;
       upAtACrash.clear();
       unanchored = false;
     }
     boolean wrote = replica.writes() != writesNoted || wroteElsewhere;
     boolean aged = generation > 0 && host.now() - roseAt >= IDLE_GENERATION;
     boolean founds = whole && generation == 0 && host.map().version() == 1;
-    boolean rises =
-        (whole || isVouchedFor())
-            && (wrote || aged || isRolledBack() || (suspect && newestMap > 0) || founds);
-    boolean concernsAll = rises && (wroteElsewhere || generation == 0 || isRolledBack());
-    if (rises) {
-      roseAt = host.now();
-      wroteElsewhere = false;
-      writesNoted = replica.writes();
-      generation = Math.max(generation, highestRemembered) + 1;
-      vouchedFor = true;
-      suspect = false;
-      stamp = host.diskStamp();
-      changed = true;
+    if ((whole || isVouchedFor())
+        && (wrote || aged || isRolledBack() || (suspect && newestMap > 0) || founds)) {
+      rise(() -> {});
+    } else if (changed) {
+      saveNote(() -> {}, () -> {});
     }
-    if (changed) {
-      changed = false;
-      saving = true;
-      peerGenerations.keySet().retainAll(host.map().names());
-      absent.retainAll(host.map().names());
-      upAtACrash.retainAll(host.map().names());
-      long written = generation;
-      writeNote();
-      host.afterSync(
-          Lane.STATE,
-          () -> {
-            syncedGeneration = Math.max(syncedGeneration, written);
-            if (written > 0) {
-              host.anchor().set(syncedGeneration);
-            }
-            news |= concernsAll;
-            saving = false;
-          });
+  }
+
+  /**
+   * Runs the task once the state is synced, and no earlier snapshot of the disk can pass for
+   * current. A disk that is still in doubt needs nothing for that.
+   */
+  public void afterAnchoring(Runnable task) {
+    if (isVouchedFor() && host.store().room(Lane.STATE).takes(Room.MARKS)) {
+      rise(task);
+    } else {
+      host.afterSync(Lane.STATE, task);
     }
+  }
+
+  /** Only this moves the anchor, or a snapshot would pass when it is put back a second time. */
+  private void rise(Runnable afterwards) {
+    boolean concernsAll = wroteElsewhere || generation == 0 || isRolledBack();
+    long next = Longs.max(generation, highestRemembered, anchoredGeneration) + 1;
+    generation = next;
+    roseAt = host.now();
+    wroteElsewhere = false;
+    writesNoted = replica.writes();
+    vouchedFor = true;
+    suspect = false;
+    stamp = host.diskStamp();
+    saveNote(
+        () -> host.anchor().set(next),
+        () -> {
+          syncedGeneration = Math.max(syncedGeneration, next);
+          anchoredGeneration = syncedGeneration;
+          news |= concernsAll;
+          afterwards.run();
+        });
+  }
+
+  private void saveNote(Runnable onTheDisksThread, Runnable onTheLoop) {
+    changed = false;
+    saving++;
+    List<String> members = host.map().names();
+    peerGenerations.keySet().retainAll(members);
+    absent.retainAll(members);
+    upAtACrash.retainAll(members);
+    List<String> met = List.copyOf(newlyMet);
+    writeNote();
+    Runnable saved =
+        () -> {
+          saving--;
+          met.forEach(newlyMet::remove);
+          onTheLoop.run();
+        };
+    host.store()
+        .sync(
+            Lane.STATE,
+            () -> {
+              onTheDisksThread.run();
+              host.loop().execute(saved);
+            });
   }
 
   long savedTerm() {
@@ -343,6 +400,7 @@ public final class DiskWitness {
                 .setStopped(stopped)
                 .setStamp(stamp)
                 .setUnanchored(unanchored)
+.setAnchoredGeneration(anchoredGeneration)
                 .setClusterTime(time)
                 .setTerm(term)
                 .putAllProbation(probation)

@@ -22,11 +22,28 @@ class FoundingPowerLossTest extends Story {
   }
 
   @Test
-  @ExpectedToFail(value = "C70", withExceptions = AssertionError.class)
   void likewiseIfItsDiskHadYetToSyncAnything() {
     foundAnewWithSyncsOfC(HOUR);
 
     assertThat(isDecidedOnceCIsBack()).isTrue();
+  }
+
+  /** Or an empty disk that nobody remembers could have lost the vote that decided. */
+  @Test
+  void aFounderThatNoPeerRemembersCastsNoVote() {
+    cluster.machines.forEach(Machine::setUpAnew);
+    cluster.network.filter =
+        (from, _, message) ->
+            from.equals(c.name) && message.hasPing()
+                ? message.toBuilder().setPing(message.getPing().toBuilder().setGeneration(0)).build()
+                : message;
+    cluster.machines.forEach(Machine::start);
+    time.runFor(3 * SECOND);
+    b.kill();
+    assertThat(isBusy(insist(a, original))).isTrue();
+
+    cluster.network.filter = (_, _, message) -> message;
+    save(a, original);
   }
 
   private void foundAnewWithSyncsOfC(long syncTime) {

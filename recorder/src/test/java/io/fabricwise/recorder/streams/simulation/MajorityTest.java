@@ -25,7 +25,7 @@ class MajorityTest extends Story {
     a.start();
     b.start();
 
-    save(a, entries(1, 2));
+    save(a, entries(1, 2).setClaimed(true));
     assertThat(Majority.isHeardBy(a.node())).isTrue();
   }
 

@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.streams.simulation;
 
+import static io.fabricwise.model.Times.HOUR;
 import static io.fabricwise.model.Times.SECOND;
 import static io.fabricwise.recorder.streams.simulation.Batches.batch;
 import static io.fabricwise.recorder.streams.simulation.Batches.record;
@@ -98,7 +99,6 @@ class OldDiskTest extends Story {
   }
 
   @Test
-  @ExpectedToFail(value = "L950", withExceptions = AssertionError.class)
   void anIncarnationThatTheAbsentPeerAloneHoldsIsNotBegunAgain() {
     time.runFor(SECOND);
     c.cutPower();
@@ -145,33 +145,85 @@ class OldDiskTest extends Story {
     save(c, batch(DEVICE, 3).setTrialMark(T + 9 * SECOND));
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {SECOND, 1000, 1})
+  void afterThatPowerCutAnIncarnationThatIsNumberedByTheClockGoesOn(long unit) {
+    loseTheSecondRecord(a::restore);
+    long now = c.node().now();
+    Batch.Builder first = batch(DEVICE, 1, record(now, "new")).setIncarnation(now / unit);
+
+    assertThat(
+            List.of(
+                first.clone().setIncarnation((now - 10 * SECOND) / unit).setDevice("earlier"),
+                first.clone().setIncarnation((now + HOUR) / unit).setDevice("later"),
+                first.clone().setEntries(0, entry(1)).setDevice("begun-in-the-past")))
+        .allMatch(other -> isBusy(insist(c, other)));
+    save(c, first);
+    save(c, batch(DEVICE, 2).setIncarnation(now / unit).setTrialMark(c.node().now()));
+    save(c, batch(DEVICE, 2, record(now + 1, "next")).setIncarnation(now / unit));
+
+    b.start();
+    settle();
+    assertThat(shown(a)).endsWith(entry(2));
+  }
+
   @Test
-  void afterThatPowerCutAWriterThatNamesItsEndGoesOn() {
-    save(a, entries(1, 1));
+  void anAgentThatStartsThenIsGivenANumberThatTheAbsentPeerCannotHold() {
     time.runFor(SECOND);
-    List.of(a, b, c).forEach(Machine::cutPower);
+    c.cutPower();
+    DiskImage snapshot = a.disk.copy();
+    save(a, entries(1, 1));
+    b.kill();
+    a.restore(snapshot);
     List.of(a, c).forEach(Machine::start);
 
-    save(c, entries(1, 1).setCompleteThrough(T + SECOND));
-    save(c, entries(2, 2));
+    Device device = open(agent());
+    device.insert(tuple(1), null);
+
+    assertThat(time.runUntil(() -> device.acknowledgedSeq() >= 1, 5 * SECOND, 1000)).isTrue();
+    assertThat(device.incarnation()).isGreaterThan(1);
+    b.start();
+    time.runFor(10 * SECOND);
+    assertThat(List.of(a, b, c)).allMatch(each -> shown(each).equals(List.of(entry(1))));
+  }
+
+  @Test
+  void anAgentWhoseLastRecordIsAwayKeepsItsIncarnation() {
+    Device device = open(agent());
+    time.runFor(SECOND);
+    c.cutPower();
+    DiskImage snapshot = a.disk.copy();
+    device.insert(tuple(1), null);
+    assertThat(time.runUntil(() -> device.acknowledgedSeq() == 1, 5 * SECOND, 1000)).isTrue();
+    b.kill();
+    a.restore(snapshot);
+    List.of(a, c).forEach(Machine::start);
+
+    device.insert(tuple(2), null);
+    time.runFor(60 * SECOND);
+    b.start();
+
+    assertThat(time.runUntil(() -> device.acknowledgedSeq() == 2, 20 * SECOND, 1000)).isTrue();
+    assertThat(device.incarnation()).isEqualTo(1);
   }
 
   /** Whatever b alone could hold is older than the restart. */
   @Test
-  void andNeedNotNameItAgainOnceItsStreamIsNewerThanTheRestart() {
+  void afterACrashAWriterNamesItsEndUntilItsStreamIsNewerThanTheRestart() {
     save(a, entries(1, 1));
     time.runFor(SECOND);
-    List.of(a, b, c).forEach(Machine::cutPower);
+    List.of(a, b, c).forEach(Machine::kill);
     List.of(a, c).forEach(Machine::start);
     time.runFor(5 * SECOND);
 
-    save(c, entries(1, 1).setCompleteThrough(T + 2 * SECOND));
-    assertThat(isBusy(insist(c, batch(DEVICE, 2).setTrialMark(c.node().now())))).isTrue();
+    save(c, entries(1, 1).setCompleteThrough(T + SECOND));
+    save(c, entries(2, 2));
+    assertThat(isBusy(insist(c, batch(DEVICE, 3).setTrialMark(c.node().now())))).isTrue();
 
-    save(c, entries(1, 1).setCompleteThrough(c.node().now()));
+    save(c, entries(2, 2).setCompleteThrough(c.node().now()));
     save(c, batch("tor-9", 1, record(c.node().now(), "of a new device")));
     time.runFor(SECOND);
-    save(c, batch(DEVICE, 2).setTrialMark(c.node().now()));
+    save(c, batch(DEVICE, 3).setTrialMark(c.node().now()));
     save(c, batch("tor-9", 2).setTrialMark(c.node().now()));
   }
 
@@ -233,7 +285,8 @@ class OldDiskTest extends Story {
     cutThePowerOfTheLastTwo();
 
     assertThat(isBusy(insist(a, entries(3, 3)))).as("a bare record is put off").isTrue();
-    save(a, entries(2, 3));
+    save(a, entries(1, 2));
+    save(a, entries(3, 3).setClaimed(true));
   }
 
   /** To a and c, this is {@link #aSnapshotFromTheMomentWhenThePeerLeftIsNotVouchedFor}. */
@@ -271,6 +324,19 @@ class OldDiskTest extends Story {
     save(c, entries(1, 2));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theyDoIfNoMachineHasBooted(boolean cleanly) {
+    save(a, entries(1, 1));
+    for (Machine each : List.of(c, a, b)) {
+      (cleanly ? (Runnable) each::stopCleanly : (Runnable) each::kill).run();
+      time.runFor(2 * SECOND);
+    }
+    List.of(a, c).forEach(Machine::start);
+
+    save(c, entries(2, 2));
+  }
+
   @Test
   void aDiskThatNobodyCanVouchForStillHelpsToReplaceTheMissingNode() {
     save(a, entries(1, 1));
@@ -278,7 +344,7 @@ class OldDiskTest extends Story {
     time.runFor(SECOND);
     save(a, entries(2, 2));
     time.runFor(SECOND);
-    a.kill();
+    a.cutPower();
     b.kill();
     a.start();
     c.start();
@@ -299,10 +365,54 @@ class OldDiskTest extends Story {
   }
 
   @Test
-  @ExpectedToFail(value = "L986", withExceptions = AssertionError.class)
   void norDoesOneWhoseMachineHasBooted() {
     loseTheSecondRecord(a::restore);
     assertThat(isBusy(insist(c, editedFeed()))).isTrue();
+  }
+
+  @Test
+  void norOneFromTheMomentBeforeItsLastVote() {
+    save(a, entries(1, 1));
+    time.runFor(SECOND);
+    c.cutPower();
+    DiskImage snapshot = a.disk.copy();
+    save(a, entries(2, 2));
+
+    b.kill();
+    a.restoreDataAlone(snapshot);
+
+    assertNoRivalIsTakenAt(2, true);
+  }
+
+  @Test
+  void norOneThatIsPutBackASecondTime() {
+    loseTheSecondRecord(
+        snapshot -> {
+          a.restoreDataAlone(snapshot);
+          List.of(a, c).forEach(Machine::start);
+          time.runFor(5 * SECOND);
+          a.restoreDataAlone(snapshot);
+        });
+
+    assertNoRivalIsTakenAt(2, true);
+  }
+
+  @Test
+  void norAMarkBehindTheLastRecordThatSurvives() {
+    loseTheSecondRecord(a::restore);
+    assertThat(isBusy(insist(c, entries(1, 1).setCompleteThrough(c.node().now())))).isTrue();
+
+    b.start();
+    settle();
+    assertThat(shown(c)).endsWith(entry(2));
+  }
+
+  /** To all but b, this is {@link #afterAPowerCutThatOneNodeDoesNotSurviveAnAgentGoesOn}. */
+  @Test
+  @ExpectedToFail(value = "L1100", withExceptions = AssertionError.class)
+  void norAnAgentsRecordWhoseIdAnotherWriterHasTaken() {
+    loseTheSecondRecord(a::restore);
+    assertThat(isBusy(insist(c, editedFeed().setClaimed(true)))).isTrue();
   }
 
   @Test
@@ -329,13 +439,17 @@ class OldDiskTest extends Story {
   }
 
   private void assertNoRivalIsTakenAt(long seq) {
+    assertNoRivalIsTakenAt(seq, a.diskStamp > 1);
+  }
+
+  private void assertNoRivalIsTakenAt(long seq, boolean knownForACopy) {
     c.start();
     // The doubt has to outlast a restart.
     for (int starts = 0; starts < 2; starts++) {
       a.kill();
       a.start();
       assertThat(isBusy(insist(c, batch(DEVICE, seq, record(T + seq * SECOND, "rival"))))).isTrue();
-      assertThat(a.node().runsOnACopy()).isEqualTo(a.diskStamp > 1);
+      assertThat(a.node().runsOnACopy()).isEqualTo(knownForACopy);
     }
 
     b.start();

@@ -1,5 +1,6 @@
 package io.fabricwise.cli;
 
+import io.fabricwise.cli.text.Listings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -354,6 +355,8 @@ class LimitsTest {
       assertThat(over.acknowledged()).isEqualTo(1);
       assertThat(over.refusal().reason()).contains("limit of " + limit + " streams");
       assertThat(crowded.status().join().devices()).hasSize(limit);
+      assertThat(Listings.of(crowded.status().join()))
+          .anyMatch(line -> line.contains("waits. It holds its limit of " + limit + " streams"));
     } finally {
       own.down();
     }

@@ -144,6 +144,9 @@ public final class Listings {
                         + (node.damagedBlocks() > 0
                             ? ", with " + node.damagedBlocks() + " damaged blocks: see its log"
                             : "")));
+    for (Status.Node node : status.nodes()) {
+      node.waits().values().forEach(wait -> lines.add(node.name() + " waits. " + wait));
+    }
     status.nodes().forEach(node -> overload(node).ifPresent(lines::add));
     if (status.copies() < Placement.COPIES) {
       lines.add(

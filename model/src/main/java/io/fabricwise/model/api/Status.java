@@ -1,5 +1,6 @@
 package io.fabricwise.model.api;
 
+import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.util.List;
@@ -25,12 +26,18 @@ public record Status(
    * @param state {@code up}, {@code catching_up} or {@code down}
    * @param damagedBlocks those that it has found, and has not been able to mend yet
    * @param load null for a node that is down
+   * @param waits why it holds writes or answers back and what ends that, under a word for each reason
    */
   public record Node(
       String name,
       String state,
       int damagedBlocks,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Load load) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Load load,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> waits) {
+    public Node {
+      waits = Objects.requireNonNullElse(waits, Map.of());
+    }
+  }
 
   /**
    * @param delayMs how much longer than at their quickest the rounds of state changes take there

@@ -52,7 +52,8 @@ final class StatusReport {
                         node.name(),
                         state(node),
                         damage.getOrDefault(node.name(), 0),
-                        streams.loads().get(node.name())))
+                        streams.loads().get(node.name()),
+streams.waitsOf(node.name())))
             .toList(),
         IntStream.range(0, names.size())
             .mapToObj(i -> device(names.get(i), state.get(i), now))

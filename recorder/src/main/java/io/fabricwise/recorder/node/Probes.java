@@ -23,14 +23,12 @@ final class Probes {
   private final StreamNode node;
   private final Gate gate;
   private final Loop loop;
-  private volatile boolean foundedUnspread;
   private volatile boolean sawEveryCopy;
 
   Probes(StreamNode node, Gate gate, Loop loop) {
     this.node = node;
     this.gate = gate;
     this.loop = loop;
-    foundedUnspread = node.map().version() == 1 && !isSpreadOverZones(node.map());
   }
 
   void addTo(ServerBuilder server) {
@@ -49,15 +47,7 @@ final class Probes {
     if (!node.isReady() || !gate.isReady()) {
       return Optional.of("waiting for its peers");
     }
-    if (foundedUnspread && isSpreadOverZones(node.map())) {
-      foundedUnspread = false;
-    }
-    // Nothing is spread while a node is away, so one that is lost ends the wait.
-    return foundedUnspread
-            && node.reports().values().stream()
-                .noneMatch(
-                    report ->
-                        report.silentMicros() > node.map().replaceAfterSeconds() * Times.SECOND)
+    return node.awaitsFirstSpread()
         ? Optional.of("the new cluster is spreading its shards over the zones")
         : Optional.empty();
   }
@@ -90,25 +80,6 @@ final class Probes {
       sawEveryCopy = true;
     }
     return shortfall;
-  }
-
-  /** The first map is not, if the zones are unequal. */
-  private static boolean isSpreadOverZones(ClusterMap map) {
-    long zones =
-        map.members().stream()
-            .filter(member -> !member.draining())
-            .map(ClusterMap.Member::failsWith)
-            .distinct()
-            .count();
-    return map.shards().stream()
-        .allMatch(
-            shard ->
-                shard.handover() == null
-                    && shard.nodes().stream()
-                            .map(name -> map.member(name).orElseThrow().failsWith())
-                            .distinct()
-                            .count()
-                        >= Math.min(zones, shard.nodes().size()));
   }
 
   private static HttpResponse reply(String word, Optional<String> whyNot) {

@@ -193,6 +193,10 @@ final class Ledger {
     Ranking.stages(head).forEach(rank -> owed.add(new Debt(peer, WireForms.id(head), head, rank)));
   }
 
+  int devicesOwed() {
+    return debts.size();
+  }
+
   List<Debt> debtsOf(String device) {
     return debts.getOrDefault(device, List.of());
   }

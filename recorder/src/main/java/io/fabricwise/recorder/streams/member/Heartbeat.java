@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.streams.member;
 
+import io.fabricwise.recorder.streams.catchup.Waits;
 import static io.fabricwise.model.Times.MILLISECOND;
 
 import com.google.common.collect.Sets;
@@ -43,11 +44,13 @@ final class Heartbeat {
   private final ShardLoads loads;
   private final Term term;
   private final Overloads overloads;
+  private final Waits waits;
   private final Rota rota;
   private final ClockCheck clockCheck;
   private final StopClaim stopClaim;
   private final long run;
   private Ping told = Ping.getDefaultInstance();
+  private Map<String, String> waiting = Map.of();
   private long nextAt = Long.MIN_VALUE;
   private Arrivals synced = new Arrivals(0, List.of());
   private boolean syncing;
@@ -65,7 +68,9 @@ final class Heartbeat {
       Readiness readiness,
       ShardLoads loads,
       Term term,
-      Overloads overloads) {
+      Overloads overloads,
+      Waits waits) {
+    this.waits = waits;
     this.overloads = overloads;
     this.term = term;
     this.loads = loads;
@@ -134,6 +139,7 @@ final class Heartbeat {
             .build();
     List<String> due = rota.beat(witness.takeNews() || !report.equals(told));
     told = report;
+    waiting = waits.now();
     Ping ping = asOfNow(report).putAllLoads(loads.takeReport()).putAllLate(rota.late()).build();
     peers.pinged(host.name(), ping);
     PeerMessage usual = PeerMessage.newBuilder().setPing(ping).build();
@@ -150,6 +156,7 @@ final class Heartbeat {
         .setGeneration(witness.generation())
         .setDelayMs((int) (peers.rounds().delayMicros() / MILLISECOND))
         .putAllOverloads(overloads.lately(host.now()))
+        .putAllWaits(waiting)
         .addAllDown(down());
   }
 

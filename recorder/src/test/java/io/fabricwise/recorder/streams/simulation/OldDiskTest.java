@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.streams.simulation;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.fabricwise.model.Times.HOUR;
 import static io.fabricwise.model.Times.SECOND;
 import static io.fabricwise.recorder.streams.simulation.Batches.batch;
@@ -322,6 +323,29 @@ class OldDiskTest extends Story {
     List.of(a, c).forEach(Machine::start);
 
     save(c, entries(1, 2));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, boot, false", "0, boot, true", "2, disk, false", "2, disk, true"})
+  void statusNamesTheNodeThatIsAwaitedUntilItIsStartedOrReplaced(
+      int secondsApart, String reason, boolean replaced) {
+    save(a, entries(1, 1));
+    for (Machine each : List.of(c, a, b)) {
+      each.cutPower();
+      time.runFor(secondsApart * SECOND);
+    }
+    List.of(a, c).forEach(Machine::start);
+    time.runFor(5 * SECOND);
+    assertThat(c.node().waitsOf(a.name).get(reason)).contains(b.name, "Start", "replace");
+
+    if (replaced) {
+      b.wipe();
+    }
+    b.start();
+    settle();
+
+    save(c, entries(2, 2));
+    assertThat(cluster.map.names()).allMatch(name -> c.node().waitsOf(name).isEmpty());
   }
 
   @ParameterizedTest

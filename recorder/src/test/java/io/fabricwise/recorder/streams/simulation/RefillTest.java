@@ -125,6 +125,18 @@ class RefillTest extends Story {
   }
 
   @Test
+  void statusSaysMeanwhileWhatTheDevicesWaitFor() {
+    time.runFor(REFILL_BEGINS);
+    assertThat(c.node().waitsOf(b.name)).isEmpty();
+    a.pause();
+    time.runFor(SECOND);
+    assertThat(c.node().waitsOf(b.name)).hasEntrySatisfying("copying", wait -> assertThat(wait).contains("yet to copy", "start " + a.name));
+
+    time.runFor(8 * SECOND);
+    assertThat(c.node().waitsOf(b.name)).isEmpty();
+  }
+
+  @Test
   void whatCannotBeTakenYetIsNotFetchedWithoutRest() {
     a.pause();
     time.runFor(8 * SECOND);

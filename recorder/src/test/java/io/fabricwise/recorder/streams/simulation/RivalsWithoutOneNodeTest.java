@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.streams.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 import static io.fabricwise.recorder.streams.simulation.Batches.batch;
@@ -77,6 +78,61 @@ class RivalsWithoutOneNodeTest extends Story {
   @ExpectedToFail(value = "C13", withExceptions = AssertionError.class)
   void soDoesOneOfTwoClones() {
     assertThat(isBusy(insist(a, raceTwoClonesWithoutC()))).isFalse();
+  }
+
+  @Test
+  void statusNamesTheDeviceOfTwoClonesAndTheNodeThatDecides() {
+    raceTwoClonesWithoutC();
+    time.runFor(10 * SECOND);
+    assertThat(a.node().waitsOf(b.name).get("clones")).contains(DEVICE, "start " + c.name);
+
+    c.start();
+    settle();
+    time.runFor(5 * SECOND);
+    assertThat(a.node().waitsOf(b.name)).isEmpty();
+  }
+
+  @Test
+  void orHasTheOperatorChooseOnceThatNodesDiskIsLost() {
+    Batch.Builder original = raceTwoClonesWithoutC();
+    c.wipe();
+    c.start();
+    time.runFor(10 * SECOND);
+    assertThat(a.node().waitsOf(c.name).get("clones")).contains(DEVICE, "choose a version");
+
+    List.of(b, c).forEach(Machine::wipe);
+    List.of(b, c).forEach(Machine::start);
+    settle();
+    save(a, original);
+    time.runFor(5 * SECOND);
+    assertThat(cluster.map.names()).allMatch(name -> a.node().waitsOf(name).isEmpty());
+  }
+
+  /** Why they wait: a and b hold the same in both, and in the race in which c had no part. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void eitherCloneMayHaveBeenAcknowledgedByTheNodeThatIsAway(int winner) {
+    save(a, batch(DEVICE, 1).setBegan(T));
+    settle();
+    List<Machine> holders = List.of(a, b);
+    List<ByteString> versions = List.of(entry(1), RIVAL);
+    String partner = holders.get(winner).name;
+    cluster.network.filter =
+        (from, to, message) ->
+            message.hasConfirm()
+                    || (carriesEntries(message) && !(from.equals(c.name) && to.equals(partner)))
+                ? null
+                : message;
+    save(c, batch(DEVICE, 1, versions.get(winner)).setClaimed(true));
+    c.kill();
+    Batch.Builder loser = batch(DEVICE, 1, versions.get(1 - winner)).setClaimed(true);
+    apart(() -> attempt(holders.get(1 - winner), loser));
+
+    assertThat(isBusy(insist(a, loser))).isTrue();
+    assertThat(holders).map(each -> each.log(STREAM).entries.getFirst()).isEqualTo(versions);
+    c.start();
+    settle();
+    assertThat(shown(a)).containsExactly(versions.get(winner));
   }
 
   private Batch.Builder raceTwoClonesWithoutC() {

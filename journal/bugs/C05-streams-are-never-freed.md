@@ -20,3 +20,5 @@ Their time is below the floor, and reads as `expired`.
 **Tests.** `SweptCopiesTest.incarnationsOfWhichNothingIsLeftAreFreedAndReadAsExpired`.
 
 **Cost.** Writers needed a trace of what was freed: see [L43](L43-freed-ids-take-other-content.md). `status` counts no records of freed streams.
+
+**Since then,** `status` says when a node is at its limit of streams, and what to do (`LimitsTest.streamsOfANode`). That is no fix, and this limit is no price of a right answer: it still needs [another stored format](../decisions/next-stored-format.md).

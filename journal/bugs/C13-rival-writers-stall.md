@@ -28,3 +28,5 @@ It takes a cloned machine and a missing node together, stops only that device, a
 
 One more way was worked out on paper, and is left to try. Clones share a claim but cannot share a connection. If a claim held only on the connection that won it, each new connection would take a term in two rounds, and the version of the later term would win.
 But an agent writes through several nodes at once, so it needs one connection for each device, a new agent, and two more rounds at every failover. Agents of 0.1.0 would still wait.
+
+**Since then,** `status` names the device and the node that decides (`statusNamesTheDeviceOfTwoClones*`). `eitherCloneMayHaveBeenAcknowledged*` runs the two histories above in which one was acknowledged.

@@ -42,3 +42,6 @@ Early batches matter for hot devices. With four of the forty writing 1 MB a seco
 **Cost.** A node that meets holes holds up to 32 MiB of proposals. Nothing was measured on real nodes under full load.
 
 **Still open.** A replica holds a prefix of each stream, so it cannot vote on a device before it has copied that device's history. With a second node out, the device waits that long. `RefillTest.noDeviceWaitsASecond` is expected to fail. Ending that takes replicas that vote on a suffix and fill in the past later, which changes the store, every read and the rule for moves. It was not tried.
+
+Such a vote would also be wrong. Say that a and the lost disk acknowledged X, and a is now away. Until the node has copied the device's end, it cannot tell that from a history without X, and with c it would give X's id away.
+Copying ends before pasts would only shorten the wait. `status` now says how many devices wait, and for which node (`RefillTest.statusSaysMeanwhile*`).

@@ -11,3 +11,11 @@
 **Test.** `UnequalZonesTest`, which was not run without the fix.
 
 **Cost.** Those seconds, once. A writer that does not wait for a probe is still acknowledged meanwhile.
+
+## Writers that skip the probes
+
+**Fix.** A node that started empty with such a map casts no vote on a shard until that shard is spread. `FirstSpread` has the one rule for probes and votes.
+
+**Test.** `FirstSpreadTest`, which failed before. It also showed that a founder which started late ended the wait, as if it had been lost.
+
+**Cost.** Those devices wait the same seconds, or `--replace-after` if a node dies just then. A restored cluster's writers do not wait, since its shards may take hours to move. Nor does a node that restarts in those seconds.

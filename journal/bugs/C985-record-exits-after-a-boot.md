@@ -11,3 +11,6 @@
 **Test.** `FeedTest.aRecordThatIsPutOff*`, which was not run without the fix.
 
 **Cost.** One more request. An input that lacks the device's last record still waits for the absent node.
+
+**Undone since.** The repeat was L986's way in, so the record now [waits for the absent node](../decisions/who-writes-after-a-boot.md), and the repeat and its test are gone.
+This bug's script cannot pass on a right fix: its history is the harmless twin there.

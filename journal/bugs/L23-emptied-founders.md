@@ -34,3 +34,18 @@ A second model went through this again, and found nothing left to try. A mark th
 **Since then:** [agents that know a later map are now put off, and the rest is shown to be impossible](../decisions/disks-that-go-back.md).
 
 **And then** the commands were put off as agents are, if their folder knows a later map: `OldMapTest.foundersTakeNothing*`, which was not run without the change. A writer with a first-day folder is still acknowledged. Only a founding step would end that, and every released deployment lacks one.
+
+## The machine remembers
+
+**Fix.** A node keeps its members beside [its anchor](L30-old-disk-votes.md#a-snapshot-with-every-anchor), outside the cluster folder. An empty disk whose folder lacks one of them waits for a peer's map, and so keeps the other founders from founding.
+`NodeFilesTest.itsMachineRemembers*`, which was not run without the fix. **Cost.** A grown cluster that is rightly set up again from its first folders waits until that folder is deleted, as the log says.
+
+**Still open** if all the founders' machines are new, or have had their temporary folders cleared.
+
+| | The first day | Set up again |
+|---|---|---|
+| Before | `init` writes the folders | The same. The cluster then runs, grows, and its later members are cut off |
+| Then | Three new machines get those folders and start. A new writer gets one, and sends X | The same |
+
+Every byte on the four machines is the same, and so is every message. A founding command, a token or any other step that an installation takes is in both columns.
+A rule that does not acknowledge X in the second therefore never starts a cluster. Such a step would help an operator who knows better and leaves it out, but that one can as well take `hosts/NAME`, which is current.

@@ -39,3 +39,28 @@ A second model went through this again, and found nothing left to try. Letting c
 **Since then:** [a bare progress line is now put off, and the rest is shown to be impossible](../decisions/disks-that-go-back.md).
 
 **And then** [the choice was reversed](../decisions/anchored-disks.md). `OldDiskTest.aSnapshotFromTheMoment*` passes, and so does `norIsOneOfANodeThatHadStopped*`, which failed before. [L950](L950-incarnation-begun-again.md) is left.
+
+## A snapshot with every anchor
+
+With no boot, three kinds of snapshot still passed for current.
+
+| Snapshot | Fix | Test |
+|---|---|---|
+| Of the whole cluster folder, without systemd | The anchor is in the temporary folder, which cannot go back without a boot. A missing or stale one counts as a boot | `LostDisksTest.theAnchorOutlives*`, not run without the fix |
+| From the node's last 0.2 s | A vote in a second round, which all but a claim's holder need, first raises the generation and the anchor | `OldDiskTest.norOneFromTheMomentBefore*`, which failed before |
+| Put back a second time, found by reading: the first start had lowered the anchor | Only a rise moves the anchor | `norOneThatIsPutBackASecondTime`, which failed before |
+
+**Cost.** Each second round writes the disk's note with the sync that it has anyway, and 57 unsynced bytes. Each node leaves a small folder in the temporary one.
+A container without a lasting `$RUNTIME_DIRECTORY` boots at each start, and the first start after the upgrade counts as a boot too.
+
+**What no rule can fix** is a snapshot of a machine with its memory.
+
+| | Harmless | Rolled back |
+|---|---|---|
+| 1 | c is cut off. a is frozen | c is cut off. a is snapshotted, memory and all |
+| 2 | b goes down | a and b acknowledge X. b goes down |
+| 3 | a thaws, and c is back | a resumes from the snapshot, and c is back |
+
+From step 3 on, a and c have the same memory, disks, clocks and messages. So has any writer but X's. To be safe, c would have to refuse to work with a after any time out of touch, until b is back.
+But c need not even be cut off: it is enough that X had yet to reach it, and c cannot know of that. So c could never work with a once b is down, and no single failure would be survived.
+`OldDiskTest.norOneThatHasItsMachinesMemory` is expected to fail.

@@ -6,8 +6,8 @@
 
 **Cause.** New incarnations are let through, so that devices can restart after a power cut that one machine does not survive.
 
-**Fix.** None yet. An agent's claim could be sent on to a number taken from the time, as after a restore. A JSON writer chooses its own.
+**Fix.** Only an incarnation that is numbered by the clock may begin then, and an agent's claim is sent on to such a number. See [the decision](../decisions/who-writes-after-a-boot.md).
 
-**Test.** `OldDiskTest.anIncarnationThatTheAbsentPeerAloneHolds*` is expected to fail.
+**Tests.** `OldDiskTest.anIncarnationThatTheAbsentPeerAloneHolds*`, which failed before, and `anAgentThatStartsThen*`.
 
-**Cost.** None.
+**Cost.** Such an agent's numbers have 13 digits from then on. Other writers wait.

@@ -12,4 +12,8 @@
 
 **Cost.** None for an honest restart.
 
-**Still open** if the machine has booted: `norDoesOneWhoseMachineHasBooted` is expected to fail. The cure would stop every JSON writer after a power cut that one node does not survive.
+## After a boot
+
+**Fix.** Repeating a record no longer counts for anything: see [the decision](../decisions/who-writes-after-a-boot.md), which has the cost.
+
+**Tests.** `OldDiskTest.norDoesOneWhoseMachineHasBooted`, which failed before, and `norAMarkBehindTheLastRecordThatSurvives`.

@@ -17,3 +17,5 @@ The systemd unit keeps one in memory too, for a volume that holds the whole clus
 A restart of the process costs nothing new. The anchor is a small unsynced write, up to ten times a second.
 
 **Left.** After a boot, [L986](../bugs/L986-edited-file-after-a-snapshot.md) and [L950](../bugs/L950-incarnation-begun-again.md). And with no boot, a snapshot passes if it includes every anchor, or is from the node's last 0.2 s.
+
+**Since then:** [fewer writers go on](who-writes-after-a-boot.md), and [the anchor has moved and is exact](../bugs/L30-old-disk-votes.md#a-snapshot-with-every-anchor).

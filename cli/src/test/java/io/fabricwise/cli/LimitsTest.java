@@ -1,6 +1,5 @@
 package io.fabricwise.cli;
 
-import io.fabricwise.cli.text.Listings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
+import io.fabricwise.cli.text.Listings;
 import io.fabricwise.client.Channels;
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.local.LocalCluster;

@@ -70,9 +70,7 @@ final class Feed {
       Recorded.Refusal refusal = outcome.refusal();
       int saved = refusal == null ? lines.size() : (int) refusal.line() - 1;
       lines.subList(Math.clamp(tried, 0, saved), saved).forEach(this::remember);
-      if (refusal == null
-          || saved <= tried
-          || follows(lines.get(saved)) == null) {
+      if (refusal == null || saved <= tried || follows(lines.get(saved)) == null) {
         return outcome;
       }
       tried = saved;
@@ -113,7 +111,9 @@ final class Feed {
 
   /** The line that shows where a progress line belongs, if it is known. */
   private @Nullable Line follows(Line line) {
-    return line.incarnation() == null || line.seq() != 0 ? null : lastRecords.get(line.incarnation());
+    return line.incarnation() == null || line.seq() != 0
+        ? null
+        : lastRecords.get(line.incarnation());
   }
 
   /** The highest seq counts, since an input may repeat older lines. */

@@ -1,10 +1,10 @@
 package io.fabricwise.model.api;
 
-import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +26,8 @@ public record Status(
    * @param state {@code up}, {@code catching_up} or {@code down}
    * @param damagedBlocks those that it has found, and has not been able to mend yet
    * @param load null for a node that is down
-   * @param waits why it holds writes or answers back and what ends that, under a word for each reason
+   * @param waits why it holds writes or answers back and what ends that, under a word for each
+   *     reason
    */
   public record Node(
       String name,

@@ -53,7 +53,7 @@ final class StatusReport {
                         state(node),
                         damage.getOrDefault(node.name(), 0),
                         streams.loads().get(node.name()),
-streams.waitsOf(node.name())))
+                        streams.waitsOf(node.name())))
             .toList(),
         IntStream.range(0, names.size())
             .mapToObj(i -> device(names.get(i), state.get(i), now))

@@ -33,7 +33,9 @@ final class MachineFolder {
       return Optional.of(
           PrivateFiles.createFolders(all.resolve(String.join(".", folder.id(), name, place))));
     } catch (IOException e) {
-      LOG.warn("Each start will count as a boot, until $RUNTIME_DIRECTORY names a usable folder: {}", e.toString());
+      LOG.warn(
+          "Each start will count as a boot, until $RUNTIME_DIRECTORY names a usable folder: {}",
+          e.toString());
       return Optional.empty();
     }
   }

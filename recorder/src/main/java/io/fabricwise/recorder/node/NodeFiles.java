@@ -1,7 +1,5 @@
 package io.fabricwise.recorder.node;
 
-import java.util.Optional;
-import java.util.List;
 import static io.fabricwise.model.Checks.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -26,6 +24,8 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -5,7 +5,6 @@ import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.server.ServerBuilder;
-import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.Times;
 import io.fabricwise.recorder.access.Gate;
 import io.fabricwise.recorder.api.Copies;

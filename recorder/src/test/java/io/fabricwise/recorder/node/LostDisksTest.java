@@ -1,12 +1,12 @@
 package io.fabricwise.recorder.node;
 
-import io.fabricwise.client.local.LocalCluster;
-import io.fabricwise.client.ClusterFolder;
-import com.google.common.io.RecursiveDeleteOption;
-import com.google.common.io.MoreFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.fabricwise.client.ClusterFolder;
+import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
 import java.nio.file.Files;
@@ -55,8 +55,7 @@ class LostDisksTest {
   }
 
   @Test
-  void afterABootWithoutOneNodeAJsonWriterWaitsForIt(@TempDir Path directory)
-      throws Exception {
+  void afterABootWithoutOneNodeAJsonWriterWaitsForIt(@TempDir Path directory) throws Exception {
     Lines lines = new Lines(Times.of(Instant.now()) - Times.HOUR);
     try (SupervisedCluster cluster = new SupervisedCluster(directory, "")) {
       lines.derive("app", POLICY);

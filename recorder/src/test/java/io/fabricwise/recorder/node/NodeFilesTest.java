@@ -212,7 +212,9 @@ class NodeFilesTest {
     setUpAgain();
     assertThat(open().isAwaited()).as("it knows every member").isFalse();
 
-    open().disk().write(Membership.add(folder.map(), new ClusterMap.Member("later", "localhost", 1)));
+    open()
+        .disk()
+        .write(Membership.add(folder.map(), new ClusterMap.Member("later", "localhost", 1)));
     setUpAgain();
     assertThat(open().isAwaited()).isTrue();
     assertThat(open().map().names()).contains("later");

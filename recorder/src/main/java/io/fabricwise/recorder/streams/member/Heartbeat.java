@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.streams.member;
 
-import io.fabricwise.recorder.streams.catchup.Waits;
 import static io.fabricwise.model.Times.MILLISECOND;
 
 import com.google.common.collect.Sets;
@@ -10,6 +9,7 @@ import io.fabricwise.recorder.streams.Network.Link;
 import io.fabricwise.recorder.streams.Overloads;
 import io.fabricwise.recorder.streams.Timeouts;
 import io.fabricwise.recorder.streams.catchup.Standing;
+import io.fabricwise.recorder.streams.catchup.Waits;
 import io.fabricwise.recorder.streams.peers.ClockCheck;
 import io.fabricwise.recorder.streams.peers.ClusterClock;
 import io.fabricwise.recorder.streams.peers.DiskWitness;

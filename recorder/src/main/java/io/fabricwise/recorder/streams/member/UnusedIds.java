@@ -41,7 +41,8 @@ record UnusedIds(Replica replica, long startedBefore, long now) {
     if (batch.getClaimed() || isNew(batch, log)) {
       return Optional.empty();
     } else if (batch.getTrialMark() != 0) {
-      return Optional.of(putOff(batch)).filter(_ -> batch.getTrialMark() > firmPart(log).markTime());
+      return Optional.of(putOff(batch))
+          .filter(_ -> batch.getTrialMark() > firmPart(log).markTime());
     } else if (batch.getClaimToken() != 0) {
       // An agent takes any number. Another writer may need this one, and so waits.
       return Optional.of(sendOn(batch));

@@ -1,12 +1,10 @@
 package io.fabricwise.recorder.streams.peers;
 
-import com.google.common.primitives.Longs;
-import java.util.List;
 import static io.fabricwise.model.Times.SECOND;
 
+import com.google.common.primitives.Longs;
 import io.fabricwise.recorder.store.StreamStore.Lane;
 import io.fabricwise.recorder.store.StreamStore.Room;
-import io.fabricwise.recorder.streams.DiskAnchor;
 import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.replica.Replica;
 import io.fabricwise.wire.peer.DiskNote;
@@ -15,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -29,8 +28,9 @@ import org.slf4j.LoggerFactory;
  * it counts generations as it writes and its peers remember the highest that they have heard.
  *
  * <p>A peer that remembers no later one vouches for the disk, unless it was away while the disk was
- * last in use and the machine has booted since. So do all its neighbours together. Nobody vouches for a disk whose files have been
- * copied. A disk that is not vouched for has to catch up with all its peers.
+ * last in use and the machine has booted since. So do all its neighbours together. Nobody vouches
+ * for a disk whose files have been copied. A disk that is not vouched for has to catch up with all
+ * its peers.
  */
 public final class DiskWitness {
   private static final Logger LOG = LoggerFactory.getLogger(DiskWitness.class);
@@ -220,7 +220,9 @@ public final class DiskWitness {
     }
   }
 
-  /** Notes a peer's generation, and returns the highest that it has announced, once any is synced. */
+  /**
+   * Notes a peer's generation, and returns the highest that it has announced, once any is synced.
+   */
   public long remember(String peer, long announced) {
     long highest = peerGenerations.getOrDefault(peer, 0L);
     noteIfBlank(peer, Math.max(highest, announced));
@@ -400,7 +402,7 @@ public final class DiskWitness {
                 .setStopped(stopped)
                 .setStamp(stamp)
                 .setUnanchored(unanchored)
-.setAnchoredGeneration(anchoredGeneration)
+                .setAnchoredGeneration(anchoredGeneration)
                 .setClusterTime(time)
                 .setTerm(term)
                 .putAllProbation(probation)

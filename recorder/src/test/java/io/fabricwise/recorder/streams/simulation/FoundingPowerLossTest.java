@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.wire.Batch;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A founder loses power, and two clones split the other replicas while it is away. */
 class FoundingPowerLossTest extends Story {
@@ -35,7 +34,9 @@ class FoundingPowerLossTest extends Story {
     cluster.network.filter =
         (from, _, message) ->
             from.equals(c.name) && message.hasPing()
-                ? message.toBuilder().setPing(message.getPing().toBuilder().setGeneration(0)).build()
+                ? message.toBuilder()
+                    .setPing(message.getPing().toBuilder().setGeneration(0))
+                    .build()
                 : message;
     cluster.machines.forEach(Machine::start);
     time.runFor(3 * SECOND);

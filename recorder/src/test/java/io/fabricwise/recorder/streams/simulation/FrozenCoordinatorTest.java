@@ -5,15 +5,12 @@ import static io.fabricwise.model.Times.SECOND;
 import static io.fabricwise.recorder.streams.simulation.Story.DEVICE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fabricwise.model.ClusterMap;
 import io.fabricwise.recorder.streams.Network.Link;
 import io.fabricwise.wire.Frame;
 import io.fabricwise.wire.FrameReply;
 import io.fabricwise.wire.peer.PeerMessage;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FrozenCoordinatorTest {

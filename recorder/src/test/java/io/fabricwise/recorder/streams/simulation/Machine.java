@@ -167,6 +167,11 @@ final class Machine {
     anchor.generation = remembered;
   }
 
+  void restoreWithItsAnchor(DiskImage copy) {
+    restore(copy);
+    anchor.generation = copy.generation();
+  }
+
   void pause() {
     if (run != null) {
       run.paused = true;

@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.streams.simulation;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.fabricwise.model.Times.HOUR;
 import static io.fabricwise.model.Times.SECOND;
 import static io.fabricwise.recorder.streams.simulation.Batches.batch;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -419,6 +419,14 @@ class OldDiskTest extends Story {
         });
 
     assertNoRivalIsTakenAt(2, true);
+  }
+
+  /** To a and c, this is {@link #theyDoIfNoMachineHasBooted}. */
+  @Test
+  @ExpectedToFail(value = "L30", withExceptions = AssertionError.class)
+  void norOneThatHasItsMachinesMemory() {
+    loseTheSecondRecord(a::restoreWithItsAnchor);
+    assertThat(isBusy(insist(c, editedFeed()))).isTrue();
   }
 
   @Test

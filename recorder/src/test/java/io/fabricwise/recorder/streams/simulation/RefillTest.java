@@ -130,7 +130,9 @@ class RefillTest extends Story {
     assertThat(c.node().waitsOf(b.name)).isEmpty();
     a.pause();
     time.runFor(SECOND);
-    assertThat(c.node().waitsOf(b.name)).hasEntrySatisfying("copying", wait -> assertThat(wait).contains("yet to copy", "start " + a.name));
+    assertThat(c.node().waitsOf(b.name))
+        .hasEntrySatisfying(
+            "copying", wait -> assertThat(wait).contains("yet to copy", "start " + a.name));
 
     time.runFor(8 * SECOND);
     assertThat(c.node().waitsOf(b.name)).isEmpty();

@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.streams.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 import static io.fabricwise.recorder.streams.simulation.Batches.batch;
@@ -23,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two replicas hold a rival's version each, and the third cannot be waited for. */

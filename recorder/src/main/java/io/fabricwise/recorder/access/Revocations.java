@@ -53,6 +53,9 @@ public final class Revocations implements AutoCloseable {
   private static final long STARTING_GOSSIP_MILLIS = 50;
   private static final long REPLY_SECONDS = 3;
 
+  /** Like {@code peer/revocations}, but only a node that counts by shards has it. */
+  public static final String BY_SHARDS = "peer/revocations-by-shards";
+
   static final Duration LEASE = Duration.ofSeconds(30);
   private static final Duration RENEW_AFTER = Duration.ofSeconds(3);
 
@@ -60,15 +63,6 @@ public final class Revocations implements AutoCloseable {
   public record Cluster(String self, Placement placement, Function<String, ClusterApi> api) {
     List<String> others() {
       return placement.holders().stream().filter(node -> !node.equals(self)).toList();
-    }
-
-    boolean isQuorum(Set<String> nodes) {
-      return placement.isQuorum(nodes::contains);
-    }
-
-    /** Whether one of these has every revocation that is done. */
-    boolean knowAll(Set<String> nodes) {
-      return isQuorum(nodes) || !placement.isQuorum(node -> !nodes.contains(node));
     }
   }
 
@@ -88,6 +82,7 @@ public final class Revocations implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("revocations").daemon().factory());
   private final Path file;
+  private final Quorums quorums;
   private final KnownRevocations spare;
   private final Supplier<Cluster> peers;
   private final LongSupplier nanos;
@@ -113,6 +108,7 @@ public final class Revocations implements AutoCloseable {
   Revocations(Path file, KnownRevocations spare, Supplier<Cluster> peers, LongSupplier nanos)
       throws IOException {
     this.file = file;
+    quorums = new Quorums(file.resolveSibling("BY_SHARDS"));
     this.spare = spare;
     this.peers = peers;
     this.nanos = nanos;
@@ -199,7 +195,7 @@ public final class Revocations implements AutoCloseable {
   public boolean revoke(Revoked more) {
     Cluster cluster = peers.get();
     merge(more);
-    Predicate<Round> done = round -> cluster.isQuorum(round.saved);
+    Predicate<Round> done = round -> quorums.isQuorum(cluster.placement(), round.saved);
     return done.test(exchange(cluster, cluster.others(), done));
   }
 
@@ -210,11 +206,11 @@ public final class Revocations implements AutoCloseable {
   private void gossip() {
     try {
       Cluster cluster = peers.get();
-      indispensable = cluster.knowAll(Set.of(cluster.self()));
+      indispensable = quorums.knowAll(cluster.placement(), Set.of(cluster.self()));
       // One refusal may be of an old connection, made before this node's certificate was replaced.
       boolean inDoubt = !current || isTurnedAwayByOneOf(cluster);
       if (inDoubt || isOlderThan(RENEW_AFTER)) {
-        Predicate<Round> heardMost = round -> cluster.isQuorum(round.answered);
+        Predicate<Round> heardMost = round -> quorums.isQuorum(cluster.placement(), round.answered);
         Round round = exchange(cluster, cluster.others(), heardMost);
         if (heardMost.test(round)) {
           shutOut = false;
@@ -225,6 +221,9 @@ public final class Revocations implements AutoCloseable {
           complainOfOwnCredential();
         }
       }
+      if (current) {
+        quorums.unseenAmong(cluster.others()).forEach(peer -> askHowItCounts(cluster, peer));
+      }
     } finally {
       firstRound.complete(null);
       var _ =
@@ -233,6 +232,21 @@ public final class Revocations implements AutoCloseable {
               current || shutOut ? GOSSIP_MILLIS : STARTING_GOSSIP_MILLIS,
               TimeUnit.MILLISECONDS);
     }
+  }
+
+  private void askHowItCounts(Cluster cluster, String peer) {
+    var _ =
+        cluster
+            .api()
+            .apply(peer)
+            .post(BY_SHARDS, Json.write(all()).getBytes(UTF_8))
+            .thenAcceptAsync(
+                reply -> {
+                  if (merge(new Revoked(Json.read(reply, Held.class).serials())).unsaved() == null) {
+                    quorums.see(peer, cluster.others());
+                  }
+                },
+                timer);
   }
 
   private boolean isTurnedAwayByOneOf(Cluster cluster) {
@@ -257,7 +271,7 @@ public final class Revocations implements AutoCloseable {
           synchronized (round) {
             // Before the round can be seen to be enough, so that a node is never current and lapsed
             // for a moment.
-            if (cluster.knowAll(Sets.union(round.answered, Set.of(node)))) {
+            if (quorums.knowAll(cluster.placement(), Sets.union(round.answered, Set.of(node)))) {
               knewAllAt.accumulateAndGet(askedAt, Math::max);
             }
             round.answered.add(node);

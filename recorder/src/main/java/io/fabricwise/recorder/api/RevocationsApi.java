@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.api;
 
+import java.util.List;
 import static io.fabricwise.recorder.access.Replies.json;
 
 import com.linecorp.armeria.common.HttpResponse;
@@ -21,9 +22,11 @@ final class RevocationsApi {
   void addTo(Routes admins, Routes peers) {
     admins.post("revocations", (_, body) -> revoke(Json.read(body, Revoked.class)));
     peers.serve("revocations", Set.of(), _ -> json(HttpStatus.OK, revocations.all()));
+    for (String route : List.of("peer/revocations", Revocations.BY_SHARDS)) {
     peers.post(
-        "peer/revocations",
+        route,
         (_, body) -> json(HttpStatus.OK, revocations.merge(Json.read(body, Revoked.class))));
+    }
   }
 
   private HttpResponse revoke(Revoked revoked) {

@@ -53,12 +53,12 @@ public record Waits(
     Set<String> gone = new TreeSet<>();
     int uncopied = 0;
     for (Ledger ledger : standing.openLedgers()) {
-      List<String> down = ledger.others.stream().filter(peer -> !peers.isUp(peer)).toList();
+      List<String> down = ledger.sources.stream().filter(peer -> !peers.isUp(peer)).toList();
       if (ledger.role == Ledger.Role.COPYING || down.isEmpty()) {
         continue;
       }
       down.stream().filter(peer -> !ledger.hasSurveyed(peer)).forEach(unheard::add);
-      if (down.stream().allMatch(ledger::hasSurveyed) && ledger.devicesOwed() > 0) {
+      if (ledger.others.containsAll(down) && down.stream().allMatch(ledger::hasSurveyed) && ledger.devicesOwed() > 0) {
         gone.addAll(down);
         uncopied += ledger.devicesOwed();
       }
@@ -76,7 +76,7 @@ public record Waits(
       return;
     }
     String until =
-        " until it has heard from %s. Start that node, or replace it if it is gone for good: see \"A lost node\" in docs/operations.md."
+        " until it has heard from %s. Start that node. If it is gone for good, replace it by an empty one at the same address."
             .formatted(some(unheard));
     if (!witness.isVouchedFor()) {
       waits.put("disk", "Its disk is empty or may be old, so some devices cannot record" + until);

@@ -398,7 +398,7 @@ class OldDiskTest extends Story {
   void norOneFromTheMomentBeforeItsLastVote() {
     save(a, entries(1, 1));
     time.runFor(SECOND);
-    c.cutPower();
+    c.kill();
     DiskImage snapshot = a.disk.copy();
     save(a, entries(2, 2));
 
@@ -427,6 +427,33 @@ class OldDiskTest extends Story {
   void norOneThatHasItsMachinesMemory() {
     loseTheSecondRecord(a::restoreWithItsAnchor);
     assertThat(isBusy(insist(c, editedFeed()))).isTrue();
+  }
+
+  @Test
+  void aCopyWaitsEvenForANodeThatIsLost() {
+    loseTheSecondRecord(a::restoreDataAlone);
+    assertTheSecondRecordOutlastsTheReplacementOfB();
+  }
+
+  /** To all but b, this is {@link #aDiskThatNobodyCanVouchForStillHelpsToReplaceTheMissingNode}. */
+  @Test
+  @ExpectedToFail(value = "L1101", withExceptions = AssertionError.class)
+  void soDoesADiskWhoseMachineHasBooted() {
+    loseTheSecondRecord(a::restore);
+    assertTheSecondRecordOutlastsTheReplacementOfB();
+  }
+
+  private void assertTheSecondRecordOutlastsTheReplacementOfB() {
+    cluster.changes.add().start();
+    cluster.changes.start();
+    time.runFor((cluster.map.replaceAfterSeconds() + 60) * SECOND);
+    assertThat(isBusy(insist(c, editedFeed()))).isTrue();
+    assertThat(c.node().waitsOf(a.name).values()).anyMatch(wait -> wait.contains(b.name));
+
+    b.start();
+    assertThat(time.runUntil(cluster.changes::isAtRest, 120 * SECOND, SECOND)).isTrue();
+    settle();
+    assertThat(cluster.replicasOf(DEVICE)).allMatch(each -> shown(each).contains(entry(2)));
   }
 
   @Test
@@ -460,7 +487,7 @@ class OldDiskTest extends Story {
   private void loseTheSecondRecord(Consumer<DiskImage> putBack) {
     save(a, entries(1, 1));
     time.runFor(SECOND);
-    c.cutPower();
+    c.kill();
     DiskImage snapshot = a.disk.copy();
     save(a, entries(2, 2));
     time.runFor(SECOND);

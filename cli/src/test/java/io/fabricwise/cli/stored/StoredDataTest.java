@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.AgentOptions;
@@ -33,7 +34,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -205,7 +209,8 @@ class StoredDataTest {
             reading ->
                 assertHolds(
                     reading.path() + reading.parameters(),
-                    withoutCutIntervals(firstAnswer(reading, node)),
+                    withoutNewOpenings(
+                        withoutCutIntervals(firstAnswer(reading, node)), reading.expected()),
                     reading.expected()));
   }
 
@@ -231,6 +236,22 @@ class StoredDataTest {
     } else {
       assertThat(reply.toString()).as(where).isEqualTo(expected.toString());
     }
+  }
+
+  /** An export has gained the progress line that says when an incarnation began. */
+  private static JsonNode withoutNewOpenings(JsonNode reply, JsonNode expected) {
+    if (reply.get("lines") instanceof ArrayNode lines) {
+      Set<Long> begun = new HashSet<>();
+      for (Iterator<JsonNode> each = lines.iterator(); each.hasNext(); ) {
+        JsonNode line = each.next();
+        if (begun.add(line.path("incarnation").asLong())
+            && line.path("op").asText().equals("progress")
+            && !Iterables.contains(expected.path("lines"), line)) {
+          each.remove();
+        }
+      }
+    }
+    return reply;
   }
 
   /** The chart of 0.1.0 left out the intervals that the window cut, or ended before they closed. */

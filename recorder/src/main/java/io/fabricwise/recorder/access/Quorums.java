@@ -41,7 +41,9 @@ final class Quorums {
   }
 
   List<String> unseenAmong(List<String> peers) {
-    return allCountShards ? List.of() : peers.stream().filter(each -> !seen.contains(each)).toList();
+    return allCountShards
+        ? List.of()
+        : peers.stream().filter(each -> !seen.contains(each)).toList();
   }
 
   /** This one of the peers counts by shards, and its revocations have been merged. */

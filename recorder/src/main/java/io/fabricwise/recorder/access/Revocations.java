@@ -242,7 +242,8 @@ public final class Revocations implements AutoCloseable {
             .post(BY_SHARDS, Json.write(all()).getBytes(UTF_8))
             .thenAcceptAsync(
                 reply -> {
-                  if (merge(new Revoked(Json.read(reply, Held.class).serials())).unsaved() == null) {
+                  if (merge(new Revoked(Json.read(reply, Held.class).serials())).unsaved()
+                      == null) {
                     quorums.see(peer, cluster.others());
                   }
                 },

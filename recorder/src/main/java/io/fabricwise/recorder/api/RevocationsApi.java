@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.api;
 
-import java.util.List;
 import static io.fabricwise.recorder.access.Replies.json;
 
 import com.linecorp.armeria.common.HttpResponse;
@@ -8,6 +7,7 @@ import com.linecorp.armeria.common.HttpStatus;
 import io.fabricwise.model.api.Revoked;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.recorder.access.Revocations;
+import java.util.List;
 import java.util.Set;
 
 /** The routes by which an admin revokes credentials, and nodes tell each other. */
@@ -23,9 +23,9 @@ final class RevocationsApi {
     admins.post("revocations", (_, body) -> revoke(Json.read(body, Revoked.class)));
     peers.serve("revocations", Set.of(), _ -> json(HttpStatus.OK, revocations.all()));
     for (String route : List.of("peer/revocations", Revocations.BY_SHARDS)) {
-    peers.post(
-        route,
-        (_, body) -> json(HttpStatus.OK, revocations.merge(Json.read(body, Revoked.class))));
+      peers.post(
+          route,
+          (_, body) -> json(HttpStatus.OK, revocations.merge(Json.read(body, Revoked.class))));
     }
   }
 

@@ -58,7 +58,9 @@ public record Waits(
         continue;
       }
       down.stream().filter(peer -> !ledger.hasSurveyed(peer)).forEach(unheard::add);
-      if (ledger.others.containsAll(down) && down.stream().allMatch(ledger::hasSurveyed) && ledger.devicesOwed() > 0) {
+      if (ledger.others.containsAll(down)
+          && down.stream().allMatch(ledger::hasSurveyed)
+          && ledger.devicesOwed() > 0) {
         gone.addAll(down);
         uncopied += ledger.devicesOwed();
       }

@@ -12,3 +12,5 @@ Sweeps already wait for every node's upgrade. Cluster time and the mark `fabricw
 **Test.** `QuorumsTest` tries every set of nodes. It uses the new class, and so was not run without the fix.
 
 **Cost.** During an upgrade the small zones need one more node, as they did before it. One request to each peer, once.
+
+**What failed.** The gate at first had no rule for the new route, so C760 was back. Its script showed that, and `UnequalZonesTest` now would.

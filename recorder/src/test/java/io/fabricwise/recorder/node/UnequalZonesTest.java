@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.node;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.client.Channels;
@@ -35,6 +36,9 @@ class UnequalZonesTest {
 
       assertThat(cluster.streams(name).map().shards())
           .allMatch(shard -> shard.nodes().contains(name));
+      // Without this, the small zones could not restart while the large one is down.
+      SupervisedCluster.eventually()
+          .until(() -> Files.exists(folder.dataDir(name).resolve("BY_SHARDS")));
     }
   }
 }

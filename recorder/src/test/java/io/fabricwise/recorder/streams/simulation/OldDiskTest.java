@@ -368,7 +368,7 @@ class OldDiskTest extends Story {
     time.runFor(SECOND);
     save(a, entries(2, 2));
     time.runFor(SECOND);
-    a.cutPower();
+    a.kill();
     b.kill();
     a.start();
     c.start();
@@ -435,12 +435,32 @@ class OldDiskTest extends Story {
     assertTheSecondRecordOutlastsTheReplacementOfB();
   }
 
-  /** To all but b, this is {@link #aDiskThatNobodyCanVouchForStillHelpsToReplaceTheMissingNode}. */
   @Test
-  @ExpectedToFail(value = "L1101", withExceptions = AssertionError.class)
   void soDoesADiskWhoseMachineHasBooted() {
     loseTheSecondRecord(a::restore);
     assertTheSecondRecordOutlastsTheReplacementOfB();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void untilAnOperatorRemovesThatNode(int secondsApart) {
+    save(a, entries(1, 1));
+    for (Machine each : List.of(c, a, b)) {
+      each.cutPower();
+      time.runFor(secondsApart * SECOND);
+    }
+    List.of(a, c).forEach(Machine::start);
+    cluster.changes.add().start();
+    cluster.changes.start();
+    time.runFor((cluster.map.replaceAfterSeconds() + 10) * SECOND);
+    assertThat(isBusy(insist(c, entries(2, 2)))).isTrue();
+    save(c, entries(2, 2).setClaimed(true));
+
+    cluster.changes.drain(b);
+    time.runFor(30 * SECOND);
+
+    assertThat(cluster.map.shards()).noneMatch(shard -> shard.involves(b.name));
+    save(c, entries(2, 3));
   }
 
   private void assertTheSecondRecordOutlastsTheReplacementOfB() {

@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.node;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.client.Channels;
@@ -10,6 +9,7 @@ import io.fabricwise.model.ClusterMap;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

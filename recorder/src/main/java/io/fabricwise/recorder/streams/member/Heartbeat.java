@@ -9,6 +9,7 @@ import io.fabricwise.recorder.streams.Network.Link;
 import io.fabricwise.recorder.streams.Overloads;
 import io.fabricwise.recorder.streams.Timeouts;
 import io.fabricwise.recorder.streams.catchup.Standing;
+import io.fabricwise.recorder.streams.catchup.Waits;
 import io.fabricwise.recorder.streams.peers.ClockCheck;
 import io.fabricwise.recorder.streams.peers.ClusterClock;
 import io.fabricwise.recorder.streams.peers.DiskWitness;
@@ -44,11 +45,13 @@ final class Heartbeat {
   private final ShardLoads loads;
   private final Term term;
   private final Overloads overloads;
+  private final Waits waits;
   private final Rota rota;
   private final ClockCheck clockCheck;
   private final StopClaim stopClaim;
   private final long run;
   private Ping told = Ping.getDefaultInstance();
+  private Map<String, String> waiting = Map.of();
   private long nextAt = Long.MIN_VALUE;
   private Arrivals synced = new Arrivals(0, List.of());
   private boolean syncing;
@@ -66,7 +69,9 @@ final class Heartbeat {
       Readiness readiness,
       ShardLoads loads,
       Term term,
-      Overloads overloads) {
+      Overloads overloads,
+      Waits waits) {
+    this.waits = waits;
     this.overloads = overloads;
     this.term = term;
     this.loads = loads;
@@ -135,6 +140,7 @@ final class Heartbeat {
             .build();
     List<String> due = rota.beat(witness.takeNews() || !report.equals(told));
     told = report;
+    waiting = waits.now();
     Ping ping = asOfNow(report).putAllLoads(loads.takeReport()).putAllLate(rota.late()).build();
     peers.pinged(host.name(), ping);
     PeerMessage usual = PeerMessage.newBuilder().setPing(ping).build();
@@ -151,6 +157,7 @@ final class Heartbeat {
         .setGeneration(witness.generation())
         .setDelayMs((int) (peers.rounds().delayMicros() / MILLISECOND))
         .putAllOverloads(overloads.lately(host.now()))
+        .putAllWaits(waiting)
         .addAllDown(down());
   }
 

@@ -26,8 +26,8 @@ public final class InventoryFile implements AutoCloseable {
       return () -> {};
     }
 
-    /** Whether another adapter has taken over any of its devices. */
-    boolean wasReplaced();
+    /** Whether another adapter has taken over any of its devices. It waits until that is known. */
+    boolean wasReplaced() throws InterruptedException;
 
     @Override
     void close() throws IOException;

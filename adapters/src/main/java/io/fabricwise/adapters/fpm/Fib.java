@@ -196,6 +196,13 @@ public final class Fib {
     return resolveAll(touched);
   }
 
+  /** Those of these prefixes whose routes the listing would change, in order. */
+  public List<Prefix> changedBy(KernelTable listing, Set<Prefix> among) {
+    return listed == null || among.isEmpty()
+        ? List.of()
+        : listed.changedBy(listing).filter(among::contains).distinct().sorted().toList();
+  }
+
   /**
    * Applies a frame whole, since FRR 8 sends a changed route as a delete and an add. Returns the
    * prefixes that may have changed.
@@ -255,10 +262,7 @@ public final class Fib {
     } else if (!main) {
       otherTables.remove(prefix, route.table());
     } else if (adds) {
-      String protocol =
-          listed != null && !route.isDaemons()
-              ? "kernel"
-              : PROTOCOLS.getOrDefault(route.protocol(), "other");
+      String protocol = protocolOf(route);
       // The kernel keeps a link's address when the link, and so its subnet, is down.
       boolean ofASubnet =
           own
@@ -280,6 +284,15 @@ public final class Fib {
       told.remove(prefix);
       addresses.remove(prefix);
     }
+  }
+
+  private String protocolOf(RouteMessage route) {
+    if (listed != null && route.hasNoCarrier()) {
+      return FibRoute.LINKDOWN;
+    }
+    return listed != null && !route.isDaemons()
+        ? "kernel"
+        : PROTOCOLS.getOrDefault(route.protocol(), "other");
   }
 
   private boolean hasSubnetBy(Prefix address, List<Hop> hops) {

@@ -76,7 +76,11 @@ public final class KernelTable {
     return standsAlone;
   }
 
-  /** Every route with carrier, of a listing that stands alone, in the kernel's order. */
+  public int size() {
+    return all.size();
+  }
+
+  /** Every route that the kernel heeds, of a listing that stands alone, in the kernel's order. */
   List<RouteMessage> all() {
     return all;
   }
@@ -87,11 +91,14 @@ public final class KernelTable {
 
   /** Of several for one prefix, the kernel lists first the one that it prefers. */
   private void add(@Nullable RouteMessage route) {
-    if (route == null || route.hasNoCarrier()) {
+    if (route == null || route.isIgnored()) {
       return;
     }
     if (all.size() <= MAX_ROUTES) {
       all.add(route);
+    }
+    if (route.hasNoCarrier()) {
+      return;
     }
     boolean main = route.table() == RouteMessage.MAIN_TABLE;
     if (route.source() == null && (main || route.isOwnAddress()) && !route.isDaemons()) {

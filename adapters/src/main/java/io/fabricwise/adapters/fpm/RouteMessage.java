@@ -103,6 +103,16 @@ record RouteMessage(
     return (flags & DEAD_OR_LINKDOWN) != 0;
   }
 
+  /** A route without carrier is so only with {@code ignore_routes_with_linkdown}. */
+  boolean isIgnored() {
+    return (flags & DEAD) != 0 || inlineHops.isEmpty();
+  }
+
+  RouteMessage discarding() {
+    List<Hop> nowhere = List.of(Direct.of(Kind.DISCARD));
+    return new RouteMessage(prefix, source, table, protocol, type, flags, null, nowhere, false);
+  }
+
   private static Prefix prefix(@Nullable ByteBuffer address, Prefix any, byte length) {
     return (address == null ? any : address(address)).withLength(Byte.toUnsignedInt(length));
   }

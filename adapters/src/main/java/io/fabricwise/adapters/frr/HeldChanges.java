@@ -1,5 +1,6 @@
 package io.fabricwise.adapters.frr;
 
+import com.google.common.collect.Maps;
 import io.fabricwise.adapters.fpm.FibRoute;
 import io.fabricwise.model.Prefix;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,9 @@ final class HeldChanges {
 
   private final NavigableMap<Long, List<LongConsumer>> waiting = new TreeMap<>();
 
+  /** A listing that is still on its way may have changes from this time on. */
+  private long listedThrough = Long.MAX_VALUE;
+
   void heard(Prefix prefix, @Nullable FibRoute route, long time) {
     Heard before = heard.get(prefix);
     if (before == null || !Objects.equals(before.route(), route)) {
@@ -40,9 +45,13 @@ final class HeldChanges {
     return heard.get(prefix);
   }
 
+  Set<Prefix> unchangedSince(long time) {
+    return Set.copyOf(Maps.filterValues(heard, each -> each.last() <= time).keySet());
+  }
+
   /** Has a record written with its time, once nothing earlier can follow. */
   void write(long time, LongConsumer record) {
-    if (heard.isEmpty()) {
+    if (heard.isEmpty() && time <= listedThrough) {
       record.accept(time);
     } else {
       waiting.computeIfAbsent(time, _ -> new ArrayList<>()).add(record);
@@ -51,7 +60,16 @@ final class HeldChanges {
 
   void recorded(Prefix prefix) {
     heard.remove(prefix);
-    Map<Long, List<LongConsumer>> due = waiting.headMap(recordedThrough(Long.MAX_VALUE), true);
+    writeWhatIsDue();
+  }
+
+  void listedThrough(long time) {
+    listedThrough = time;
+    writeWhatIsDue();
+  }
+
+  private void writeWhatIsDue() {
+    Map<Long, List<LongConsumer>> due = waiting.headMap(recordedThrough(listedThrough), true);
     due.forEach((time, records) -> records.forEach(record -> record.accept(time)));
     due.clear();
   }

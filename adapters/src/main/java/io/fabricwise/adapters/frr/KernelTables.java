@@ -1,29 +1,55 @@
 package io.fabricwise.adapters.frr;
 
+import com.google.common.collect.Iterables;
 import io.fabricwise.adapters.Drain;
 import io.fabricwise.adapters.fpm.KernelTable;
+import io.fabricwise.adapters.frr.ListingFeed.Listing;
 import io.fabricwise.model.Times;
-import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The latest listing of each router that sends its kernel's routes. Any thread may call it. */
+/** The listings of each router's kernel that have yet to be recorded. Any thread may call it. */
 final class KernelTables {
   /** One comes every second. After a longer pause, a change could not be dated. */
   static final long LONGEST_PAUSE_MICROS = 3 * Times.SECOND;
 
   /**
-   * A listing is older than its arrival, and one that a change set off may show only a part of that
-   * change. So it speaks for the time until this long before.
+   * A listing that a change set off may show only a part of that change. So it speaks for the time
+   * until this long before it began.
    */
-  static final long UNDER_WAY_MICROS = 500 * Times.MILLISECOND;
+  private static final long UNDER_WAY_MICROS = 500 * Times.MILLISECOND;
 
-  record Listed(KernelTable table, long time) {}
+  /** For each router. Beyond it the oldest listings are dropped, which is a gap. */
+  private static final int MAX_WAITING_ROUTES = 500_000;
 
-  private final Map<String, Listed> latest = new ConcurrentHashMap<>();
+  /**
+   * @param number one more than that of the listing before, unless some are lost
+   * @param time the date of its changes
+   * @param through the time up to which no later listing has a change
+   */
+  record Listed(KernelTable table, long number, long time, long through) {}
+
+  /** One router's, oldest first. */
+  private static final class Waiting {
+    final Deque<Listed> listings = new ArrayDeque<>();
+    long nextNumber;
+    long routes;
+
+    void dropWhile(Predicate<Listed> unwanted) {
+      while (!listings.isEmpty() && unwanted.test(listings.getFirst())) {
+        routes -= listings.removeFirst().table().size();
+      }
+    }
+  }
+
+  private final Map<String, Waiting> routers = new HashMap<>();
   private final LongSupplier clock;
 
   KernelTables(LongSupplier clock) {
@@ -32,35 +58,63 @@ final class KernelTables {
 
   /** If the connection brings listings, reads them to its end and returns true. */
   boolean take(String router, Drain connection) throws IOException {
-    if (connection.peek() != KernelTable.FIRST_BYTE) {
+    if (!ListingFeed.begins(connection.peek())) {
       return false;
     }
-    DataInputStream in = new DataInputStream(connection);
-    long previous = clock.getAsLong();
-    while (connection.peek() >= 0) {
-      KernelTable table = KernelTable.read(in);
-      long now = clock.getAsLong();
-      if (now - previous > LONGEST_PAUSE_MICROS) {
-        // This listing, and those behind it, may have waited all that time.
-        throw new IOException("its kernel's routes came too late to be dated");
+    ListingFeed feed = new ListingFeed(connection, () -> System.nanoTime() / 1000);
+    try {
+      for (Listing listing = feed.next(); listing != null; listing = feed.next()) {
+        add(router, listing, clock.getAsLong());
       }
-      previous = now;
-      latest.put(router, new Listed(table, now));
+    } finally {
+      ended(router);
     }
     return true;
   }
 
-  /** Null if none has come lately. */
-  @Nullable Listed of(String router) {
-    Listed listed = latest.get(router);
-    return listed == null || clock.getAsLong() - listed.time() > LONGEST_PAUSE_MICROS
-        ? null
-        : listed;
+  synchronized void add(String router, Listing listing, long now) {
+    Waiting waiting = waiting(router);
+    long time = now - listing.ageMicros();
+    long through = time - listing.tookMicros() - UNDER_WAY_MICROS;
+    waiting.listings.add(new Listed(listing.table(), waiting.nextNumber++, time, through));
+    waiting.routes += listing.table().size();
+    waiting.dropWhile(oldest -> isStale(oldest, now) || waiting.routes > MAX_WAITING_ROUTES);
   }
 
-  /** Null unless one has come lately, and it stands alone. */
-  @Nullable Listed alone(String router) {
-    Listed listed = of(router);
-    return listed != null && listed.table().standsAlone() ? listed : null;
+  /** Some may have been on their way. */
+  private synchronized void ended(String router) {
+    waiting(router).nextNumber++;
+  }
+
+  private Waiting waiting(String router) {
+    return routers.computeIfAbsent(router, _ -> new Waiting());
+  }
+
+  private static boolean isStale(Listed listed, long now) {
+    return now - listed.time() > LONGEST_PAUSE_MICROS;
+  }
+
+  /** Null if none has come lately. */
+  synchronized @Nullable Listed latest(String router, long now) {
+    Listed listed = waiting(router).listings.peekLast();
+    return listed == null || isStale(listed, now) ? null : listed;
+  }
+
+  /**
+   * The very next one. Null if it has yet to come.
+   *
+   * @throws UncheckedIOException if it is lost or overdue
+   */
+  synchronized @Nullable Listed after(String router, Listed last, long now) {
+    Waiting waiting = waiting(router);
+    waiting.dropWhile(oldest -> oldest.number() < last.number());
+    Listed next = Iterables.find(waiting.listings, each -> each.number() > last.number(), null);
+    if (next == null
+        ? isStale(last, now)
+        : next.number() != last.number() + 1 || isStale(last, next.time())) {
+      throw new UncheckedIOException(
+          "its kernel's routes stopped coming, which leaves a gap", new IOException());
+    }
+    return next;
   }
 }

@@ -49,9 +49,22 @@ final class RecordedTable {
   /** What a route was for a while, as long as no record has followed that. */
   private final Map<Prefix, String> skipped = new HashMap<>();
 
+  /** The latest date of a listing, or of an entry's record. */
+  private long latest;
+
   RecordedTable(Device device, LongSupplier clock) {
     this.device = device;
     this.clock = clock;
+  }
+
+  /** Records are sorted by their dates, so a change must not be dated before an earlier one. */
+  long dateOfListing(long listedAt) {
+    return noted(listedAt);
+  }
+
+  private long noted(long time) {
+    latest = Math.max(latest, time);
+    return latest;
   }
 
   /** Records a base tuple as of now. */
@@ -101,7 +114,7 @@ final class RecordedTable {
     before.stream()
         .filter(each -> !now.contains(each))
         .filter(each -> now.stream().noneMatch(other -> other.key().equals(each.key())))
-        .forEach(each -> withoutOrigin(clock.getAsLong(), each, false));
+        .forEach(each -> withoutOrigin(noted(clock.getAsLong()), each, false));
   }
 
   /** Additions come first, so that no moment without a route is recorded that never was. */
@@ -219,11 +232,12 @@ final class RecordedTable {
    */
   void record(Prefix prefix, Write write, Tuple shown, long time) {
     Firing firing = write.firing();
+    noted(time);
     if (firing == null) {
       withoutOrigin(time, shown, write.adds());
     } else if (firing.time() > time) {
       withoutOrigin(time, shown, write.adds());
-      derive(clock.getAsLong(), firing, shown);
+      derive(noted(clock.getAsLong()), firing, shown);
     } else {
       derive(time, firing, shown);
     }

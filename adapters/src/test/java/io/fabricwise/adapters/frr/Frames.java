@@ -30,6 +30,18 @@ final class Frames {
     return Bytes.concat(new byte[] {0x24, 0x12, 0x31, 0x45}, Bytes.concat(routes), new byte[4]);
   }
 
+  /** The same, of a router that sends no FPM. */
+  static byte[] wholeListing(byte[]... routes) {
+    byte[] listing = listing(routes);
+    listing[listing.length - 4] = 1;
+    return listing;
+  }
+
+  static byte[] flagged(int flags, byte[] route) {
+    route[24] = (byte) flags;
+    return route;
+  }
+
   static byte[] citing(int nextHopId, byte[] bare) {
     ByteBuffer out = ByteBuffer.allocate(bare.length + 8).order(ByteOrder.LITTLE_ENDIAN).put(bare);
     return number(out.putInt(0, out.capacity()), 30, nextHopId).array();

@@ -1,7 +1,8 @@
 #!/bin/bash
 exec < <(ip -oneline monitor link address route)
+clock() { read -r uptime _ </proc/uptime && echo "$uptime"; }
 while sleep 1; do (
-  while ip route save table all && printf '\1\0\0\0'; do
+  while clock && ip route save table all && printf '\1\0\0\0' && clock; do
     read -rt 1 _ || [ $? -gt 128 ] || break  # Lists them again at a change, or after a second.
     read -rt 0.02 -N 1000000 _
   done >"/dev/tcp/${1:-192.0.2.1}/${2:-2620}"

@@ -1,0 +1,120 @@
+package io.fabricwise.adapters.frr;
+
+import static io.fabricwise.model.Times.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.primitives.Bytes;
+import io.fabricwise.adapters.Drain;
+import io.fabricwise.adapters.frr.KernelTables.Listed;
+import io.fabricwise.adapters.frr.ListingFeed.Listing;
+import io.fabricwise.model.BadInputException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.channels.ServerSocketChannel;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(120)
+class ListingFeedTest {
+  private final Socket router;
+  private final Drain adapter;
+  private final ListingFeed feed;
+  private long now;
+  private final KernelTables tables = new KernelTables(() -> now);
+
+  ListingFeedTest() throws IOException {
+    try (ServerSocketChannel server =
+        ServerSocketChannel.open()
+            .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
+      router = new Socket(server.socket().getInetAddress(), server.socket().getLocalPort());
+      adapter = Drain.start(server.accept(), new Semaphore(1 << 20));
+    }
+    feed = new ListingFeed(adapter, () -> now);
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    router.close();
+    adapter.close();
+  }
+
+  private static byte[] madeAt(String uptime) {
+    byte[] line = (uptime + "\n").getBytes(UTF_8);
+    return Bytes.concat(line, Frames.wholeListing(), line);
+  }
+
+  /** Returns the first that is passed on. */
+  private Listing arrive(int second, byte[]... listings) throws IOException {
+    router.getOutputStream().write(Bytes.concat(listings));
+    assertThat(adapter.await(Duration.ofMinutes(1))).isTrue();
+    now = second * SECOND;
+    Listing listing = requireNonNull(feed.next());
+    tables.add("leaf", listing, now);
+    return listing;
+  }
+
+  private Listed latest() {
+    return requireNonNull(tables.latest("leaf", now));
+  }
+
+  @Test
+  void listingsThatKeepComingEverLaterSpeakOnlyForWhenTheyWereMade() throws IOException {
+    arrive(0, madeAt("700.00"));
+    arrive(2, madeAt("701.00"));
+    arrive(4, madeAt("702.00"));
+
+    assertThat(latest().time()).isEqualTo(2 * SECOND);
+    assertThat(latest().through()).isLessThan(2 * SECOND);
+    arrive(6, madeAt("703.00"));
+    assertThatThrownBy(() -> arrive(8, madeAt("704.00"))).hasMessageContaining("gap");
+  }
+
+  @Test
+  void noneOfThoseThatComeAtOnceIsSkipped() throws IOException {
+    arrive(0, madeAt("700.00"));
+    Listed first = latest();
+    arrive(2, madeAt("700.50"));
+    arrive(2, madeAt("702.00"));
+
+    assertThat(tables.after("leaf", first, now)).extracting(Listed::time).isEqualTo(SECOND / 2);
+  }
+
+  @Test
+  void aPauseOfTheScriptIsAGap() throws IOException {
+    arrive(0, madeAt("700.00"));
+    Listed first = latest();
+    arrive(4, madeAt("704.00"));
+
+    assertThatThrownBy(() -> tables.after("leaf", first, now)).hasMessageContaining("gap");
+  }
+
+  @Test
+  void ofABacklogAtTheStartOnlyTheLastCounts() throws IOException {
+    arrive(9, madeAt("700.00"), madeAt("701.00"), madeAt("702.00"));
+
+    assertThat(adapter.isCaughtUp()).isTrue();
+  }
+
+  @Test
+  void oneWithoutAnUptimeThatHasWaitedIsAGap() throws IOException {
+    assertThat(arrive(0, Frames.wholeListing()).ageMicros()).isZero();
+
+    assertThatThrownBy(() -> arrive(2, Frames.wholeListing())).hasMessageContaining("gap");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"7", "7e9.0", "1.00 2.00", "123456789012345678901234567890.00"})
+  void whatIsNoUptimeIsRefused(String line) {
+    assertThatThrownBy(() -> arrive(0, madeAt(line))).isInstanceOf(BadInputException.class);
+  }
+}

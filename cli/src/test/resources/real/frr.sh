@@ -26,7 +26,7 @@ write_config() {
   on "$router" sysctl -qw net.ipv4.ip_forward=1
   echo "switch $router address=$own" >>"$W/inventory.txt"
   {
-    printf '%s\n' 'frr defaults datacenter' "hostname $router" "fpm address $adapter port 2620"
+    printf '%s\n' 'frr defaults datacenter' "hostname $router"
     [ -z "$rack" ] || printf 'interface hosts\n ip address 10.1.%s.1/24\nexit\n' "$rack"
     for link in "${@:5}"; do
       IFS=: read -r peer near far <<<"$link"

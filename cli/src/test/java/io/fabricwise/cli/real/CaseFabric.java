@@ -129,7 +129,7 @@ final class CaseFabric {
     for (String router : ROUTERS) {
       FrrDaemons.start(bench, namespace(router), router);
       String adapter = "192.0.2." + 2 * (ROUTERS.indexOf(router) + 1);
-      FrrDaemons.sendRoutesIfNeeded(bench, namespace(router), adapter);
+      FrrDaemons.sendRoutes(bench, namespace(router), adapter);
     }
   }
 

@@ -82,14 +82,6 @@ public final class FrrDaemons {
     return Files.exists(Path.of(PROGRAMS, "mgmtd"));
   }
 
-  /** Has the router send its kernel's routes, unless this FRR is too old to need that. */
-  public static void sendRoutesIfNeeded(Bench bench, String namespace, String adapter)
-      throws IOException {
-    if (isRecent()) {
-      sendRoutes(bench, namespace, adapter);
-    }
-  }
-
   /** Runs the script that docs/frr.md gives. */
   public static Process sendRoutes(Bench bench, String namespace, String adapter)
       throws IOException {

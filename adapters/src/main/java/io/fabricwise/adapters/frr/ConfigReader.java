@@ -13,6 +13,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +49,11 @@ final class ConfigReader {
       Pattern.compile(
           "ip prefix-list (\\S+)(?: seq (\\d{1,10}))? ((permit|deny) (\\S+)"
               + "(?: ge (\\d{1,2})| le (\\d{1,2})){0,2})");
+  private static final Pattern LIST_NAME = Pattern.compile("ip prefix-list (\\S+).*");
+  private static final Pattern LIST_NUMBER =
+      Pattern.compile("ip prefix-list (\\S+) seq (\\d{1,10})(?: .*)?");
+  private static final List<String> ENTRY_FIELDS =
+      List.of("action", "prefix", "shortest", "longest");
   private static final Pattern STATIC =
       Pattern.compile(
           "(?:ip|ipv6) route (\\S+)(?: (255\\S+|0\\.0\\.0\\.0))?? (\\S+)(?: (?!tag |table |label |color )[a-z]\\S*)??"
@@ -140,7 +148,8 @@ final class ConfigReader {
   }
 
   /**
-   * A {@code no} line undoes the earlier ones that begin as it does, or that set the same thing.
+   * A {@code no} line undoes the earlier ones that begin as it does, or that set the same thing. A
+   * prefix-list's entry goes by its number, or else by what it says.
    */
   private void takeBack(String command, List<Statement> earlier) {
     Section was = section;
@@ -151,11 +160,52 @@ final class ConfigReader {
     section = was;
     sectionName = name;
     sectionSeq = seq;
-    earlier.removeIf(
-        each ->
-            (same != null && same.key().equals(each.tuple().key()))
-                || ((texts.getOrDefault(each.line(), "") + " ").startsWith(command + " ")
-                    && isInReach(each.tuple())));
+    if (is(LIST_NUMBER)) {
+      takeBackEntry(group(1), Long.parseLong(group(2)), earlier);
+    } else if (same != null && same.relation().equals("prefix_list")) {
+      String list = same.text("name");
+      entriesOf(list, earlier).values().stream()
+          .filter(
+              entry ->
+                  ENTRY_FIELDS.stream()
+                      .allMatch(field -> Objects.equals(entry.find(field), same.find(field))))
+          .findFirst()
+          .ifPresent(entry -> takeBackEntry(list, entry.number("seq"), earlier));
+    } else {
+      earlier.removeIf(
+          each ->
+              (same != null && same.key().equals(each.tuple().key()))
+                  || ((texts.getOrDefault(each.line(), "") + " ").startsWith(command + " ")
+                      && isInReach(each.tuple())));
+    }
+    if (is(LIST_NAME)) {
+      SortedMap<Long, Tuple> left = entriesOf(group(1), earlier);
+      lastSeq.put(group(1), left.isEmpty() ? 0 : left.lastKey());
+    }
+  }
+
+  private static void takeBackEntry(String list, long seq, List<Statement> earlier) {
+    Tuple entry = entriesOf(list, earlier).get(seq);
+    if (entry != null) {
+      earlier.removeIf(
+          each ->
+              each.tuple().key().equals(entry.key())
+                  || (isEntryOf(list, each.tuple()) && each.tuple().number("seq") == seq));
+    }
+  }
+
+  /** By their numbers. A later one replaces an earlier. */
+  private static SortedMap<Long, Tuple> entriesOf(String list, List<Statement> statements) {
+    SortedMap<Long, Tuple> entries = new TreeMap<>();
+    statements.stream()
+        .map(Statement::tuple)
+        .filter(tuple -> isEntryOf(list, tuple))
+        .forEach(entry -> entries.put(entry.number("seq"), entry));
+    return entries;
+  }
+
+  private static boolean isEntryOf(String list, Tuple tuple) {
+    return tuple.relation().equals("prefix_list") && tuple.text("name").equals(list);
   }
 
   /** Whether a command in the present section can name the statement by its first words. */

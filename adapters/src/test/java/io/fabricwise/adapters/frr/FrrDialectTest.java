@@ -56,4 +56,33 @@ class FrrDialectTest {
   void keepsAsPlainTextWhatIsNotAboutTheMainTable(String file, String lines) {
     assertThat(last(file, lines).relation()).isEqualTo("line");
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          A seq 10 deny 10.1.0.0/16; no A deny 10.1.0.0/16 | 0
+          A seq 10 deny 10.1.0.0/16 ge 20 le 24; no A deny 10.1.0.0/16 le 24 ge 20 | 0
+          A seq 10 permit any; A seq 10 deny any; no A deny any | 0
+          A seq 10 deny any; A seq 10 permit any; no A deny any | 1
+          A seq 10 deny any; B seq 10 deny any; no B deny any | 1
+          A seq 10 deny any; no A permit any | 1
+          A deny 10.1.0.0/16 le 32; no A deny 10.1.0.0/16 | 1
+          A deny any; no A seq 5 | 0
+          A deny any; no A seq 5 deny any | 0
+          A deny any; no A seq 50 | 1
+          A seq 20 deny any; no A; A permit any; no A seq 5 | 0
+          """)
+  void aListsEntryIsTakenBackByItsNumberOrElseByWhatItSays(String lines, int left) {
+    List<String> file = List.of(lines.replaceAll("[AB]", "ip prefix-list $0").split("; ", -1));
+
+    assertThat(
+            new FrrDialect(Set.of("r1"))
+                .read("r1.conf", file).stream()
+                    .map(Statement::tuple)
+                    .filter(tuple -> tuple.relation().equals("prefix_list"))
+                    .distinct())
+        .hasSize(left);
+  }
 }

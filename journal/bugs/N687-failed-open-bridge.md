@@ -12,4 +12,4 @@
 
 **Cost.** A bridge that speaks no old version of OpenFlow is now traced twice a second too.
 
-**What is left.** Over `tcp:` there is no trace (N957). I guessed that the table's statistics would count the hidden flow, but they read `active=0`.
+**What is left.** Over `tcp:` there is no trace ([N957](N957-failed-open-over-tcp.md)). I guessed that the table's statistics would count the hidden flow, but they read `active=0`.

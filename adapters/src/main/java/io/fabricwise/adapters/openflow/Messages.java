@@ -35,6 +35,8 @@ final class Messages {
   private static final int METER_MOD = 29;
   private static final int REQUEST_FORWARD = 32;
 
+  private static final int AGGREGATE = 2;
+  private static final int TABLE_STATS = 3;
   private static final int GROUP_DESC = 7;
   private static final int METER_CONFIG = 10;
   private static final int PORT_DESC = 13;
@@ -124,6 +126,16 @@ final class Messages {
     return multipart(METER_CONFIG, 8).putInt(ANY).array();
   }
 
+  /** Each table's lookups, and then the packets that table 0's flows have counted. */
+  static List<byte[]> readCounters() {
+    ByteBuffer flows = multipart(AGGREGATE, 40).putInt(0).putInt(ANY).putInt(ANY).put(new byte[20]);
+    return List.of(multipart(TABLE_STATS, 0).array(), matchingAll(flows));
+  }
+
+  private static byte[] matchingAll(ByteBuffer request) {
+    return request.putShort((short) 1).putShort((short) 4).array();
+  }
+
   /** Every table's flows now, then each add, delete and modify, with the instructions. */
   static byte[] monitorFlows() {
     return monitor(0, ANY, MONITOR_ADD);
@@ -142,7 +154,7 @@ final class Messages {
         .putShort((short) 0x1f)
         .put((byte) table)
         .put((byte) command);
-    return out.putShort((short) 1).putShort((short) 4).array();
+    return matchingAll(out);
   }
 
   static ByteBuffer message(int type, int bodyBytes) {
@@ -194,6 +206,16 @@ final class Messages {
 
   private static void readList(ByteBuffer in, News news) {
     switch (NetworkBytes.u16(NetworkBytes.take(in, 8))) {
+      case AGGREGATE -> news.listedFlowsHaveCounted = in.getLong() != 0;
+      case TABLE_STATS -> {
+        while (in.hasRemaining()) {
+          ByteBuffer table = NetworkBytes.take(in, 24);
+          if (table.get(0) == 0) {
+            long matched = table.getLong(16);
+            news.lookups = new HiddenFlow.Lookups(matched, table.getLong(8) - matched);
+          }
+        }
+      }
       case PORT_DESC -> {
         while (in.hasRemaining()) {
           news.ports.add(port(in));

@@ -45,6 +45,12 @@ final class News {
   /** Whether the switch is set to drop every fragment of an IP packet. */
   boolean dropsFragments;
 
+  /** Null unless table 0's counters were asked for. */
+  HiddenFlow.@Nullable Lookups lookups;
+
+  /** With {@link #lookups}: whether any flow of table 0 has counted a packet. */
+  boolean listedFlowsHaveCounted;
+
   /** Null unless they are new. */
   OldSettings.@Nullable Values oldSettings;
 

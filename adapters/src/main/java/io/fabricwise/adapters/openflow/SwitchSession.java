@@ -77,12 +77,15 @@ final class SwitchSession implements AdapterLoop.Session {
       }
       readHashFields(old, whole);
       misses.record(device, bridge.strays(), agent.now());
+      HiddenFlow hidden = new HiddenFlow();
+      hidden.record(device, misses.metAHiddenFlow(), whole, agent.now());
       int flows = bridge.restate(device, whole);
       long heard = agent.now();
       log.accept(device.name() + ": recording, from " + flows + " flows");
       boolean groupsChanged = whole.groupsChanged;
       Set<Integer> evicting = whole.evicting;
       long settingsRead = 0;
+      long countersRead = 0;
       boolean busy = false;
       for (boolean first = true; ; first = false) {
         News news = new News();
@@ -95,6 +98,14 @@ final class SwitchSession implements AdapterLoop.Session {
         AdapterLoop.checkRunning(device);
 
         long asked = agent.now();
+        if (asked - countersRead > BRIEF_MICROS
+            && hidden.wantsCounters()
+            && misses.metAHiddenFlow().isEmpty()) {
+          countersRead = asked;
+          for (byte[] request : Messages.readCounters()) {
+            connection.send(request);
+          }
+        }
         boolean listed = finishRound(connection, news);
         if (news.ports.stream().anyMatch(Port::suspected)) {
           Thread.sleep(PORT_SETTLES);
@@ -112,6 +123,7 @@ final class SwitchSession implements AdapterLoop.Session {
         if (settingsRead == asked || misses.goToAController()) {
           misses.record(device, bridge.strays(), asked);
         }
+        hidden.record(device, misses.metAHiddenFlow(), news, asked);
         busy = !news.isEmpty();
         if (news.hidesAState() && agent.now() - heard > BRIEF_MICROS) {
           throw new IOException(

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.fabricwise.adapters.Caveats;
 import io.fabricwise.adapters.Drain;
 import io.fabricwise.agent.Device;
-import io.fabricwise.model.Relations;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.packet.Outcome;
 import java.io.Closeable;
@@ -19,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -46,13 +46,6 @@ final class TableMisses implements Closeable {
           "whether a controller of OpenFlow 1.2 or older forwards the packets that no flow matches",
           "see whether probes are lost, or leave those versions out of the bridge's protocols");
 
-  private static final Tuple FAILED_OPEN =
-      Caveats.with(
-          Caveats.unmodelled(
-              "hidden flow", "a hidden flow above all others, as of a bridge that has failed open"),
-          Relations.DIVERTS,
-          true);
-
   private static final Pattern FIRST_LOOKUP =
       Pattern.compile("(?m)^ *0\\. (?:.*priority (\\d{1,9}))?");
   private static final int HIGHEST_PRIORITY = 65_535;
@@ -65,7 +58,7 @@ final class TableMisses implements Closeable {
   private @Nullable JsonParser replies;
   private @Nullable Tuple held;
   private long lastHeld;
-  private boolean overruled;
+  private Optional<Boolean> overruled = Optional.empty();
 
   /**
    * @param oldVersions whether a controller of 1.2 or older could connect
@@ -82,18 +75,17 @@ final class TableMisses implements Closeable {
     return TO_A_CONTROLLER.equals(held);
   }
 
+  /** Whether the last trace met a hidden flow. Empty if the daemon gave none. */
+  Optional<Boolean> metAHiddenFlow() {
+    return overruled;
+  }
+
   /**
    * @param strays packets that no flow is likely to match, as {@code ofproto/trace} takes them
    * @param time a moment just before this call
    */
   void record(Device device, List<String> strays, long time) {
-    boolean wasOverruled = overruled;
     Tuple doubt = doubt(strays);
-    if (overruled && !wasOverruled) {
-      device.insertAt(lastHeld == 0 ? time : lastHeld + 1, FAILED_OPEN, null);
-    } else if (wasOverruled && !overruled) {
-      device.deleteAt(time, FAILED_OPEN, null);
-    }
     Tuple now = oldVersions ? doubt : null;
     if (now != null && !now.equals(held)) {
       device.insertAt(time, now, null);
@@ -110,7 +102,9 @@ final class TableMisses implements Closeable {
         String trace = trace(packet);
         Matcher first = FIRST_LOOKUP.matcher(trace);
         if (first.find()) {
-          overruled = first.group(1) != null && Integer.parseInt(first.group(1)) > HIGHEST_PRIORITY;
+          overruled =
+              Optional.of(
+                  first.group(1) != null && Integer.parseInt(first.group(1)) > HIGHEST_PRIORITY);
         }
         // A miss after a resubmit goes to no controller, and so says nothing of the others.
         if (trace.contains("No match") && !trace.contains("resubmit")) {
@@ -118,6 +112,7 @@ final class TableMisses implements Closeable {
         }
       }
     } catch (IOException _) {
+      overruled = Optional.empty();
       close();
     }
     return NOT_KNOWN;

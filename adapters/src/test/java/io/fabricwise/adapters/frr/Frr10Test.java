@@ -100,6 +100,27 @@ class Frr10Test {
     assertThat(answer.complete()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "discard-added",
+        "discard-removed",
+        "address-added",
+        "address-removed",
+        "rack-unplugged",
+        "rack-plugged-in",
+        "numbered-link-fails",
+        "links-repaired"
+      })
+  void listingsAloneGiveTheSameAnswer(String step) throws IOException {
+    Answer alone = RecordedFabric.withoutFpm("frr/frr-10.3.txt.gz").through(step).why();
+    Answer both = after(step, true);
+
+    assertThat(causes(alone)).isNotEmpty().containsExactlyInAnyOrderElementsOf(causes(both));
+    assertThat(losesNow(alone)).isEqualTo(losesNow(both));
+    assertThat(alone.complete()).isEqualTo(both.complete());
+  }
+
   @Test
   void withoutAListingOnlyTheUnnumberedOneIs() throws IOException {
     Answer answer = after("numbered-link-fails", false);

@@ -30,6 +30,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.zip.GZIPInputStream;
 
 /** Plays what resources/frr/record.sh heard from four real routers, in virtual time. */
@@ -52,11 +53,13 @@ final class RecordedFabric {
   final MemoryHistory history = new MemoryHistory();
   private final Iterator<Map.Entry<String, List<Sent>>> steps;
   private final boolean listed;
+  private final boolean fpm;
   private final Agent agent;
   private final Fabric fabric;
   private final ConfigWatcher watcher;
   private final List<ConfigSource.Edit> edits = new ArrayList<>();
   private final Map<String, AdjRibIn> ribs = new HashMap<>();
+  private final Map<String, KernelTable> listings = new HashMap<>();
   private long now = Times.parse("2027-01-04T10:00:00Z");
   private Instant lastStep = Times.instant(now);
 
@@ -64,7 +67,16 @@ final class RecordedFabric {
    * @param listed whether the routers send their kernels' routes
    */
   RecordedFabric(String recording, boolean listed) throws IOException {
+    this(recording, listed, true);
+  }
+
+  static RecordedFabric withoutFpm(String recording) throws IOException {
+    return new RecordedFabric(recording, true, false);
+  }
+
+  private RecordedFabric(String recording, boolean listed, boolean fpm) throws IOException {
     this.listed = listed;
+    this.fpm = fpm;
     steps = read(recording).entrySet().iterator();
     agent = Agent.into(history, now);
     Fabric.describe(agent.device("inventory"), INVENTORY);
@@ -102,9 +114,11 @@ final class RecordedFabric {
         ribs.put(sent.router(), rib);
         play(sent);
         fabric.attach(sent.router(), rib);
+      } else if (sent.feed().equals("routes") && !fpm) {
+        tables.put(sent.router(), Fib.of(KernelTable.read(in)));
       } else if (sent.feed().equals("routes") && listed) {
         fib.apply(KernelTable.read(in));
-      } else if (sent.feed().equals("fpm")) {
+      } else if (sent.feed().equals("fpm") && fpm) {
         fib.follow(new Fib());
         while (in.available() > 0) {
           fib.apply(Fib.readFrame(in));
@@ -125,7 +139,9 @@ final class RecordedFabric {
     if (sent.feed().equals("conf")) {
       save(sent);
       fabric.configure(watcher.poll(), watcher.lookedAt());
-    } else if (listed || !sent.feed().equals("routes")) {
+    } else if (sent.feed().equals("routes") && !fpm) {
+      list(router, KernelTable.read(FeedsTest.stream(sent.bytes())));
+    } else if (sent.feed().equals("fpm") ? fpm : listed || !sent.feed().equals("routes")) {
       for (DataInputStream in = FeedsTest.stream(sent.bytes()); in.available() > 0; ) {
         switch (sent.feed()) {
           case "fpm" -> fabric.apply(router, Fib.readFrame(in));
@@ -134,6 +150,12 @@ final class RecordedFabric {
         }
       }
     }
+  }
+
+  private void list(String router, KernelTable table) {
+    listings.put(router, table);
+    fabric.advance(router, table, now);
+    agent.device(router).vouchThrough(fabric.recordedThrough(router, now));
   }
 
   /** Plays every step up to this one. */
@@ -166,6 +188,7 @@ final class RecordedFabric {
       fabric.tick();
       agent.advanceTo(now += 100 * Times.MILLISECOND);
       fabric.configure(watcher.poll(), watcher.lookedAt());
+      new TreeMap<>(listings).forEach(this::list);
     }
     check(agent.flush(Duration.ofSeconds(30)), "the history refused a record");
   }

@@ -13,4 +13,6 @@ its last listing began, and one that is 3 s old ends the connection. [The decisi
 
 **Cost.** A router whose link cannot carry a listing a second is lagging or has gaps throughout. Listings of an earlier script have no uptime, and are a gap once they may have waited a second.
 
+**What failed.** Taking the uptime with bash's `read`. After a `read` that timed out, the next returns what that one had buffered, even from another file. It garbled one connection in a real case, and 150 of 150 uptimes in a flood of changes.
+
 **What is left.** A delay that the connection has had from its first byte cannot be seen.

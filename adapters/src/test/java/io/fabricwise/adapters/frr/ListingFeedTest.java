@@ -1,5 +1,10 @@
 package io.fabricwise.adapters.frr;
 
+import com.google.common.io.Resources;
+import io.fabricwise.adapters.lab.frr.FrrDaemons;
+import java.util.List;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import static io.fabricwise.model.Times.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -116,5 +121,27 @@ class ListingFeedTest {
   @ValueSource(strings = {"7", "7e9.0", "1.00 2.00", "123456789012345678901234567890.00"})
   void whatIsNoUptimeIsRefused(String line) {
     assertThatThrownBy(() -> arrive(0, madeAt(line))).isInstanceOf(BadInputException.class);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void theScriptsUptimesStayWholeInAFloodOfChanges() throws IOException {
+    String script =
+        "ip() { [ $1 = route ] || exec yes changed; printf '\\x24\\x12\\x31\\x45'; }\n"
+            + Resources.toString(Resources.getResource(FrrDaemons.class, "send-routes.sh"), UTF_8);
+    try (ServerSocketChannel server = ServerSocketChannel.open().bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
+      String host = server.socket().getInetAddress().getHostAddress();
+      Process sender = new ProcessBuilder("bash", "-c", script, "send", host, "" + server.socket().getLocalPort()).start();
+      try (Drain socket = Drain.start(server.accept(), new Semaphore(1 << 20))) {
+        ListingFeed listings = new ListingFeed(socket, () -> 0);
+        for (int i = 0; i < 10; i++) {
+          assertThat(listings.next()).isNotNull();
+        }
+      } finally {
+        List<ProcessHandle> parts = sender.descendants().toList();
+        sender.destroyForcibly();
+        parts.forEach(ProcessHandle::destroyForcibly);
+      }
+    }
   }
 }

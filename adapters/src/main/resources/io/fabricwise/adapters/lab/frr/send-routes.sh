@@ -1,6 +1,6 @@
 #!/bin/bash
 exec < <(ip -oneline monitor link address route)
-clock() { read -r uptime _ </proc/uptime && echo "$uptime"; }
+clock() { uptime=$(</proc/uptime) && echo "${uptime% *}"; }  # `read` could return the monitor's leftovers.
 while sleep 1; do (
   while clock && ip route save table all && printf '\1\0\0\0' && clock; do
     read -rt 1 _ || [ $? -gt 128 ] || break  # Lists them again at a change, or after a second.

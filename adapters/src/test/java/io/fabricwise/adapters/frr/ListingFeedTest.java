@@ -1,20 +1,17 @@
 package io.fabricwise.adapters.frr;
 
-import com.google.common.io.Resources;
-import io.fabricwise.adapters.lab.frr.FrrDaemons;
-import java.util.List;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.condition.OS;
 import static io.fabricwise.model.Times.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Resources;
 import com.google.common.primitives.Bytes;
 import io.fabricwise.adapters.Drain;
 import io.fabricwise.adapters.frr.KernelTables.Listed;
 import io.fabricwise.adapters.frr.ListingFeed.Listing;
+import io.fabricwise.adapters.lab.frr.FrrDaemons;
 import io.fabricwise.model.BadInputException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -22,10 +19,13 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.channels.ServerSocketChannel;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -129,9 +129,14 @@ class ListingFeedTest {
     String script =
         "ip() { [ $1 = route ] || exec yes changed; printf '\\x24\\x12\\x31\\x45'; }\n"
             + Resources.toString(Resources.getResource(FrrDaemons.class, "send-routes.sh"), UTF_8);
-    try (ServerSocketChannel server = ServerSocketChannel.open().bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
+    try (ServerSocketChannel server =
+        ServerSocketChannel.open()
+            .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
       String host = server.socket().getInetAddress().getHostAddress();
-      Process sender = new ProcessBuilder("bash", "-c", script, "send", host, "" + server.socket().getLocalPort()).start();
+      Process sender =
+          new ProcessBuilder(
+                  "bash", "-c", script, "send", host, "" + server.socket().getLocalPort())
+              .start();
       try (Drain socket = Drain.start(server.accept(), new Semaphore(1 << 20))) {
         ListingFeed listings = new ListingFeed(socket, () -> 0);
         for (int i = 0; i < 10; i++) {

@@ -21,4 +21,4 @@ Most earlier bugs' scripts for FRR also feed the adapter by FPM alone, and could
 
 **Test.** `checks/known-bugs/C955-fpm-crashes-zebra-on-evpn-leaves.sh` still fails.
 
-**Cost.** In the labs too, a router whose script or adapter is held up for 3 s now has a gap.
+**Cost.** In the labs too, a router whose script is held up for 3 s now has a gap.

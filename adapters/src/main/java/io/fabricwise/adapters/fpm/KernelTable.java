@@ -76,6 +76,10 @@ public final class KernelTable {
     return standsAlone;
   }
 
+  public boolean hasTheRoutesOf(KernelTable other) {
+    return all.size() <= MAX_ROUTES && all.equals(other.all);
+  }
+
   public int size() {
     return all.size();
   }

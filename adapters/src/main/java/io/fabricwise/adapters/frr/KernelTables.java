@@ -21,6 +21,12 @@ final class KernelTables {
   static final long LONGEST_PAUSE_MICROS = 3 * Times.SECOND;
 
   /**
+   * For a listing that changes nothing. One that does may wait only as long as a pause, since what
+   * is inferred from it, such as a failed link, is dated when it is heard.
+   */
+  static final long LONGEST_WAIT_MICROS = 10 * Times.SECOND;
+
+  /**
    * A listing that a change set off may show only a part of that change. So it speaks for the time
    * until this long before it began.
    */
@@ -78,7 +84,7 @@ final class KernelTables {
     long through = time - listing.tookMicros() - UNDER_WAY_MICROS;
     waiting.listings.add(new Listed(listing.table(), waiting.nextNumber++, time, through));
     waiting.routes += listing.table().size();
-    waiting.dropWhile(oldest -> isStale(oldest, now) || waiting.routes > MAX_WAITING_ROUTES);
+    waiting.dropWhile(oldest -> isOverdue(oldest, now) || waiting.routes > MAX_WAITING_ROUTES);
   }
 
   /** Some may have been on their way. */
@@ -92,6 +98,10 @@ final class KernelTables {
 
   private static boolean isStale(Listed listed, long now) {
     return now - listed.time() > LONGEST_PAUSE_MICROS;
+  }
+
+  private static boolean isOverdue(Listed listed, long now) {
+    return now - listed.time() > LONGEST_WAIT_MICROS;
   }
 
   /** Null if none has come lately. */
@@ -109,12 +119,18 @@ final class KernelTables {
     Waiting waiting = waiting(router);
     waiting.dropWhile(oldest -> oldest.number() < last.number());
     Listed next = Iterables.find(waiting.listings, each -> each.number() > last.number(), null);
-    if (next == null
-        ? isStale(last, now)
-        : next.number() != last.number() + 1 || isStale(last, next.time())) {
-      throw new UncheckedIOException(
-          "its kernel's routes stopped coming, which leaves a gap", new IOException());
+    long number = next == null ? waiting.nextNumber : next.number();
+    if (number != last.number() + 1
+        || (next == null ? isOverdue(last, now) : isStale(last, next.time()))) {
+      throw gap("stopped coming");
+    } else if (next != null && isStale(next, now) && !next.table().hasTheRoutesOf(last.table())) {
+      throw gap("came too late");
     }
     return next;
+  }
+
+  private static UncheckedIOException gap(String why) {
+    return new UncheckedIOException(
+        "its kernel's routes " + why + ", which leaves a gap", new IOException());
   }
 }

@@ -86,7 +86,7 @@ final class ListingFeed {
     long ended = readUptime();
     require(ended >= began, "its uptime went backwards");
     long age = steadyMicros.getAsLong() - ended - offset;
-    checkWait(age, KernelTables.LONGEST_PAUSE_MICROS);
+    checkWait(age, KernelTables.LONGEST_WAIT_MICROS);
     return new Listing(table, age, ended - began);
   }
 

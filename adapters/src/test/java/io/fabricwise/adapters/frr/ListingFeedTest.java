@@ -13,6 +13,7 @@ import io.fabricwise.adapters.frr.KernelTables.Listed;
 import io.fabricwise.adapters.frr.ListingFeed.Listing;
 import io.fabricwise.adapters.lab.frr.FrrDaemons;
 import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.Prefix;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -53,9 +54,9 @@ class ListingFeedTest {
     adapter.close();
   }
 
-  private static byte[] madeAt(String uptime) {
+  private static byte[] madeAt(String uptime, byte[]... routes) {
     byte[] line = (uptime + "\n").getBytes(UTF_8);
-    return Bytes.concat(line, Frames.wholeListing(), line);
+    return Bytes.concat(line, Frames.wholeListing(routes), line);
   }
 
   /** Returns the first that is passed on. */
@@ -80,8 +81,18 @@ class ListingFeedTest {
 
     assertThat(latest().time()).isEqualTo(2 * SECOND);
     assertThat(latest().through()).isLessThan(2 * SECOND);
-    arrive(6, madeAt("703.00"));
-    assertThatThrownBy(() -> arrive(8, madeAt("704.00"))).hasMessageContaining("gap");
+    assertThatThrownBy(() -> arrive(14, madeAt("703.00"))).hasMessageContaining("gap");
+  }
+
+  @Test
+  void aWaitOfSomeSecondsIsAGapOnlyIfARouteChanged() throws IOException {
+    arrive(0, madeAt("700.00"));
+    Listed first = latest();
+    arrive(6, madeAt("701.00"));
+    arrive(6, madeAt("702.00", Frames.blackhole(Prefix.ANY_V4, Frames.KERNEL)));
+
+    Listed unchanged = requireNonNull(tables.after("leaf", first, now));
+    assertThatThrownBy(() -> tables.after("leaf", unchanged, now)).hasMessageContaining("gap");
   }
 
   @Test

@@ -9,6 +9,9 @@
 **Fixed in part.** The lab, `RealFrrTest`, `RealFlapTest` and `RealCasesTest` run the manual's script, and give no router an FPM address. FRR 10 was not installed, so `Frr10Test.listingsAloneGiveTheSameAnswer` replays its recording without FPM:
 all 8 steps give the same causes and completeness.
 
+**What failed.** `RealCasesTest` first started the scripts with the daemons, seconds before any router had its file. Case 25 then failed 4 times of 4, and case 08 once ([C1105](C1105-routers-recorded-before-they-are-configured.md)).
+Each script now starts with its router's file, which is when FPM began. Case 25 then passed 3 of 3.
+
 **Why FPM is not refused.** None of these was built:
 
 | Option | Why not |

@@ -26,7 +26,7 @@ write_config() {
   on "$router" sysctl -qw net.ipv4.ip_forward=1
   echo "switch $router address=$own" >>"$W/inventory.txt"
   {
-    printf '%s\n' 'frr defaults datacenter' "hostname $router" "fpm address $adapter port 2620"
+    printf '%s\n' 'frr defaults datacenter' "hostname $router"
     [ -z "$rack" ] || printf 'interface hosts\n ip address 10.1.%s.1/24\nexit\n' "$rack"
     for link in "${@:5}"; do
       IFS=: read -r peer near far <<<"$link"
@@ -64,11 +64,6 @@ build() {
     write_config "${SPINES[s]}" 64700 $((s + 4)) '' \
       $(for l in 0 1 2; do echo "${LEAVES[l]}:10.255.$s.$((2 * l)):10.255.$s.$((2 * l + 1))"; done)
   done
-}
-
-# Each router in turn gets its file.
-program() {
-  for router in "${LEAVES[@]}" "${SPINES[@]}"; do vtysh_on "$router" -f "$router.conf"; done
 }
 
 converged() {

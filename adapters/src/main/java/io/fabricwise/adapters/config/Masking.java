@@ -97,13 +97,13 @@ public final class Masking {
       LOG.warn("{} has words that are not UTF-8, so they are masked", file);
     }
     List<String> cut = written.stream().map(line -> Caveats.shortened(line, MAX_LINE)).toList();
-    List<String> lines = readable(Secrets.mask(file, cut));
+    boolean plain = plainFiles.stream().anyMatch(pattern -> Glob.matches(pattern, file));
+    List<String> lines = readable(Secrets.mask(file, cut, plain));
     // A dialect's commands are one line each, and hold whatever another line seems to open.
     List<String> commands =
         dialect.equals(Dialect.LINES)
             ? lines
             : readable(cut.stream().map(Secrets::maskAlone).toList());
-    boolean plain = plainFiles.stream().anyMatch(pattern -> Glob.matches(pattern, file));
     Map<Integer, Outline.Line> kept =
         byNumber(plain ? NamedElsewhere.mask(cut, lines) : Vocabulary.keep(lines));
     Map<Integer, Outline.Line> whole = byNumber(written);

@@ -17,7 +17,8 @@ final class NamedElsewhere {
   private static final Pattern VALUE = Pattern.compile("[:=>][\\s\"']*+([\\w./-]++)");
 
   private static final CharMatcher DELIMITER = CharMatcher.anyOf(",;|\t");
-  private static final CharMatcher NOT_IN_A_HEADER = CharMatcher.anyOf(":={<");
+  private static final Pattern NOT_IN_A_HEADER = Pattern.compile("[={<]|:(?!\\w)|\\W:");
+  private static final Pattern UNDERLINE = Pattern.compile("[\\s+]*+[-=]{2}[-=+\\s]{2,}+");
   private static final Splitter CELLS = Splitter.on(DELIMITER).trimResults().omitEmptyStrings();
   private static final Splitter WORDS = Splitter.onPattern("[\\s#]").omitEmptyStrings();
 
@@ -41,7 +42,7 @@ final class NamedElsewhere {
         markRecord(written, i, records);
         recordColumn = column(line);
       }
-      if (!rows.get(i) && NOT_IN_A_HEADER.matchesNoneOf(line) && Secrets.namesASecret(line)) {
+      if (!rows.get(i) && CELLS.splitToStream(line).anyMatch(NamedElsewhere::headsSecrets)) {
         markRows(written, i, rows);
       }
     }
@@ -50,6 +51,10 @@ final class NamedElsewhere {
     return IntStream.range(0, marked.size())
         .mapToObj(i -> (records.get(i) ? strict : marked).get(i))
         .toList();
+  }
+
+  private static boolean headsSecrets(String cell) {
+    return !NOT_IN_A_HEADER.matcher(cell).find() && Secrets.namesASecret(cell);
   }
 
   /** The lines beside this one, in its section, block or item of a list. */
@@ -80,22 +85,41 @@ final class NamedElsewhere {
         : indent;
   }
 
-  /** Without delimiters, only its place at the top and its width tell a header from a command. */
+  /** Without delimiters, only its place and its layout tell a header from a command. */
   private static void markRows(List<String> lines, int header, BitSet into) {
     if (isDelimited(lines.get(header))) {
       IntStream.range(header + 1, lines.size())
           .filter(i -> DELIMITER.matchesAnyOf(lines.get(i)))
           .forEach(into::set);
-    } else if (header == 0
-        || lines.get(header - 1).isBlank()
-        || Outline.isComment(lines.get(header - 1))) {
-      int width = WORDS.splitToList(lines.get(header)).size();
-      for (int i = header + 1;
-          i < lines.size() && WORDS.splitToList(lines.get(i)).size() == width;
-          i++) {
-        into.set(i);
-      }
+      return;
     }
+    String top = lines.get(header);
+    String next = header + 1 < lines.size() ? lines.get(header + 1) : "";
+    String above = header == 0 ? "" : lines.get(header - 1);
+    boolean atTheTop =
+        above.isBlank() || Outline.isComment(above) || UNDERLINE.matcher(above).matches();
+    // A row may lack a cell, or have a space in one.
+    boolean ofAnyWidth =
+        UNDERLINE.matcher(next).matches()
+            || (atTheTop
+                && Outline.indent(next) == Outline.indent(top)
+                && (width(next) == width(top) || (isAligned(top) && isAligned(next))));
+    for (int i = header + 1;
+        i < lines.size()
+            && (ofAnyWidth
+                ? !lines.get(i).isBlank()
+                : atTheTop && width(lines.get(i)) == width(top));
+        i++) {
+      into.set(i);
+    }
+  }
+
+  private static boolean isAligned(String line) {
+    return line.strip().contains("  ");
+  }
+
+  private static int width(String line) {
+    return WORDS.splitToList(line).size();
   }
 
   private static boolean isDelimited(String line) {

@@ -27,9 +27,16 @@ public final class Secrets {
               + "|(^|[-_])(pw|pin|auth|priv|md5|authentication|authorization|bearer|cipher|encryption)$"
               + "|^(sshpass|com2sec6?|trap2?sink|informsink|trapsess|createuser|trap-group)$");
 
-  /** BGP communities are policy, and no secret. */
+  /**
+   * BGP communities are policy, and no secret. SNMP has the same words, so it takes BGP's command
+   * before them, or its values after them.
+   */
   private static final Pattern BGP_COMMUNITY =
-      Pattern.compile("(send-|large-|ext)community.*|community-list");
+      Pattern.compile(
+          "\\S* (send-|large-|ext)community|(ip|bgp|match|policy) community-list\\s|match community\\s"
+              + "|set community\\s++(\\(?\\s*+(\\d++:\\d|(none|internet|no-export|no-advertise|no-peer|local-as"
+              + "|blackhole|graceful-shutdown|accept-own)(?![^\\s,)]))|\\S++\\s++(members|additive)\\b)",
+          CASE_INSENSITIVE);
 
   /** After these words comes a name that someone chose, which may look like a keyword. */
   private static final Set<String> BEFORE_A_NAME =
@@ -51,8 +58,8 @@ public final class Secrets {
 
   private static final Pattern SECRET_FILE =
       Pattern.compile(
-          "(^|[-_./])(secrets?|(ht)?passw(or)?ds?|credentials?|shadow|psk|tokens?|(private)?keys?|pem)"
-              + "(\\.\\w+)?$|(^|/)(secrets?|private)/"
+          "(^|[-_./])(secrets?|(ht)?passw(or)?ds?|credentials?|shadow|psk|tokens?|(api|private)?keys?|pem"
+              + "|(pg|vault)?pass(phrases?)?|pwd?)(\\.\\w+)?$|(^|/)(secrets?|private)/"
               + "|(^|[-_./])(secrets|(ht)?passw(or)?ds?|credentials|tokens|keys)[-_./]",
           CASE_INSENSITIVE);
 
@@ -87,6 +94,14 @@ public final class Secrets {
 
   /** The same number of lines, with the same indents. */
   public static List<String> mask(String file, List<String> lines) {
+    return mask(file, lines, false);
+  }
+
+  /**
+   * @param lastGuard no {@link Vocabulary} will follow, so any word that is not known to be a name
+   *     may be a secret's label
+   */
+  static List<String> mask(String file, List<String> lines, boolean lastGuard) {
     boolean allSecret = SECRET_FILE.matcher(file).find();
     List<String> masked = new ArrayList<>();
     boolean inKey = false;
@@ -116,13 +131,14 @@ public final class Secrets {
         masked.add(line.substring(0, indent) + MASK);
         inKey &= !END_KEY.matcher(line).find();
       } else {
-        int start = secretStart(line);
+        int start = secretStart(line, lastGuard);
         String rest = line.substring(start);
         boolean opens = OPENS_BLOCK.matcher(rest).matches();
         if (!Outline.isComment(line.substring(indent))) {
           // Whatever is assigned may go on below: YAML has anchors, tags and folded text.
           boolean goesOn =
               LongValue.ASSIGNS.matcher(rest).lookingAt()
+                  || (lastGuard && start < line.length() && LongValue.depth(line) > 0)
                   || (WORD.matcher(line.strip()).matches() && namesASecret(line))
                   || OPENS_BLOCK.matcher(COMMENT.matcher(rest).replaceFirst("")).matches();
           int column = line.startsWith("- ", indent) ? indent + 2 : indent;
@@ -150,29 +166,28 @@ public final class Secrets {
   }
 
   /** The line's length if it has no secret. */
-  private static int secretStart(String line) {
+  private static int secretStart(String line, boolean lastGuard) {
     Matcher unnamed = UNNAMED.matcher(line);
     int limit = unnamed.find() ? unnamed.end() : line.length();
     Matcher random = RANDOM.matcher(line).region(0, limit);
     limit = random.find() ? random.start() : limit;
     Matcher label = LABEL.matcher(line).useTransparentBounds(true);
     String previous = "";
+    int previousEnd = 0;
+    boolean nameFollows = false;
+    boolean mayHoldNames = !lastGuard;
+    boolean inCommand = true;
     int index = 0;
     for (Matcher words = WORD.matcher(line).region(0, limit); words.find(); index++) {
       String word = words.group().toLowerCase(Locale.ROOT);
-      boolean isName =
-          (BEFORE_A_NAME.contains(previous) || (index == 1 && previous.equals("neighbor")))
-              && Character.isWhitespace(line.charAt(words.start() - 1))
-              && line.regionMatches(
-                  true, words.start() - 1 - previous.length(), previous, 0, previous.length());
+      boolean isName = nameFollows && line.substring(previousEnd, words.start()).isBlank();
       boolean isPolicy =
-          BGP_COMMUNITY.matcher(word).matches()
-              || (word.equals("community")
-                  && index == 1
-                  && (previous.equals("set") || previous.equals("match")));
+          word.contains("community")
+              && BGP_COMMUNITY.matcher(previous + " " + line.substring(words.start())).lookingAt();
       // Elsewhere in a command, a keyword inside a word is part of a name that someone chose.
       boolean isLabel =
           index == 0
+              || !mayHoldNames
               || label.region(words.start(), line.length()).lookingAt()
               || LongValue.ASSIGNS.matcher(line).region(words.end(), line.length()).lookingAt();
       if (!isName
@@ -180,7 +195,13 @@ public final class Secrets {
           && (isLabel ? namesASecret(words.group()) : KEYWORD.matcher(word).find())) {
         return words.end();
       }
+      nameFollows =
+          BEFORE_A_NAME.contains(word)
+              || (word.equals("neighbor") && index == (previous.equals("no") ? 1 : 0));
+      mayHoldNames |= isPolicy || (inCommand && Vocabulary.takesAName(word));
+      inCommand &= Vocabulary.isCommand(word);
       previous = word;
+      previousEnd = words.end();
     }
     return limit;
   }

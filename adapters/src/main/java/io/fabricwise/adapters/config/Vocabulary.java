@@ -188,7 +188,11 @@ final class Vocabulary {
         : addressesOf(text);
   }
 
-  private static boolean isCommand(String word) {
+  static boolean takesAName(String word) {
+    return BEFORE_A_NAME.contains(word);
+  }
+
+  static boolean isCommand(String word) {
     return COMMANDS.contains(word) || KNOWN.contains(word);
   }
 

@@ -66,6 +66,8 @@ class MaskingTest {
         "DEV=%s",
         "set SWITCH %s",
         "set switch %s",
+        "edit snmp\nset community %s authorization read-only",
+        "set community %s",
         "DEV %s",
         "set enable %s",
         "enable %s",
@@ -190,7 +192,21 @@ class MaskingTest {
         "host,password,port\nleaf-1,x,22\n\nleaf-2,hunter2,22\nlisbon",
         "lisbon\n# host\tAPI key\nleaf-1\thunter2",
         "| host | Password |\n|---|---|\n| leaf-1 | hunter2 |\n\nlisbon",
-        "host   password\nleaf-1 hunter2\n\nsite lisbon"
+        "host   password\nleaf-1 hunter2\n\nsite lisbon",
+        "host,ip:port,password\nleaf1,10.0.0.1:22,hunter2\nlisbon",
+        "lisbon\nhost user password\n------------\nleaf1 bob hunter2\nleaf2 hunter2",
+        "host user password\nleaf1 bob x\nleaf2 hunter2\n# old\nleaf3 bob hunter2\n\nlisbon",
+        "host   user  password\nleaf1        hunter2\n\nlisbon",
+        "edit snmp\nset community hunter2 authorization read-only\nlisbon",
+        "snmp:\n  community-list:\n    - hunter2\nlisbon",
+        "set snmp community-list hunter2\n\nlisbon",
+        "define( 'API_KEY_PROD', 'hunter2' );\nlisbon",
+        "define( 'API_KEY_PROD',\n  'hunter2' );\n\nlisbon",
+        "setenv  API_KEY_PROD  hunter2\nlisbon",
+        "fastcgi_param API_KEY_PROD hunter2;\nlisbon",
+        "set $api_key_prod hunter2;\nlisbon",
+        "variable \"api_key_prod\" {\n  description = \"a\"\n  default = \"hunter2\"\n}\nlisbon",
+        "resource \"vault_secret\" \"db\" {\n  path = \"a\"\n  data = \"hunter2\"\n}\nlisbon"
       })
   void aSecretThatAHeaderOrAnotherSettingNamesIsMaskedInAnyFile(String text) {
     assertThat(read(Masking.DEFAULT.exceptIn(List.of("*")), text).toString())
@@ -233,5 +249,26 @@ class MaskingTest {
     assertThat(Masking.DEFAULT.read("private/r1.conf", lines, new FrrDialect(Set.of("r1"))))
         .extracting(Shown::text)
         .containsExactly("router bgp 1", Secrets.MASK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "acl PRIV_NETS permit 10.0.0.0/8",
+        "match community PRIV_NETS exact-match",
+        "ip community-list standard AUTH_IN permit 65000:1",
+        "set community no-export",
+        "set community DRAINED members 65000:1"
+      })
+  void aNameThatHoldsAKeywordHidesNoPolicy(String line) {
+    assertThat(read(Masking.DEFAULT.exceptIn(List.of("*")), line))
+        .extracting(Shown::text)
+        .containsExactly(line);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"no neighbor PRIV shutdown", "ip prefix-list  KEYS seq 5 deny any"})
+  void aCommandKeepsANameThatIsAKeyword(String line) {
+    assertThat(Secrets.maskAlone(line)).isEqualTo(line);
   }
 }

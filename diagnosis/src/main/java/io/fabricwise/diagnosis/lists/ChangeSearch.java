@@ -253,6 +253,10 @@ public final class ChangeSearch {
     long end = to;
     for (String device : asked(writers)) {
       end = Writers.pullBack(end, writers.coverage(device), now);
+      if (Writers.mayLackLives(writers.coverage(device), from)
+          && !writers.wasGoneAt(device, from)) {
+        missing.add(new Missing(device, Reason.UNREACHABLE));
+      }
     }
     long began = writers.began();
     if (began > end || !(writers.readsAll() || writers.hasRepository())) {

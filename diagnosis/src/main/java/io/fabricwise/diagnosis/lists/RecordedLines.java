@@ -37,13 +37,17 @@ final class RecordedLines {
       Predicate<StateRecord> wanted,
       int maxRecords) {
     Deque<Unread> spans = new ArrayDeque<>();
+    Set<Missing> missing = new LinkedHashSet<>();
     for (String device : devices) {
-      for (Coverage.Life life : writers.coverage(device).lives()) {
+      Coverage coverage = writers.coverageEver(device);
+      if (Writers.mayLackLives(coverage, 0)) {
+        missing.add(new Missing(device, Reason.UNREACHABLE));
+      }
+      for (Coverage.Life life : coverage.lives()) {
         spans.add(new Unread(new RecordId(device, life.incarnation(), 1), life.lastSeq(), true));
       }
     }
     spans.removeIf(span -> span.count() == 0);
-    Set<Missing> missing = new LinkedHashSet<>();
     for (int left = maxRecords; left > 0 && !spans.isEmpty(); ) {
       Unread span = spans.removeFirst();
       RecordId first = span.first();

@@ -37,6 +37,7 @@ final class Writers {
   static final long MAX_RECORDS = 200_000;
 
   private final History history;
+  private final long since;
   private final long until;
   private final SortedMap<String, Coverage> coverage = new TreeMap<>();
   private final Map<String, Long> retiredAt = new TreeMap<>();
@@ -51,10 +52,11 @@ final class Writers {
   /** The devices that match {@code wanted} are read whole, whatever they are. */
   Writers(History history, List<String> devices, String wanted, long since, long until) {
     this.history = history;
+    this.since = Math.min(since, until);
     this.until = until;
-    repositories = listed(Relations.REPOSITORY, since);
-    controlPlane.addAll(listed(Relations.CONTROLLER, since));
-    controlPlane.addAll(listed(Relations.MONITOR, since));
+    repositories = listed(Relations.REPOSITORY);
+    controlPlane.addAll(listed(Relations.CONTROLLER));
+    controlPlane.addAll(listed(Relations.MONITOR));
     readCoverage(repositories);
     readCoverage(controlPlane);
     if (devices.size() <= MAX_DEVICES) {
@@ -74,6 +76,12 @@ final class Writers {
   static long pullBack(long end, Coverage coverage, long now) {
     long mark = coverage.completeThrough();
     return mark >= now - Lagging.AFTER_MICROS ? Math.min(end, mark) : end;
+  }
+
+  /** Whether its replica may have missed an incarnation, and could not ask its peers. */
+  static boolean mayLackLives(Coverage coverage, long since) {
+    long from = Math.max(since, coverage.expiredBefore());
+    return coverage.unknownDuring(from, from).equals(Optional.of(Reason.UNREACHABLE));
   }
 
   boolean readsAll() {
@@ -107,6 +115,18 @@ final class Writers {
     return requireNonNull(coverage.get(device));
   }
 
+  /** With the incarnations outside the window too, which a replica may have missed. */
+  Coverage coverageEver(String device) {
+    List<Coverage.Life> lives = coverage(device).lives();
+    if (lives.isEmpty() || lives.getLast().incarnation() == lives.size()) {
+      return coverage(device);
+    }
+    long last = lives.getLast().began();
+    return history
+        .read(new Read.Select(device, Relations.RETIRED, KeyFilter.ALL, 0, last))
+        .coverage();
+  }
+
   void readCoverageAgain(String device) {
     Result<StateRecord> again =
         history.read(Read.Select.at(device, Relations.RETIRED, KeyFilter.ALL, until));
@@ -134,7 +154,7 @@ final class Writers {
   }
 
   /** Those with this role at any time in the window. */
-  private SortedSet<String> listed(String role, long since) {
+  private SortedSet<String> listed(String role) {
     Read.Select always = new Read.Select(Relations.INVENTORY_DEVICE, role, KeyFilter.ALL, 1, until);
     Result<StateRecord> all = history.read(always);
     coverage.put(Relations.INVENTORY_DEVICE, all.coverage());
@@ -158,7 +178,10 @@ final class Writers {
         .items()
         .forEach(rack -> known.add(rack.tuple().text("switch")));
     List<String> others = new ArrayList<>();
-    select(devices.stream().filter(device -> !known.contains(device)).toList(), Relations.LINK)
+    select(
+            devices.stream().filter(device -> !known.contains(device)).toList(),
+            Relations.LINK,
+            until)
         .forEach(
             (device, links) -> {
               if (links.items().isEmpty()) {
@@ -175,20 +198,27 @@ final class Writers {
         .sum();
   }
 
+  /** A replica asks its peers for the incarnations that it missed only if a read reaches them. */
   private void readCoverage(Collection<String> devices) {
-    select(devices.stream().filter(each -> !coverage.containsKey(each)).toList(), Relations.RETIRED)
+    select(
+            devices.stream().filter(each -> !coverage.containsKey(each)).toList(),
+            Relations.RETIRED,
+            since)
         .forEach(
             (device, retirement) -> {
               coverage.put(device, retirement.coverage());
-              retirement.items().forEach(record -> retiredAt.put(device, record.time()));
+              Read.Select.at(device, Relations.RETIRED, KeyFilter.ALL, until)
+                  .among(retirement.items(), retirement.coverage())
+                  .forEach(record -> retiredAt.put(device, record.time()));
             });
   }
 
-  private Map<String, Result<StateRecord>> select(List<String> devices, String relation) {
+  private Map<String, Result<StateRecord>> select(
+      List<String> devices, String relation, long from) {
     List<Result<StateRecord>> results =
         history.read(
             devices.stream()
-                .map(device -> Read.Select.at(device, relation, KeyFilter.ALL, until))
+                .map(device -> new Read.Select(device, relation, KeyFilter.ALL, from, until))
                 .toList());
     Map<String, Result<StateRecord>> byDevice = new TreeMap<>();
     for (int i = 0; i < devices.size(); i++) {

@@ -39,6 +39,13 @@ final class GitAuthors {
   private final @Nullable ObjectId before;
   private final RevCommit after;
   private final Supplier<Optional<BlameResult>> blame = Suppliers.memoize(this::blame);
+  private final Supplier<Map<Integer, Integer>> gitLines =
+      Suppliers.memoize(
+          () ->
+              blame
+                  .get()
+                  .map(all -> gitLines(new String(all.getResultContents().getRawContent(), UTF_8)))
+                  .orElse(Map.of()));
   private final Map<ObjectId, Boolean> ofThisStep = new HashMap<>();
   private final Map<ObjectId, List<String>> versions = new HashMap<>();
   private final Map<ObjectId, Multiset<String>> copies = new HashMap<>();
@@ -61,10 +68,13 @@ final class GitAuthors {
    * A line that is older than the step is new only in what it means, as under another heading, and
    * that is the step's doing.
    */
-  Revision writer(int line) {
+  Revision writer(int number) {
+    int line = gitLines.get().getOrDefault(number, 0);
     return blame
         .get()
-        .filter(all -> line <= all.getResultContents().size() && all.hasSourceData(line - 1))
+        .filter(
+            all ->
+                line > 0 && line <= all.getResultContents().size() && all.hasSourceData(line - 1))
         .filter(all -> keptItsHeadings(all, line))
         .map(all -> all.getSourceCommit(line - 1))
         .filter(commit -> ofThisStep.computeIfAbsent(commit.copy(), this::isOfThisStep))
@@ -88,15 +98,32 @@ final class GitAuthors {
     return !displaced.get(line);
   }
 
-  /** By the line's number. Empty if the clone lacks that version. */
+  /** By git's number for the line. Empty if the clone lacks that version. */
   private Map<Integer, List<String>> headings(RevCommit commit, String path) {
     try (TreeWalk walk = TreeWalk.forPath(repository.get(), path, commit.getTree())) {
-      byte[] content = GitFiles.read(repository.get(), path, walk.getObjectId(0));
-      return Outline.of(Outline.lines(new String(content, UTF_8))).stream()
-          .collect(toMap(Outline.Line::number, Outline.Line::within));
+      String text = new String(GitFiles.read(repository.get(), path, walk.getObjectId(0)), UTF_8);
+      Map<Integer, Integer> numbers = gitLines(text);
+      return Outline.of(Outline.lines(text)).stream()
+          .filter(line -> numbers.containsKey(line.number()))
+          .collect(toMap(line -> numbers.get(line.number()), Outline.Line::within));
     } catch (IOException _) {
       return Map.of();
     }
+  }
+
+  /** Git's number for each line. Blame says nothing of those that are one line to git. */
+  private static Map<Integer, Integer> gitLines(String text) {
+    Map<Integer, Integer> numbers = new HashMap<>();
+    int own = 0;
+    int gits = 0;
+    for (List<String> lines : Outline.byLineFeed(text)) {
+      own += lines.size();
+      gits++;
+      if (lines.size() == 1) {
+        numbers.put(own, gits);
+      }
+    }
+    return numbers;
   }
 
   private boolean isOfThisStep(ObjectId commit) {

@@ -3,6 +3,7 @@ package io.fabricwise.adapters.config;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import io.fabricwise.adapters.Caveats;
 import io.fabricwise.model.Tuple;
@@ -71,12 +72,20 @@ public final class Outline {
     return outline;
   }
 
-  /** Numbers lines as git and FRR do, by line feeds, unless the text has none. */
+  /** A line ends at a line feed, or at a carriage return that is not next to one. */
   static List<String> lines(String text) {
-    String plain = text.replace("\uFEFF", "");
-    return (plain.contains("\n") ? plain.replace("\r\n", "\n").replace('\r', ' ') : plain)
-        .lines()
-        .toList();
+    return byLineFeed(text).stream().flatMap(List::stream).toList();
+  }
+
+  /** The {@link #lines} within each of git's, which end only at line feeds. */
+  static List<List<String>> byLineFeed(String text) {
+    CharMatcher returns = CharMatcher.is('\r');
+    List<List<String>> all = new ArrayList<>();
+    for (String fed : Splitter.on('\n').split(text.replace("\uFEFF", ""))) {
+      String own = all.isEmpty() ? fed : returns.trimLeadingFrom(fed);
+      all.add(Splitter.on(returns).splitToList(own.stripTrailing()));
+    }
+    return all;
   }
 
   static int indent(String line) {

@@ -273,4 +273,13 @@ class GitSourceTest {
 
     assertThat(firstAuthors()).containsExactly("1 bob", "2 ", "3 ann", "4 ann", "5 ");
   }
+
+  @Test
+  void linesThatAreOneToGitShiftNoAuthor() throws Exception {
+    commit("ann", "mtu 1\rmtu 2\n");
+    commit("bob", "mtu 1\rmtu 2\nmtu 3\n");
+    commit("cy", "mtu 0\rmtu 1\rmtu 2\nmtu 3\nmtu 4\n");
+
+    assertThat(firstAuthors()).containsExactly("1 ", "2 ", "3 ", "4 bob", "5 cy");
+  }
 }

@@ -52,6 +52,7 @@ public final class ConfigWatcher {
   private final LongSupplier clock;
   private final Statements statements;
   private final Map<Tuple.Key, Change> recorded = new LinkedHashMap<>();
+  private final LinePlaces places = new LinePlaces();
   private long lookedAt;
   private @Nullable Exception failure;
 
@@ -174,7 +175,9 @@ public final class ConfigWatcher {
       Change change = new Change(step.tuple(), id, step.removed());
       recorded.compute(step.tuple().key(), (_, _) -> step.removed() ? null : change);
       changes.add(change);
+      places.note(step, id.seq());
     }
+    edits.keySet().forEach(file -> places.record(device, time, file, statements.numbers(file)));
     return changes;
   }
 }

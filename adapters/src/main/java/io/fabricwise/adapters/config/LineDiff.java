@@ -1,6 +1,7 @@
 package io.fabricwise.adapters.config;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import io.fabricwise.adapters.config.Masking.Shown;
@@ -113,6 +114,14 @@ final class LineDiff {
 
   private static Multiset<Tuple> tuples(List<Shown> lines) {
     return HashMultiset.create(lines.stream().map(Shown::tuple).toList());
+  }
+
+  static Tuple.Key firstCopy(Tuple tuple) {
+    if (!tuple.relation().equals(Outline.RELATION) || tuple.find(COPY) == null) {
+      return tuple.key();
+    }
+    return Tuple.Key.of(
+        Outline.RELATION, Maps.filterKeys(tuple.keyFields(), name -> !name.equals(COPY)));
   }
 
   private static Shown numbered(Shown line, int copy) {

@@ -3,6 +3,8 @@ package io.fabricwise.adapters.config;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Bytes;
 import io.fabricwise.adapters.config.ConfigSource.Edit;
@@ -127,6 +129,20 @@ final class Statements {
                 .thenComparingInt(step -> step.line().line())
                 .thenComparing(step -> !step.removed())));
     return steps.stream().flatMap(List::stream).toList();
+  }
+
+  /** The lines on which a file says each thing, in order. */
+  SetMultimap<Tuple.Key, Integer> numbers(String file) {
+    SetMultimap<Tuple.Key, Integer> numbers = LinkedHashMultimap.create();
+    List<Shown> all = files.getOrDefault(file, List.of());
+    only(true, all).forEach(each -> numbers.put(each.tuple().key(), each.line()));
+    for (Shown each : only(false, all)) {
+      numbers.replaceValues(each.tuple().key(), List.of(each.line()));
+      if (!overruled.isEmpty()) {
+        numbers.put(new Said(file, each).asPlain().tuple().key(), each.line());
+      }
+    }
+    return numbers;
   }
 
   /** The statements that one version of a file makes, and another does not. */

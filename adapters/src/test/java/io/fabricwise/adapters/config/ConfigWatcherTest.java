@@ -29,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConfigWatcherTest {
   private final MemoryHistory history = new MemoryHistory();
@@ -51,7 +52,10 @@ class ConfigWatcherTest {
     List<StateRecord> all = history.export("config");
     List<StateRecord> news = all.subList(seen, all.size());
     seen = all.size();
-    return news.stream().filter(record -> !isFirstLook(record)).toList();
+    return news.stream()
+        .filter(record -> !isFirstLook(record))
+        .filter(record -> !record.tuple().relation().equals(Relations.LINE_SHIFTS))
+        .toList();
   }
 
   private static boolean isFirstLook(StateRecord record) {
@@ -373,5 +377,13 @@ class ConfigWatcherTest {
               new Source.Line("a.conf", 2, third, "third", "one"),
               new Source.Line("a.conf", 2, fourth, "fourth", "two"));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"!\racl\r deny\r\n", "!\racl\r deny\n", "!\nacl\r deny", "!\r\r\nacl\n\r deny"})
+  void aLineEndsAtACarriageReturnWhateverEndsTheOthers(String text) throws IOException {
+    assertThat(changesOf("!\racl\r permit\r", text))
+        .containsExactly("-a.conf:3 permit", "+a.conf:3 deny");
   }
 }

@@ -10,10 +10,10 @@ import io.fabricwise.model.answer.Question;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.List;
 
 class MistypedKeysTest {
   @Test
-  @ExpectedToFail(value = "K10", withExceptions = AssertionError.class)
   void aMemberWhoseGroupIsANumberIsNotTakenForAbsent() {
     TinyFabric fabric = new TinyFabric();
     var line = fabric.at(10).addLine(12);
@@ -29,5 +29,44 @@ class MistypedKeysTest {
         .satisfiesAnyOf(
             it -> assertThat(it.loss()).isNull(),
             it -> assertThat(it.missing()).map(Missing::device).contains("tor-0"));
+  }
+
+  private static Answer withGroupSevenAnd(Tuple... entries) {
+    TinyFabric fabric = new TinyFabric();
+    var line = fabric.at(10).addLine(12);
+    for (Tuple entry : entries) {
+      fabric.derive("tor-0", entry, line);
+    }
+    fabric.derive("tor-0", TinyFabric.route("main", TinyFabric.rack(2), "group", "7"), line);
+    return new Diagnoser()
+        .why(fabric.through(40), Question.of("0", "2").during(instant(0), instant(30)));
+  }
+
+  private static Tuple member(Object group, Object next) {
+    return Tuple.of("member", Map.of("group", group, "next", next), Map.of());
+  }
+
+  @Test
+  void aMistypedEntryBesideASoundOneIsNamed() {
+    Tuple portDown = Tuple.of("port_down", Map.of("peer", 5), Map.of());
+    for (Tuple mistyped : List.of(member(7, "nowhere"), member("7", 5), portDown)) {
+      assertThat(withGroupSevenAnd(member("7", "agg-0-0"), mistyped).missing())
+          .as("%s", mistyped)
+          .map(Missing::device)
+          .contains("tor-0");
+    }
+  }
+
+  @Test
+  void aMistypedMemberOfAnotherGroupChangesNothing() {
+    assertThat(withGroupSevenAnd(member("7", "agg-0-0"), member(8, "nowhere")).missing()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "K10", withExceptions = AssertionError.class)
+  void aMemberWithAMisspelledKeyIsNotTakenForAbsent() {
+    Tuple member = Tuple.of("member", Map.of("grp", "7", "next", "agg-0-0"), Map.of());
+
+    assertThat(withGroupSevenAnd(member).missing()).map(Missing::device).contains("tor-0");
   }
 }

@@ -7,10 +7,10 @@ import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Question;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.List;
 
 class MistypedKeysTest {
   @Test

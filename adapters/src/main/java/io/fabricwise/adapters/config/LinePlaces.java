@@ -1,6 +1,5 @@
 package io.fabricwise.adapters.config;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.SetMultimap;
 import io.fabricwise.agent.Device;
 import io.fabricwise.model.LineShift;
@@ -62,7 +61,7 @@ final class LinePlaces {
     all.stream().filter(each -> each.fresh).forEach(each -> numbers.remove(each.said, each.now));
     for (Place place : all.stream().sorted(Comparator.comparingInt(each -> each.now)).toList()) {
       if (!place.fresh) {
-        place.now = Iterables.getFirst(numbers.get(place.said), 0);
+        place.now = numbers.get(place.said).stream().findFirst().orElse(0);
         numbers.remove(place.said, place.now);
       }
       place.fresh = false;

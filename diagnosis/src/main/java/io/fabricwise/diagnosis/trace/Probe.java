@@ -1,9 +1,9 @@
 package io.fabricwise.diagnosis.trace;
 
-import io.fabricwise.model.history.KeyFilter;
-import java.util.stream.Stream;
 import com.google.common.primitives.Longs;
 import io.fabricwise.model.Value;
+import io.fabricwise.model.history.KeyFilter;
+import java.util.stream.Stream;
 
 /** A look into one device's table. */
 public record Probe(String device, String relation, KeyFilter filter) {

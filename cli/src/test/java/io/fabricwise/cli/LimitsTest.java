@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
+import io.fabricwise.cli.text.Listings;
 import io.fabricwise.client.Channels;
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.local.LocalCluster;
@@ -354,6 +355,8 @@ class LimitsTest {
       assertThat(over.acknowledged()).isEqualTo(1);
       assertThat(over.refusal().reason()).contains("limit of " + limit + " streams");
       assertThat(crowded.status().join().devices()).hasSize(limit);
+      assertThat(Listings.of(crowded.status().join()))
+          .anyMatch(line -> line.contains("waits. It holds its limit of " + limit + " streams"));
     } finally {
       own.down();
     }

@@ -7,6 +7,7 @@ import com.linecorp.armeria.common.HttpStatus;
 import io.fabricwise.model.api.Revoked;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.recorder.access.Revocations;
+import java.util.List;
 import java.util.Set;
 
 /** The routes by which an admin revokes credentials, and nodes tell each other. */
@@ -21,9 +22,11 @@ final class RevocationsApi {
   void addTo(Routes admins, Routes peers) {
     admins.post("revocations", (_, body) -> revoke(Json.read(body, Revoked.class)));
     peers.serve("revocations", Set.of(), _ -> json(HttpStatus.OK, revocations.all()));
-    peers.post(
-        "peer/revocations",
-        (_, body) -> json(HttpStatus.OK, revocations.merge(Json.read(body, Revoked.class))));
+    for (String route : List.of("peer/revocations", Revocations.BY_SHARDS)) {
+      peers.post(
+          route,
+          (_, body) -> json(HttpStatus.OK, revocations.merge(Json.read(body, Revoked.class))));
+    }
   }
 
   private HttpResponse revoke(Revoked revoked) {

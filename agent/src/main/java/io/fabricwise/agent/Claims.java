@@ -60,6 +60,13 @@ final class Claims {
     return claim;
   }
 
+  /** For the incarnation after one of this agent's own, unless another writer has come since. */
+  Claim claimNext(String name, long own) {
+    Claim claim = new Claim(this, shared.clock(), name, false);
+    claim.askAfter(pause(0), own + 1);
+    return claim;
+  }
+
   /** What tells a claim from another writer's with the same beginning. Never 0. */
   long token() {
     synchronized (random) {

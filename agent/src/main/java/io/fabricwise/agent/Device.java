@@ -314,6 +314,11 @@ public final class Device {
     abandoned = true;
   }
 
+  /** Whether a claim of its own may have taken the number after its incarnation's. */
+  synchronized boolean mayHaveClaimedMore() {
+    return next != null;
+  }
+
   boolean isAbandoned() {
     return abandoned;
   }

@@ -1,6 +1,7 @@
 package io.fabricwise.agent;
 
 import io.fabricwise.model.StreamId;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A name stays with its device until that is abandoned. Otherwise a writer that asks for its
  * device at every call would take the name back from its successor, and never hear of it.
+ *
+ * <p>A claim that resumes a name is never withdrawn. Only its answer tells whose its number is.
  */
 final class Openings {
   private final Claims claims;
@@ -24,6 +28,7 @@ final class Openings {
 
   // Guarded by this.
   private final Map<String, Opening> pending = new HashMap<>();
+  private final Map<String, Claim> unanswered = new HashMap<>();
   private @Nullable String closed;
 
   /** Each caller that has asked for it either takes it or gives up. */
@@ -32,6 +37,7 @@ final class Openings {
     private final @Nullable Claim claim;
     private @Nullable Device device;
     private int callers;
+    private boolean resumes;
 
     private Opening(String name, @Nullable Claim claim, @Nullable Device device) {
       this.name = name;
@@ -60,7 +66,20 @@ final class Openings {
     return device == null || device.isAbandoned() ? null : device;
   }
 
-  synchronized Opening ask(String name) {
+  Opening ask(String name) {
+    return ask(name, false);
+  }
+
+  /** Done once a name can be resumed: when a claim that nobody waited for has its answer. */
+  synchronized CompletableFuture<?> earlierClaim(String name) {
+    Claim claim = unanswered.get(name);
+    return claim == null ? CompletableFuture.completedFuture(name) : claim.won;
+  }
+
+  /**
+   * @param resuming whether it gives way to a writer that has come since this agent had the name
+   */
+  synchronized Opening ask(String name, boolean resuming) {
     checkOpen();
     Device holder = holderOf(StreamId.checkDeviceName(name));
     if (holder != null) {
@@ -69,8 +88,17 @@ final class Openings {
     Opening opening = pending.get(name);
     if (opening == null || opening.ready().isCompletedExceptionally()) {
       Device last = devices.get(name);
-      long first = last == null ? 1 : last.incarnation() + 1;
-      opening = new Opening(name, claims.claimFrom(name, first), null);
+      long own = last == null ? 0 : last.incarnation();
+      Claim earlier = unanswered.remove(name);
+      if (earlier != null) {
+        // Even if it was won, it is dated too early for a device to vouch from then.
+        earlier.withdraw("opening " + name + " was given up");
+        own = earlier.won.isCompletedExceptionally() ? own : earlier.won.join().id.incarnation();
+      }
+      boolean resumes = resuming && last != null && !last.mayHaveClaimedMore();
+      Claim claim = resumes ? claims.claimNext(name, own) : claims.claimFrom(name, own + 1);
+      opening = new Opening(name, claim, null);
+      opening.resumes = resumes;
       pending.put(name, opening);
     }
     opening.callers++;
@@ -92,6 +120,10 @@ final class Openings {
   synchronized void giveUp(Opening opening) {
     if (opening.claim != null && --opening.callers == 0) {
       pending.remove(opening.name, opening);
+      if (opening.resumes && opening.device == null) {
+        unanswered.put(opening.name, opening.claim);
+        return;
+      }
       opening.claim.withdraw("opening " + opening.name + " was given up");
       if (opening.device != null) {
         opening.device.abandon();
@@ -101,16 +133,13 @@ final class Openings {
 
   /** No device is made after this. */
   void close(String why) {
-    List<Opening> left;
+    List<Claim> left = new ArrayList<>();
     synchronized (this) {
       closed = why;
-      left = List.copyOf(pending.values());
+      pending.values().stream().flatMap(each -> Stream.ofNullable(each.claim)).forEach(left::add);
+      left.addAll(unanswered.values());
     }
-    for (Opening opening : left) {
-      if (opening.claim != null) {
-        opening.claim.withdraw(why);
-      }
-    }
+    left.forEach(claim -> claim.withdraw(why));
   }
 
   private void checkOpen() {

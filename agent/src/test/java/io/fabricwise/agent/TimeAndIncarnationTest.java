@@ -195,4 +195,33 @@ class TimeAndIncarnationTest {
   private Coverage coverage(String device) {
     return cluster.history.coverage(device, StreamKind.STATE);
   }
+
+  @Test
+  void aNameIsNotResumedOverASuccessorHoweverOftenTheClusterIsSilent() {
+    Agent first = cluster.agent(new AgentOptions());
+    cluster.open(first, "config").abandon();
+    Device successor = cluster.open(cluster.agent(new AgentOptions()), "config");
+    cluster.paused.addAll(FakeCluster.NODES);
+    for (int i = 0; i < 3; i++) {
+      assertThatThrownBy(() -> first.resume("config")).hasMessageContaining("did not answer");
+      cluster.run(Times.SECOND);
+    }
+
+    cluster.heal();
+    cluster.run(10 * Times.SECOND);
+
+    assertThat(first.resume("config")).isEmpty();
+    assertThat(successor.isStopped()).isFalse();
+  }
+
+  @Test
+  void aResumptionThatWasAnsweredLateIsNotTakenForASuccessor() {
+    Agent agent = cluster.agent(new AgentOptions());
+    cluster.open(agent, "config").abandon();
+
+    for (int i = 0; i < 4; i++) {
+      cluster.run(Times.SECOND);
+      assertThatThrownBy(() -> agent.resume("config")).hasMessageContaining("did not answer");
+    }
+  }
 }

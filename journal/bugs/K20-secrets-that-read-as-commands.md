@@ -15,3 +15,12 @@
 
 **What is left.** `switch hunter2` cannot be told from `switch leaf-1`. Masking every name would end the citing of lines by their text, and make answers
 unreadable. `aSecretInTheVeryPlaceOfANameIsMasked` is expected to fail.
+
+**Why no rule ends it.** The adapter sees only the file. Two sites can have the same bytes, `hostname X`, where X is a name at one and a secret at the other. So any rule keeps both or masks both.
+
+| Rule | Why not |
+|---|---|
+| Mask every name, or record its HMAC | A controller that cites `acl edge`, as the manual shows, would lose its causes, and no answer could name an interface |
+| Keep names that the inventory lists | It lists no ACL, route-map or peer group, and `adapter config` has no inventory |
+| Keep names that occur twice, or by their looks | A shared password occurs twice, a hostname once, and `swordfish` looks like either |
+| An option that masks names | It is a feature, and leaves the default as it is |

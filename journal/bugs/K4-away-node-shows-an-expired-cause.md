@@ -13,3 +13,6 @@
 **Cost.** See [the decision](../decisions/fenced-and-saved-sweeps.md).
 
 **What failed, and what is left.** It can still show one in the moment before it has asked. The other two parts of K4 are unchanged: budgets take packets and counts before their age, and a node that is short of streams frees old gaps. The only other course there is to stop recording.
+
+Hiding old records from the start until the peers have been asked was judged on paper. A node that starts alone would then name no old config line, and one that was only cut off cannot know to hide any.
+What it shows meanwhile is the true cause, so that price was not paid.

@@ -13,3 +13,6 @@
 **Cost.** A folder that this release has opened cannot go back to an earlier one.
 
 **What failed, and what is left.** A folder that only 1c5b57d has opened still meets this under 8018822. No later release can change that.
+
+**The second rule.** A node that has set its store aside is silent until a peer's ping shows a used or restored store (`RefillWait`). Refusing only to found would not do: two empty peers would found the cluster, refill it with nothing, and have it delete the last copy.
+Moving `damaged/` away ends the wait. `RepairTest.noClusterIsFoundedBesideTheLastStoreUntilThatHasBeenMovedAway` shows both.

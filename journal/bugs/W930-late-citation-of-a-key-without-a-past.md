@@ -11,3 +11,8 @@
 **Tests.** `SweptAnswersTest.aLateCitationIsInDoubtIfTheKeyLostAllItsEarlierEdits`, expected to fail. The random test passes over exactly this case.
 
 **Cost.** None.
+
+## The fix
+
+A stub now names the kept version that follows it, and so does an export's line: see [the decision](../decisions/what-precedes-a-kept-version.md).
+The test passes, and the random one passes over nothing. What earlier releases swept has no such stubs, and is still judged by the signs above.

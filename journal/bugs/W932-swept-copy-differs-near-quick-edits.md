@@ -13,3 +13,15 @@
 **Cost.** None.
 
 **What failed, and what is left.** I had taken 40 seeds for enough. The thousand take 11 minutes on one busy core.
+
+## The fix
+
+Of 250 seeds, 18 differed. Fifteen of their answers were read.
+
+| Cause | Fix |
+|---|---|
+| The first versions, of the cited key or of the citing entry, had gone unseen. So had all of a neighbouring incarnation's | [Stubs say what they precede](../decisions/what-precedes-a-kept-version.md) |
+| A store takes a version to end with the next swept one, in any spelling. So a removal seemed to be of the only spelling | A citation that finds a removal below the floor reads the key's whole history |
+| The gap that `SpelledKey` adds below the floor turned off the test of order, so values alone decided | Near several edits, that gap makes the answer `expired` |
+
+The first two left one of the test's eight seeds, which showed the third.

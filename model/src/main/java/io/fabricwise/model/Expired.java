@@ -19,10 +19,12 @@ import java.util.stream.Stream;
  * @param forgot which of the device's entries may have gone along with their removals, as stubs say
  *     it; mostly empty
  * @param lasted of the versions between the previous expired record and the first of these
+ * @param precedes the seq of the kept version that replaced the last of these, or 0
  */
 public record Expired(
-    RecordId first, long lastSeq, long time, long through, String forgot, List<Lifetime> lasted) {
+    RecordId first, long lastSeq, long time, long through, String forgot, List<Lifetime> lasted, long precedes) {
   public static final String OP = "expired";
+  public static final String PRECEDES = "precedes";
 
   /** Each is stored as a record, so a short line must not stand for any number of them. */
   public static final int MOST_RECORDS = 4096;
@@ -45,14 +47,28 @@ public record Expired(
     require(
         lasted.stream().allMatch(each -> each.lastSeq() < first.seq()),
         "an expired line's lasted speaks only of earlier records");
+    require(precedes == 0 || precedes > lastSeq, "an expired line precedes only a later record");
   }
 
   public Expired(RecordId first, long lastSeq, long time, long through, String forgot) {
-    this(first, lastSeq, time, through, forgot, List.of());
+    this(first, lastSeq, time, through, forgot, List.of(), 0);
   }
 
   public Expired with(List<Lifetime> lifetimes) {
-    return new Expired(first, lastSeq, time, through, forgot, lifetimes);
+    return new Expired(first, lastSeq, time, through, forgot, lifetimes, precedes);
+  }
+
+  public Expired preceding(long seq) {
+    return new Expired(first, lastSeq, time, through, forgot, lasted, seq);
+  }
+
+  /** What a stub or a line said, or 0 for any other record. */
+  public static long precedes(StateRecord record) {
+    return standsIn(record)
+            && record.tuple().find(PRECEDES) instanceof Value.Int seq
+            && seq.number() > record.id().seq()
+        ? seq.number()
+        : 0;
   }
 
   /** What a line said, if this is the first of its {@link #records}. */
@@ -122,6 +138,9 @@ public record Expired(
     if (after > 0) {
       values.put(AFTER, after);
     }
+    if (precedes > 0) {
+      values.put(PRECEDES, precedes);
+    }
     Tuple gap = Tuple.of("gap", Map.of(), values);
     if (!lasted.isEmpty()) {
       values.put(LASTED, Lifetime.format(lasted));
@@ -148,11 +167,12 @@ public record Expired(
   public static Expired fromJson(JsonNode line) {
     require(
         line.size()
-                == 6
+                == (line.has(PRECEDES) ? 7 : 6)
                     + Stream.of("through", FORGOT, LASTED)
                         .filter(name -> line.path(name).isTextual())
                         .count()
-            && Stream.of("incarnation", "first_seq", "last_seq")
+            && Stream.of("incarnation", "first_seq", "last_seq", PRECEDES)
+                .filter(name -> line.has(name) || !name.equals(PRECEDES))
                 .map(line::path)
                 .allMatch(
                     number ->
@@ -161,7 +181,7 @@ public record Expired(
                             && number.longValue() > 0)
             && line.path("device").isTextual()
             && line.path("time").isTextual(),
-        "an expired line has a device, incarnation, first_seq, last_seq and time, and may have through, forgot and lasted");
+        "an expired line has a device, incarnation, first_seq, last_seq and time, and may have through, forgot, lasted and precedes");
     return new Expired(
         new RecordId(
             StreamId.checkDeviceName(line.get("device").asText()),
@@ -171,7 +191,8 @@ public record Expired(
         Times.parse(line.get("time").asText()),
         Times.parse(line.get(line.has("through") ? "through" : "time").asText()),
         line.path(FORGOT).asText(),
-        Lifetime.parse(line.path(LASTED).asText()));
+        Lifetime.parse(line.path(LASTED).asText()),
+line.path(PRECEDES).longValue());
   }
 
   public JsonNode toJson() {
@@ -187,6 +208,9 @@ public record Expired(
             .put("op", OP);
     if (!lasted.isEmpty()) {
       line.put(LASTED, Lifetime.format(lasted));
+    }
+    if (precedes > 0) {
+      line.put(PRECEDES, precedes);
     }
     return forgot.isEmpty() ? line : line.put(FORGOT, forgot);
   }

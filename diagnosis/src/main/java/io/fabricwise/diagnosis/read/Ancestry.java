@@ -204,7 +204,7 @@ public final class Ancestry {
                 rivals.put(cited, choice.rivals());
               });
       Result<StateRecord> effects = read.apply(NearbyEdits.effects(citing));
-      spans.add(NearbyEdits.effectsThatMatter(citing, effects));
+      spans.add(edits.effectsThatMatter(citing, effects));
       if (edits.lacksEarlierEdits(citing, read)) {
         nearSweptEffects.put(cited, cited.cause().device());
       }

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.read;
 
+import io.fabricwise.diagnosis.read.SweptVersions.Earlier;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.StateRecord;
@@ -85,7 +86,7 @@ public final class NearbyEdits {
     return near.size() > 1 || (near.size() == 1 && near.getFirst().time() > time);
   }
 
-  /** Nothing tells a key's first version from the first that a sweep has left. */
+  /** Earlier releases' stubs do not tell a key's first version from the first that they left. */
   private boolean mayLackEarlierEdits() {
     return Math.max(0, citation.time() - SKEW) < coverage.expiredBefore()
         && beginsNearby()
@@ -101,7 +102,7 @@ public final class NearbyEdits {
   static SweptVersions.Span editsThatMatter(Citation citation, Result<StateRecord> around) {
     boolean crowded = new NearbyEdits(citation, around, around).isCrowded();
     return new SweptVersions.Span(
-        citation.cause(), around, citation.time() + (crowded ? 2 * SKEW + 1 : SKEW));
+        citation.cause(), around, citation.time() - SKEW, citation.time() + (crowded ? 2 * SKEW + 1 : SKEW), crowded ? Earlier.WITH_THE_OPENING : Earlier.WITHIN_THE_SPAN);
   }
 
   /** Whether the {@link #effects} are read too, now or once the floor has passed the citation. */
@@ -110,9 +111,9 @@ public final class NearbyEdits {
     return nearby.isCrowded() || nearby.beginsNearby();
   }
 
-  static SweptVersions.Span effectsThatMatter(StateRecord citing, Result<StateRecord> effects) {
+  SweptVersions.Span effectsThatMatter(StateRecord citing, Result<StateRecord> effects) {
     Cause.ByKey entry = new Cause.ByKey(citing.device(), citing.tuple().key());
-    return new SweptVersions.Span(entry, effects, citing.time() + SKEW + 1);
+    return new SweptVersions.Span(entry, effects, citing.time() - SKEW, citing.time() + SKEW + 1, isCrowded() ? Earlier.WITH_THE_OPENING : Earlier.NONE);
   }
 
   /** Whether the key shows signs of versions before the first that is left near the citation. */

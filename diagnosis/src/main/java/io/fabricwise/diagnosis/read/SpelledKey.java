@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis.read;
 
+import java.util.Comparator;
+import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
@@ -45,14 +47,22 @@ final class SpelledKey {
 
   private void endDoubt(long time) {
     if (doubtfulFrom != null) {
-      coverage = coverage.withGap(doubtfulFrom, time);
+      coverage = withDoubt(doubtfulFrom, time);
       doubtfulFrom = null;
     }
   }
 
   /** With a gap wherever the records cannot tell whether the key was there. */
   Coverage coverage() {
-    return doubtfulFrom == null ? coverage : coverage.withGap(doubtfulFrom, Long.MAX_VALUE);
+    return doubtfulFrom == null ? coverage : withDoubt(doubtfulFrom, Long.MAX_VALUE);
+  }
+
+  /** Unlike a recorded gap it is the sweep's doing, so that time has also expired. */
+  private Coverage withDoubt(long from, long to) {
+    List<Coverage.Hole> holes = new ArrayList<>(coverage.withGap(from, to).holes());
+    holes.add(new Coverage.Hole(from, to, Reason.EXPIRED));
+    holes.sort(Comparator.comparingLong(Coverage.Hole::from));
+    return new Coverage(coverage.lives(), holes, coverage.reachable(), coverage.forgotten());
   }
 
   /**

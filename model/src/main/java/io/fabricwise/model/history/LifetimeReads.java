@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * recorder, and any other history, finds nothing in it and so vouches for nothing.
  */
 public final class LifetimeReads {
-  private static final String RELATION = "(lifetimes)";
-  private static final String INCARNATION = "incarnation";
-  private static final String SEQ = "seq";
+  static final String RELATION = "(lifetimes)";
+  static final String INCARNATION = "incarnation";
+  static final String SEQ = "seq";
   private static final String LASTED = "lasted";
 
   private LifetimeReads() {}

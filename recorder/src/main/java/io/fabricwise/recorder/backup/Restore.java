@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.backup;
 
+import io.fabricwise.recorder.store.FirstStart;
 import static io.fabricwise.model.Checks.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -124,6 +125,7 @@ public final class Restore {
       }
       Origin origin = manifest.origin(Times.of(Instant.now()));
       for (String node : nodes) {
+        FirstStart.expectIn(cluster.dataDir(node));
         // Nodes that are restored together have nothing to ask each other.
         (nodes.containsAll(cluster.names()) ? origin.asAgreed() : origin)
             .write(cluster.dataDir(node));

@@ -12,4 +12,7 @@ public interface ResentFeeds {
   void addAll(Set<StreamId> streams);
 
   boolean contains(StreamId stream);
+
+  /** What is dated before the cluster's {@link FirstStart} may be a part of a resend. */
+  long firstStart();
 }

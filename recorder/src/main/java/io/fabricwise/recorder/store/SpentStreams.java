@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.store;
 
+import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
@@ -71,6 +72,7 @@ public final class SpentStreams {
           streams.stream()
               .reduce((one, other) -> floorOf(one) > floorOf(other) ? one : other)
               .orElse(null);
+      boolean inAGap = witness != null && endsInAGap(streams.getFirst(), false);
       for (int i = 1; witness != null && i < streams.size() - 1; i++) {
         StreamView view = streams.get(i).view();
         long ended = streams.get(i + 1).began();
@@ -83,15 +85,34 @@ public final class SpentStreams {
             op ->
                 (op == Op.RESTATED || (op == Op.GAP && crowded))
                     && uncited.test(view.stream().id());
+        boolean endsInAGap = endsInAGap(view.stream(), inAGap);
+        // Above the floor, the streams that stay must show the same gaps without it.
+        boolean boundsAGap =
+            inAGap != endsInAGap
+                && (inAGap || !restatesBy(streams.subList(i + 1, streams.size()), floorOf(witness)));
         if (ended < endedBefore
+            && !boundsAGap
             && isCovered
             && hasStayed(view.stream(), sealedBy)
             && holdsNothing(view, mayGo)) {
           spent.put(view.stream().id(), view.catalog().length());
+        } else {
+          inAGap = endsInAGap;
         }
       }
     }
     return spent;
+  }
+
+  private static boolean endsInAGap(StoredStream stream, boolean beginsInOne) {
+    List<StateRecord> edges = stream.gaps().edges();
+    return edges.isEmpty() ? beginsInOne : edges.getLast().op() == Op.GAP;
+  }
+
+  private static boolean restatesBy(List<StoredStream> streams, long time) {
+    return streams.stream()
+        .flatMap(stream -> stream.gaps().edges().stream())
+        .anyMatch(edge -> edge.op() == Op.RESTATED && edge.time() <= time);
   }
 
   /** The stubs of release 0.1.0 list no incarnations, so those wait for the next sweep. */

@@ -67,6 +67,11 @@ public interface StreamStore {
     return Optional.empty();
   }
 
+  /** Whether the store that it replaces is still {@linkplain StoreFolder#aside set aside}. */
+  default boolean isBesideADamagedOne() {
+    return false;
+  }
+
   /** The last note that was synced, or no bytes on a new disk. Called once, at start. */
   byte[] note();
 

@@ -30,6 +30,9 @@ final class StreamSweep {
    */
   private final Long2LongOpenHashMap replaced = new Long2LongOpenHashMap();
 
+  /** And for each that directly precedes one. */
+  private final Long2LongOpenHashMap preceded = new Long2LongOpenHashMap();
+
   private final Roaring64NavigableMap swept = new Roaring64NavigableMap();
 
   StreamSweep(Registry registry, StreamView view, long floor, Forgotten forgotten) {
@@ -49,20 +52,22 @@ final class StreamSweep {
         (ordinal, block, doomed) -> {
           // This reads every record, and often all the doomed ones are stubs already.
           if (swept.isEmpty()) {
-            findReplaced(seqs);
+            findKeptNeighbours(seqs);
           }
           sweep(ordinal, block, doomed);
         });
     return swept;
   }
 
-  private void findReplaced(Roaring64NavigableMap doomed) throws IOException {
+  private void findKeptNeighbours(Roaring64NavigableMap doomed) throws IOException {
     Roaring64NavigableMap all = new Roaring64NavigableMap();
-    long last = Math.min(doomed.last(), view.catalog().length());
+    // A key's last version below the floor stays, so no later one follows a doomed one.
+    long last = Math.max(Math.min(doomed.last(), view.catalog().length()), StateScan.firstSince(view, floor) - 1);
     if (last > 0) {
       all.addRange(1, last + 1);
     }
     Long2LongOpenHashMap keptOfKey = new Long2LongOpenHashMap();
+    Long2LongOpenHashMap doomedOfKey = new Long2LongOpenHashMap();
     StateScan.forEachRow(
         view,
         all,
@@ -70,19 +75,24 @@ final class StreamSweep {
           if (!row.op().changesState()) {
             return;
           }
+          long key = row.plain().keyFingerprint();
           if (!doomed.contains(seq)) {
             kept.addLong(seq);
-            keptOfKey.put(row.plain().keyFingerprint(), seq);
+            keptOfKey.put(key, seq);
+            if (doomedOfKey.containsKey(key)) {
+ preceded.put(doomedOfKey.remove(key), seq);
+}
             return;
           }
-          long before = keptOfKey.remove(row.plain().keyFingerprint());
+          doomedOfKey.put(key, seq);
+          long before = keptOfKey.remove(key);
           // The scan passes over stubs, one of which may have ended that version already.
           if (before != 0 && row.time() < view.stream().swept().endOf(before)) {
             replaced.put(seq, before);
           }
         });
     // A stub later in the last block may speak of a version after the last doomed one.
-    kept.addRange(last + 1, view.catalog().length() + 2);
+    kept.addRange(last + 1, Math.max(last, view.confirmed().length()) + 2);
   }
 
   private void sweep(long ordinal, StateBlock block, LongPredicate doomed) throws IOException {
@@ -123,19 +133,24 @@ final class StreamSweep {
         needless.add(view.stream().swept().replacedKey(replaces));
         replaces = 0;
       }
+      long precedes = old == null ? preceded.get(seq) : old.precedes();
+      if (old != null && precedes != 0 && !kept.contains(precedes)) {
+        needless.add(view.stream().swept().precededKey(precedes));
+        precedes = 0;
+      }
       // A run ends wherever a record says something that the run after it would not.
-      if (run == null || (replaces != 0 && (old == null || old.lastSeq() == seq))) {
+      if (run == null || ((replaces != 0 || precedes != 0) && (old == null || old.lastSeq() == seq))) {
         run =
             (old == null
                     ? new Stub(
-                        RecordCodec.time(entries[i]), seq, hashes[i], floor, forgotten, replaces)
+                        RecordCodec.time(entries[i]), seq, hashes[i], floor, forgotten, replaces, precedes)
                     : new Stub(
                         old.time(),
                         old.lastSeq(),
                         old.hash(),
                         Math.max(floor, old.floor()),
                         forgotten,
-                        replaces))
+                        replaces, precedes))
                 .entry();
       }
       entries[i] = run;

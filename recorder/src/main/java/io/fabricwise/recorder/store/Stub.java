@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.store;
 
+import io.fabricwise.model.Expired;
 import com.google.protobuf.ByteString;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
@@ -24,11 +25,17 @@ import java.util.Map;
  * @param forgotten what this sweep and earlier ones left no trace of
  * @param replaces the seq of the kept version that the run's last record replaced, or 0. Without it
  *     that version would seem to last until the next one that was kept
+ * @param precedes the seq of the kept version that replaced the run's last record, or 0. Without it
+ *     that version would pass for its key's first
  */
 public record Stub(
-    long time, long lastSeq, long hash, long floor, Forgotten forgotten, long replaces) {
+    long time, long lastSeq, long hash, long floor, Forgotten forgotten, long replaces, long precedes) {
   private static final byte FIRST_BYTE = (byte) Op.EXPIRED.ordinal();
   private static final RecordId ANY_ID = new RecordId("stub", 1, 1);
+
+  Stub(long time, long lastSeq, long hash, long floor, Forgotten forgotten, long replaces) {
+    this(time, lastSeq, hash, floor, forgotten, replaces, 0);
+  }
 
   public static boolean is(ByteString stateEntry) {
     return stateEntry.byteAt(0) == FIRST_BYTE;
@@ -52,7 +59,8 @@ public record Stub(
         tuple.number("hash"),
         tuple.number("floor"),
         tuple.find("forgot") == null ? Forgotten.UNLISTED : Forgotten.parse(tuple.text("forgot")),
-        tuple.find("replaces") == null ? 0 : tuple.number("replaces"));
+        tuple.find("replaces") == null ? 0 : tuple.number("replaces"),
+Expired.precedes(record));
   }
 
   public static Stub read(byte[] entry) {
@@ -66,6 +74,9 @@ public record Stub(
                 "last_seq", lastSeq, "hash", hash, "floor", floor, "forgot", forgotten.toString()));
     if (replaces > 0) {
       values.put("replaces", replaces);
+    }
+    if (precedes > 0) {
+      values.put(Expired.PRECEDES, precedes);
     }
     Tuple tuple = Tuple.of("expired", Map.of(), values);
     return RecordCodec.encode(

@@ -85,12 +85,31 @@ final class SweptFloor {
   }
 
   /** Comes before the stub's block is written. */
-  void noteReplaced(Stub stub) {
+  void note(Stub stub) {
+    notePreceded(stub.precedes(), stub.time());
     // A version ends once. A later stub may not have seen the earlier one that it was copied
     // beside.
     if (stub.replaces() != 0 && stub.time() < endOf(stub.replaces())) {
       shelf.put(replacedKey(stub.replaces()), Longs.toByteArray(stub.time()));
     }
+  }
+
+  /** A version with this seq, unless that is 0, replaced an expired one of this time. */
+  void notePreceded(long seq, long time) {
+    // A later sweep passes over stubs, and so takes an earlier version for the one before.
+    if (seq != 0 && time > timeBefore(seq)) {
+      shelf.put(precededKey(seq), Longs.toByteArray(time));
+    }
+  }
+
+  /** The time of the expired version that this one replaced, or 0. */
+  long timeBefore(long seq) {
+    byte[] at = shelf.find(precededKey(seq));
+    return at == null ? 0 : Longs.fromByteArray(at);
+  }
+
+  Key precededKey(long seq) {
+    return new Key(Key.Type.REPLACED_AT, stream, seq, 1);
   }
 
   /** Whether a record that has been swept had replaced this version by a time. */

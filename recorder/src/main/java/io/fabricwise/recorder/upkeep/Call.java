@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Call.Health.class),
   @JsonSubTypes.Type(Call.Whole.class),
   @JsonSubTypes.Type(Call.Progress.class),
+  @JsonSubTypes.Type(Call.Leading.class),
   @JsonSubTypes.Type(Call.Begin.class),
   @JsonSubTypes.Type(Call.Decided.class),
   @JsonSubTypes.Type(Call.Cutoffs.class),
@@ -99,6 +100,14 @@ sealed interface Call<T> {
     @Override
     public Class<Progress.Reply> replyType() {
       return Progress.Reply.class;
+    }
+  }
+
+  /** Whether the node is leading a sweep, or one of these is, which the caller cannot reach. */
+  record Leading(List<String> others) implements OfSweep<Boolean> {
+    @Override
+    public Class<Boolean> replyType() {
+      return Boolean.class;
     }
   }
 
@@ -249,11 +258,12 @@ sealed interface Call<T> {
 
   record Restored() implements Call<Restored.Reply> {
     /**
-     * {@code hasOwnRecords} only without an origin, and an earlier release cannot read that reply.
+     * {@code hasOwnRecords} only without an origin. An earlier release cannot read a reply with that, or with a {@code firstStart}.
      */
     record Reply(
         @Nullable Origin origin,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasOwnRecords) {}
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasOwnRecords,
+@JsonInclude(JsonInclude.Include.NON_DEFAULT) long firstStart) {}
 
     @Override
     public Class<Restored.Reply> replyType() {

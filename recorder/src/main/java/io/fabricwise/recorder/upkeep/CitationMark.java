@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.upkeep;
 
+import io.fabricwise.recorder.query.ClusterHistory;
+import java.util.TreeMap;
 import com.google.common.collect.Lists;
 import io.fabricwise.diagnosis.read.CitedVersions;
 import io.fabricwise.model.Cause;
@@ -20,6 +22,7 @@ final class CitationMark {
   private static final int CITATIONS_AT_ONCE = 256;
 
   private final CertainReads history;
+  private final ClusterHistory cluster;
   private final Call.Causes call;
   private final Call.Causes.Reply reply = new Call.Causes.Reply(new RecordSet(), new RecordSet());
   private RecordSet causes = new RecordSet();
@@ -27,8 +30,10 @@ final class CitationMark {
   // Citations by key that have yet to be resolved.
   private final List<Map.Entry<Cause.ByKey, StateRecord>> withNeighbours = new ArrayList<>();
   private final List<Map.Entry<Cause.ByKey, StateRecord>> alone = new ArrayList<>();
+  private final Map<String, CitationScan> scans = new TreeMap<>();
 
-  CitationMark(CertainReads history, Call.Causes call) {
+  CitationMark(CertainReads history, ClusterHistory cluster, Call.Causes call) {
+    this.cluster = cluster;
     this.history = history;
     this.call = call;
   }
@@ -55,6 +60,12 @@ final class CitationMark {
   /** Those of the rows that were added since the last call. */
   RecordSet takeCauses() throws IOException {
     resolveAll();
+    for (Map.Entry<String, CitationScan> scan : scans.entrySet()) {
+      String device = scan.getKey();
+      Call.Causes.Risk risk = call.atRisk().get(device);
+      scan.getValue().run(cluster, device, risk == null ? Map.of() : risk.lastSeqs());
+    }
+    scans.clear();
     RecordSet taken = causes;
     reply.causes().addAll(taken);
     causes = new RecordSet();
@@ -107,7 +118,10 @@ final class CitationMark {
         resolve(half, neighbours);
       }
     } else if (!fitted && cited.causes().isEmpty()) {
-      throw new IOException(citations.getFirst().getKey() + " has too many versions to read");
+      Cause.ByKey cause = citations.getFirst().getKey();
+      scans
+          .computeIfAbsent(cause.device(), _ -> new CitationScan(causes::add))
+          .add(cause, citations.getFirst().getValue().time());
     } else {
       cited.causes().forEach(causes::add);
       cited.neighbours().forEach(neighbours);

@@ -169,7 +169,7 @@ final class Marker {
   }
 
   Call.Causes.Reply causes(Call.Causes call) throws IOException {
-    CitationMark mark = new CitationMark(new CertainReads(store, streams, cluster), call);
+    CitationMark mark = new CitationMark(new CertainReads(store, streams, cluster), cluster, call);
     RecordSet read = new RecordSet();
     for (RecordSet next = call.of(); next.size() > 0; ) {
       scan(next, stream -> (seq, row) -> mark.add(stream, seq, row));

@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.upkeep;
 
+import io.fabricwise.recorder.store.FirstStart;
 import com.google.common.collect.Sets;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Times;
@@ -22,13 +23,16 @@ final class OriginCheck {
   private final Store store;
   private final StreamNode streams;
   private final Nodes nodes;
+  private final FirstStart firstStart;
   private final Consumer<Throwable> onFailure;
   private final Set<String> withSameBackup = new TreeSet<>();
   private final Set<String> notRestored = new TreeSet<>();
   private @Nullable Origin common;
   private boolean refused;
+  private boolean hasAsked;
 
-  OriginCheck(Store store, StreamNode streams, Nodes nodes, Consumer<Throwable> onFailure) {
+  OriginCheck(Store store, StreamNode streams, Nodes nodes, FirstStart firstStart, Consumer<Throwable> onFailure) {
+    this.firstStart = firstStart;
     this.store = store;
     this.streams = streams;
     this.nodes = nodes;
@@ -37,17 +41,18 @@ final class OriginCheck {
 
   long pauseMicros() {
     boolean settled = refused || store.origin().filter(Origin::agreed).isPresent();
-    return settled ? Times.SECOND : 50 * Times.MILLISECOND;
+    return settled && hasAsked ? Times.SECOND : 50 * Times.MILLISECOND;
   }
 
   Call.Restored.Reply reply() {
     // Asked first: a host that was left out learns the origin before it copies anything.
     boolean hasRecords = !store.history(streams::now).allDevices().isEmpty();
     Origin own = store.origin().orElse(null);
-    return new Call.Restored.Reply(own, hasRecords && own == null);
+    return new Call.Restored.Reply(own, hasRecords && own == null, firstStart.time());
   }
 
   void step() throws IOException, InterruptedException {
+    hasAsked = true;
     if (common == null) {
       common = store.origin().orElse(null);
     }
@@ -73,7 +78,7 @@ final class OriginCheck {
     }
   }
 
-  private void hear(String peer) throws InterruptedException {
+  private void hear(String peer) throws IOException, InterruptedException {
     Call.Restored.Reply reply;
     try {
       reply = nodes.ask(peer, new Call.Restored());
@@ -83,10 +88,12 @@ final class OriginCheck {
     Origin theirs = reply.origin();
     if (common == null) {
       common = (theirs != null && theirs.agreed()) ? theirs : null;
+      firstStart.hear(common == null ? 0 : reply.firstStart());
     } else if (theirs != null && theirs.backup().equals(common.backup())) {
       withSameBackup.add(peer);
       common = common.with(theirs);
-    } else if (reply.hasOwnRecords() && !common.agreed()) {
+      firstStart.hear(reply.firstStart());
+    } else if ((theirs == null ? reply.hasOwnRecords() : theirs.agreed()) && !common.agreed()) {
       stop(
           "%s was restored into a cluster that already has data, on %s. Empty its data folder, and the other nodes will refill it"
               .formatted(streams.self(), peer));

@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.upkeep;
 
+import io.fabricwise.recorder.store.FirstStart;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fabricwise.model.BadInputException;
@@ -23,8 +24,10 @@ final class SharedResentFeeds implements ResentFeeds {
   private final Set<StreamId> known = ConcurrentHashMap.newKeySet();
   private final Nodes nodes;
   private final CheckedFile file;
+  private final FirstStart firstStart;
 
-  SharedResentFeeds(Nodes nodes, Path data) {
+  SharedResentFeeds(Nodes nodes, Path data, FirstStart firstStart) {
+    this.firstStart = firstStart;
     this.nodes = nodes;
     file = new CheckedFile(data.resolve("resent.json"), 1);
     try {
@@ -62,6 +65,11 @@ final class SharedResentFeeds implements ResentFeeds {
       exchange(Set.of());
     }
     return known.contains(stream);
+  }
+
+  @Override
+  public long firstStart() {
+    return firstStart.time();
   }
 
   Call.Resent hear(Call.Resent call) {

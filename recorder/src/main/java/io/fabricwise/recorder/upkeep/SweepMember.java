@@ -33,6 +33,7 @@ final class SweepMember {
   private final ClusterHistory cluster;
   private final Ageing ageing;
   private final Marker marker;
+  private final Leadership leadership;
   private final StubComparison comparison;
   private final Object catchingUp = new Object();
 
@@ -59,6 +60,7 @@ final class SweepMember {
     this.nodes = nodes;
     this.cluster = cluster;
     this.ageing = ageing;
+    leadership = new Leadership(nodes);
     marker = new Marker(store, streams, cluster);
     comparison = new StubComparison(store, streams, nodes, marker, ageing);
     ledger = SweepLedger.read(data, store.wasUpgraded() || !store.recovered().isEmpty());
@@ -69,9 +71,14 @@ final class SweepMember {
     show(ledger.held());
   }
 
+  Leadership leadership() {
+    return leadership;
+  }
+
   Object answer(Call.OfSweep<?> asked) throws IOException, InterruptedException {
     return switch (asked) {
       case Call.Progress _ -> progress();
+      case Call.Leading call -> leadership.answer(call);
       case Call.Begin call -> begin(call);
       case Call.Decided call -> decided(call.sweep());
       case Call.Cutoffs call -> ageing.cutoffs(call.ages());

@@ -229,6 +229,22 @@ class BulkAfterSweepsTest {
     assertThat(pageBesideAnUnsweptReplica(true).incomplete()).isEqualTo(Reason.EXPIRED);
   }
 
+  /** C1021. */
+  @Test
+  void lifetimesMayComeFromAReplicaThatHasSweptOtherRecords() throws IOException {
+    try (Store other = Store.open(directory.resolve("other"), StoreOptions.DEFAULTS, _ -> {})) {
+      write(other, List.of(version(1, 1, 100)), 101);
+      write(other, List.of(version(3, 1, 300), version(3, 2, 400), version(3, 3, 450)), 1_000);
+      StreamId first = new StreamId("app", 1, StreamKind.STATE);
+      other.expiry().sweep(first, Roaring64NavigableMap.bitmapOf(1), FLOOR, Forgotten.NOTHING);
+      ClusterHistory both = FakeStreams.historyOf(other, store, streams);
+
+      assertThat(runsOf(Exporter.page(both, new RecordId("app", 1, 1), true, null)))
+          .extracting(Expired::first)
+          .containsExactly(new RecordId("app", 3, 1));
+    }
+  }
+
   /** That replica gives either the records or else their extent. */
   private ExportPage pageBesideAnUnsweptReplica(boolean givesRecords) throws IOException {
     try (Store unswept = Store.open(directory.resolve("unswept"), StoreOptions.DEFAULTS, _ -> {})) {

@@ -58,17 +58,7 @@ class ExportedCoverageTest {
   void countsThatTheSourceHadHaveExpiredInTheCopy() throws Exception {
     for (int run = 1; run <= 2; run++) {
       source.record(A, restated("tor", run, 100 * run) + progress("tor", run, 100 * run + 50));
-      Batch counts =
-          Batches.batch("tor", 1, Batches.countsBlock(at(100 * run)))
-              .setIncarnation(run)
-              .setKind(Kind.KIND_COUNTS)
-              .setBegan(at(100 * run))
-              .build();
-      eventually()
-          .until(
-              () ->
-                  source.streams(A).append(Batches.frame(List.of(counts))).join().getRefusalsCount()
-                      == 0);
+      count(source, "tor", run);
     }
     copy.record(A, export(source, "tor"));
     source.record(A, progress("tor", 2, 280));
@@ -106,6 +96,35 @@ class ExportedCoverageTest {
     source.record(A, progress("idle", 1, 0) + progress("idle", 1, 50));
 
     assertThat(export(source, Map.of("device", "idle"))).isEqualTo(export(source, "idle"));
+  }
+
+  /** L1058. */
+  @Test
+  void earlierCountsThatTheCopyHasFromABackupStay() {
+    for (SupervisedCluster cluster : List.of(source, copy)) {
+      cluster.record(A, restated("leaf", 1, 100) + progress("leaf", 1, 150));
+      count(cluster, "leaf", 1);
+    }
+    source.record(A, restated("leaf", 2, 200) + progress("leaf", 2, 250));
+    count(source, "leaf", 2);
+
+    copy.record(A, export(source, "leaf"));
+
+    Coverage counts = coverage(copy, "leaf", StreamKind.COUNTS);
+    assertThat(counts.expiredBefore()).isZero();
+    assertThat(counts.unknownDuring(at(200), at(200))).contains(Reason.EXPIRED);
+    assertThat(counts.unknownDuring(at(250), at(250))).contains(Reason.EXPIRED);
+  }
+
+  private void count(SupervisedCluster cluster, String device, int run) {
+    Batch counts =
+        Batches.batch(device, 1, Batches.countsBlock(at(100 * run)))
+            .setIncarnation(run)
+            .setKind(Kind.KIND_COUNTS)
+            .setBegan(at(100 * run))
+            .build();
+    eventually()
+        .until(() -> cluster.streams(A).append(Batches.frame(List.of(counts))).join().getRefusalsCount() == 0);
   }
 
   private static Coverage coverage(SupervisedCluster cluster, String device, StreamKind kind) {

@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.node;
 
+import io.fabricwise.model.api.Status;
 import static io.fabricwise.model.Times.SECOND;
 import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -129,6 +130,25 @@ class RepairTest {
 
     cluster.start(C);
     awaitRefilled(A);
+  }
+
+  @Test
+  void noClusterIsFoundedBesideTheLastStoreUntilThatHasBeenMovedAway(@TempDir Path safe) throws Exception {
+    Files.delete(largest(A, "state", ".sst"));
+    cluster.wipe(B);
+    cluster.wipe(C);
+    for (String node : List.of(A, B, C)) {
+      cluster.start(node);
+    }
+
+    eventually().during(Duration.ofSeconds(5)).until(() -> !saysThatItKnowsEveryDevice(B));
+    Files.move(aside(A), safe.resolve("kept"));
+
+    eventually().until(() -> saysThatItKnowsEveryDevice(B));
+  }
+
+  private boolean saysThatItKnowsEveryDevice(String node) {
+    return cluster.ask(node).status().thenApply(Status::complete).exceptionally(_ -> false).join();
   }
 
   private void awaitRefilled(String node) throws IOException {

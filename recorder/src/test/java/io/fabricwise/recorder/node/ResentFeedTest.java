@@ -87,6 +87,23 @@ class ResentFeedTest {
     }
   }
 
+  /** L1059. */
+  @Test
+  void whatTheSourceRecordedUntilTheFirstStartMayBeHalfResentToo() throws Exception {
+    ClusterFolder target = restoredWith(note(1));
+    long meanwhile = Times.of(Instant.now());
+    new SupervisedCluster(target).close();
+    long afterwards = Times.of(Instant.now());
+    try (SupervisedCluster cluster = new SupervisedCluster(target)) {
+      cluster.record(NODE, restated("repo", 1, meanwhile) + progress("repo", meanwhile));
+      byte[] live = progress("repo", Times.of(Instant.now())).getBytes(UTF_8);
+
+      assertThat(SupervisedCluster.insist(cluster.ask(NODE), live).refusal()).isNotNull();
+      cluster.record(NODE, restated("repo", 2, afterwards));
+      assertThat(SupervisedCluster.insist(cluster.ask(NODE), live).refusal()).isNull();
+    }
+  }
+
   private static String restated(String device, long seq, long time) {
     RecordId id = new RecordId(device, 1, seq);
     var record = new StateRecord(id, time, Op.RESTATED, Gaps.RESTATED, "", List.of(), null);
@@ -112,6 +129,12 @@ class ResentFeedTest {
 
   private SupervisedCluster afterTheFirstRequest() throws Exception {
     String first = note(1);
+    SupervisedCluster restored = new SupervisedCluster(restoredWith(first));
+    restored.record(NODE, first);
+    return restored;
+  }
+
+  private ClusterFolder restoredWith(String first) throws Exception {
     Path backup = folder.resolve("backup");
     try (var source = new SupervisedCluster(LocalCluster.create(folder.resolve("source"), 1))) {
       source.record(NODE, first);
@@ -119,9 +142,7 @@ class ResentFeedTest {
     }
     ClusterFolder target = LocalCluster.create(folder.resolve("target"), 1);
     new Restore(backup, (_, _) -> {}).into(target, target.names());
-    SupervisedCluster restored = new SupervisedCluster(target);
-    restored.record(NODE, first);
-    return restored;
+    return target;
   }
 
   private String note(int number) {

@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.node;
 
+import java.util.Objects;
 import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -217,6 +218,25 @@ class RestoredOriginTest {
     Files.writeString(target.dataDir(C).resolve("restore.unfinished"), "");
 
     assertThatThrownBy(() -> restore(target.names())).hasMessageContaining("already has data");
+  }
+
+  /** C1061. */
+  @Test
+  void aHostThatIsGivenAnotherBackupLaterIsToldToEmptyOnlyItself() throws Exception {
+    Path other = directory.resolve("other-backup");
+    try (var source = new SupervisedCluster(LocalCluster.create(directory.resolve("other"), 1))) {
+      new Backup(source.folder, other, Set.of(StreamKind.STATE), (_, _) -> {}).take();
+    }
+    try (SupervisedCluster cluster = new SupervisedCluster(target)) {
+      cluster.stopAll();
+      cluster.wipe(A);
+      new Restore(other, (_, _) -> {}).into(target, List.of(A));
+      cluster.start(C);
+      cluster.start(A);
+
+      assertThat(eventually().until(cluster.failures::poll, Objects::nonNull))
+          .hasMessageContaining("Empty its data folder");
+    }
   }
 
   private void restore(List<String> nodes) throws IOException {

@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.upkeep;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -108,6 +109,28 @@ class SweepFaultsTest {
         }
         recover();
       }
+    }
+  }
+
+  @Test
+  void twoLeadersWithABrokenLinkBetweenThemTakeTurns() throws Exception {
+    SweepRig.Node a = rig.node("a");
+    SweepRig.Node b = rig.node("b");
+    a.cannotReach = Set.of("b");
+    b.cannotReach = Set.of("a");
+    for (List<SweepRig.Node> rivals : List.of(List.of(a, b), List.of(b, a))) {
+      SweepRig.Node first = rivals.getFirst();
+      SweepRig.Node second = rivals.getLast();
+      beginStory(first.name + " began first");
+      rig.seal();
+      SweepRig.Interceptor rival = (_, _) -> second.member.leadership().unlessTaken(second::leadSweep);
+
+      first.member.leadership().unlessTaken(() -> {
+        first.onItsCalls = rival;
+        first.leadSweep();
+      });
+
+      assertThat(look(first, version(1))).isEqualTo(Seen.EXPIRED);
     }
   }
 

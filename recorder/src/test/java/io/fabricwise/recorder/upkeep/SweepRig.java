@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.upkeep;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.reflect.Reflection;
@@ -44,6 +45,7 @@ final class SweepRig implements AutoCloseable {
     final Path data;
     final StoreRig disk;
     volatile boolean up = true;
+    volatile Set<String> cannotReach = Set.of();
     volatile Interceptor onItsCalls = (_, _) -> {};
     ClusterHistory history;
     SweepMember member;
@@ -80,13 +82,17 @@ final class SweepRig implements AutoCloseable {
                     case "self" -> name;
                     case "nodes" ->
                         nodes.values().stream()
-                            .map(node -> new Streams.NodeStatus(node.name, node.up, node.up))
+                            .map(node -> new Streams.NodeStatus(node.name, sees(node), sees(node)))
                             .toList();
                     default -> method.invoke(all, arguments);
                   });
       peers = new Nodes(this::ask, streams);
       ageing = new Ageing(disk.store, retention, streams, _ -> {});
       member = new SweepMember(data, disk.store, streams, peers, history, ageing);
+    }
+
+    private boolean sees(Node other) {
+      return other.up && !cannotReach.contains(other.name);
     }
 
     private <T> T ask(String to, Call<T> call, BooleanSupplier isUp)

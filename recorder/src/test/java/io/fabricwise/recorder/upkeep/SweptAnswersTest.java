@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.upkeep;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import io.fabricwise.recorder.store.Allowance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -135,7 +137,6 @@ class SweptAnswersTest {
   }
 
   @Test
-  @ExpectedToFail(value = "W930", withExceptions = AssertionError.class)
   void aLateCitationIsInDoubtIfTheKeyLostAllItsEarlierEdits() throws Exception {
     String dst = "10.0.2.0/24";
     add("app", 100, Op.DERIVE, route(dst, "deny"));
@@ -218,6 +219,29 @@ class SweptAnswersTest {
   }
 
   @Test
+  void aCitationWhoseReadsDoNotFitIntoMemoryKeepsItsCauseAndHoldsUpNoSweep() {
+    Tuple route = route("10.0.2.0/24", "isp-0");
+    add("app", 0, Op.DERIVE, route);
+    RecordId cause = add("app", 10, Op.DERIVE, route("10.0.2.1/24", "isp-1"));
+    for (int n = 0; n < 5_000; n++) {
+      add("app", 20, Op.DERIVE, Tuple.of("route", Map.of("dst", "10.0.2.0/24", "n", n), Map.of()));
+    }
+    RecordId last = add("app", 100, Op.DERIVE, route);
+    RecordSet citing = new RecordSet();
+    citing.add(add("tor", 50, Op.DERIVE, route, new Cause.ByKey("app", route.key())));
+    var atRisk = Map.of("app", new Call.Causes.Risk(END, Map.of(1L, last.seq())));
+    var call = new Call.Causes(citing, true, false, new RecordSet(), atRisk, Destinations.ANY);
+
+    Object reply =
+        Allowance.current()
+            .part(32 << 10)
+            .whileCurrent(() -> assertDoesNotThrow(() -> swept.node("swept").member.answer(call)));
+
+    assertThat(((Call.Causes.Reply) reply).causes().seqs(cause.stream()).toArray())
+        .containsExactly(cause.seq());
+  }
+
+  @Test
   @ExpectedToFail(value = "L70", withExceptions = AssertionError.class)
   void aCopyResolvesACitationFromFarBeforeItsExportsFirstExpiredLine() throws Exception {
     Tuple cited = route("10.0.2.0/24", "isp-0");
@@ -266,9 +290,8 @@ class SweptAnswersTest {
   }
 
   @Test
-  @ExpectedToFail(value = "W932", withExceptions = AssertionError.class)
   void alsoNearARestartOrAKeyThatIsHeldInTwoSpellings() throws Exception {
-    compareCopies(LongStream.of(100_030, 100_034, 100_044, 100_046, 100_083));
+    compareCopies(LongStream.of(100_030, 100_034, 100_044, 100_046, 100_083, 100_101, 100_129, 100_209));
   }
 
   private void compareCopies(LongStream seeds) throws Exception {
@@ -316,25 +339,12 @@ class SweptAnswersTest {
       if (found.complete()) {
         Explanation truth = explain(whole, entry.id());
         boolean same = truth.complete() && ids(found).equals(ids(truth));
-        if (!same && !lostItsPastUnseen(story, entry)) {
+        if (!same) {
           faults.add(
               "%s gives %s, not %s %s".formatted(name, ids(found), ids(truth), truth.missing()));
         }
       }
     }
-  }
-
-  /** W930: the cited key lost an edit just before the entry, and every version before that. */
-  private boolean lostItsPastUnseen(RandomCitations story, StateRecord entry) {
-    List<StateRecord> past =
-        story.records.get(story.app).stream()
-            .filter(each -> each.op().changesState() && each.time() <= entry.time())
-            .filter(each -> each.tuple().number("n") == entry.tuple().number("n"))
-            .toList();
-    return past.stream()
-        .filter(each -> each.id().incarnation() == past.getLast().id().incarnation())
-        .takeWhile(each -> !isKept(each.id()))
-        .anyMatch(each -> each.time() > entry.time() - CitedVersions.REACH_MICROS);
   }
 
   private void checkCausesStay(RandomCitations story, SweepRig whole, List<String> faults) {

@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.api.bulk;
 
+import io.fabricwise.model.Lifetime;
 import static io.fabricwise.model.Checks.require;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -230,7 +231,7 @@ public final class Exporter {
     switch (lookup) {
       case Lookup.Found<StateRecord>(StateRecord record) when Expired.standsIn(record) -> {
         expired = true;
-        if (run != null && run.time() != record.time()) {
+        if (run != null && (run.time() != record.time() || run.precedes() != Expired.precedes(record))) {
           endRun();
         }
         run =
@@ -239,7 +240,7 @@ public final class Exporter {
                 record.id().seq(),
                 record.time(),
                 Math.max(run == null ? 0 : run.through(), Expired.of(record).through()),
-                run == null ? forgot(record) : run.forgot());
+                run == null ? forgot(record) : run.forgot()).preceding(Expired.precedes(record));
       }
       case Lookup.Found<StateRecord>(StateRecord record) -> {
         endRun();
@@ -277,6 +278,9 @@ public final class Exporter {
         runs.values().stream().map(each -> LifetimeReads.of(each.first(), each.time())).toList();
     Iterator<Result<StateRecord>> results = history.<StateRecord>read(reads).iterator();
     runs.forEach(
-        (place, each) -> lines.set(place, each.with(LifetimeReads.in(results.next())).toJson()));
+        (place, each) -> {
+ // A replica that has yet to sweep the record gives that record's own lifetime.
+ List<Lifetime> earlier = LifetimeReads.in(results.next()).stream().filter(lasted -> lasted.lastSeq() < each.first().seq()).toList();
+ lines.set(place, each.with(earlier).toJson()); });
   }
 }

@@ -90,7 +90,7 @@ final class RestoreGuard {
       return Verdict.PASSES;
     }
     // A resend may be only half done, and this line come from a writer that has carried on.
-    if (time >= origin.restoredAt()) {
+    if (time >= handover(origin)) {
       return unlessPastTheRestore(origin, stream);
     }
     Verdict place = unlessItsPlaceIsKnown(origin, stream, time);
@@ -143,6 +143,11 @@ final class RestoreGuard {
     return byThePeers(stream, isSafe);
   }
 
+  /** When writers can first have come here from the source. */
+  private long handover(Origin origin) {
+    return Math.max(origin.restoredAt(), resent.firstStart());
+  }
+
   private Verdict unlessPastTheRestore(Origin origin, StreamId stream) {
     if (pastTheRestore(origin, stream, atHand(stream)) == Verdict.PASSES) {
       return Verdict.PASSES;
@@ -154,7 +159,7 @@ final class RestoreGuard {
 
   private Verdict pastTheRestore(Origin origin, StreamId stream, Coverage coverage) {
     Coverage.Life life = lifeOf(stream, coverage).orElse(null);
-    if (life != null && Math.max(life.began(), life.completeThrough()) >= origin.restoredAt()) {
+    if (life != null && Math.max(life.began(), life.completeThrough()) >= handover(origin)) {
       return Verdict.PASSES;
     }
     if (life == null || life.lastSeq() == 0 || origin.lengthOf(stream) >= 0) {
@@ -164,7 +169,7 @@ final class RestoreGuard {
     RecordId last = new RecordId(stream.device(), stream.incarnation(), life.lastSeq());
     return switch (history.rangeAsStored(last, 1).getFirst()) {
       case Lookup.Found<StateRecord>(StateRecord record) ->
-          record.time() >= origin.restoredAt() ? Verdict.PASSES : Verdict.REFUSED;
+          record.time() >= handover(origin) ? Verdict.PASSES : Verdict.REFUSED;
       case Lookup.Missing<StateRecord>(Reason reason) ->
           reason == Reason.EXPIRED ? Verdict.REFUSED : Verdict.PUT_OFF;
     };

@@ -22,7 +22,13 @@ import java.util.stream.Stream;
  * @param precedes the seq of the kept version that replaced the last of these, or 0
  */
 public record Expired(
-    RecordId first, long lastSeq, long time, long through, String forgot, List<Lifetime> lasted, long precedes) {
+    RecordId first,
+    long lastSeq,
+    long time,
+    long through,
+    String forgot,
+    List<Lifetime> lasted,
+    long precedes) {
   public static final String OP = "expired";
   public static final String PRECEDES = "precedes";
 
@@ -192,7 +198,7 @@ public record Expired(
         Times.parse(line.get(line.has("through") ? "through" : "time").asText()),
         line.path(FORGOT).asText(),
         Lifetime.parse(line.path(LASTED).asText()),
-line.path(PRECEDES).longValue());
+        line.path(PRECEDES).longValue());
   }
 
   public JsonNode toJson() {

@@ -1,5 +1,7 @@
 package io.fabricwise.cli.stored;
 
+import io.fabricwise.model.api.Recorded;
+import com.google.common.base.Joiner;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -111,6 +113,23 @@ class StoredDataTest {
 
     start(cluster);
     assertReadings(ClusterApi.to(cluster));
+    assertThatItsExportsAreTakenAsRepeats(ClusterApi.to(cluster));
+  }
+
+  private void assertThatItsExportsAreTakenAsRepeats(ClusterApi node) throws IOException {
+    assertThat(fixture.readings())
+        .filteredOn(it -> it.path().equals("export") && it.expected().path("incomplete").isNull())
+        .isNotEmpty()
+        .allSatisfy(
+            export -> {
+              byte[] lines = Joiner.on('\n').join(export.expected().get("lines")).getBytes(UTF_8);
+              Recorded.Refusal refusal =
+                  await()
+                      .atMost(Duration.ofSeconds(60))
+                      .until(() -> node.record(lines).join(), it -> it.refusal() == null || it.refusal().bad())
+                      .refusal();
+              assertThat(refusal).isNull();
+            });
   }
 
   @Test
@@ -246,7 +265,7 @@ class StoredDataTest {
         JsonNode line = each.next();
         if (begun.add(line.path("incarnation").asLong())
             && line.path("op").asText().equals("progress")
-            && !Iterables.contains(expected.path("lines"), line)) {
+            && expected.path("lines").valueStream().filter(old -> old.get("incarnation").asLong() == line.get("incarnation").asLong()).limit(1).anyMatch(first -> line.get("time").asText().compareTo(first.get("time").asText()) < 0)) {
           each.remove();
         }
       }

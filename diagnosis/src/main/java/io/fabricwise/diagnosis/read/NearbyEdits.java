@@ -102,7 +102,11 @@ public final class NearbyEdits {
   static SweptVersions.Span editsThatMatter(Citation citation, Result<StateRecord> around) {
     boolean crowded = new NearbyEdits(citation, around, around).isCrowded();
     return new SweptVersions.Span(
-        citation.cause(), around, citation.time() - SKEW, citation.time() + (crowded ? 2 * SKEW + 1 : SKEW), crowded ? Earlier.WITH_THE_OPENING : Earlier.WITHIN_THE_SPAN);
+        citation.cause(),
+        around,
+        citation.time() - SKEW,
+        citation.time() + (crowded ? 2 * SKEW + 1 : SKEW),
+        crowded ? Earlier.WITH_THE_OPENING : Earlier.WITHIN_THE_SPAN);
   }
 
   /** Whether the {@link #effects} are read too, now or once the floor has passed the citation. */
@@ -113,7 +117,12 @@ public final class NearbyEdits {
 
   SweptVersions.Span effectsThatMatter(StateRecord citing, Result<StateRecord> effects) {
     Cause.ByKey entry = new Cause.ByKey(citing.device(), citing.tuple().key());
-    return new SweptVersions.Span(entry, effects, citing.time() - SKEW, citing.time() + SKEW + 1, isCrowded() ? Earlier.WITH_THE_OPENING : Earlier.NONE);
+    return new SweptVersions.Span(
+        entry,
+        effects,
+        citing.time() - SKEW,
+        citing.time() + SKEW + 1,
+        isCrowded() ? Earlier.WITH_THE_OPENING : Earlier.NONE);
   }
 
   /** Whether the key shows signs of versions before the first that is left near the citation. */

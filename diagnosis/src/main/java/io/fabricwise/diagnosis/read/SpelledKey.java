@@ -1,13 +1,13 @@
 package io.fabricwise.diagnosis.read;
 
-import java.util.Comparator;
-import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Reason;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -1,19 +1,17 @@
 package io.fabricwise.diagnosis.read;
 
-import java.util.stream.IntStream;
-import java.util.Optional;
-import io.fabricwise.model.history.Forgotten;
-import io.fabricwise.model.Tuple;
-import io.fabricwise.model.history.SweptReads;
 import com.google.common.collect.Lists;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Tuple;
 import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.Forgotten;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
+import io.fabricwise.model.history.SweptReads;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -21,7 +19,9 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Finds out whether sweeps have taken versions from among those that a read found. */
 final class SweptVersions {
@@ -90,7 +90,9 @@ final class SweptVersions {
       addProbes(i, spans.get(i), probes);
     }
     BitSet broken = withoutTheirFirst(spans);
-    IntStream.range(0, spans.size()).filter(i -> spans.get(i).mayLackASpelling()).forEach(broken::set);
+    IntStream.range(0, spans.size())
+        .filter(i -> spans.get(i).mayLackASpelling())
+        .forEach(broken::set);
     for (List<Probe> batch : Lists.partition(probes, READS_AT_ONCE)) {
       Iterator<Result<StateRecord>> results =
           read(batch, probe -> probe.citation().through(probe.citation().time()));
@@ -140,7 +142,8 @@ final class SweptVersions {
     Tuple.Key key = span.key().key();
     List<StateRecord> versions =
         span.found().items().stream().filter(each -> each.tuple().key().equals(key)).toList();
-    if (versions.stream().allMatch(each -> Forgotten.sparesEveryVersion(key.relation(), each.source()))) {
+    if (versions.stream()
+        .allMatch(each -> Forgotten.sparesEveryVersion(key.relation(), each.source()))) {
       return;
     }
     long harmless = span.earlier() == Earlier.WITH_THE_OPENING ? 0 : since;
@@ -155,7 +158,8 @@ final class SweptVersions {
           Read.Select read =
               first
                   .map(SweptReads::before)
-                  .orElseGet(() -> SweptReads.between(span.key().device(), incarnation, harmless, end));
+                  .orElseGet(
+                      () -> SweptReads.between(span.key().device(), incarnation, harmless, end));
           lookbacks.add(new Lookback(place, read, harmless));
         }
       }

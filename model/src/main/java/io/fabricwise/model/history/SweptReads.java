@@ -30,7 +30,9 @@ public final class SweptReads {
   }
 
   private static Read.Select select(RecordId id, String which, long since, long until) {
-    Map<String, Object> fields = Map.of(LifetimeReads.INCARNATION, id.incarnation(), LifetimeReads.SEQ, id.seq(), SWEPT, which);
+    Map<String, Object> fields =
+        Map.of(
+            LifetimeReads.INCARNATION, id.incarnation(), LifetimeReads.SEQ, id.seq(), SWEPT, which);
     Tuple.Key key = Tuple.of(LifetimeReads.RELATION, fields, Map.of()).key();
     return new Read.Select(id.device(), key.relation(), KeyFilter.exactly(key), since, until);
   }
@@ -51,6 +53,9 @@ public final class SweptReads {
 
   /** The time, or 0 if no such record is known to have expired. */
   public static long in(Result<StateRecord> result) {
-    return !result.items().isEmpty() && result.items().get(0).tuple().find(TIME) instanceof Value.Int time ? time.number() : 0;
+    return !result.items().isEmpty()
+            && result.items().get(0).tuple().find(TIME) instanceof Value.Int time
+        ? time.number()
+        : 0;
   }
 }

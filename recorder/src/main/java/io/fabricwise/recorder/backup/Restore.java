@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.backup;
 
-import io.fabricwise.recorder.store.FirstStart;
 import static io.fabricwise.model.Checks.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -13,6 +12,7 @@ import io.fabricwise.client.access.PrivateFiles;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
+import io.fabricwise.recorder.store.FirstStart;
 import io.fabricwise.recorder.store.Origin;
 import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.store.StoreOptions;

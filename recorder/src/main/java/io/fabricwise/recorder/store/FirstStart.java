@@ -24,7 +24,8 @@ public final class FirstStart {
     try {
       time = file.read().map(Long::parseLong).orElse(0L);
     } catch (DamagedStoreException damage) {
-      LOG.warn("{}. Unless a peer knows better, this is taken for the first start", damage.getMessage());
+      LOG.warn(
+          "{}. Unless a peer knows better, this is taken for the first start", damage.getMessage());
       time = NOT_YET;
     }
     if (time == NOT_YET) {

@@ -1,7 +1,7 @@
 package io.fabricwise.recorder.store;
 
-import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Op;
+import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import java.io.IOException;
@@ -89,7 +89,8 @@ public final class SpentStreams {
         // Above the floor, the streams that stay must show the same gaps without it.
         boolean boundsAGap =
             inAGap != endsInAGap
-                && (inAGap || !restatesBy(streams.subList(i + 1, streams.size()), floorOf(witness)));
+                && (inAGap
+                    || !restatesBy(streams.subList(i + 1, streams.size()), floorOf(witness)));
         if (ended < endedBefore
             && !boundsAGap
             && isCovered

@@ -62,7 +62,10 @@ final class StreamSweep {
   private void findKeptNeighbours(Roaring64NavigableMap doomed) throws IOException {
     Roaring64NavigableMap all = new Roaring64NavigableMap();
     // A key's last version below the floor stays, so no later one follows a doomed one.
-    long last = Math.max(Math.min(doomed.last(), view.catalog().length()), StateScan.firstSince(view, floor) - 1);
+    long last =
+        Math.max(
+            Math.min(doomed.last(), view.catalog().length()),
+            StateScan.firstSince(view, floor) - 1);
     if (last > 0) {
       all.addRange(1, last + 1);
     }
@@ -80,8 +83,8 @@ final class StreamSweep {
             kept.addLong(seq);
             keptOfKey.put(key, seq);
             if (doomedOfKey.containsKey(key)) {
- preceded.put(doomedOfKey.remove(key), seq);
-}
+              preceded.put(doomedOfKey.remove(key), seq);
+            }
             return;
           }
           doomedOfKey.put(key, seq);
@@ -139,18 +142,26 @@ final class StreamSweep {
         precedes = 0;
       }
       // A run ends wherever a record says something that the run after it would not.
-      if (run == null || ((replaces != 0 || precedes != 0) && (old == null || old.lastSeq() == seq))) {
+      if (run == null
+          || ((replaces != 0 || precedes != 0) && (old == null || old.lastSeq() == seq))) {
         run =
             (old == null
                     ? new Stub(
-                        RecordCodec.time(entries[i]), seq, hashes[i], floor, forgotten, replaces, precedes)
+                        RecordCodec.time(entries[i]),
+                        seq,
+                        hashes[i],
+                        floor,
+                        forgotten,
+                        replaces,
+                        precedes)
                     : new Stub(
                         old.time(),
                         old.lastSeq(),
                         old.hash(),
                         Math.max(floor, old.floor()),
                         forgotten,
-                        replaces, precedes))
+                        replaces,
+                        precedes))
                 .entry();
       }
       entries[i] = run;

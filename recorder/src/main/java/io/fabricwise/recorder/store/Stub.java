@@ -1,7 +1,7 @@
 package io.fabricwise.recorder.store;
 
-import io.fabricwise.model.Expired;
 import com.google.protobuf.ByteString;
+import io.fabricwise.model.Expired;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
@@ -29,7 +29,13 @@ import java.util.Map;
  *     that version would pass for its key's first
  */
 public record Stub(
-    long time, long lastSeq, long hash, long floor, Forgotten forgotten, long replaces, long precedes) {
+    long time,
+    long lastSeq,
+    long hash,
+    long floor,
+    Forgotten forgotten,
+    long replaces,
+    long precedes) {
   private static final byte FIRST_BYTE = (byte) Op.EXPIRED.ordinal();
   private static final RecordId ANY_ID = new RecordId("stub", 1, 1);
 
@@ -60,7 +66,7 @@ public record Stub(
         tuple.number("floor"),
         tuple.find("forgot") == null ? Forgotten.UNLISTED : Forgotten.parse(tuple.text("forgot")),
         tuple.find("replaces") == null ? 0 : tuple.number("replaces"),
-Expired.precedes(record));
+        Expired.precedes(record));
   }
 
   public static Stub read(byte[] entry) {

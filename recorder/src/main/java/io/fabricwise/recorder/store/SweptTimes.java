@@ -1,7 +1,7 @@
 package io.fabricwise.recorder.store;
 
-import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Expired;
+import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.SweptReads;
@@ -17,7 +17,11 @@ final class SweptTimes {
   static List<StateRecord> read(List<StreamView> views, Read.Select select, RecordId subject) {
     return views.stream()
         .filter(view -> view.stream().id().incarnation() == subject.incarnation())
-        .map(view -> SweptReads.isOfAVersion(select) ? before(view, subject.seq()) : between(view, select.since(), select.until()))
+        .map(
+            view ->
+                SweptReads.isOfAVersion(select)
+                    ? before(view, subject.seq())
+                    : between(view, select.since(), select.until()))
         .filter(time -> time > 0)
         .map(time -> SweptReads.item(subject, time))
         .toList();
@@ -27,7 +31,9 @@ final class SweptTimes {
     // An export's lines are noted only as they are sealed.
     if (!view.stream().gaps().leftOut().isEmpty()) {
       StateReader reader = new StateReader(view);
-      for (long seq = Math.min(version, view.confirmed().length()); seq > view.catalog().length(); seq--) {
+      for (long seq = Math.min(version, view.confirmed().length());
+          seq > view.catalog().length();
+          seq--) {
         StateRecord record = reader.record(seq);
         if (Expired.precedes(record) == version) {
           return record.time();

@@ -258,12 +258,13 @@ sealed interface Call<T> {
 
   record Restored() implements Call<Restored.Reply> {
     /**
-     * {@code hasOwnRecords} only without an origin. An earlier release cannot read a reply with that, or with a {@code firstStart}.
+     * {@code hasOwnRecords} only without an origin. An earlier release cannot read a reply with
+     * that, or with a {@code firstStart}.
      */
     record Reply(
         @Nullable Origin origin,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasOwnRecords,
-@JsonInclude(JsonInclude.Include.NON_DEFAULT) long firstStart) {}
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long firstStart) {}
 
     @Override
     public Class<Restored.Reply> replyType() {

@@ -1,7 +1,5 @@
 package io.fabricwise.recorder.upkeep;
 
-import io.fabricwise.recorder.query.ClusterHistory;
-import java.util.TreeMap;
 import com.google.common.collect.Lists;
 import io.fabricwise.diagnosis.read.CitedVersions;
 import io.fabricwise.model.Cause;
@@ -10,11 +8,13 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.history.Forgotten;
+import io.fabricwise.recorder.query.ClusterHistory;
 import io.fabricwise.recorder.store.block.Row;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Gathers what some records cite, of those that a sweep would remove. For one call. */

@@ -1,21 +1,22 @@
 package io.fabricwise.recorder.upkeep;
 
 import static java.util.Objects.requireNonNull;
+
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Spelling;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
-import io.fabricwise.model.Spelling;
 import io.fabricwise.model.history.Lookup;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.recorder.query.ClusterHistory;
 import io.fabricwise.recorder.store.Allowance;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.TreeMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 
@@ -46,7 +47,8 @@ final class CitationScan {
         RecordId first = new RecordId(device, life.getKey(), seq);
         int count = (int) Math.min(most, life.getValue() - seq + 1);
         try (Allowance page = Allowance.current().part()) {
-          List<Lookup<StateRecord>> some = page.whileCurrent(() -> history.rangeAsStored(first, count));
+          List<Lookup<StateRecord>> some =
+              page.whileCurrent(() -> history.rangeAsStored(first, count));
           if (count > 1 && some.contains(new Lookup.Missing<StateRecord>(Reason.TOO_LARGE))) {
             most = count / 2;
           } else {
@@ -63,7 +65,8 @@ final class CitationScan {
     for (Lookup<StateRecord> lookup : some) {
       if (lookup instanceof Lookup.Missing<StateRecord>(Reason why) && why != Reason.EXPIRED) {
         throw new IOException("cannot read what was cited of " + device);
-      } else if (lookup instanceof Lookup.Found<StateRecord>(StateRecord record) && record.op().changesState()) {
+      } else if (lookup instanceof Lookup.Found<StateRecord>(StateRecord record)
+          && record.op().changesState()) {
         Tuple.Key key = Spelling.plain(record.tuple().key());
         StateRecord before = timesCited.containsKey(key) ? current.put(key, record) : null;
         if (before != null) {

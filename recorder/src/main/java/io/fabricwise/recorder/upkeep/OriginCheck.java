@@ -1,9 +1,9 @@
 package io.fabricwise.recorder.upkeep;
 
-import io.fabricwise.recorder.store.FirstStart;
 import com.google.common.collect.Sets;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Times;
+import io.fabricwise.recorder.store.FirstStart;
 import io.fabricwise.recorder.store.Origin;
 import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.streams.member.StreamNode;
@@ -31,7 +31,12 @@ final class OriginCheck {
   private boolean refused;
   private boolean hasAsked;
 
-  OriginCheck(Store store, StreamNode streams, Nodes nodes, FirstStart firstStart, Consumer<Throwable> onFailure) {
+  OriginCheck(
+      Store store,
+      StreamNode streams,
+      Nodes nodes,
+      FirstStart firstStart,
+      Consumer<Throwable> onFailure) {
     this.firstStart = firstStart;
     this.store = store;
     this.streams = streams;

@@ -1,12 +1,12 @@
 package io.fabricwise.recorder.upkeep;
 
-import io.fabricwise.recorder.store.FirstStart;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.recorder.store.CheckedFile;
+import io.fabricwise.recorder.store.FirstStart;
 import io.fabricwise.recorder.store.ResentFeeds;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -124,7 +124,10 @@ class ExportedCoverageTest {
             .setBegan(at(100 * run))
             .build();
     eventually()
-        .until(() -> cluster.streams(A).append(Batches.frame(List.of(counts))).join().getRefusalsCount() == 0);
+        .until(
+            () ->
+                cluster.streams(A).append(Batches.frame(List.of(counts))).join().getRefusalsCount()
+                    == 0);
   }
 
   private static Coverage coverage(SupervisedCluster cluster, String device, StreamKind kind) {

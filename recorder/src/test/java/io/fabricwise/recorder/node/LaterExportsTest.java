@@ -147,7 +147,7 @@ class LaterExportsTest {
   /**
    * Each device keeps the first versions of two keys, which swept records replaced at 12 and 20 s,
    * but in the other order. So the first version of "a" was current at 15 s on only one of them,
-   * and only {@code lasted}, which older exports lack, tells them apart.
+   * and only {@code lasted} and {@code precedes}, which older exports lack, tell them apart.
    */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -192,7 +192,7 @@ class LaterExportsTest {
   }
 
   private static String withoutLasted(String export) {
-    return export.replaceAll(",\"lasted\":\"[^\"]*\"", "");
+    return export.replaceAll(",\"lasted\":\"[^\"]*\"|,\"precedes\":\\d+", "");
   }
 
   /**

@@ -1,6 +1,6 @@
 package io.fabricwise.recorder.node;
 
-import io.fabricwise.model.api.Status;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static io.fabricwise.model.Times.SECOND;
 import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.model.api.Status;
 import io.fabricwise.model.codec.CountsBlock;
 import io.fabricwise.model.packet.Counts;
 import io.fabricwise.recorder.store.Scrub;
@@ -54,7 +55,7 @@ class RepairTest {
           "tor-1",
           Tuple.of("route", Map.of("dst", random.nextInt()), Map.of("via", random.nextInt())));
     }
-    cluster.record(A, lines.take());
+    assertThat(SupervisedCluster.insist(cluster.ask(A), lines.take().getBytes(UTF_8)).refusal()).isNull();
     Batch.Builder counts = Batches.batch("tor-1", 1).setKind(Kind.KIND_COUNTS).setBegan(T);
     Batch.Builder packets = Batches.batch("tor-1", 1).setKind(Kind.KIND_PACKETS).setBegan(T);
     for (long time = T; time < T + 200 * SECOND; time += SECOND) {
@@ -133,7 +134,8 @@ class RepairTest {
   }
 
   @Test
-  void noClusterIsFoundedBesideTheLastStoreUntilThatHasBeenMovedAway(@TempDir Path safe) throws Exception {
+  void noClusterIsFoundedBesideTheLastStoreUntilThatHasBeenMovedAway(@TempDir Path safe)
+      throws Exception {
     Files.delete(largest(A, "state", ".sst"));
     cluster.wipe(B);
     cluster.wipe(C);

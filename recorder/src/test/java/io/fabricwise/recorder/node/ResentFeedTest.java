@@ -68,6 +68,8 @@ class ResentFeedTest {
     try (SupervisedCluster cluster = afterTheFirstRequest()) {
       long lost = cluster.store(NODE).origin().orElseThrow().takenAt();
       cluster.record(NODE, restated("repo", 1, lost));
+      byte[] behindARepeat = (progress("repo", lost) + progress("repo", lost + 2)).getBytes(UTF_8);
+      assertThat(SupervisedCluster.insist(cluster.ask(NODE), behindARepeat).refusal()).isNotNull();
       byte[] kept = progress("repo", lost + 2).getBytes(UTF_8);
 
       assertThat(SupervisedCluster.insist(cluster.ask(NODE), kept).refusal()).isNotNull();

@@ -1,6 +1,7 @@
 package io.fabricwise.recorder.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import io.fabricwise.model.Gaps;
 import io.fabricwise.model.Op;
@@ -9,8 +10,8 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Tuple;
-import io.fabricwise.model.history.Forgotten;
 import io.fabricwise.model.codec.RecordCodec;
+import io.fabricwise.model.history.Forgotten;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -62,7 +63,8 @@ class SpentStreamsTest {
     }
   }
 
-  private static StreamId begin(Store store, long incarnation, Op op, Tuple tuple) throws IOException {
+  private static StreamId begin(Store store, long incarnation, Op op, Tuple tuple)
+      throws IOException {
     RecordId id = new RecordId("app", incarnation, 1);
     var record = new StateRecord(id, 10 * incarnation, op, tuple, "", List.of(), null);
     StreamLog log = store.create(id.stream(), record.time());

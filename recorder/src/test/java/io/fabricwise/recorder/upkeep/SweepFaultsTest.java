@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.upkeep;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
@@ -123,12 +123,17 @@ class SweepFaultsTest {
       SweepRig.Node second = rivals.getLast();
       beginStory(first.name + " began first");
       rig.seal();
-      SweepRig.Interceptor rival = (_, _) -> second.member.leadership().unlessTaken(second::leadSweep);
+      SweepRig.Interceptor rival =
+          (_, _) -> second.member.leadership().unlessTaken(second::leadSweep);
 
-      first.member.leadership().unlessTaken(() -> {
-        first.onItsCalls = rival;
-        first.leadSweep();
-      });
+      first
+          .member
+          .leadership()
+          .unlessTaken(
+              () -> {
+                first.onItsCalls = rival;
+                first.leadSweep();
+              });
 
       assertThat(look(first, version(1))).isEqualTo(Seen.EXPIRED);
     }

@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.upkeep;
 
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.reflect.Reflection;
@@ -25,6 +24,7 @@ import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 

@@ -1,9 +1,8 @@
 package io.fabricwise.recorder.upkeep;
 
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
-import io.fabricwise.recorder.store.Allowance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Verify;
@@ -35,6 +34,7 @@ import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Result;
 import io.fabricwise.recorder.api.bulk.Exporter;
 import io.fabricwise.recorder.query.ClusterHistory;
+import io.fabricwise.recorder.store.Allowance;
 import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.store.StreamLog;
 import java.io.IOException;
@@ -291,7 +291,8 @@ class SweptAnswersTest {
 
   @Test
   void alsoNearARestartOrAKeyThatIsHeldInTwoSpellings() throws Exception {
-    compareCopies(LongStream.of(100_030, 100_034, 100_044, 100_046, 100_083, 100_101, 100_129, 100_209));
+    compareCopies(
+        LongStream.of(100_030, 100_034, 100_044, 100_046, 100_083, 100_101, 100_129, 100_209));
   }
 
   private void compareCopies(LongStream seeds) throws Exception {

@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.api.bulk;
 
-import io.fabricwise.model.Lifetime;
 import static io.fabricwise.model.Checks.require;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.fabricwise.model.Expired;
+import io.fabricwise.model.Lifetime;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
@@ -231,16 +231,18 @@ public final class Exporter {
     switch (lookup) {
       case Lookup.Found<StateRecord>(StateRecord record) when Expired.standsIn(record) -> {
         expired = true;
-        if (run != null && (run.time() != record.time() || run.precedes() != Expired.precedes(record))) {
+        if (run != null
+            && (run.time() != record.time() || run.precedes() != Expired.precedes(record))) {
           endRun();
         }
         run =
             new Expired(
-                run == null ? record.id() : run.first(),
-                record.id().seq(),
-                record.time(),
-                Math.max(run == null ? 0 : run.through(), Expired.of(record).through()),
-                run == null ? forgot(record) : run.forgot()).preceding(Expired.precedes(record));
+                    run == null ? record.id() : run.first(),
+                    record.id().seq(),
+                    record.time(),
+                    Math.max(run == null ? 0 : run.through(), Expired.of(record).through()),
+                    run == null ? forgot(record) : run.forgot())
+                .preceding(Expired.precedes(record));
       }
       case Lookup.Found<StateRecord>(StateRecord record) -> {
         endRun();
@@ -279,8 +281,12 @@ public final class Exporter {
     Iterator<Result<StateRecord>> results = history.<StateRecord>read(reads).iterator();
     runs.forEach(
         (place, each) -> {
- // A replica that has yet to sweep the record gives that record's own lifetime.
- List<Lifetime> earlier = LifetimeReads.in(results.next()).stream().filter(lasted -> lasted.lastSeq() < each.first().seq()).toList();
- lines.set(place, each.with(earlier).toJson()); });
+          // A replica that has yet to sweep the record gives that record's own lifetime.
+          List<Lifetime> earlier =
+              LifetimeReads.in(results.next()).stream()
+                  .filter(lasted -> lasted.lastSeq() < each.first().seq())
+                  .toList();
+          lines.set(place, each.with(earlier).toJson());
+        });
   }
 }

@@ -42,6 +42,8 @@ final class RestoreGuard {
   /** The streams of which this request has a record, or else the first line. */
   private final Set<StreamId> anchored = new HashSet<>();
 
+  private final Set<String> anchoredDevices = new HashSet<>();
+
   /** The line at which each stream of this request repeats the backup's end. */
   private final Map<StreamId, Long> resentAt = new HashMap<>();
 
@@ -66,7 +68,7 @@ final class RestoreGuard {
       return Verdict.PASSES;
     }
     StreamId stream = record.id().stream();
-    anchored.add(stream);
+    anchor(stream);
     if (record.id().seq() == origin.lengthOf(stream)) {
       resentAt.putIfAbsent(stream, line);
     }
@@ -77,13 +79,13 @@ final class RestoreGuard {
 
   /** A progress line after a record names that record's seq, which the voters check. */
   Verdict check(StreamId stream, long time, long line) {
-    if (origin == null || anchored.contains(stream) || resentAt.containsKey(stream)) {
+    if (origin == null || anchored.contains(stream)) {
       return Verdict.PASSES;
     }
     // A feed without records can go back only to its first line.
-    if (origin.lengthOf(stream) <= 0
-        && lifeOf(stream, atHand(stream)).filter(life -> time <= life.began()).isPresent()) {
-      anchored.add(stream);
+    Coverage.Life held = origin.lengthOf(stream) > 0 ? null : lifeOf(stream, atHand(stream)).orElse(null);
+    if (held != null && time <= held.began()) {
+      anchorIfEmpty(stream, time);
       if (origin.lengthOf(stream) == 0) {
         resentAt.put(stream, line);
       }
@@ -98,11 +100,28 @@ final class RestoreGuard {
       return place;
     }
     if (origin.lengthOf(stream) < 0 && followsAResend(origin, stream)) {
+      if (held == null) {
+        anchorIfEmpty(stream, time);
+      }
       resentAt.put(stream, line);
       return Verdict.PASSES;
     }
     return unlessResumed(
         origin, stream, life -> time <= life.completeThrough() || origin.hasResumed(stream, life));
+  }
+
+  /** A stream's first line shows where the next belong only while no record has followed it. */
+  private void anchorIfEmpty(StreamId stream, long time) {
+    if (lifeOf(stream, history.extent(stream.device()).coverage())
+        .filter(life -> life.lastSeq() > 0 || time > life.began())
+        .isEmpty()) {
+      anchor(stream);
+    }
+  }
+
+  private void anchor(StreamId stream) {
+    anchored.add(stream);
+    anchoredDevices.add(stream.device());
   }
 
   /**
@@ -119,7 +138,11 @@ final class RestoreGuard {
       return Verdict.PASSES;
     }
     ClusterHistory.Extent extent = history.extent(stream.device());
-    if (lifeOf(stream, extent.coverage()).map(isKnown::test).orElse(extent.certain())) {
+    boolean mayOpen =
+        !resentAt.isEmpty()
+            || anchoredDevices.contains(stream.device())
+            || firstSeqs.getOrDefault(stream, 0L) == 1;
+    if (lifeOf(stream, extent.coverage()).map(isKnown::test).orElse(extent.certain() && mayOpen)) {
       return Verdict.PASSES;
     }
     return extent.certain() ? Verdict.REFUSED : Verdict.PUT_OFF;

@@ -32,7 +32,10 @@ public record Key(Type type, int stream, long number, int part) {
     SWEPT_BEFORE(Section.MANIFESTS),
     /** By first seq; the part is how many entries follow that one. */
     PAIR_SERIES(Section.COUNTS),
-    /** By the seq of a version that was kept: the time of its successor, which was swept. Part 1 is that of its predecessor. */
+    /**
+     * By the seq of a version that was kept: the time of its successor, which was swept. Part 1 is
+     * that of its predecessor.
+     */
     REPLACED_AT(Section.CATALOGS),
     /** Whether a stream's stubs have been compared with its peers' since it last copied one. */
     STUBS_COMPARED(Section.MANIFESTS);

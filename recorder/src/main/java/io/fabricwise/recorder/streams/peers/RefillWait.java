@@ -2,10 +2,11 @@ package io.fabricwise.recorder.streams.peers;
 
 import static io.fabricwise.model.Times.MINUTE;
 import static io.fabricwise.model.Times.SECOND;
+
+import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.wire.peer.Ping;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.fabricwise.recorder.streams.Host;
 
 /**
  * Keeps a node that has set its store aside silent until a peer shows that it has one. Otherwise

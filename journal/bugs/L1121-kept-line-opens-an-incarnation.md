@@ -6,8 +6,7 @@
 
 **Cause.** Any line for a stream that was not there yet passed for its first.
 
-**Fix.** Such a line needs a neighbour in its request too: an earlier one of its device, its own first record, or the backup's end of some feed. `record` repeats the device's last record on a refusal.
+**Not fixed.** Such a line should need a neighbour in its request too: an earlier one of its device, its own first record, or the backup's end of some feed.
+That was written, and taken out again: `record` must first learn to repeat the incarnation before, or a feed that is cut just there would be refused. `BackupTest` also demands that the line pass alone.
 
-**Test.** `BackupTest` demanded that it pass alone, and now demands that it is refused alone and taken behind the record.
-
-**Cost.** As for L937.
+**Test.** `ResentFeedTest.norOneThatComesBeforeItsIncarnationsFirstRecord`, expected to fail.

@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.node;
 
+import java.util.function.UnaryOperator;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -86,6 +88,20 @@ class ResentFeedTest {
       assertThat(SupervisedCluster.insist(cluster.ask(NODE), kept.getBytes(UTF_8)).acknowledged())
           .isZero();
       cluster.record(NODE, rest);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "L1121", withExceptions = AssertionError.class)
+  void norOneThatComesBeforeItsIncarnationsFirstRecord() throws Exception {
+    try (SupervisedCluster cluster = afterTheFirstRequest()) {
+      long lost = cluster.store(NODE).origin().orElseThrow().takenAt();
+      UnaryOperator<String> restarted = line -> line.replace("\"incarnation\":1", "\"incarnation\":2");
+      byte[] kept = restarted.apply(progress(lost + 2)).getBytes(UTF_8);
+      byte[] rest = restarted.apply(restated("app", 1, lost + 1)).getBytes(UTF_8);
+      var _ = SupervisedCluster.insist(cluster.ask(NODE), kept);
+
+      assertThat(SupervisedCluster.insist(cluster.ask(NODE), rest).refusal()).isNull();
     }
   }
 

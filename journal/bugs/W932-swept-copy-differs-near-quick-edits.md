@@ -25,3 +25,4 @@ Of 250 seeds, 18 differed. Fifteen of their answers were read.
 | The gap that `SpelledKey` adds below the floor turned off the test of order, so values alone decided | Near several edits, that gap makes the answer `expired` |
 
 The first two left one of the test's eight seeds, which showed the third.
+Then those 18 seeds passed, and so did 1,000 unused ones, from 200001.

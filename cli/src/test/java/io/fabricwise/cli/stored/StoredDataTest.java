@@ -1,7 +1,5 @@
 package io.fabricwise.cli.stored;
 
-import io.fabricwise.model.api.Recorded;
-import com.google.common.base.Joiner;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,7 +8,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.collect.Iterables;
+import com.google.common.base.Joiner;
 import com.google.common.io.MoreFiles;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.AgentOptions;
@@ -27,6 +25,7 @@ import io.fabricwise.diagnosis.Evidence;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.Times;
+import io.fabricwise.model.api.Recorded;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.packet.Counts;
 import io.fabricwise.recorder.backup.Restore;
@@ -126,7 +125,9 @@ class StoredDataTest {
               Recorded.Refusal refusal =
                   await()
                       .atMost(Duration.ofSeconds(60))
-                      .until(() -> node.record(lines).join(), it -> it.refusal() == null || it.refusal().bad())
+                      .until(
+                          () -> node.record(lines).join(),
+                          it -> it.refusal() == null || it.refusal().bad())
                       .refusal();
               assertThat(refusal).isNull();
             });
@@ -265,7 +266,13 @@ class StoredDataTest {
         JsonNode line = each.next();
         if (begun.add(line.path("incarnation").asLong())
             && line.path("op").asText().equals("progress")
-            && expected.path("lines").valueStream().filter(old -> old.get("incarnation").asLong() == line.get("incarnation").asLong()).limit(1).anyMatch(first -> line.get("time").asText().compareTo(first.get("time").asText()) < 0)) {
+            && expected
+                .path("lines")
+                .valueStream()
+                .filter(old -> old.get("incarnation").asLong() == line.get("incarnation").asLong())
+                .limit(1)
+                .anyMatch(
+                    first -> line.get("time").asText().compareTo(first.get("time").asText()) < 0)) {
           each.remove();
         }
       }

@@ -2,12 +2,9 @@ package io.fabricwise.recorder.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.local.LocalCluster;
-import io.fabricwise.recorder.backup.Backup;
-import io.fabricwise.recorder.backup.Restore;
-import io.fabricwise.recorder.store.Store;
-import io.fabricwise.recorder.store.StoreOptions;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
@@ -15,15 +12,19 @@ import io.fabricwise.model.Tuple;
 import io.fabricwise.model.history.Forgotten;
 import io.fabricwise.model.history.Lookup;
 import io.fabricwise.model.history.Reason;
-import java.nio.file.Path;
+import io.fabricwise.recorder.backup.Backup;
+import io.fabricwise.recorder.backup.Restore;
+import io.fabricwise.recorder.store.Store;
+import io.fabricwise.recorder.store.StoreOptions;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,15 +50,20 @@ class InterruptedRestoreTest {
     for (int step = 1; step <= steps.get(); step++) {
       ClusterFolder target = LocalCluster.create(folder.resolve("step-" + step), 3);
       AtomicInteger left = new AtomicInteger(step);
-      Restore stopping = new Restore(backup, (_, _) -> {
-        if (left.decrementAndGet() == 0) {
-          throw new CancellationException();
-        }
-      });
-      assertThatThrownBy(() -> stopping.into(target, target.names())).isInstanceOf(CancellationException.class);
+      Restore stopping =
+          new Restore(
+              backup,
+              (_, _) -> {
+                if (left.decrementAndGet() == 0) {
+                  throw new CancellationException();
+                }
+              });
+      assertThatThrownBy(() -> stopping.into(target, target.names()))
+          .isInstanceOf(CancellationException.class);
       for (String node : target.names()) {
         emptyEveryFile(target.dataDir(node));
-        assertThatThrownBy(() -> Restore.checkNotInterrupted(target, node)).hasMessageContaining("has not finished");
+        assertThatThrownBy(() -> Restore.checkNotInterrupted(target, node))
+            .hasMessageContaining("has not finished");
       }
 
       new Restore(backup, (_, _) -> {}).into(target, target.names());
@@ -90,9 +96,13 @@ class InterruptedRestoreTest {
       }
       source.record(A, lines.take());
       Store store = source.store(A);
-      SupervisedCluster.eventually().until(() -> store.streamsOf("app").getFirst().confirmed().length() == 2);
+      SupervisedCluster.eventually()
+          .until(() -> store.streamsOf("app").getFirst().confirmed().length() == 2);
       store.expiry().sealThrough(EXPIRED.stream(), KEPT.seq());
-      store.expiry().sweep(EXPIRED.stream(), Roaring64NavigableMap.bitmapOf(1), lines.time, Forgotten.NOTHING);
+      store
+          .expiry()
+          .sweep(
+              EXPIRED.stream(), Roaring64NavigableMap.bitmapOf(1), lines.time, Forgotten.NOTHING);
       new Backup(source.folder, backup, Set.of(StreamKind.STATE), (_, _) -> {}).take();
     }
     return backup;

@@ -1,8 +1,8 @@
 package io.fabricwise.recorder.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static io.fabricwise.model.Times.SECOND;
 import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -55,7 +55,8 @@ class RepairTest {
           "tor-1",
           Tuple.of("route", Map.of("dst", random.nextInt()), Map.of("via", random.nextInt())));
     }
-    assertThat(SupervisedCluster.insist(cluster.ask(A), lines.take().getBytes(UTF_8)).refusal()).isNull();
+    assertThat(SupervisedCluster.insist(cluster.ask(A), lines.take().getBytes(UTF_8)).refusal())
+        .isNull();
     Batch.Builder counts = Batches.batch("tor-1", 1).setKind(Kind.KIND_COUNTS).setBegan(T);
     Batch.Builder packets = Batches.batch("tor-1", 1).setKind(Kind.KIND_PACKETS).setBegan(T);
     for (long time = T; time < T + 200 * SECOND; time += SECOND) {

@@ -1,7 +1,5 @@
 package io.fabricwise.recorder.node;
 
-import java.util.function.UnaryOperator;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,9 +21,11 @@ import java.time.Instant;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A feed is sent again, in two requests, into a cluster whose backup has only the first. */
 @Timeout(600)
@@ -96,7 +96,8 @@ class ResentFeedTest {
   void norOneThatComesBeforeItsIncarnationsFirstRecord() throws Exception {
     try (SupervisedCluster cluster = afterTheFirstRequest()) {
       long lost = cluster.store(NODE).origin().orElseThrow().takenAt();
-      UnaryOperator<String> restarted = line -> line.replace("\"incarnation\":1", "\"incarnation\":2");
+      UnaryOperator<String> restarted =
+          line -> line.replace("\"incarnation\":1", "\"incarnation\":2");
       byte[] kept = restarted.apply(progress(lost + 2)).getBytes(UTF_8);
       byte[] rest = restarted.apply(restated("app", 1, lost + 1)).getBytes(UTF_8);
       var _ = SupervisedCluster.insist(cluster.ask(NODE), kept);

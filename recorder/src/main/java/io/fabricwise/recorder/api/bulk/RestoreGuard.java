@@ -81,7 +81,8 @@ final class RestoreGuard {
       return Verdict.PASSES;
     }
     // A feed without records can go back only to its first line.
-    Coverage.Life held = origin.lengthOf(stream) > 0 ? null : lifeOf(stream, atHand(stream)).orElse(null);
+    Coverage.Life held =
+        origin.lengthOf(stream) > 0 ? null : lifeOf(stream, atHand(stream)).orElse(null);
     if (held != null && time <= held.began()) {
       anchorIfEmpty(stream, time);
       if (origin.lengthOf(stream) == 0) {

@@ -8,7 +8,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.collect.Iterables;
+import com.google.common.base.Joiner;
 import com.google.common.io.MoreFiles;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.AgentOptions;
@@ -25,6 +25,7 @@ import io.fabricwise.diagnosis.Evidence;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.Times;
+import io.fabricwise.model.api.Recorded;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.packet.Counts;
 import io.fabricwise.recorder.backup.Restore;
@@ -111,6 +112,25 @@ class StoredDataTest {
 
     start(cluster);
     assertReadings(ClusterApi.to(cluster));
+    assertThatItsExportsAreTakenAsRepeats(ClusterApi.to(cluster));
+  }
+
+  private void assertThatItsExportsAreTakenAsRepeats(ClusterApi node) throws IOException {
+    assertThat(fixture.readings())
+        .filteredOn(it -> it.path().equals("export") && it.expected().path("incomplete").isNull())
+        .isNotEmpty()
+        .allSatisfy(
+            export -> {
+              byte[] lines = Joiner.on('\n').join(export.expected().get("lines")).getBytes(UTF_8);
+              Recorded.Refusal refusal =
+                  await()
+                      .atMost(Duration.ofSeconds(60))
+                      .until(
+                          () -> node.record(lines).join(),
+                          it -> it.refusal() == null || it.refusal().bad())
+                      .refusal();
+              assertThat(refusal).isNull();
+            });
   }
 
   @Test
@@ -246,7 +266,13 @@ class StoredDataTest {
         JsonNode line = each.next();
         if (begun.add(line.path("incarnation").asLong())
             && line.path("op").asText().equals("progress")
-            && !Iterables.contains(expected.path("lines"), line)) {
+            && expected
+                .path("lines")
+                .valueStream()
+                .filter(old -> old.get("incarnation").asLong() == line.get("incarnation").asLong())
+                .limit(1)
+                .anyMatch(
+                    first -> line.get("time").asText().compareTo(first.get("time").asText()) < 0)) {
           each.remove();
         }
       }

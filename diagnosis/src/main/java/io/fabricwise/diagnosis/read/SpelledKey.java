@@ -5,7 +5,9 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Reason;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,14 +47,22 @@ final class SpelledKey {
 
   private void endDoubt(long time) {
     if (doubtfulFrom != null) {
-      coverage = coverage.withGap(doubtfulFrom, time);
+      coverage = withDoubt(doubtfulFrom, time);
       doubtfulFrom = null;
     }
   }
 
   /** With a gap wherever the records cannot tell whether the key was there. */
   Coverage coverage() {
-    return doubtfulFrom == null ? coverage : coverage.withGap(doubtfulFrom, Long.MAX_VALUE);
+    return doubtfulFrom == null ? coverage : withDoubt(doubtfulFrom, Long.MAX_VALUE);
+  }
+
+  /** Unlike a recorded gap it is the sweep's doing, so that time has also expired. */
+  private Coverage withDoubt(long from, long to) {
+    List<Coverage.Hole> holes = new ArrayList<>(coverage.withGap(from, to).holes());
+    holes.add(new Coverage.Hole(from, to, Reason.EXPIRED));
+    holes.sort(Comparator.comparingLong(Coverage.Hole::from));
+    return new Coverage(coverage.lives(), holes, coverage.reachable(), coverage.forgotten());
   }
 
   /**

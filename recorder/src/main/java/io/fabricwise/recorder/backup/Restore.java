@@ -12,6 +12,7 @@ import io.fabricwise.client.access.PrivateFiles;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
+import io.fabricwise.recorder.store.FirstStart;
 import io.fabricwise.recorder.store.Origin;
 import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.store.StoreOptions;
@@ -124,6 +125,7 @@ public final class Restore {
       }
       Origin origin = manifest.origin(Times.of(Instant.now()));
       for (String node : nodes) {
+        FirstStart.expectIn(cluster.dataDir(node));
         // Nodes that are restored together have nothing to ask each other.
         (nodes.containsAll(cluster.names()) ? origin.asAgreed() : origin)
             .write(cluster.dataDir(node));

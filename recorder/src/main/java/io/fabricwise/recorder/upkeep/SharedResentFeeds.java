@@ -6,6 +6,7 @@ import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.recorder.store.CheckedFile;
+import io.fabricwise.recorder.store.FirstStart;
 import io.fabricwise.recorder.store.ResentFeeds;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,8 +24,10 @@ final class SharedResentFeeds implements ResentFeeds {
   private final Set<StreamId> known = ConcurrentHashMap.newKeySet();
   private final Nodes nodes;
   private final CheckedFile file;
+  private final FirstStart firstStart;
 
-  SharedResentFeeds(Nodes nodes, Path data) {
+  SharedResentFeeds(Nodes nodes, Path data, FirstStart firstStart) {
+    this.firstStart = firstStart;
     this.nodes = nodes;
     file = new CheckedFile(data.resolve("resent.json"), 1);
     try {
@@ -62,6 +65,11 @@ final class SharedResentFeeds implements ResentFeeds {
       exchange(Set.of());
     }
     return known.contains(stream);
+  }
+
+  @Override
+  public long firstStart() {
+    return firstStart.time();
   }
 
   Call.Resent hear(Call.Resent call) {

@@ -2,12 +2,14 @@ package io.fabricwise.recorder.node;
 
 import static io.fabricwise.model.Times.SECOND;
 import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.model.api.Status;
 import io.fabricwise.model.codec.CountsBlock;
 import io.fabricwise.model.packet.Counts;
 import io.fabricwise.recorder.store.Scrub;
@@ -53,7 +55,8 @@ class RepairTest {
           "tor-1",
           Tuple.of("route", Map.of("dst", random.nextInt()), Map.of("via", random.nextInt())));
     }
-    cluster.record(A, lines.take());
+    assertThat(SupervisedCluster.insist(cluster.ask(A), lines.take().getBytes(UTF_8)).refusal())
+        .isNull();
     Batch.Builder counts = Batches.batch("tor-1", 1).setKind(Kind.KIND_COUNTS).setBegan(T);
     Batch.Builder packets = Batches.batch("tor-1", 1).setKind(Kind.KIND_PACKETS).setBegan(T);
     for (long time = T; time < T + 200 * SECOND; time += SECOND) {
@@ -129,6 +132,26 @@ class RepairTest {
 
     cluster.start(C);
     awaitRefilled(A);
+  }
+
+  @Test
+  void noClusterIsFoundedBesideTheLastStoreUntilThatHasBeenMovedAway(@TempDir Path safe)
+      throws Exception {
+    Files.delete(largest(A, "state", ".sst"));
+    cluster.wipe(B);
+    cluster.wipe(C);
+    for (String node : List.of(A, B, C)) {
+      cluster.start(node);
+    }
+
+    eventually().during(Duration.ofSeconds(5)).until(() -> !saysThatItKnowsEveryDevice(B));
+    Files.move(aside(A), safe.resolve("kept"));
+
+    eventually().until(() -> saysThatItKnowsEveryDevice(B));
+  }
+
+  private boolean saysThatItKnowsEveryDevice(String node) {
+    return cluster.ask(node).status().thenApply(Status::complete).exceptionally(_ -> false).join();
   }
 
   private void awaitRefilled(String node) throws IOException {

@@ -21,9 +21,11 @@ import java.time.Instant;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A feed is sent again, in two requests, into a cluster whose backup has only the first. */
 @Timeout(600)
@@ -68,6 +70,8 @@ class ResentFeedTest {
     try (SupervisedCluster cluster = afterTheFirstRequest()) {
       long lost = cluster.store(NODE).origin().orElseThrow().takenAt();
       cluster.record(NODE, restated("repo", 1, lost));
+      byte[] behindARepeat = (progress("repo", lost) + progress("repo", lost + 2)).getBytes(UTF_8);
+      assertThat(SupervisedCluster.insist(cluster.ask(NODE), behindARepeat).refusal()).isNotNull();
       byte[] kept = progress("repo", lost + 2).getBytes(UTF_8);
 
       assertThat(SupervisedCluster.insist(cluster.ask(NODE), kept).refusal()).isNotNull();
@@ -84,6 +88,38 @@ class ResentFeedTest {
       assertThat(SupervisedCluster.insist(cluster.ask(NODE), kept.getBytes(UTF_8)).acknowledged())
           .isZero();
       cluster.record(NODE, rest);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "L1121", withExceptions = AssertionError.class)
+  void norOneThatComesBeforeItsIncarnationsFirstRecord() throws Exception {
+    try (SupervisedCluster cluster = afterTheFirstRequest()) {
+      long lost = cluster.store(NODE).origin().orElseThrow().takenAt();
+      UnaryOperator<String> restarted =
+          line -> line.replace("\"incarnation\":1", "\"incarnation\":2");
+      byte[] kept = restarted.apply(progress(lost + 2)).getBytes(UTF_8);
+      byte[] rest = restarted.apply(restated("app", 1, lost + 1)).getBytes(UTF_8);
+      var _ = SupervisedCluster.insist(cluster.ask(NODE), kept);
+
+      assertThat(SupervisedCluster.insist(cluster.ask(NODE), rest).refusal()).isNull();
+    }
+  }
+
+  /** L1059. */
+  @Test
+  void whatTheSourceRecordedUntilTheFirstStartMayBeHalfResentToo() throws Exception {
+    ClusterFolder target = restoredWith(note(1));
+    long meanwhile = Times.of(Instant.now());
+    new SupervisedCluster(target).close();
+    long afterwards = Times.of(Instant.now());
+    try (SupervisedCluster cluster = new SupervisedCluster(target)) {
+      cluster.record(NODE, restated("repo", 1, meanwhile) + progress("repo", meanwhile));
+      byte[] live = progress("repo", Times.of(Instant.now())).getBytes(UTF_8);
+
+      assertThat(SupervisedCluster.insist(cluster.ask(NODE), live).refusal()).isNotNull();
+      cluster.record(NODE, restated("repo", 2, afterwards));
+      assertThat(SupervisedCluster.insist(cluster.ask(NODE), live).refusal()).isNull();
     }
   }
 
@@ -112,6 +148,12 @@ class ResentFeedTest {
 
   private SupervisedCluster afterTheFirstRequest() throws Exception {
     String first = note(1);
+    SupervisedCluster restored = new SupervisedCluster(restoredWith(first));
+    restored.record(NODE, first);
+    return restored;
+  }
+
+  private ClusterFolder restoredWith(String first) throws Exception {
     Path backup = folder.resolve("backup");
     try (var source = new SupervisedCluster(LocalCluster.create(folder.resolve("source"), 1))) {
       source.record(NODE, first);
@@ -119,9 +161,7 @@ class ResentFeedTest {
     }
     ClusterFolder target = LocalCluster.create(folder.resolve("target"), 1);
     new Restore(backup, (_, _) -> {}).into(target, target.names());
-    SupervisedCluster restored = new SupervisedCluster(target);
-    restored.record(NODE, first);
-    return restored;
+    return target;
   }
 
   private String note(int number) {

@@ -77,20 +77,21 @@ final class RestoreGuard {
 
   /** A progress line after a record names that record's seq, which the voters check. */
   Verdict check(StreamId stream, long time, long line) {
-    if (origin == null || anchored.contains(stream) || resentAt.containsKey(stream)) {
+    if (origin == null || anchored.contains(stream)) {
       return Verdict.PASSES;
     }
     // A feed without records can go back only to its first line.
-    if (origin.lengthOf(stream) <= 0
-        && lifeOf(stream, atHand(stream)).filter(life -> time <= life.began()).isPresent()) {
-      anchored.add(stream);
+    Coverage.Life held =
+        origin.lengthOf(stream) > 0 ? null : lifeOf(stream, atHand(stream)).orElse(null);
+    if (held != null && time <= held.began()) {
+      anchorIfEmpty(stream, time);
       if (origin.lengthOf(stream) == 0) {
         resentAt.put(stream, line);
       }
       return Verdict.PASSES;
     }
     // A resend may be only half done, and this line come from a writer that has carried on.
-    if (time >= origin.restoredAt()) {
+    if (time >= handover(origin)) {
       return unlessPastTheRestore(origin, stream);
     }
     Verdict place = unlessItsPlaceIsKnown(origin, stream, time);
@@ -98,11 +99,23 @@ final class RestoreGuard {
       return place;
     }
     if (origin.lengthOf(stream) < 0 && followsAResend(origin, stream)) {
+      if (held == null) {
+        anchorIfEmpty(stream, time);
+      }
       resentAt.put(stream, line);
       return Verdict.PASSES;
     }
     return unlessResumed(
         origin, stream, life -> time <= life.completeThrough() || origin.hasResumed(stream, life));
+  }
+
+  /** A stream's first line shows where the next belong only while no record has followed it. */
+  private void anchorIfEmpty(StreamId stream, long time) {
+    if (lifeOf(stream, history.extent(stream.device()).coverage())
+        .filter(life -> life.lastSeq() > 0 || time > life.began())
+        .isEmpty()) {
+      anchored.add(stream);
+    }
   }
 
   /**
@@ -143,6 +156,11 @@ final class RestoreGuard {
     return byThePeers(stream, isSafe);
   }
 
+  /** When writers can first have come here from the source. */
+  private long handover(Origin origin) {
+    return Math.max(origin.restoredAt(), resent.firstStart());
+  }
+
   private Verdict unlessPastTheRestore(Origin origin, StreamId stream) {
     if (pastTheRestore(origin, stream, atHand(stream)) == Verdict.PASSES) {
       return Verdict.PASSES;
@@ -154,7 +172,7 @@ final class RestoreGuard {
 
   private Verdict pastTheRestore(Origin origin, StreamId stream, Coverage coverage) {
     Coverage.Life life = lifeOf(stream, coverage).orElse(null);
-    if (life != null && Math.max(life.began(), life.completeThrough()) >= origin.restoredAt()) {
+    if (life != null && Math.max(life.began(), life.completeThrough()) >= handover(origin)) {
       return Verdict.PASSES;
     }
     if (life == null || life.lastSeq() == 0 || origin.lengthOf(stream) >= 0) {
@@ -164,7 +182,7 @@ final class RestoreGuard {
     RecordId last = new RecordId(stream.device(), stream.incarnation(), life.lastSeq());
     return switch (history.rangeAsStored(last, 1).getFirst()) {
       case Lookup.Found<StateRecord>(StateRecord record) ->
-          record.time() >= origin.restoredAt() ? Verdict.PASSES : Verdict.REFUSED;
+          record.time() >= handover(origin) ? Verdict.PASSES : Verdict.REFUSED;
       case Lookup.Missing<StateRecord>(Reason reason) ->
           reason == Reason.EXPIRED ? Verdict.REFUSED : Verdict.PUT_OFF;
     };

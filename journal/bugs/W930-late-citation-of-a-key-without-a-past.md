@@ -6,7 +6,7 @@
 
 **Cause.** Nothing tells a key's first version from the first that a sweep has left. A stub names only the kept version that it replaced.
 
-**Fix.** None. An earlier kept version, an earlier citation, or later effects that use up the edits are taken as signs, and give `expired`. Doubting every first version below the floor would make most old answers incomplete. Keeping each key's first version in every incarnation would stop incarnations from being freed. A stub, and an export's line, could name the kept version that *follows* it; that was not built.
+**At first** it was left open. An earlier kept version, an earlier citation, or later effects that use up the edits are taken as signs, and give `expired`. Doubting every first version below the floor would make most old answers incomplete. Keeping each key's first version in every incarnation would stop incarnations from being freed. A stub, and an export's line, could name the kept version that *follows* it; that was not built.
 
 **Tests.** `SweptAnswersTest.aLateCitationIsInDoubtIfTheKeyLostAllItsEarlierEdits`, expected to fail. The random test passes over exactly this case.
 

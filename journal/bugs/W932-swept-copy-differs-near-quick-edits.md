@@ -6,7 +6,7 @@
 
 **Cause.** Six seeds were read. In 100044 the cited device restarted within 3 s, and nothing shows that the new incarnation's first versions were swept, as in [W930](W930-late-citation-of-a-key-without-a-past.md). That answer is wrong. In the other five the swept copy names the edit that the generator had followed. Three have a key that is held in two spellings and removed in one. In the other two, order seems to count otherwise, for want of the entry's earlier version or because of a gap.
 
-**Fix.** None yet.
+**At first** it was left open.
 
 **Tests.** `SweptAnswersTest.alsoNearARestartOrAKeyThatIsHeldInTwoSpellings`, expected to fail.
 

@@ -14,6 +14,9 @@ Found by `RandomGapsTest`, which a model wrote. Of the seeds from 2000 to 2999, 
 | 3067, 4355 | An `observed` share was the tables' | It is `predicted` if the counts that would have given it are withheld |
 | 2198, 3438, 3993, 4632 | The answer was incomplete, but named another device | A lack that follows from a wrong or unknown date now comes with that date's gap |
 
-**Result.** The seeds from 10000 to 10999, which no fix had seen, all pass. Before the fixes 13 of 3,000 differed, from eight causes, so rarer ones are likely to be left.
+**Result.** The seeds from 10000 to 10999, which no fix had seen, all pass. Before the fixes 13 of 3,000 differed.
+
+**What is left.** That was partly luck: of the seeds from 20000, these differ: 20034, 20113, 20582, 20776, 20942. They were not traced, for want of time. Three are expected failures:
+a silent loss has another share (20034), a later deny is the trigger (20113), and a silent loss is split in two (20582).
 
 **Cost.** Most of those answers are now incomplete.

@@ -34,9 +34,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * With a span of one device's changes, counts or packets shed or late, each command answers as
@@ -91,6 +93,24 @@ class RandomGapsTest {
 
     assertThat(ask(Withheld.gap(whole, "bystander", stream, 1, END))).as(story).isEqualTo(before);
     assertThat(faults).as(story).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "W944", withExceptions = AssertionError.class)
+  void aGapInTheCountsDoesNotChangeASilentLossesShare() {
+    whatIsWithheldChangesNoCompleteAnswer(20034);
+  }
+
+  @Test
+  @ExpectedToFail(value = "W944", withExceptions = AssertionError.class)
+  void aGapOnOnePathDoesNotMakeALaterDenyTheTrigger() {
+    whatIsWithheldChangesNoCompleteAnswer(20113);
+  }
+
+  @Test
+  @ExpectedToFail(value = "W944", withExceptions = AssertionError.class)
+  void aGapOfTheLosingSwitchDoesNotSplitASilentLoss() {
+    whatIsWithheldChangesNoCompleteAnswer(20582);
   }
 
   private static Optional<String> fault(Said before, Said after, String device) {

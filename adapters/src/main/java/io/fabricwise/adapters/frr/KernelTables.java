@@ -88,7 +88,7 @@ final class KernelTables {
   }
 
   /** Some may have been on their way. */
-  private synchronized void ended(String router) {
+  synchronized void ended(String router) {
     waiting(router).nextNumber++;
   }
 
@@ -104,10 +104,14 @@ final class KernelTables {
     return now - listed.time() > LONGEST_WAIT_MICROS;
   }
 
-  /** Null if none has come lately. */
+  /** Null if none has come lately, or its connection has ended. */
   synchronized @Nullable Listed latest(String router, long now) {
     Listed listed = waiting(router).listings.peekLast();
-    return listed == null || isStale(listed, now) ? null : listed;
+    return listed == null
+            || isStale(listed, now)
+            || listed.number() + 1 != waiting(router).nextNumber
+        ? null
+        : listed;
   }
 
   /**

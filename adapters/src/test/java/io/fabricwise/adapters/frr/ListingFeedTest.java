@@ -115,6 +115,17 @@ class ListingFeedTest {
   }
 
   @Test
+  void soIsTheEndOfItsConnectionWhoseLastListingRestatesNothing() throws IOException {
+    arrive(0, madeAt("700.00"));
+    Listed last = latest();
+
+    tables.ended("leaf");
+
+    assertThatThrownBy(() -> tables.after("leaf", last, now)).hasMessageContaining("gap");
+    assertThat(tables.latest("leaf", now)).isNull();
+  }
+
+  @Test
   void ofABacklogAtTheStartOnlyTheLastCounts() throws IOException {
     arrive(9, madeAt("700.00"), madeAt("701.00"), madeAt("702.00"));
 

@@ -27,4 +27,4 @@ For the rest, take a device whose record 1 is saved, and a writer P that only ev
 
 The nodes and P cannot tell these apart, and no node is absent, so no wait ends the doubt. With new machines for the snapshots, the twin is a new cluster.
 The only safe rule refuses P's line for good after any power cut, and in every new cluster. That costs no time but withdraws the documented line, whose meaning is "whatever is already recorded".
-A writer that sends its last record before the line is safe in both, as every agent is.
+A sole writer that sends its last record before the line is safe in both, as every agent is. With two writers, that still passes over the other's later records.

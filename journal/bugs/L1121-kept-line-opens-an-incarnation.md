@@ -6,7 +6,11 @@
 
 **Cause.** Any line for a stream that was not there yet passed for its first.
 
-**Not fixed.** Such a line should need a neighbour in its request too: an earlier one of its device, its own first record, or the backup's end of some feed.
-That was written, and taken out again: `record` must first learn to repeat the incarnation before, or a feed that is cut just there would be refused. `BackupTest` also demands that the line pass alone.
+**Fix.** Such a line needs a neighbour in its request too: an earlier one of its device, its own first record, or the backup's end of some feed. `record` repeats the last record of the incarnation before on a refusal.
+The node's half alone was taken out once, since `record` would have failed on a feed that it cut just there.
+A first draft remembered each device's last line too, which doubled the memory. It is now looked up at the refusal.
 
-**Test.** `ResentFeedTest.norOneThatComesBeforeItsIncarnationsFirstRecord`, expected to fail.
+**Test.** `ResentFeedTest.norOneThatComesBeforeItsIncarnationsFirstRecord` and `FeedTest.oneThatOpensAnIncarnationFollowsTheIncarnationBefore`.
+`BackupTest` demanded that it pass alone, and now demands that it is refused alone and taken behind the record.
+
+**Cost.** As for L937.

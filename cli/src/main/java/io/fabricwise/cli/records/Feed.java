@@ -9,6 +9,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -70,15 +71,22 @@ final class Feed {
       Recorded.Refusal refusal = outcome.refusal();
       int saved = refusal == null ? lines.size() : (int) refusal.line() - 1;
       lines.subList(Math.clamp(tried, 0, saved), saved).forEach(this::remember);
-      if (refusal == null || saved <= tried || follows(lines.get(saved)) == null) {
+      if (refusal == null || saved <= tried) {
+        return outcome;
+      }
+      Line first = follows(lines.get(saved));
+      if (first == null && refusal.bad()) {
+        first = endOfTheIncarnationBefore(lines.get(saved));
+      }
+      if (first == null) {
         return outcome;
       }
       tried = saved;
-      outcome = sendWithRepeats(lines, saved);
+      outcome = sendWithRepeats(lines, saved, first);
     }
   }
 
-  private Recorded sendWithRepeats(List<Line> lines, int from)
+  private Recorded sendWithRepeats(List<Line> lines, int from, Line first)
       throws IOException, InterruptedException {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     // For each line of the body, the index of the line that it is or that it goes before.
@@ -87,8 +95,10 @@ final class Feed {
     int repeatedBytes = 0;
     for (int i = from; i < lines.size(); i++) {
       Line line = lines.get(i);
-      Line last = seen.add(line.incarnation()) ? follows(line) : null;
-      if (last != null && repeatedBytes < REPEATED_BYTES_PER_REQUEST) {
+      Line last = i == from ? first : follows(line);
+      if (seen.add(line.incarnation())
+          && last != null
+          && repeatedBytes < REPEATED_BYTES_PER_REQUEST) {
         repeatedBytes += last.bytes().length;
         append(body, last);
         origins.add(i);
@@ -114,6 +124,19 @@ final class Feed {
     return line.incarnation() == null || line.seq() != 0
         ? null
         : lastRecords.get(line.incarnation());
+  }
+
+  /** Where a progress line that opens an incarnation belongs, if that is known. */
+  private @Nullable Line endOfTheIncarnationBefore(Line line) {
+    Incarnation own = line.incarnation();
+    if (own == null || line.seq() != 0) {
+      return null;
+    }
+    return lastRecords.keySet().stream()
+        .filter(other -> other.device().equals(own.device()) && other.number() < own.number())
+        .max(Comparator.comparingLong(Incarnation::number))
+        .map(lastRecords::get)
+        .orElse(null);
   }
 
   /** The highest seq counts, since an input may repeat older lines. */

@@ -75,6 +75,15 @@ class FeedTest {
     assertThat(send(progress("a"))).isEqualTo(new Recorded(1, null));
   }
 
+  /** L1121. */
+  @Test
+  void oneThatOpensAnIncarnationFollowsTheIncarnationBefore() throws Exception {
+    send(record("a", 1), record("b", 1));
+
+    assertThat(send(progress("a").replace(":1,", ":2,"), progress("b").replace(":1,", ":3,")))
+        .isEqualTo(new Recorded(2, null));
+  }
+
   @Test
   void anOlderRecordIsNotTakenForTheLast() throws Exception {
     send(record("a", 1), record("a", 2), record("a", 3), record("b", 1));

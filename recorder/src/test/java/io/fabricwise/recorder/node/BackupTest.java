@@ -314,13 +314,16 @@ class BackupTest {
       Instant lost =
           new Restore(shared.resolve("all"), (_, _) -> {}).summary().takenAt().plusMillis(1);
       cluster.record(A, ofTwoApps.getFirst() + "\n" + line.formatted("new", lost, progress));
-      cluster.record(
-          A,
+      String last =
           feed.lines()
               .filter(each -> each.contains("\"device\":\"app-4\""))
               .findFirst()
-              .orElseThrow());
-      cluster.record(A, line.formatted("app-4", lost, progress).replace(":1,", ":2,"));
+              .orElseThrow();
+      cluster.record(A, last);
+      String opening = line.formatted("app-4", lost, progress).replace(":1,", ":2,");
+      assertThat(SupervisedCluster.insist(cluster.ask(A), opening.getBytes(UTF_8)).refusal())
+          .isNotNull();
+      cluster.record(A, last + "\n" + opening);
       cluster.stop(A);
 
       for (var before : Map.of("app-1", ofTwoApps.getFirst(), "idle", idle).entrySet()) {

@@ -25,7 +25,6 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A feed is sent again, in two requests, into a cluster whose backup has only the first. */
 @Timeout(600)
@@ -91,8 +90,8 @@ class ResentFeedTest {
     }
   }
 
+  /** L1121. */
   @Test
-  @ExpectedToFail(value = "L1121", withExceptions = AssertionError.class)
   void norOneThatComesBeforeItsIncarnationsFirstRecord() throws Exception {
     try (SupervisedCluster cluster = afterTheFirstRequest()) {
       long lost = cluster.store(NODE).origin().orElseThrow().takenAt();

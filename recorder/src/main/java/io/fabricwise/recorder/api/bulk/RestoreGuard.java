@@ -42,6 +42,8 @@ final class RestoreGuard {
   /** The streams of which this request has a record, or else the first line. */
   private final Set<StreamId> anchored = new HashSet<>();
 
+  private final Set<String> anchoredDevices = new HashSet<>();
+
   /** The line at which each stream of this request repeats the backup's end. */
   private final Map<StreamId, Long> resentAt = new HashMap<>();
 
@@ -66,7 +68,7 @@ final class RestoreGuard {
       return Verdict.PASSES;
     }
     StreamId stream = record.id().stream();
-    anchored.add(stream);
+    anchor(stream);
     if (record.id().seq() == origin.lengthOf(stream)) {
       resentAt.putIfAbsent(stream, line);
     }
@@ -114,8 +116,13 @@ final class RestoreGuard {
     if (lifeOf(stream, history.extent(stream.device()).coverage())
         .filter(life -> life.lastSeq() > 0 || time > life.began())
         .isEmpty()) {
-      anchored.add(stream);
+      anchor(stream);
     }
+  }
+
+  private void anchor(StreamId stream) {
+    anchored.add(stream);
+    anchoredDevices.add(stream.device());
   }
 
   /**
@@ -132,7 +139,11 @@ final class RestoreGuard {
       return Verdict.PASSES;
     }
     ClusterHistory.Extent extent = history.extent(stream.device());
-    if (lifeOf(stream, extent.coverage()).map(isKnown::test).orElse(extent.certain())) {
+    boolean mayOpen =
+        !resentAt.isEmpty()
+            || anchoredDevices.contains(stream.device())
+            || firstSeqs.getOrDefault(stream, 0L) == 1;
+    if (lifeOf(stream, extent.coverage()).map(isKnown::test).orElse(extent.certain() && mayOpen)) {
       return Verdict.PASSES;
     }
     return extent.certain() ? Verdict.REFUSED : Verdict.PUT_OFF;

@@ -28,12 +28,18 @@ class PaceTest {
     assertThat(megabytesFromFourPeers(Lane.STATE, 40, SECOND / 4)).isBetween(41L, 50L);
     assertThat(megabytesFromFourPeers(Lane.STATE, 5, SECOND / 4)).isBetween(6L, 7L);
     assertThat(megabytesFromFourPeers(Lane.PACKETS, 40, SECOND / 4)).isZero();
+    assertThat(bytesFromOnePeer(Lane.PACKETS, 40, SECOND / 4)).isGreaterThanOrEqualTo(64 << 10);
+    assertThat(bytesFromOnePeer(Lane.PACKETS, 40, 10 * SECOND)).isEqualTo(64 << 10);
   }
 
   private static long megabytesFromFourPeers(Lane lane, int megabytesWritten, long delay) {
+    return 4 * bytesFromOnePeer(lane, megabytesWritten, delay) / 1_000_000;
+  }
+
+  private static long bytesFromOnePeer(Lane lane, int megabytesWritten, long delay) {
     Pace pace = new Pace(lane, 0);
     pace.onProposed(Collections.nCopies(megabytesWritten, MEGABYTE));
     pace.tick(SECOND, false, delay);
-    return 4 * pace.bytesASecond() / 1_000_000;
+    return pace.bytesASecond();
   }
 }

@@ -24,6 +24,8 @@ Undoing a deploy is what `git revert` would do, rule by rule. Its edits fall int
 - They stay if undoing only the later edits ends the loss too. So a deploy gets no credit for another's bug.
 - They stay if the rest of the deploy's undo ends the loss only then. So it gets no blame for undoing another's mend.
 
+A step in no conflict may stay too, if the pair needs it. That takes evidence that the whole undo trades one loss for another: some input decides the loss on one side only (W1141).
+
 The texts may still hide a link. If the whole versions before and after the deploy give the packets the same entries, and the one before does not deliver them, the answer is incomplete (`WholeVersions`).
 
 ## What each part gained

@@ -136,6 +136,47 @@ class LaterVersionsTest extends CauseCase {
     assertConfirmed(why(), JOINT, bug, block);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDeployThatMendsOneBugAndBringsAnotherIsNamed(boolean lossHadABreak) {
+    String stale = "stale: " + DENY + "block(@\"config\", N), N == \"off\".\n";
+    String sound = DIRECT.replace("N != ", "N != \"off\", N != ");
+    RuleApp app = new RuleApp(fabric, DECLARED + sound);
+    app.put(1, line("block", "off"));
+    RecordId early = lossHadABreak ? null : app.put(5, line("block", "audit"));
+    app.deploy(10, "1.1", DECLARED + stale + sound);
+    RecordId bug = app.deploy(20, "1.2", DECLARED + buggy(DIRECT));
+    RecordId[] causes =
+        early == null
+            ? new RecordId[] {bug, app.put(30, line("block", "audit"))}
+            : new RecordId[] {early, bug};
+
+    assertConfirmed(why(), JOINT, causes);
+  }
+
+  @Test
+  void aBugIsNamedThoughThePairNeedsWhatItsOwnDeployAdded() {
+    RuleApp app = new RuleApp(fabric, DECLARED + GUARD + DIRECT);
+    RecordId bug = app.deploy(10, "1.1", DECLARED + GUARD + permit(400) + buggy(DIRECT));
+    app.put(20, line("site", "s"));
+    RecordId block = app.put(30, line("block", "audit"));
+
+    assertConfirmed(why(), JOINT, bug, block);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tor-0", "tor-2"})
+  void aDeployThatMovesWorkBetweenTwoOfItsRulesIsNoCause(String device) {
+    String other = DIRECT.replace("place:", "other:").replace("500", "600").replace("tor-2", device);
+    String enforced = "!= \"audit\"";
+    String idle = "== \"none\"";
+    RuleApp app = new RuleApp(fabric, DECLARED + DIRECT + other.replace(enforced, idle));
+    app.deploy(10, "1.1", DECLARED + DIRECT.replace(enforced, idle) + other);
+    RecordId block = app.put(30, line("block", "b"));
+
+    assertComplete(why(), SINGLE, block);
+  }
+
   @Test
   void aSecondBugThatRemovesARuleIsNamed() {
     RuleApp app = new RuleApp(fabric, DECLARED + GUARD + permit(400) + DIRECT);

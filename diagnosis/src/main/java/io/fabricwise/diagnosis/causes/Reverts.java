@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -54,10 +55,33 @@ final class Reverts {
   }
 
   /**
-   * For undos that do not. Steps stay if the pair needs what rests on them, and undoing the others
-   * of their deploy ends the loss.
+   * For undos that do not. Steps stay if the pair needs them or what rests on them, and undoing the
+   * others of their deploy ends the loss.
+   *
+   * @param tradesLosses whether the whole undo of a deploy loses the packets for another reason. If
+   *     not, the deploy may only have moved work between its rules, and half of that is no cure.
    */
-  List<Trial.Undo> keepingNeededSteps() {
+  List<Trial.Undo> keepingNeededSteps(Predicate<Trial.Undo> tradesLosses) {
+    return firstCure(keepingWhatOthersRestOn())
+        .or(
+            () ->
+                undos.stream()
+                    .filter(undo -> undo.steps().size() > 1)
+                    .flatMap(
+                        undo -> firstCure(partsOf(undo)).filter(_ -> tradesLosses.test(undo)).stream())
+                    .findFirst())
+        .orElse(undos);
+  }
+
+  /** One step is at fault, or one is needed. */
+  private static Stream<Set<Step>> partsOf(Trial.Undo undo) {
+    Set<Step> all = new LinkedHashSet<>(undo.steps());
+    return Stream.concat(
+        all.stream().map(step -> Sets.difference(all, Set.of(step))),
+        all.stream().map(step -> Set.of(step)));
+  }
+
+  private Stream<Set<Step>> keepingWhatOthersRestOn() {
     Set<Step> open = new LinkedHashSet<>();
     undos.stream()
         .filter(undo -> undo.steps().size() > 1)
@@ -69,13 +93,16 @@ final class Reverts {
         .boxed()
         .flatMap(size -> Sets.combinations(open, size).stream())
         .limit(MAX_CHOICES + (long) open.size())
-        .filter(kept -> undos.stream().noneMatch(undo -> undoesNothing(undo, kept)))
+        .filter(kept -> undos.stream().noneMatch(undo -> undoesNothing(undo, kept)));
+  }
+
+  private Optional<List<Trial.Undo>> firstCure(Stream<Set<Step>> stepsToKeep) {
+    return stepsToKeep
         .map(this::keeping)
         .filter(choice -> delivers.test(Trial.changes(choice)))
         .map(choice -> new Reverts(rulebook, choice, delivers).keepingSoundSteps())
         .filter(choice -> delivers.test(Trial.changes(choice)))
-        .findFirst()
-        .orElse(undos);
+        .findFirst();
   }
 
   private static boolean undoesNothing(Trial.Undo undo, Set<Step> kept) {

@@ -167,7 +167,8 @@ class LaterVersionsTest extends CauseCase {
   @ParameterizedTest
   @ValueSource(strings = {"tor-0", "tor-2"})
   void aDeployThatMovesWorkBetweenTwoOfItsRulesIsNoCause(String device) {
-    String other = DIRECT.replace("place:", "other:").replace("500", "600").replace("tor-2", device);
+    String other =
+        DIRECT.replace("place:", "other:").replace("500", "600").replace("tor-2", device);
     String enforced = "!= \"audit\"";
     String idle = "== \"none\"";
     RuleApp app = new RuleApp(fabric, DECLARED + DIRECT + other.replace(enforced, idle));

@@ -68,7 +68,8 @@ final class Reverts {
                 undos.stream()
                     .filter(undo -> undo.steps().size() > 1)
                     .flatMap(
-                        undo -> firstCure(partsOf(undo)).filter(_ -> tradesLosses.test(undo)).stream())
+                        undo ->
+                            firstCure(partsOf(undo)).filter(_ -> tradesLosses.test(undo)).stream())
                     .findFirst())
         .orElse(undos);
   }

@@ -111,9 +111,9 @@ record Manifest(
   Origin origin(long now) {
     Map<String, Map<Long, Long>> lengths = new TreeMap<>();
     Map<String, Map<Long, Long>> marks = new TreeMap<>();
-    // An agent counts up from the highest number that its device has had, at less than one a
-    // second.
-    long leastIncarnation = now / Times.SECOND;
+    // An agent counts up from its device's highest number, which after a boot may be the time in
+    // any unit down to microseconds.
+    long leastIncarnation = now;
     for (Device device : devices) {
       for (Head head : device.streams()) {
         if (head.kind() == StreamKind.STATE) {

@@ -37,7 +37,9 @@ record UnusedIds(Replica replica, long startedBefore, long now) {
   Optional<Refusal> refusal(Propose proposal, int index) {
     Batch batch = proposal.getBatches(index);
     StreamLog log = replica.find(batch);
-    StreamEnd end = new StreamEnd(WireForms.lastSeq(batch), batch.getCompleteThrough());
+    // A claim carries no mark, but is kept as one.
+    long through = Acceptor.isClaim(batch) ? batch.getBegan() - 1 : batch.getCompleteThrough();
+    StreamEnd end = new StreamEnd(WireForms.lastSeq(batch), through);
     if (batch.getClaimed() || isNew(batch, log)) {
       return Optional.empty();
     } else if (batch.getTrialMark() != 0) {

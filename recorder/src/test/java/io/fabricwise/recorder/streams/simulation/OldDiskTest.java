@@ -188,6 +188,27 @@ class OldDiskTest extends Story {
     assertThat(List.of(a, b, c)).allMatch(each -> shown(each).equals(List.of(entry(1))));
   }
 
+  /** As the agents of 0.1.0 send. */
+  @Test
+  void aClaimWithoutATokenWaitsForThePeerThatMayHoldItsNumber() {
+    time.runFor(SECOND);
+    c.cutPower();
+    DiskImage snapshot = a.disk.copy();
+    save(a, entries(1, 1));
+    b.kill();
+    a.restore(snapshot);
+    List.of(a, c).forEach(Machine::start);
+    time.runFor(5 * SECOND);
+    var claim = batch(DEVICE, 1).setBegan(T + 5 * SECOND);
+
+    assertThat(isBusy(insist(c, claim))).isTrue();
+
+    b.start();
+    settle();
+    assertThat(shown(a)).containsExactly(entry(1));
+    save(c, claim.setIncarnation(2));
+  }
+
   @Test
   void anAgentWhoseLastRecordIsAwayKeepsItsIncarnation() {
     Device device = open(agent());

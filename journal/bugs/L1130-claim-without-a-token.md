@@ -10,4 +10,4 @@
 
 **Test.** `OldDiskTest.aClaimWithoutAToken*`.
 
-**Cost.** An agent of 0.1.0 that starts after a boot with a peer away waits for that peer, as JSON writers do.
+**Cost.** An agent of 0.1.0 that starts after a boot with a peer away waits for that peer, as JSON writers do. Its `open` throws when its wait runs out, as with two nodes down.

@@ -2,12 +2,14 @@ package io.fabricwise.adapters.config;
 
 import static java.util.regex.Pattern.CASE_INSENSITIVE;
 
+import com.google.common.base.Strings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -90,6 +92,18 @@ public final class Secrets {
 
   private static final Pattern COMMENT = Pattern.compile("\\s(#|//|/\\*).*");
 
+  private static final Pattern LONE_VALUE = Pattern.compile("\\s*+[^\\s\\[]\\S*+\\s*+");
+
+  /** How readily a word is taken for a keyword. */
+  private enum Reading {
+    /** Not where a command may have a name. */
+    COMMANDS,
+    /** Unless it is plainly in a name's place. */
+    WORDS,
+    /** Also if only a part of it is one. */
+    PARTS
+  }
+
   private Secrets() {}
 
   /** The same number of lines, with the same indents. */
@@ -102,6 +116,18 @@ public final class Secrets {
    *     may be a secret's label
    */
   static List<String> mask(String file, List<String> lines, boolean lastGuard) {
+    if (!lastGuard) {
+      return mask(file, lines, Reading.COMMANDS);
+    }
+    // Neither covers the other: what PARTS masks early may hide the keyword that opens a value.
+    List<String> byWords = mask(file, lines, Reading.WORDS);
+    List<String> byParts = mask(file, lines, Reading.PARTS);
+    return IntStream.range(0, lines.size())
+        .mapToObj(i -> showingLess(lines.get(i), byWords.get(i), byParts.get(i)))
+        .toList();
+  }
+
+  private static List<String> mask(String file, List<String> lines, Reading reading) {
     boolean allSecret = SECRET_FILE.matcher(file).find();
     List<String> masked = new ArrayList<>();
     boolean inKey = false;
@@ -131,19 +157,26 @@ public final class Secrets {
         masked.add(line.substring(0, indent) + MASK);
         inKey &= !END_KEY.matcher(line).find();
       } else {
-        int start = secretStart(line, lastGuard);
+        int start = secretStart(line, reading);
         String rest = line.substring(start);
         boolean opens = OPENS_BLOCK.matcher(rest).matches();
         if (!Outline.isComment(line.substring(indent))) {
           // Whatever is assigned may go on below: YAML has anchors, tags and folded text.
           boolean goesOn =
               LongValue.ASSIGNS.matcher(rest).lookingAt()
-                  || (lastGuard && start < line.length() && LongValue.depth(line) > 0)
+                  || (reading == Reading.PARTS
+                      && start < line.length()
+                      && LongValue.depth(line) > 0)
                   || (WORD.matcher(line.strip()).matches() && namesASecret(line))
                   || OPENS_BLOCK.matcher(COMMENT.matcher(rest).replaceFirst("")).matches();
           int column = line.startsWith("- ", indent) ? indent + 2 : indent;
           blockIndent = goesOn ? column : Integer.MAX_VALUE;
           valueEnd = Math.max(valueEnd, LongValue.end(lines, masked.size(), start));
+        } else if (reading == Reading.PARTS && opens) {
+          int next = masked.size() + 1;
+          if (next < lines.size() && LONE_VALUE.matcher(lines.get(next)).matches()) {
+            valueEnd = next;
+          }
         }
         masked.add(
             opens || line.substring(start).isBlank()
@@ -152,6 +185,12 @@ public final class Secrets {
       }
     }
     return masked;
+  }
+
+  private static String showingLess(String line, String one, String other) {
+    return Strings.commonPrefix(line, one).length() < Strings.commonPrefix(line, other).length()
+        ? one
+        : other;
   }
 
   /** As if the line were a file by itself. */
@@ -166,7 +205,7 @@ public final class Secrets {
   }
 
   /** The line's length if it has no secret. */
-  private static int secretStart(String line, boolean lastGuard) {
+  private static int secretStart(String line, Reading reading) {
     Matcher unnamed = UNNAMED.matcher(line);
     int limit = unnamed.find() ? unnamed.end() : line.length();
     Matcher random = RANDOM.matcher(line).region(0, limit);
@@ -175,14 +214,17 @@ public final class Secrets {
     String previous = "";
     int previousEnd = 0;
     boolean nameFollows = false;
-    boolean mayHoldNames = !lastGuard;
+    boolean mayHoldNames = reading != Reading.PARTS;
     boolean inCommand = true;
     int index = 0;
     for (Matcher words = WORD.matcher(line).region(0, limit); words.find(); index++) {
       String word = words.group().toLowerCase(Locale.ROOT);
-      boolean isName = nameFollows && line.substring(previousEnd, words.start()).isBlank();
+      String gap = line.substring(previousEnd, words.start());
+      boolean isName =
+          nameFollows && gap.isBlank() && (reading == Reading.COMMANDS || gap.length() == 1);
       boolean isPolicy =
           word.contains("community")
+              && (index == 1 || !word.equals("community"))
               && BGP_COMMUNITY.matcher(previous + " " + line.substring(words.start())).lookingAt();
       // Elsewhere in a command, a keyword inside a word is part of a name that someone chose.
       boolean isLabel =
@@ -197,7 +239,8 @@ public final class Secrets {
       }
       nameFollows =
           BEFORE_A_NAME.contains(word)
-              || (word.equals("neighbor") && index == (previous.equals("no") ? 1 : 0));
+              || (word.equals("neighbor")
+                  && index == (reading == Reading.COMMANDS && previous.equals("no") ? 1 : 0));
       mayHoldNames |= isPolicy || (inCommand && Vocabulary.takesAName(word));
       inCommand &= Vocabulary.isCommand(word);
       previous = word;

@@ -214,6 +214,29 @@ class MaskingTest {
         .contains("lisbon");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "app.auth-server.password: >\n  hunter2",
+        "services.auth-proxy.password =\n  \"hunter2\";",
+        "server.ssl.key-store.password=\\\nhunter2",
+        "ldap.auth-servers.passwords:\n- hunter2",
+        "{\n \"app.auth-server.password\":\n   \"hunter2\"\n}",
+        "Prod auth-server password:\n  hunter2",
+        "module \"auth-server\" {\n  source = \"a\"\n  password = <<EOF\nhunter2\nEOF\n}",
+        "hostname  password hunter2",
+        "no neighbor password hunter2",
+        "snmp-server match community hunter2",
+        "# old password:\rhunter2"
+      })
+  void whatStandsBeforeAKeywordDoesNotUnmaskItsValue(String text) {
+    List<String> lines = Outline.lines(text + "\n\nlisbon\n");
+
+    assertThat(Masking.DEFAULT.exceptIn(List.of("*")).read("app", lines, Dialect.LINES).toString())
+        .doesNotContain("hunter2")
+        .contains("lisbon");
+  }
+
   @Test
   @ExpectedToFail(value = "K20", withExceptions = AssertionError.class)
   void aSecretInTheVeryPlaceOfANameIsMasked() {

@@ -15,3 +15,5 @@ A test in `HiddenReasonsTest` had pinned the same mistake: a faulty line and an 
 **Cost.** One look at the path's entries for each idle edit, up to 100 a line.
 
 **Not taken.** Keeping every edit of which one field stands brings W640 back: its overwritten deny had also widened the prefix.
+
+`FilterCausesTest` had pinned it too, for a deny that an edit only widens to other routes. Undoing the line, and keeping it so, ends that loss alone, so the test now expects exactly that line.

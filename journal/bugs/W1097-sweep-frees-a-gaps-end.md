@@ -10,3 +10,5 @@ Without the closing one, the gap reached into the present. A node that was short
 **Tests.** `SpentStreamsTest`.
 
 **Cost.** At most one more stream for each such gap.
+
+Three cases of `LoneNodeTest` had waited for the closing incarnation to be freed, and so had pinned the bug. They now demand that it stays, and that a second, needless one goes.

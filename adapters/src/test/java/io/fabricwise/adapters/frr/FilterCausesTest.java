@@ -52,10 +52,10 @@ class FilterCausesTest {
   }
 
   @Test
-  void soIsAnEditThatWidensIt() throws IOException {
+  void anEditThatOnlyWidensItToOtherRoutesIsNot() throws IOException {
     deny();
     fabric.edit("leaf-0", text -> text.replace(DENY, DENY + " le 32"));
-    assertCauses(fabric.why(), DENY, DENY + " le 32");
+    assertCauses(fabric.why(), DENY);
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Incarnations;
+import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Result;
 import io.fabricwise.recorder.query.ClusterHistory;
 import java.util.Collection;
@@ -42,9 +43,12 @@ final class FreedIncarnations {
     if (unknown.isEmpty()) {
       return;
     }
+    // A plain select could be answered from the cache, which may still list what was just freed.
     List<Result<StateRecord>> found =
         history.read(
-            unknown.stream().map(each -> ClusterHistory.coverageOf(each.device(), 0)).toList());
+            unknown.stream()
+                .map(each -> new Read.Latest(ClusterHistory.coverageOf(each.device(), 0), 1))
+                .toList());
     for (int i = 0; i < unknown.size(); i++) {
       ends.put(unknown.get(i), endIfFreed(unknown.get(i).incarnation(), found.get(i).coverage()));
     }

@@ -24,7 +24,7 @@ Every batch that was tested had caused new bugs, 20 in all.
 | Deploys | W1000, W1002 to W1005 | All five | W1001 |
 | Exports and resent feeds | C1006 | | W1007 |
 
-**These still await a tester:** the adapters and masking; the page; lists and answers across gaps (W752, W753, W757, W900 to W906, W940 to W943, W947);
+**These were [tested later](second-fixes-after-1c5b57d.md):** the adapters and masking; the page; lists and answers across gaps (W752, W753, W757, W900 to W906, W940 to W943, W947);
 overlapping faults (W391 to W393); restores (L701, W765, W702, C767); and the second fixes, of W976 to W982, C979, C981, C985, C987, C988, C907, C1006 and W1007.
 
 ## What is not shown

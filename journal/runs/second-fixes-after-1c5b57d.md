@@ -34,6 +34,7 @@ The last three testers had 10 to 20 minutes each on starved cores, and only read
 - C985's fix was undone for L986's. That is C993.
 - Many new tests were not run without their fix, and many controls were not run again. No cost was measured at full load.
 - Reviewers found these looser, and they still are: `CaseFabric`, which now avoids C1105; `ConfigWatcherTest.news`; `OldDiskTest.twoNodesThatWentDownTogether*`; and `StoredDataTest`.
+- The changes to `LoneNodeTest`, `FilterCausesTest`, `BackupTest`, `ReclaimerTest` and `EndlessRulesTest` were judged as strict. Nobody else has read those of K36 and K37.
 
 ## Tests in real time
 

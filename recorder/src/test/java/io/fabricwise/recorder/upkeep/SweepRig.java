@@ -141,7 +141,7 @@ final class SweepRig implements AutoCloseable {
     }
   }
 
-  private Streams streamsOf(List<String> names) {
+  Streams streamsOf(List<String> names) {
     return new FakeStreams(names, () -> now, EnumSet.allOf(StreamKind.class));
   }
 

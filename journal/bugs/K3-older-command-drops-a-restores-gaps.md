@@ -13,3 +13,10 @@
 **Cost.** In an older command's backup the gap lasts until the device began.
 
 **What failed, and what is left.** Refusing older commands would also have refused 1c5b57d's, which keeps the gaps. A device that has not returned has no stream to carry its gap. What nodes of earlier releases serve cannot be changed.
+
+## The second fix
+
+Every release saves a page's bytes as they come, and passes over a batch's fields that it does not use. So a node puts the restores' times into each state stream's first page, and `restore` takes them from there if the manifest has none.
+Their lists of devices are not needed, since each device of that backup has its gap as an incarnation. No command is refused.
+
+**Test.** `suchACommandAlsoKeepsTheGapOfADeviceThatHasYetToReturn`, which failed before. **Cost.** Some 100 bytes for each incarnation and restore. A backup without any record has no page to carry them.

@@ -16,3 +16,17 @@
 
 Hiding old records from the start until the peers have been asked was judged on paper. A node that starts alone would then name no old config line, and one that was only cut off cannot know to hide any.
 What it shows meanwhile is the true cause, so that price was not paid.
+
+## The second fix
+
+A node answers nothing until a reply to its ping has given it the time. That reply now names the last sweep that the peer knows to be decided (`SweepNews`), and a node that had no part in it leaves old records to its peers from that moment.
+
+| Option | Trouble |
+|---|---|
+| Hide old records from each start until the peers have been asked | After a restart of all nodes, every replica hides them at once |
+| Hold reads back until then | That call can queue behind a sweep's scans, or wait 5 s for a paused peer |
+| **The number in the reply to a ping** | Chosen. A restart that missed nothing costs nothing |
+
+**Test.** `MissedSweepTest`, on real nodes, which failed before.
+
+**Still open.** A node that is still cut off: `SweepFaultsTest.aNodeThatIsStillCutOffShowsNoExpiredCause`. It cannot tell that from two dead peers, so hiding would cost the last survivor every old config line. That was not built.

@@ -23,6 +23,7 @@ import io.fabricwise.recorder.streams.Streams;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
@@ -49,10 +50,14 @@ public final class BackupApi {
   }
 
   private Restores restores() {
+    return new Restores(origin().map(Origin::breaks).orElse(List.of()));
+  }
+
+  private Optional<Origin> origin() {
     if (!streams.originSettled().isDone()) {
       throw new NotNowException("this node has yet to learn whether the cluster was restored");
     }
-    return new Restores(streams.origin().map(Origin::breaks).orElse(List.of()));
+    return streams.origin();
   }
 
   private Heads heads(String device) {
@@ -110,7 +115,10 @@ public final class BackupApi {
                 suffix.expiredBefore(),
                 suffix.entries(),
                 edition,
-                absent)
+                absent,
+                id.kind() == StreamKind.STATE && from == 1
+                    ? origin().map(Origin::bareBreaks).orElse(List.of())
+                    : List.of())
             .encode());
   }
 

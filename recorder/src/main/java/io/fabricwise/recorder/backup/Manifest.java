@@ -109,6 +109,14 @@ record Manifest(
 
   /** For a cluster that is restored from it now. */
   Origin origin(long now) {
+    return origin(now, List.of());
+  }
+
+  /**
+   * The same, with the restores that its pages tell of. An earlier release's command lists none,
+   * and has saved their gaps as incarnations for all the devices that it saw.
+   */
+  Origin origin(long now, List<Origin.Break> inPages) {
     Map<String, Map<Long, Long>> lengths = new TreeMap<>();
     Map<String, Map<Long, Long>> marks = new TreeMap<>();
     // An agent counts up from its device's highest number, which after a boot may be the time in
@@ -129,8 +137,12 @@ record Manifest(
         }
       }
     }
+    List<Origin.Break> earlier =
+        restores.isEmpty()
+            ? inPages.stream().map(each -> each.holding(lengths.keySet())).toList()
+            : restores;
     return new Origin(
-        checksum(), Times.of(takenAt), now, leastIncarnation, lengths, marks, restores, false);
+        checksum(), Times.of(takenAt), now, leastIncarnation, lengths, marks, earlier, false);
   }
 
   String checksum() {

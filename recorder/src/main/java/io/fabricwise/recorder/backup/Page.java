@@ -7,6 +7,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.codec.Json;
+import io.fabricwise.recorder.store.Origin;
 import io.fabricwise.recorder.store.block.Compression;
 import io.fabricwise.wire.Batch;
 import io.fabricwise.wire.Kind;
@@ -19,6 +21,8 @@ import java.util.List;
  * @param expiredBefore the entries that have expired lie before this time; 0 if it is not known
  * @param edition pages of state belong together only if it is the same
  * @param absent for state, what {@link Head#absentAmong} gives on its node; 0 if that is not known
+ * @param restores in a state stream's first page, those that its cluster went back to, without
+ *     their devices. So a command that knows nothing of them saves them all the same
  */
 record Page(
     long incarnation,
@@ -28,7 +32,8 @@ record Page(
     long expiredBefore,
     List<ByteString> entries,
     long edition,
-    long absent) {
+    long absent,
+    List<Origin.Break> restores) {
   /** One entry may take 16 MiB. */
   private static final int MAX_BYTES = 64 << 20;
 
@@ -39,6 +44,27 @@ record Page(
       long expiredBefore,
       List<ByteString> entries) {
     this(incarnation, kind, firstSeq, 0, expiredBefore, entries, 0, 0);
+  }
+
+  Page(
+      long incarnation,
+      StreamKind kind,
+      long firstSeq,
+      long expiredFrom,
+      long expiredBefore,
+      List<ByteString> entries,
+      long edition,
+      long absent) {
+    this(
+        incarnation,
+        kind,
+        firstSeq,
+        expiredFrom,
+        expiredBefore,
+        entries,
+        edition,
+        absent,
+        List.of());
   }
 
   static Page decode(byte[] bytes) {
@@ -58,7 +84,10 @@ record Page(
         batch.getCompleteThrough(),
         batch.getEntriesList(),
         batch.getClaimToken(),
-        batch.getTrialMark());
+        batch.getTrialMark(),
+        batch.getDevice().isEmpty()
+            ? List.of()
+            : List.of(Json.read(batch.getDeviceBytes().toByteArray(), Origin.Break[].class)));
   }
 
   byte[] encode() {
@@ -72,6 +101,7 @@ record Page(
             .addAllEntries(entries)
             .setClaimToken(edition)
             .setTrialMark(absent)
+            .setDevice(restores.isEmpty() ? "" : Json.write(restores))
             .build()
             .toByteArray());
   }

@@ -123,7 +123,7 @@ public final class Restore {
         StoreOptions options = StoreOptions.DEFAULTS.within(cluster.config().retention(), data);
         cut.addAll(fill(data, options, share(cluster, node)));
       }
-      Origin origin = manifest.origin(Times.of(Instant.now()));
+      Origin origin = manifest.origin(Times.of(Instant.now()), restoresInPages());
       for (String node : nodes) {
         FirstStart.expectIn(cluster.dataDir(node));
         // Nodes that are restored together have nothing to ask each other.
@@ -135,6 +135,20 @@ public final class Restore {
       }
     }
     return cut;
+  }
+
+  /** Every host reads the same page, whatever its share. */
+  private List<Origin.Break> restoresInPages() throws IOException {
+    for (Manifest.Device device : manifest.devices()) {
+      if (device.streams().stream()
+          .anyMatch(head -> head.kind() == StreamKind.STATE && head.length() > 0)) {
+        try (DataInputStream in =
+            new DataInputStream(Files.newInputStream(device.intactFile(backup)))) {
+          return Page.decode(in.readNBytes(in.readInt())).restores();
+        }
+      }
+    }
+    return List.of();
   }
 
   /** The marks go one by one, so an interrupted restore may have finished some of its nodes. */

@@ -10,13 +10,13 @@ import com.google.common.collect.TreeRangeSet;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
-import io.fabricwise.model.Times;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Reason;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -50,11 +50,8 @@ public record Origin(
     boolean agreed) {
   private static final String FILE = "restored.json";
 
-  /**
-   * How long agents have to return after a restore. Nothing tells a lost device from a new one, so
-   * without a limit each switch that is ever added would put all that came before it in doubt.
-   */
-  private static final long RETURN_MICROS = 7 * Times.DAY;
+  /** A second, to a number that is the time in microseconds. */
+  private static final long BETWEEN_AGENTS_NUMBERS = 1_000_000;
 
   /**
    * One restore, as far as it bears on the devices that its backup lacked.
@@ -62,7 +59,11 @@ public record Origin(
    * @param held the devices that the backup had
    */
   public record Break(
-      long takenAt, long restoredAt, long leastIncarnation, SortedSet<String> held) {}
+      long takenAt, long restoredAt, long leastIncarnation, SortedSet<String> held) {
+    public Break holding(Collection<String> devices) {
+      return new Break(takenAt, restoredAt, leastIncarnation, new TreeSet<>(devices));
+    }
+  }
 
   public Origin {
     // The first files had none.
@@ -140,6 +141,11 @@ public record Origin(
     return breaks(new TreeSet<>(lengths.keySet()));
   }
 
+  /** The same, without their devices. */
+  public List<Break> bareBreaks() {
+    return breaks(ImmutableSortedSet.of()).stream().map(each -> each.holding(List.of())).toList();
+  }
+
   private List<Break> breaks(SortedSet<String> held) {
     return Stream.concat(
             earlier.stream(), Stream.of(new Break(takenAt, restoredAt, leastIncarnation, held)))
@@ -156,31 +162,56 @@ public record Origin(
    * lost. For any other device, the space between two incarnations shows that.
    */
   public List<Coverage.Hole> unknownBefore(String device, Coverage.Life first) {
+    return unknownBefore(device, first, List.of());
+  }
+
+  /** The same for a device that at these times is known to have been no part of the fabric yet. */
+  List<Coverage.Hole> unknownBefore(String device, Coverage.Life first, List<Long> absentAt) {
     SortedSet<String> held =
         lengths.containsKey(device) ? ImmutableSortedSet.of(device) : ImmutableSortedSet.of();
-    return unknownBefore(breaks(held), device, first);
+    return unknownBefore(breaks(held), device, first, absentAt);
   }
 
   public static List<Coverage.Hole> unknownBefore(
       List<Break> restores, String device, Coverage.Life first) {
+    return unknownBefore(restores, device, first, List.of());
+  }
+
+  private static List<Coverage.Hole> unknownBefore(
+      List<Break> restores, String device, Coverage.Life first, List<Long> absentAt) {
     if (first.incarnation() == 1) {
       return List.of();
     }
     // An agent is given one of these very numbers, and records only the present. A writer that
     // numbers its own, as by the clock, may have loaded any past.
     boolean agent =
-        restores.stream().anyMatch(each -> first.incarnation() == each.leastIncarnation);
+        restores.stream().anyMatch(each -> isAgents(first.incarnation(), each.leastIncarnation));
     RangeSet<Long> unknown = TreeRangeSet.create();
     for (Break each : restores) {
       if (!each.held.contains(device)) {
         long from = agent ? each.takenAt : 0;
-        long to = agent ? Math.min(first.began(), each.restoredAt + RETURN_MICROS) : first.began();
+        long to =
+            absentAt.stream()
+                .filter(time -> agent && time >= each.restoredAt)
+                .reduce(first.began(), Math::min);
         unknown.add(Range.closedOpen(from, Math.max(from, to)));
       }
     }
     return unknown.asRanges().stream()
         .map(gap -> new Coverage.Hole(gap.lowerEndpoint(), gap.upperEndpoint(), Reason.GAP))
         .toList();
+  }
+
+  private static boolean isAgents(long incarnation, long least) {
+    return incarnation >= least && (incarnation - least) % BETWEEN_AGENTS_NUMBERS == 0;
+  }
+
+  /**
+   * The highest number up to this one by which an agent is known for one: it ends in the same six
+   * digits as {@link #leastIncarnation}. A number below that is of no use, and stays as it is.
+   */
+  public long agentsNumberUpTo(long incarnation) {
+    return incarnation - Math.max(0, incarnation - leastIncarnation) % BETWEEN_AGENTS_NUMBERS;
   }
 
   /**

@@ -67,6 +67,11 @@ public interface StreamStore {
     return Optional.empty();
   }
 
+  /** From any thread. A store that is never swept has none to give or keep. */
+  default SweepNews sweepNews() {
+    return new SweepNews();
+  }
+
   /** Whether the store that it replaces is still {@linkplain StoreFolder#aside set aside}. */
   default boolean isBesideADamagedOne() {
     return false;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.fabricwise.model.Placement;
+import io.fabricwise.model.StreamKind;
 import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.store.SweptCopies;
 import io.fabricwise.recorder.store.SweptCopies.Taken;
@@ -57,10 +58,11 @@ final class StubComparison {
   }
 
   /** For a node that has missed a sweep, or a part of one. */
-  void takeOnAllStubs() throws IOException, InterruptedException {
+  void takeOnAllStubs(Runnable onceLeftToPeers) throws IOException, InterruptedException {
     List<String> all = store.history(streams::now).allDevices();
-    long old = streams.now() - ageing.agesOfChanges().ageMicros();
+    long old = ageing.datedBefore(StreamKind.STATE);
     forEachShare(all, (devices, _) -> devices.forEach(device -> copies.leaveToPeers(device, old)));
+    onceLeftToPeers.run();
     forEachShare(
         all,
         (devices, peers) -> {

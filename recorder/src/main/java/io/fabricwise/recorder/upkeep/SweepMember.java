@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.upkeep;
 
+import io.fabricwise.model.StreamKind;
 import io.fabricwise.recorder.query.ClusterHistory;
 import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.store.shelf.ShelfException;
@@ -49,6 +50,7 @@ final class SweepMember {
 
   // Guarded by this.
   private SweepLedger.Going proposed = SweepLedger.Going.nothing();
+  private long catchingUpOn;
   private boolean ledgerUnsaved;
   private boolean stubsUnsaved;
 
@@ -115,6 +117,7 @@ final class SweepMember {
       }
       open = call.sweep();
       proposed = SweepLedger.Going.nothing();
+      noteNews();
       return progress();
     }
   }
@@ -218,6 +221,22 @@ final class SweepMember {
     } else {
       cluster.withheld().hold(held.going().all().streams(), held.going().taken(), held.decided());
     }
+    noteNews();
+  }
+
+  private synchronized void noteCatchingUp(long sweep) {
+    catchingUpOn = sweep;
+    noteNews();
+  }
+
+  private synchronized void noteNews() {
+    Call.Progress.Reply own = progress();
+    store
+        .sweepNews()
+        .note(
+            Math.max(own.settled(), own.decided() ? own.withholding() : 0),
+            Math.max(own.highest(), catchingUpOn),
+            () -> ageing.datedBefore(StreamKind.STATE));
   }
 
   /** Brings this node to where a peer is that has settled a sweep. */
@@ -225,7 +244,7 @@ final class SweepMember {
     synchronized (catchingUp) {
       if (sweep > ledger.settled()) {
         if (sweep != carriedOut) {
-          takeOnAllStubs();
+          takeOnAllStubs(sweep);
         }
         settle(sweep);
       }
@@ -233,14 +252,14 @@ final class SweepMember {
   }
 
   /** It makes the peers scan all their blocks, so failures get a tenth of the time at most. */
-  private void takeOnAllStubs() throws IOException, InterruptedException {
+  private void takeOnAllStubs(long sweep) throws IOException, InterruptedException {
     long began = System.nanoTime();
     if (began - retryAtNanos < 0) {
       throw new IOException("this node's store cannot be swept");
     }
     cluster.forgetRecords();
     try {
-      comparison.takeOnAllStubs();
+      comparison.takeOnAllStubs(() -> noteCatchingUp(sweep));
     } catch (ShelfException failure) {
       retryAtNanos = began + 10 * (System.nanoTime() - began);
       throw failure;
@@ -254,6 +273,7 @@ final class SweepMember {
    * @return whether a node still withholds records
    */
   boolean hearPeers() throws IOException, InterruptedException {
+    long rumoured = store.sweepNews().heard();
     long settled = 0;
     long withholding = 0;
     Map<Long, String> decisions = new TreeMap<>();
@@ -281,6 +301,7 @@ final class SweepMember {
           new SweepLedger.Held(
               withholding, true, nodes.ask(knowing, new Call.Decided(withholding))));
     }
+    store.sweepNews().forget(rumoured);
     return withholding > settled;
   }
 

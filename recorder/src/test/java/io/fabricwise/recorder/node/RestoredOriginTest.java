@@ -41,7 +41,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the nodes know of their restore is one and the same, and is checked when it is read. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
@@ -136,7 +135,6 @@ class RestoredOriginTest {
   }
 
   @Test
-  @ExpectedToFail(value = "K3", withExceptions = AssertionError.class)
   void suchACommandAlsoKeepsTheGapOfADeviceThatHasYetToReturn() throws Exception {
     Path backup = directory.resolve("second-backup");
     try (SupervisedCluster _ = new SupervisedCluster(target)) {
@@ -167,7 +165,6 @@ class RestoredOriginTest {
   }
 
   @Test
-  @ExpectedToFail(value = "W926", withExceptions = AssertionError.class)
   void evenAfterMoreThanAWeek() throws Exception {
     assertGapLastsUntilAReturnAfter(8 * Times.DAY);
   }

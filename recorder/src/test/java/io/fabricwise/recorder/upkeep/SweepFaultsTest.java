@@ -219,12 +219,11 @@ class SweepFaultsTest {
 
   @Test
   @ExpectedToFail(value = "K4", withExceptions = AssertionError.class)
-  void aNodeThatMissedASweepShowsNoExpiredCauseEvenBeforeItHasAskedItsPeers() throws Exception {
+  void aNodeThatIsStillCutOffShowsNoExpiredCause() throws Exception {
     beginStory("away");
     rig.node("c").up = false;
-    rig.sweep();
 
-    bringBack(rig.node("c"), Fault.KILL);
+    rig.sweep();
 
     assertThat(look(rig.node("c"), version(1))).isNotEqualTo(Seen.SHOWN);
   }

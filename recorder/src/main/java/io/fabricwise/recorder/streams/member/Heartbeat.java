@@ -219,6 +219,7 @@ final class Heartbeat {
             .setMyGeneration(witness.generation())
             .setCaughtUp(told.getCaughtUp())
             .setRestored(host.store().origin().isPresent())
+            .setDecidedSweep(host.store().sweepNews().decided())
             .setObjectsToStop(stopClaim.isStopping() || (needsNeighbours && !waitsForRoom))
             .setMapVersion(host.map().version());
     host.network().send(from, Link.PINGS, PeerMessage.newBuilder().setPong(pong).build());
@@ -235,6 +236,7 @@ final class Heartbeat {
         // Before the clock, since requests are let in once the time is known.
         readiness.onServingPeer();
       }
+      host.store().sweepNews().hear(pong.getDecidedSweep());
       clock.onPong(from, pong);
       peers.answered(from, host.now() - pong.getPing().getSentAt());
       if (clock.now() != 0 && pong.getClusterTime() != 0) {

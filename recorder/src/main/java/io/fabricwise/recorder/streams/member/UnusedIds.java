@@ -85,7 +85,9 @@ record UnusedIds(Replica replica, long startedBefore, long now) {
         .filter(unit -> unit < SECOND && now / unit >= claim.getIncarnation())
         .filter(_ -> now > startedBefore)
         .findFirst()
-        .map(unit -> Acceptor.leftOut(now / unit))
+        .map(unit -> replica.claimUpTo(now / unit + 1) - 1)
+        .filter(last -> last >= claim.getIncarnation())
+        .map(Acceptor::leftOut)
         .orElse(putOff(claim));
   }
 

@@ -84,6 +84,18 @@ class RecordingTest {
     }
   }
 
+  /** K1. */
+  @Test
+  void aProgressLineThatNamesASeqWhichTheClusterLacksIsAHole() throws Exception {
+    String named = progress("named", 5).replace("}", ",\"after_seq\":2}");
+    for (String before : List.of("", line("named", 1, "a"), "")) {
+      assertThat(shell.pipe(before + named, "record", "-").exits(2).err()).contains("a hole");
+    }
+
+    shell.pipe(line("named", 2, "b") + line("named", 3, "c"), "record", "-").exits(0);
+    shell.pipe(named, "record", "-").exits(0);
+  }
+
   @Test
   void aDeviceMaySendOnlyProgressAroundAnothersRestart() throws Exception {
     String restarted = progress("restarting", 5).replace("\"incarnation\":1", "\"incarnation\":2");

@@ -1,5 +1,9 @@
 package io.fabricwise.cli.records;
 
+import io.fabricwise.model.codec.RecordJson;
+import com.google.common.primitives.Bytes;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.cache.CacheBuilder;
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.model.BadInputException;
@@ -22,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * Sends one input in many requests. A cluster that may have lost records refuses or puts off a
  * progress line that follows no record of its request, so that line is sent again behind the
  * input's last record, or its first line if it has none.
+ *
+ * <p>A cluster whose machines have all been rolled back knows of no loss. So such a line also names
+ * the last seq that was acknowledged, which then shows as a hole.
  */
 final class Feed {
   /** Beyond this, the quietest devices are forgotten, and their refusals stand. */
@@ -29,6 +36,9 @@ final class Feed {
 
   private static final int ENTRY_OVERHEAD_BYTES = 256;
   private static final int REPEATED_BYTES_PER_REQUEST = 2 << 20;
+
+  private static final byte[] PROGRESS = "\"progress\"".getBytes(UTF_8);
+  private static final String FROM_AN_OLDER_NODE = "unknown field '" + RecordJson.AFTER_SEQ + "'";
 
   private record Head(@Nullable String device, long incarnation, long seq, long lastSeq) {}
 
@@ -45,6 +55,19 @@ final class Feed {
             Math.max(head.seq(), head.lastSeq()));
       } catch (BadInputException leftToTheNode) {
         return new Line(bytes, null, 0);
+      }
+    }
+
+    /** Any other line than a progress line that names no seq stays as it is. */
+    byte[] after(long savedSeq) {
+      try {
+        return Json.tree(bytes) instanceof ObjectNode json
+                && RecordJson.isProgress(json)
+                && !json.has(RecordJson.AFTER_SEQ)
+            ? json.put(RecordJson.AFTER_SEQ, savedSeq).toString().getBytes(UTF_8)
+            : bytes;
+      } catch (BadInputException leftToTheNode) {
+        return bytes;
       }
     }
   }
@@ -64,9 +87,10 @@ final class Feed {
 
   /** Sends the next whole lines. The outcome counts and numbers only those. */
   Recorded send(byte[] part) throws IOException, InterruptedException {
-    Future<Recorded> reply = cluster.apply(part);
+    // Most parts of a load have no progress line, and are parsed while the cluster works on them.
+    Future<Recorded> reply = Bytes.indexOf(part, PROGRESS) < 0 ? cluster.apply(part) : null;
     List<Line> lines = split(part);
-    Recorded outcome = ClusterApi.await(reply);
+    Recorded outcome = reply == null ? post(lines) : ClusterApi.await(reply);
     for (int tried = -1; ; ) {
       Recorded.Refusal refusal = outcome.refusal();
       int saved = refusal == null ? lines.size() : (int) refusal.line() - 1;
@@ -88,7 +112,7 @@ final class Feed {
 
   private Recorded sendWithRepeats(List<Line> lines, int from, Line first)
       throws IOException, InterruptedException {
-    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    List<Line> body = new ArrayList<>();
     // For each line of the body, the index of the line that it is or that it goes before.
     List<Integer> origins = new ArrayList<>();
     Set<@Nullable Incarnation> seen = new HashSet<>();
@@ -100,13 +124,13 @@ final class Feed {
           && last != null
           && repeatedBytes < REPEATED_BYTES_PER_REQUEST) {
         repeatedBytes += last.bytes().length;
-        append(body, last);
+        body.add(last);
         origins.add(i);
       }
-      append(body, line);
+      body.add(line);
       origins.add(i);
     }
-    Recorded reply = ClusterApi.await(cluster.apply(body.toByteArray()));
+    Recorded reply = post(body);
     int repeats = origins.size() - (lines.size() - from);
     long acknowledged = countBefore(lines, from) + reply.acknowledged() - repeats;
     Recorded.Refusal refusal = reply.refusal();
@@ -117,6 +141,25 @@ final class Feed {
     return new Recorded(
         Math.max(acknowledged, countBefore(lines, refused)),
         new Recorded.Refusal(refused + 1, refusal.reason(), refusal.bad()));
+  }
+
+  private Recorded post(List<Line> lines) throws IOException, InterruptedException {
+    Recorded outcome = ClusterApi.await(cluster.apply(body(lines, true)));
+    Recorded.Refusal refusal = outcome.refusal();
+    return refusal != null && refusal.reason().equals(FROM_AN_OLDER_NODE)
+        ? ClusterApi.await(cluster.apply(body(lines, false)))
+        : outcome;
+  }
+
+  private byte[] body(List<Line> lines, boolean namingSeqs) {
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    Set<@Nullable Incarnation> seen = new HashSet<>();
+    for (Line line : lines) {
+      Line last = namingSeqs && seen.add(line.incarnation()) ? follows(line) : null;
+      body.writeBytes(last == null || last.seq() == 0 ? line.bytes() : line.after(last.seq()));
+      body.write('\n');
+    }
+    return body.toByteArray();
   }
 
   /** The line that shows where a progress line belongs, if it is known. */
@@ -149,11 +192,6 @@ final class Feed {
 
   private static long countBefore(List<Line> lines, int end) {
     return lines.subList(0, end).stream().filter(line -> line.incarnation() != null).count();
-  }
-
-  private static void append(ByteArrayOutputStream body, Line line) {
-    body.writeBytes(line.bytes());
-    body.write('\n');
   }
 
   private static List<Line> split(byte[] part) {

@@ -40,6 +40,7 @@ public final class RecordCommand implements Callable<Integer> {
   private int partBytes = 256 << 10;
   private long linesSent;
   private long acknowledged;
+  private @Nullable String awaited;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -120,6 +121,21 @@ public final class RecordCommand implements Callable<Integer> {
     }
   }
 
+  private boolean canBeReadAgain() {
+    return !file.equals("-") && Files.isRegularFile(Path.of(file));
+  }
+
+  private void waitOut(Recorded.Refusal putOff, Duration pause) throws InterruptedException {
+    String note = "Waiting to save line " + (linesSent + putOff.line()) + ": " + putOff.reason();
+    if (note.equals(awaited)) {
+      progress.note(() -> note);
+    } else {
+      Output.note(note);
+    }
+    awaited = note;
+    Thread.sleep(pause);
+  }
+
   private Recorded.@Nullable Refusal send(byte[] lines, Feed feed) throws InterruptedException {
     if (linesSent == 0
         && Bytes.contains(Arrays.copyOf(lines, Math.min(lines.length, 4)), (byte) 0)) {
@@ -127,10 +143,14 @@ public final class RecordCommand implements Callable<Integer> {
     }
     Recorded recorded;
     try {
-      recorded = feed.send(lines);
+      recorded = canBeReadAgain() ? feed.send(lines) : Retries.send(feed, lines, this::waitOut);
     } catch (IOException e) {
       return new Recorded.Refusal(linesSent + 1, String.valueOf(e.getMessage()), false);
     }
+    if (awaited != null && recorded.refusal() == null) {
+      Output.note("The cluster takes lines again.");
+    }
+    awaited = null;
     acknowledged += recorded.acknowledged();
     progress.note(() -> "Acknowledged " + acknowledged + " lines so far");
     Recorded.Refusal refusal = recorded.refusal();

@@ -1,5 +1,12 @@
 package io.fabricwise.cli.records;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import io.fabricwise.client.DeniedException;
+import java.io.IOException;
+import java.util.concurrent.Future;
+import java.util.Iterator;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -116,6 +123,43 @@ class FeedTest {
     resent.send((first + "\n" + progress("idle")).getBytes(UTF_8));
 
     assertThat(resent.send(progress("idle").getBytes(UTF_8))).isEqualTo(new Recorded(1, null));
+  }
+
+  /** K1. */
+  @Test
+  void aProgressLineNamesTheLastSavedSeqToANodeThatTakesIt() throws Exception {
+    List<Long> named = new ArrayList<>();
+    Recorded older = new Recorded(0, new Recorded.Refusal(1, "unknown field 'after_seq'", true));
+    Feed live =
+        new Feed(
+            body -> {
+              named.add(Json.tree(body).path("after_seq").asLong());
+              return completedFuture(named.getLast() == 0 ? new Recorded(1, null) : older);
+            });
+    live.send(record("a", 2).getBytes(UTF_8));
+
+    assertThat(live.send(progress("a").getBytes(UTF_8))).isEqualTo(new Recorded(1, null));
+    assertThat(named).containsExactly(0L, 2L, 0L);
+  }
+
+  /** C993. */
+  @Test
+  void pipedLinesWaitForTheClusterUntilItDeniesTheCaller() throws Exception {
+    Iterator<Future<Recorded>> replies =
+        List.<Future<Recorded>>of(
+                completedFuture(new Recorded(1, new Recorded.Refusal(2, "a node is away", false))),
+                failedFuture(new IOException("no node answered")),
+                completedFuture(new Recorded(2, null)),
+                failedFuture(new DeniedException("revoked")))
+            .iterator();
+    Feed piped = new Feed(_ -> replies.next());
+    byte[] lines = (record("a", 1) + "\n" + record("b", 1)).getBytes(UTF_8);
+    List<String> said = new ArrayList<>();
+    Retries.Waiter waiter = (putOff, _) -> said.add(putOff.reason());
+
+    assertThat(Retries.send(piped, lines, waiter)).isEqualTo(new Recorded(2, null));
+    assertThatThrownBy(() -> Retries.send(piped, lines, waiter)).hasMessage("revoked");
+    assertThat(said).containsExactly("a node is away", "no node answered");
   }
 
   @Test

@@ -43,6 +43,9 @@ public final class RecordJson {
   /** "The lines before this one are all there is up to this time." */
   public record Progress(String device, long incarnation, long time) {}
 
+  /** On a progress line: the last record that its writer knows to be saved. */
+  public static final String AFTER_SEQ = "after_seq";
+
   private RecordJson() {}
 
   public static boolean isProgress(JsonNode line) {
@@ -51,11 +54,18 @@ public final class RecordJson {
 
   public static Progress progress(JsonNode line) {
     require(!line.hasNonNull("seq"), "a progress line takes no seq");
-    only(line, Set.of("device", "incarnation", "time", "op", "seq", "without"));
+    only(line, Set.of("device", "incarnation", "time", "op", "seq", "without", AFTER_SEQ));
     long time = Times.parse(text(line, "time"));
     require(time > 0, "a time must be after 1970");
     return new Progress(
         StreamId.checkDeviceName(text(line, "device")), positive(line, "incarnation"), time);
+  }
+
+  /** 0 if the progress line names none. */
+  public static long afterSeq(JsonNode line) {
+    long seq = line.hasNonNull(AFTER_SEQ) ? positive(line, AFTER_SEQ) : 0;
+    require(seq < Long.MAX_VALUE, "'%s' is too large", AFTER_SEQ);
+    return seq;
   }
 
   public static ObjectNode toJson(Progress progress) {

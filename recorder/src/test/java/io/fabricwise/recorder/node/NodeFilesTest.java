@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.node;
 
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -182,6 +184,25 @@ class NodeFilesTest {
     Files.move(copy, data.resolve("STAMP"), StandardCopyOption.REPLACE_EXISTING);
 
     assertThat(new NodeFiles(folder, A).stamp()).isNotEqualTo(stamp);
+  }
+
+  /** C1132. */
+  @Test
+  void theMachineVouchesOnceForAFolderThatAnEarlierReleaseHasUsedSinceItBooted() throws IOException {
+    new NodeFiles(folder, A).stamp();
+    Path stamp = data.resolve("STAMP");
+    FileTime written = Files.getLastModifiedTime(stamp);
+    Files.writeString(stamp, Files.readString(stamp).replace(" anchored", ""));
+    Files.setLastModifiedTime(stamp, written);
+
+    assertThat(new AnchorFile(folder, A).coversAnEarlierRelease()).isTrue();
+    assertThat(MachineFolder.cannotHaveGoneBack(data, Instant.EPOCH)).as("a boot").isFalse();
+    assertThat(MachineFolder.cannotHaveGoneBack(Path.of("/proc"), written.toInstant()))
+        .as("another file system")
+        .isFalse();
+
+    new NodeFiles(folder, A).stamp();
+    assertThat(new AnchorFile(folder, A).coversAnEarlierRelease()).isFalse();
   }
 
   @Test

@@ -144,12 +144,12 @@ public final class RecordLoader {
         nextSeqs.put(batch.stream(), batch.nextSeq());
         bytes += entry.length + record.device().length();
       }
-      case Line.Mark(RecordJson.Progress progress, boolean withoutCounts) -> {
+      case Line.Mark(RecordJson.Progress progress, boolean withoutCounts, long afterSeq) -> {
         StreamId stream = streamOf(progress);
         if (passes(guard.check(stream, progress.time(), number), number)
             && (!withoutCounts || recordsUnexportedCounts(progress, number))) {
-          long nextSeq = requireNonNull(nextSeqs.get(stream));
-          batch(stream, nextSeq, _ -> true).mark(number, progress.time());
+          long nextSeq = nextSeqs.merge(stream, afterSeq + 1, Math::max);
+          batch(stream, nextSeq, open -> open.nextSeq() > afterSeq).mark(number, progress.time());
           if (numbered.contains(stream)) {
             noteMark(stream, new Mark(nextSeq - 1, progress.time()));
           }
@@ -194,7 +194,7 @@ public final class RecordLoader {
       } else if (line instanceof Line.Absent(Expired run)) {
         seen.add(run.first().stream());
         guard.expect(run.first());
-      } else if (line instanceof Line.Mark(RecordJson.Progress progress, boolean _)
+      } else if (line instanceof Line.Mark(RecordJson.Progress progress, boolean _, long _)
           && !nextSeqs.containsKey(streamOf(progress))
           && seen.add(streamOf(progress))) {
         unknown.add(streamOf(progress));

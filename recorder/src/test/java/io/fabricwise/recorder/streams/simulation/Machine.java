@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.streams.simulation;
 
+import io.fabricwise.wire.peer.DiskNote;
 import static io.fabricwise.model.Times.HOUR;
 import static io.fabricwise.model.Times.MILLISECOND;
 
@@ -58,6 +59,12 @@ final class Machine {
   private static final class Anchor implements DiskAnchor {
     long generation;
     boolean hasBeenSet;
+    boolean coversAnEarlierRelease;
+
+    @Override
+    public boolean coversAnEarlierRelease() {
+      return coversAnEarlierRelease;
+    }
 
     @Override
     public long generation() {
@@ -140,7 +147,16 @@ final class Machine {
 
   void cutPower() {
     anchor.generation = 0;
+    anchor.coversAnEarlierRelease = false;
     stop(true);
+  }
+
+  /** Leaves what a release that kept no anchor would have. */
+  void stopAsAnEarlierRelease(boolean onItsOwnVolume) throws IOException {
+    stopCleanly();
+    disk.note = DiskNote.parseFrom(disk.note).toBuilder().clearAnchoredGeneration().build().toByteArray();
+    anchor.generation = 0;
+    anchor.coversAnEarlierRelease = !onItsOwnVolume;
   }
 
   /** Its cluster folder is a fresh copy too. */

@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.streams.simulation;
 
+import java.io.IOException;
 import static io.fabricwise.model.Times.HOUR;
 import static io.fabricwise.model.Times.SECOND;
 import static io.fabricwise.recorder.streams.simulation.Batches.batch;
@@ -382,6 +383,35 @@ class OldDiskTest extends Story {
     save(c, entries(2, 2));
   }
 
+  /** C1132. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anUpgradeBesideADeadNodeIsDoubtedOnlyAfterABoot(boolean boots) throws IOException {
+    save(a, entries(1, 1));
+    b.kill();
+    time.runFor(2 * SECOND);
+    a.stopAsAnEarlierRelease(false);
+    if (boots) {
+      a.cutPower();
+    }
+    a.start();
+
+    assertThat(insist(c, entries(2, 2)).isPresent()).isEqualTo(boots);
+  }
+
+  /** Nothing on the machine shows whether the volume was put back. */
+  @Test
+  @ExpectedToFail(value = "C1132", withExceptions = AssertionError.class)
+  void soIsOneWhoseDataHasItsOwnVolume() throws IOException {
+    save(a, entries(1, 1));
+    b.kill();
+    time.runFor(2 * SECOND);
+    a.stopAsAnEarlierRelease(true);
+    a.start();
+
+    save(c, entries(2, 2));
+  }
+
   @Test
   void aDiskThatNobodyCanVouchForStillHelpsToReplaceTheMissingNode() {
     save(a, entries(1, 1));
@@ -476,6 +506,7 @@ class OldDiskTest extends Story {
     time.runFor((cluster.map.replaceAfterSeconds() + 10) * SECOND);
     assertThat(isBusy(insist(c, entries(2, 2)))).isTrue();
     save(c, entries(2, 2).setClaimed(true));
+    assertThat(c.node().waitsOf(a.name).get("boot")).contains(b.name, "node remove");
 
     cluster.changes.drain(b);
     time.runFor(30 * SECOND);

@@ -28,3 +28,21 @@ For the rest, take a device whose record 1 is saved, and a writer P that only ev
 The nodes and P cannot tell these apart, and no node is absent, so no wait ends the doubt. With new machines for the snapshots, the twin is a new cluster.
 The only safe rule refuses P's line for good after any power cut, and in every new cluster. That costs no time but withdraws the documented line, whose meaning is "whatever is already recorded".
 A sole writer that sends its last record before the line is safe in both, as every agent is. With two writers, that still passes over the other's later records.
+
+## A line that names its seq
+
+A model reviewing the open bugs proposed two things, and both were built.
+
+| Attempt | Result |
+|---|---|
+| Count a booted machine's disk as lost, and refuse a bare line for a stream with no record | Undone. The expected failure passed, but 7 tests of sound clusters failed: all six orders of `oneLostDiskIsNoReasonToRefuse*`, and `RecordingTest.aDeviceMaySendOnlyProgress*`. The refusal is final, so a power cut would end writers, and a device with no records could not be loaded |
+| **A progress line may carry `after_seq`, and `record` adds it** | Kept. On three real nodes that were set up anew under a running `record -`, 8d13d32 took the line and showed the device complete without its two records. Now the line is refused as a hole |
+
+Sending the last record before every line would do the same, but each replica might unpack a sealed block to compare it, for each quiet device at each line.
+The seq is a lower bound, so a device with a second writer goes on. For a node that does not know the field, `record` sends the request again without it.
+
+**Tests.** `RecordingTest.aProgressLineThatNamesASeq*` and `FeedTest.aProgressLineNames*`, which use the new field.
+
+**Cost.** `record` parses a part that has progress lines before it sends it, and not meanwhile; not measured.
+
+**Still open** for a line with no `after_seq`, and for another writer's later records.

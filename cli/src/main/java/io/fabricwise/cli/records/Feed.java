@@ -1,14 +1,15 @@
 package io.fabricwise.cli.records;
 
-import io.fabricwise.model.codec.RecordJson;
-import com.google.common.primitives.Bytes;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.primitives.Bytes;
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.api.Recorded;
 import io.fabricwise.model.codec.Json;
+import io.fabricwise.model.codec.RecordJson;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,24 +1,24 @@
 package io.fabricwise.cli.records;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static java.util.concurrent.CompletableFuture.failedFuture;
-import io.fabricwise.client.DeniedException;
-import java.io.IOException;
-import java.util.concurrent.Future;
-import java.util.Iterator;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.fabricwise.client.DeniedException;
 import io.fabricwise.model.api.Recorded;
 import io.fabricwise.model.codec.Json;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 
 /** An input goes in parts to a cluster that has lost two disks. */

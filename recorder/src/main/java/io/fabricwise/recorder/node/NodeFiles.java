@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.node;
 
-import java.time.Instant;
 import static io.fabricwise.model.Checks.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -24,6 +23,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -181,7 +181,8 @@ final class NodeFiles implements KnownMap.Disk {
     Path file = data.resolve(STAMP);
     try {
       return Files.readString(file).matches("[0-9a-f]{16}" + identityOf(file))
-          ? Optional.of(Files.readAttributes(file, BasicFileAttributes.class).creationTime().toInstant())
+          ? Optional.of(
+              Files.readAttributes(file, BasicFileAttributes.class).creationTime().toInstant())
           : Optional.empty();
     } catch (IOException none) {
       return Optional.empty();

@@ -1,7 +1,5 @@
 package io.fabricwise.recorder.node;
 
-import java.nio.file.attribute.FileTime;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +19,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -188,7 +188,8 @@ class NodeFilesTest {
 
   /** C1132. */
   @Test
-  void theMachineVouchesOnceForAFolderThatAnEarlierReleaseHasUsedSinceItBooted() throws IOException {
+  void theMachineVouchesOnceForAFolderThatAnEarlierReleaseHasUsedSinceItBooted()
+      throws IOException {
     new NodeFiles(folder, A).stamp();
     Path stamp = data.resolve("STAMP");
     FileTime written = Files.getLastModifiedTime(stamp);

@@ -35,7 +35,8 @@ final class BodyLines {
 
     record Entry(StateRecord record, byte[] bytes) implements Line {}
 
-    record Mark(RecordJson.Progress progress, boolean withoutCounts, long afterSeq) implements Line {}
+    record Mark(RecordJson.Progress progress, boolean withoutCounts, long afterSeq)
+        implements Line {}
 
     record Absent(Expired run) implements Line {}
 
@@ -93,7 +94,10 @@ final class BodyLines {
         var _ = Forgotten.parse(run.forgot());
         return new Line.Absent(run);
       } else if (RecordJson.isProgress(json)) {
-        return new Line.Mark(RecordJson.progress(json), UnexportedCounts.areNamedIn(json), RecordJson.afterSeq(json));
+        return new Line.Mark(
+            RecordJson.progress(json),
+            UnexportedCounts.areNamedIn(json),
+            RecordJson.afterSeq(json));
       }
       StateRecord record = RecordJson.record(json);
       return new Line.Entry(record, RecordCodec.encode(record));

@@ -80,7 +80,10 @@ public record Waits(
     String until =
         " until it has heard from %s. Start that node. If it is gone for good, replace it by an empty one at the same address."
             .formatted(some(unheard));
-    if (witness.isUnanchored() && !witness.isCopy() && !witness.isRolledBack() && host.map().members().size() > 3) {
+    if (witness.isUnanchored()
+        && !witness.isCopy()
+        && !witness.isRolledBack()
+        && host.map().members().size() > 3) {
       until +=
           " Or give it up with `node remove`: until then, the shards that it shares with this node are not handed to another.";
     }

@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.streams.simulation;
 
-import io.fabricwise.wire.peer.DiskNote;
 import static io.fabricwise.model.Times.HOUR;
 import static io.fabricwise.model.Times.MILLISECOND;
 
@@ -14,6 +13,7 @@ import io.fabricwise.recorder.streams.DiskAnchor;
 import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.Network;
 import io.fabricwise.recorder.streams.member.StreamNode;
+import io.fabricwise.wire.peer.DiskNote;
 import io.fabricwise.wire.peer.PeerMessage;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -154,7 +154,8 @@ final class Machine {
   /** Leaves what a release that kept no anchor would have. */
   void stopAsAnEarlierRelease(boolean onItsOwnVolume) throws IOException {
     stopCleanly();
-    disk.note = DiskNote.parseFrom(disk.note).toBuilder().clearAnchoredGeneration().build().toByteArray();
+    disk.note =
+        DiskNote.parseFrom(disk.note).toBuilder().clearAnchoredGeneration().build().toByteArray();
     anchor.generation = 0;
     anchor.coversAnEarlierRelease = !onItsOwnVolume;
   }

@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.streams.simulation;
 
-import java.io.IOException;
 import static io.fabricwise.model.Times.HOUR;
 import static io.fabricwise.model.Times.SECOND;
 import static io.fabricwise.recorder.streams.simulation.Batches.batch;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.agent.Device;
 import io.fabricwise.wire.Batch;
+import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;

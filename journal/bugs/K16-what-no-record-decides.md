@@ -1,9 +1,15 @@
 # K16: two faults on one entry stay `in_flight` without statements (also K9 and K14)
 
-**Found by** a model collecting the documents' limits. **Open.** Each has an expected failure in `CauseLimitsTest`. No code was tried, for these reasons.
+**Found by** a model collecting the documents' limits. **Open.** Each has an expected failure in `CauseLimitsTest`. They stay open for these reasons.
 
 **K16.** Lines a and b each give the same deny, which is written once, for a. Take one app that read b at once, and one that has stalled since a. They record the very same. Undoing a alone leaves the deny in the first, and ends the loss in the second. Only a statement parts them. A time limit would give a complete, wrong answer for the second.
 
 **K9.** Version 1.1 declares no rules, and a later line leads to a deny. If 1.0 would have made the same deny, the line is the cause. If not, 1.1 is one too. Version 1.0 never saw that line, so both histories have the same records. Naming 1.1 would blame every harmless deploy that precedes a faulty line. The answer is not confirmed.
 
-**K14.** An old deny drops one plane's packets, and a drain then sends all of them there. `why` gives the deny as cause and trigger, and the drain's time as `loss.grew`. Undoing the drain does not end the loss, so it is no cause. `impact` promises the pairs for which `why` names the change, so its empty list agrees. Listing the pair needs a third role in answers, beside cause and trigger. No history is known in which a smaller set of causes is missed; the search by size stops after 60 sets.
+**K14.** An old deny drops one plane's packets, and a drain then sends all of them there. `why` gives the deny as cause and trigger, and the drain's time as `loss.grew`. Undoing the drain does not end the loss, so it is no cause. `impact` promises the pairs for which `why` names the change, so its empty list agrees. Listing the pair needs a third role in answers, beside cause and trigger.
+
+**Fixed in part.**
+
+- K16's answer advised asking again, which cannot help. Now the app is `unrecorded`, once no entry is late and the changes are 5 s old. That time decides only the advice. Test: `CauseLimitsTest.askingAgainIsNotAdvisedWhereOnlyAStatementWouldHelp`.
+- K14's search for a smaller set gave up in silence after 60 sets. Now the answer is then `too_large`, with the set that was found. Test: `CauseSearchTest.aCompleteAnswerHasASmallestSet`.
+  At first that also took a plain chain of 200 denies (`WorkLimitsTest`), so the sets that the first search extended no longer count.

@@ -2,8 +2,10 @@
 
 **Found by** a model testing the fixes of overlapping faults. 148c7f3 has it too.
 
-**Cause,** by reading. The other hosts do not use the port, so `Harmless.of` takes its deny for harmless in replays, though recorded packets show the quarantined host using it.
+**Cause.** The other hosts do not use the port, so `Harmless.of` took its deny for harmless in replays, though recorded packets show the quarantined host using it.
 
-**Not tried,** for lack of time.
+**Fix.** That supposition is dropped for the headers that the fault is shown to drop.
 
-**Test.** Its script in checks/known-bugs.
+**Test.** `MixedFiltersTest.itIsOneIfTheQuarantinedHostAloneUsesItsPort`.
+
+**Cost.** One more look at the counts and dropped packets for each unused port that a fault overlaps.

@@ -2,8 +2,11 @@
 
 **Found by** a model testing the fixes of overlapping faults. It is what W1080's fix left.
 
-**Cause.** Not found. `ClassRetracer.isIdle` judges a branch, which may be cut differently when two such denies stand on one switch.
+**Cause.** A part of a loss can be unused only if somebody uses some of the whole, and `Outages.useOfPart` took the part's own classes for the whole.
+The narrow deny had cut out a class of just its headers, so it was never unused. The first guess, that the branches were cut differently, was wrong.
 
-**Not tried,** for lack of time.
+**Fix.** The whole is also the loss whose causes are sought, however it is divided into classes.
 
-**Test.** Its script in checks/known-bugs.
+**Test.** `MixedFiltersTest.neitherOfTwoIdleDeniesUnderAWiderFaultIsACause`.
+
+**Cost.** None.

@@ -11,7 +11,9 @@ import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.LossList;
+import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.RootCause;
+import io.fabricwise.model.history.Reason;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -49,6 +51,15 @@ class CauseLimitsTest extends CauseCase {
     RecordId second = app.put(20, line("block", "b"));
 
     assertComplete(why(), EACH_SUFFICIENT, first, second);
+  }
+
+  @Test
+  void askingAgainIsNotAdvisedWhereOnlyAStatementWouldHelp() {
+    RuleApp app = new RuleApp(fabric, BLOCKING, false, false);
+    app.put(10, line("block", "a"));
+    app.put(20, line("block", "b"));
+
+    assertThat(why().missing()).containsExactly(new Missing("app", Reason.UNRECORDED));
   }
 
   private RecordId deploy(double at, String device, String app, String version) {

@@ -19,10 +19,14 @@ import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.answer.Verdict;
+import io.fabricwise.model.history.Reason;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CauseSearchTest extends CauseCase {
   private static final Tuple PIN = route("pinned", rack(2), "next", "agg-0-0");
@@ -62,6 +66,34 @@ class CauseSearchTest extends CauseCase {
             .toArray(RecordId[]::new);
 
     assertConfirmed(why(), EACH_SUFFICIENT, lines);
+  }
+
+  /** K14. Undoing all the lines of either kind ends the loss. */
+  @ParameterizedTest
+  @CsvSource({"5, 7, true", "7, 5, true", "12, 13, false", "13, 12, false"})
+  void aCompleteAnswerHasASmallestSet(int blocks, int zones, boolean withinTheLimit) {
+    RuleApp app =
+        new RuleApp(
+            fabric,
+            """
+            relation block(name: text).
+            relation zone(name: text).
+            place: acl(@"tor-2", "block", 500, 0.0.0.0/0, 10.0.2.0/24, 0, "deny") :- block(@"config", _), zone(@"config", _).
+            """);
+    List<RecordId> some =
+        IntStream.range(0, blocks).mapToObj(i -> app.put(1 + i, line("block", "b" + i))).toList();
+    List<RecordId> others =
+        IntStream.range(0, zones).mapToObj(i -> app.put(20 + i, line("zone", "z" + i))).toList();
+
+    Answer answer = why();
+
+    if (withinTheLimit || answer.complete()) {
+      assertConfirmed(
+          answer, EACH_SUFFICIENT, (blocks < zones ? some : others).toArray(RecordId[]::new));
+    } else {
+      assertThat(answer.missing()).containsExactly(new Missing("tor-2", Reason.TOO_LARGE));
+      assertThat(answer.causes().stream().map(RootCause::vertex).toList()).isIn(some, others);
+    }
   }
 
   @Test

@@ -68,16 +68,21 @@ abstract class FilterCase extends CauseCase {
 
   /** Tor-2 records one denied packet for a port in each of these seconds. */
   void recordDenied(int port, int from, int to) {
+    Header header = new Header(rack(0).host(1), rack(2).host(2), 6, 999, port);
+    record("tor-2", header, Outcome.ACL_DENY, from, to);
+  }
+
+  void record(String device, Header header, Outcome outcome, int from, int to) {
     Flow flow =
         new Flow(
             TinyFabric.PAIR,
-            new Header(rack(0).host(1), rack(2).host(2), 6, 999, port),
-            List.of(new Hop(new RecordId("tor-2", 1, 1), List.of())),
-            Outcome.ACL_DENY);
+            header,
+            List.of(new Hop(new RecordId(device, 1, 1), List.of())),
+            outcome);
     for (int second = from; second < to; second++) {
       fabric.history.addPacket(
           new Packet(
-              new PacketId("tor-2", 1, second, 0), TinyFabric.micros(second + 0.5), 66, 1, flow));
+              new PacketId(device, 1, second, 0), TinyFabric.micros(second + 0.5), 66, 1, flow));
     }
   }
 

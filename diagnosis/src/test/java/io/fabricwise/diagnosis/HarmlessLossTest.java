@@ -19,6 +19,7 @@ import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.answer.Verdict;
 import io.fabricwise.model.packet.Counts;
+import io.fabricwise.model.packet.Header;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.model.packet.RackPair;
 import java.util.HashMap;
@@ -176,6 +177,36 @@ class HarmlessLossTest extends FilterCase {
 
     assertThat(why().context().wayBack() != null).isEqualTo(denied > 0);
     assertThat(ask(Question.of("2", "0")).loss() != null).isEqualTo(denied > 0);
+  }
+
+  /** W1265. Protocol 0 stands for a writer that records counts alone. */
+  @ParameterizedTest
+  @CsvSource({"6, 6, true", "6, 0, true", "17, 17, true", "17, 6, false", "6, 17, false"})
+  void otherTrafficOfTheReversePairExcusesNoDenyOfTheReplies(int denied, int sent, boolean broken) {
+    put(0, "tor-0", denyProtocol(rack(0), denied));
+    sendBesideATrickleBack(sent);
+
+    assertThat(why().context().wayBack() != null).isEqualTo(broken);
+    assertThat(why().missing()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 66})
+  void norABlockOfTheHostThatWaitsForThem(int host) {
+    put(0, "tor-0", deny(rack(0).host(host), 0));
+    sendBesideATrickleBack(6);
+
+    assertThat(why().context().wayBack() != null).isEqualTo(host == 1);
+  }
+
+  private void sendBesideATrickleBack(int protocol) {
+    drop("tor-2", 0, 105, 0);
+    Header header = new Header(rack(0).host(1), HOST, protocol, 999, 443);
+    record("tor-2", header, Outcome.DELIVERED, 0, protocol == 0 ? 0 : 105);
+    for (int second = 0; second < 105; second++) {
+      countBack("tor-2", second, null, 2);
+      countBack("tor-0", second, Outcome.DELIVERED, 2);
+    }
   }
 
   private void countBack(String device, int second, Outcome outcome, long packets) {

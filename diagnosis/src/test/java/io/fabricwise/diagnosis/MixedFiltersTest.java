@@ -19,6 +19,7 @@ import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.answer.Verdict;
 import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.packet.Header;
 import io.fabricwise.model.packet.Outcome;
 import java.util.List;
 import java.util.Map;
@@ -458,6 +459,39 @@ class MixedFiltersTest extends FilterCase {
     drop(NEAR, 20, 105, 100);
 
     assertConfirmed(whySince(5), SINGLE, quarantine);
+  }
+
+  private static Header to(Prefix host, int port) {
+    return new Header(rack(0).host(1), host, 6, 999, port);
+  }
+
+  /** W1124. */
+  @ParameterizedTest
+  @ValueSource(strings = {NEAR, FAR})
+  void itIsOneIfTheQuarantinedHostAloneUsesItsPort(String on) {
+    RecordId quarantine = app.put(20, quarantine(on));
+    RecordId deny = app.put(40, deny(FAR, 443));
+    drop(on, 0, 20, 0);
+    drop(on, 20, 105, 100);
+    record(on, to(HOST, 443), Outcome.ACL_DENY, 20, 105);
+
+    assertConfirmed(whySince(5), EACH_SUFFICIENT, quarantine, deny);
+    assertConfirmed(whySince(60), EACH_SUFFICIENT, quarantine, deny);
+  }
+
+  /** W1125. */
+  @ParameterizedTest
+  @CsvSource({"900, 900", "920, 910", "910, 920", "20, 10", "920, 10"})
+  void neitherOfTwoIdleDeniesUnderAWiderFaultIsACause(int narrow, int wide) {
+    RecordId fault = app.put(10, deny(NEAR, 0));
+    app.put(20, entry("one", NEAR, narrow, HOST, 443, "deny"));
+    app.put(30, entry("some", NEAR, wide, Prefix.parse("10.0.2.0/25"), 443, "deny"));
+    drop(NEAR, 0, 10, 0);
+    drop(NEAR, 10, 105, 1_000);
+    record(NEAR, to(rack(2).host(66), 80), Outcome.ACL_DENY, 10, 105);
+
+    assertConfirmed(whySince(5), SINGLE, fault);
+    assertConfirmed(whySince(60), SINGLE, fault);
   }
 
   @Test

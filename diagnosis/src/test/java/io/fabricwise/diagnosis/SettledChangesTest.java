@@ -115,6 +115,6 @@ class SettledChangesTest extends CauseCase {
     app.put(10, line("block", "a"));
     app.put(20, line("block", "b"));
 
-    assertThat(whySince(5).missing()).containsExactly(new Missing("tor-2", Reason.IN_FLIGHT));
+    assertThat(whySince(5).missing()).containsExactly(new Missing("app", Reason.UNRECORDED));
   }
 }

@@ -108,6 +108,7 @@ final class WayBack {
     long until = losses.span().until();
     List<Replies> all = of(scope, losses.inServiceAt(until), until).value();
     Map<Integer, HeaderSet> unused = new HashMap<>();
+    OwedReplies owed = new OwedReplies(scope.history(), scope.pair(), losses.span());
     List<Branch> broken = new ArrayList<>();
     double share = 0;
     for (Replies some : all) {
@@ -118,7 +119,9 @@ final class WayBack {
         int rack = some.flow().src().number();
         List<FlowClass> its =
             all.stream().map(Replies::flow).filter(it -> it.src().number() == rack).toList();
-        lost = Spell.without(unused.computeIfAbsent(rack, _ -> losses.unusedAmong(its)), lost);
+        HeaderSet idle = unused.computeIfAbsent(rack, _ -> losses.unusedAmong(its));
+        lost =
+            idle.isEmpty() ? lost : Spell.without(idle.minus(owed.among(lost, some.flow())), lost);
       }
       broken.addAll(lost);
       lacks.addAll(lost.isEmpty() ? List.of() : path.lacks(until, until));

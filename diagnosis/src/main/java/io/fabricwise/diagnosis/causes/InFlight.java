@@ -10,6 +10,7 @@ import io.fabricwise.diagnosis.control.ControlHistory;
 import io.fabricwise.diagnosis.control.DeviceKey;
 import io.fabricwise.diagnosis.control.RecordedState;
 import io.fabricwise.diagnosis.control.Statements;
+import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.replay.Counterfactual;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
@@ -99,6 +100,39 @@ final class InFlight {
           });
     }
     return outstanding;
+  }
+
+  /** What would settle the guesses that a solution depends on. */
+  List<Missing> toSettle(Solution solution) {
+    List<String> mute = hasComeToRest(solution) ? withoutStatements(solution) : List.of();
+    return mute.isEmpty()
+        ? solution.unsettled().stream().map(each -> new Missing(each, Reason.IN_FLIGHT)).toList()
+        : mute.stream().map(app -> new Missing(app, Reason.UNRECORDED)).toList();
+  }
+
+  /** Whether no entry is late, and no change in question is new. It decides only the advice. */
+  private boolean hasComeToRest(Solution solution) {
+    return trials.candidates(trials.root()).late().stream().noneMatch(Conformance.Late::matters)
+        && !solution.possible().isEmpty()
+        && solution.possible().stream()
+            .allMatch(undo -> undo.change().time() < past.time() - Durations.TRANSIENT);
+  }
+
+  /** The replayed apps that have stated nothing for the unsettled switches, even since. */
+  private List<String> withoutStatements(Solution solution) {
+    Set<String> apps = new TreeSet<>();
+    solution.proofs().forEach(proof -> apps.addAll(proof.world().reliance().apps()));
+    Set<String> switches = solution.unsettled();
+    Map<String, Long> stated =
+        reads.complete(
+            () -> {
+              long latest =
+                  switches.stream()
+                      .mapToLong(past.state()::completeThrough)
+                      .reduce(past.time(), Math::max);
+              return Statements.through(past.at(latest), apps, switches);
+            });
+    return apps.stream().filter(app -> stated.getOrDefault(app, 0L) == 0).toList();
   }
 
   private List<Conformance.Late> neverCame(List<Conformance.Late> all) {

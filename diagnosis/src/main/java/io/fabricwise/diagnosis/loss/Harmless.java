@@ -30,12 +30,23 @@ public record Harmless(
 
   /**
    * A port that no host uses is taken to be unused also by one whose packets a fault keeps from the
-   * deny.
+   * deny, unless that fault is shown to drop such packets.
+   *
+   * @param lost the headers of the loss that is to end
    */
-  static Harmless of(List<Branch> unused, List<Branch> used, Function<HeaderSet, Known<Use>> use) {
+  static Harmless of(
+      List<Branch> unused, List<Branch> used, HeaderSet lost, Function<HeaderSet, Known<Use>> use) {
+    HeaderSet shown = Branch.sent(unused);
+    HeaderSet supposed = forAllHosts(unused).minus(forAllHosts(used));
+    for (HeaderSpace part : supposed.parts()) {
+      HeaderSet hidden = new HeaderSet(List.of(part)).intersection(lost).minus(shown);
+      if (!hidden.isEmpty() && use.apply(hidden).value() == Use.IN_USE) {
+        supposed = supposed.minus(hidden);
+      }
+    }
     return new Harmless(
         unused.stream().map(Branch::site).collect(Collectors.toSet()),
-        forAllHosts(unused).minus(forAllHosts(used)).union(Branch.sent(unused)),
+        supposed.union(shown),
         false,
         use);
   }

@@ -307,7 +307,7 @@ public final class Losses {
     return new Beginning(
         Outage.beginning(spell.outages()),
         spell.outages().stream().anyMatch(it -> it.from() == first.from() && it.onceWorked()),
-        outages.harmless(choice.passedOver()));
+        outages.harmless(spell.outages(), choice.passedOver()));
   }
 
   /**

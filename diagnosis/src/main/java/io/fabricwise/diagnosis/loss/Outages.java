@@ -52,7 +52,7 @@ public final class Outages {
   private final long floor;
   private final HeaderUse headerUse;
   private final List<Timeline> timelines = new ArrayList<>();
-  private final Map<HeaderSet, Known<Use>> parts = new LinkedHashMap<>();
+  private final Map<List<Object>, Known<Use>> parts = new LinkedHashMap<>();
   private final Map<Outage, Long> made = new HashMap<>();
   private final Map<List<Outage>, Spell> spells = new HashMap<>();
   private final IdentityHashMap<Spell, Known<Spell.Ending>> endings = new IdentityHashMap<>();
@@ -217,8 +217,10 @@ public final class Outages {
   /**
    * The filters of unused headers, and those of some outages that are taken to be of such. An undo
    * may bring back one that went before the window began.
+   *
+   * @param lost the outages that are to end
    */
-  Harmless harmless(List<Outage> supposed) {
+  Harmless harmless(List<Outage> lost, List<Outage> supposed) {
     List<Branch> idle =
         Streams.concat(unused.stream(), supposed.stream(), unusedBefore.get().stream())
             .map(Outage::headerClass)
@@ -232,7 +234,11 @@ public final class Outages {
             .filter(
                 deny -> headerUse.traffic().use(deny.sent(), since, until).value() == Use.IN_USE)
             .toList();
-    return Harmless.of(idle, used, part -> parts.computeIfAbsent(part, this::useOfPart));
+    return Harmless.of(
+        idle,
+        used,
+        Outage.headers(lost),
+        part -> parts.computeIfAbsent(List.of(part, lost), _ -> useOfPart(part, lost)));
   }
 
   private List<Outage> findUnusedBefore() {
@@ -247,10 +253,11 @@ public final class Outages {
   }
 
   /** For a part of what is lost. Unknown unless somebody uses some of the whole. */
-  private Known<Use> useOfPart(HeaderSet part) {
+  private Known<Use> useOfPart(HeaderSet part, List<Outage> whole) {
     List<Outage> theirs =
         faults.stream().filter(it -> it.headerClass().headers().overlaps(part)).toList();
-    return theirs.stream().anyMatch(this::lostPackets)
+    return !theirs.isEmpty()
+            && Stream.concat(theirs.stream(), whole.stream()).anyMatch(this::lostPackets)
         ? use(theirs, part)
         : Known.fully(Use.UNKNOWN);
   }

@@ -34,11 +34,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * With a span of one device's changes, counts or packets shed or late, each command answers as
@@ -67,7 +65,7 @@ class RandomGapsTest {
   @ValueSource(
       longs = {
         217, 1008, 1042, 1050, 1089, 1155, 1251, 1293, 1359, 2198, 2521, 2642, 2875, 3067, 3300,
-        3438, 3802, 3993, 4355, 4632, 4721, 4830
+        3438, 3802, 3993, 4355, 4632, 4721, 4830, 20034, 20113, 20582, 20776, 20942, 30347, 30573
       })
   void whatIsWithheldChangesNoCompleteAnswer(long seed) {
     String story = tell(seed);
@@ -93,24 +91,6 @@ class RandomGapsTest {
 
     assertThat(ask(Withheld.gap(whole, "bystander", stream, 1, END))).as(story).isEqualTo(before);
     assertThat(faults).as(story).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(value = "W944", withExceptions = AssertionError.class)
-  void aGapInTheCountsDoesNotChangeASilentLossesShare() {
-    whatIsWithheldChangesNoCompleteAnswer(20034);
-  }
-
-  @Test
-  @ExpectedToFail(value = "W944", withExceptions = AssertionError.class)
-  void aGapOnOnePathDoesNotMakeALaterDenyTheTrigger() {
-    whatIsWithheldChangesNoCompleteAnswer(20113);
-  }
-
-  @Test
-  @ExpectedToFail(value = "W944", withExceptions = AssertionError.class)
-  void aGapOfTheLosingSwitchDoesNotSplitASilentLoss() {
-    whatIsWithheldChangesNoCompleteAnswer(20582);
   }
 
   private static Optional<String> fault(Said before, Said after, String device) {

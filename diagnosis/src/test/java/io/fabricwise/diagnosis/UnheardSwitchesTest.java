@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import io.fabricwise.model.StateRecord;
 import static io.fabricwise.diagnosis.TinyFabric.deny;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
@@ -124,6 +126,48 @@ class UnheardSwitchesTest {
     assertThat(why(fabric.through(110), 50, 100).missing()).contains(UNHEARD);
     assertThat(new Diagnoser().explain(fabric.history, SPINE, ROUTE.key(), instant(50)).missing())
         .contains(UNHEARD);
+  }
+
+  /** W1140. */
+  @ParameterizedTest
+  @ValueSource(doubles = {6, 19.95})
+  void orIfItsCauseWasUndoneBeforeTheGapAndTheEntryWasNotYetBack(double undone) {
+    fabric.underive(SPINE, ROUTE, fabric.at(5).addLine(11));
+    fabric.at(undone).removeLine(11);
+    fabric.at(30).addLine(12);
+    restartTheSpine(20, 40);
+
+    assertThat(why(fabric.through(110), 50, 100).missing()).contains(UNHEARD);
+  }
+
+  @Test
+  void orIfTheFirstOfTwoEditsWasOnItsWayAsTheGapBegan() {
+    fabric.underive(SPINE, ROUTE, fabric.at(5).addLine(11));
+    fabric.at(9.95).addLine(12);
+    fabric.at(30).removeLine(12);
+    restartTheSpine(10, 40);
+
+    assertThat(why(fabric.through(110), 50, 100).missing()).contains(UNHEARD);
+  }
+
+  /** W1140. A writer that comes back records no removal: it only leaves the line out. */
+  @ParameterizedTest
+  @CsvSource({"39,11,11,true", "41,11,11,true", "41,12,13,true", "41,12,12,false", "41,0,0,false"})
+  void orIfTheEditsWereMadeWhileTheRepositoryWasUnheardToo(
+      int back, int firstGone, int lastGone, boolean doubted) {
+    fabric.addLine(12);
+    fabric.addLine(13);
+    fabric.underive(SPINE, ROUTE, fabric.at(5).addLine(11));
+    List<StateRecord> lines = List.copyOf(fabric.through(10).export("config"));
+    fabric.at(back).restart("config", 10);
+    lines.stream()
+        .filter(it -> it.tuple().number("line") < firstGone || it.tuple().number("line") > lastGone)
+        .forEach(it -> fabric.insert("config", it.tuple(), it.source()));
+    fabric.add("config", Op.RESTATED, Gaps.RESTATED, null);
+    restartTheSpine(10, 40);
+
+    assertThat(why(fabric.through(110), 50, 100).missing())
+        .isEqualTo(doubted ? List.of(UNHEARD) : List.of());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis;
 
+import io.fabricwise.diagnosis.lists.LossSearch;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static io.fabricwise.diagnosis.TinyFabric.micros;
 import static io.fabricwise.model.StreamKind.COUNTS;
@@ -110,6 +111,22 @@ class UnknownCountsTest extends FilterCase {
     killTheSecondSwitch(10);
 
     assertThat(why(fabric.through(60), 2).missing()).map(Missing::device).containsOnly("tor-1");
+  }
+
+  /** W1142. The packets that were lost are those whose sending was never reported. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norDoesItFromAListOfManyRacks(boolean lost) {
+    for (int rack = 4; rack <= LossSearch.MAX_RACKS; rack++) {
+      Map<String, Object> key = Map.of("rack", rack, "prefix", TinyFabric.rack(rack));
+      fabric.insert("inventory", Tuple.of("rack", key, Map.of("switch", "tor-3")), Source.INVENTORY);
+    }
+    deliverAll(0, 55);
+    fabric.transit("spine-0-0", 9, 500, lost ? 0 : 500);
+    killTheSecondSwitch(10);
+
+    assertThat(losses(fabric.through(60), 2).missing())
+        .isEqualTo(lost ? List.of(new Missing("tor-1", Reason.LAGGING)) : List.of());
   }
 
   /** W1063. */

@@ -1,5 +1,14 @@
 package io.fabricwise.diagnosis.answer;
 
+import java.util.stream.Collectors;
+import java.util.function.Predicate;
+import java.util.Set;
+import java.util.Objects;
+import java.util.Map;
+import java.util.HashSet;
+import java.util.Comparator;
+import io.fabricwise.diagnosis.read.Durations;
+import com.google.common.collect.Sets;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.loss.tables.Leak;
@@ -118,7 +127,7 @@ final class UnheardTime {
             .noneMatch(
                 it -> it.relation().equals(Relations.RULE) && removal.causes().contains(it.id()))
         && ancestors.stream()
-            .anyMatch(cause -> gaps.stream().anyMatch(gap -> mayHaveBeenReplaced(cause, gap)));
+            .anyMatch(it -> gaps.stream().anyMatch(gap -> mayHaveBeenReplaced(it, removed, gap)));
   }
 
   /** The devices that recorded a cause only as a gap ended, so that it may be dated too late. */
@@ -139,35 +148,68 @@ final class UnheardTime {
   }
 
   /**
-   * If a cause was itself changed in a gap, a change of any kind may have taken its place.
-   * Otherwise it takes two of its kind: one to bring the entry back, and one to remove it.
+   * If a cause no longer holds as a gap ends, or was itself changed in it, a change of any kind may
+   * have taken its place. Otherwise it takes two of its kind: one to bring the entry back, and one
+   * to remove it.
    */
-  private boolean mayHaveBeenReplaced(Vertex cause, Coverage.Hole gap) {
+  private boolean mayHaveBeenReplaced(Vertex cause, long removed, Coverage.Hole gap) {
     if (cause.source() == null
         || cause.source() instanceof Source.Inventory
         || cause.source() instanceof Source.Clock) {
       return false;
     }
-    List<StateRecord> edits = editsBeside(cause, gap);
+    // An edit may have been on its way as the gap began, or be recorded only after its writer's own.
+    long from = Math.max(removed + 1, gap.from() - Durations.TRANSIENT);
+    List<Coverage.Hole> ownGaps = gaps(cause.device(), from, Math.min(gap.to(), history.now()));
+    long end =
+        Math.min(
+            ownGaps.stream().mapToLong(Coverage.Hole::to).reduce(gap.to(), Math::max),
+            history.now());
     Tuple.Key key = Ancestry.found(ancestry.records(List.of(cause.id()))).getFirst().tuple().key();
-    if (edits.stream().anyMatch(edit -> edit.tuple().key().equals(key))) {
+    KeyFilter itself = KeyFilter.exactly(key);
+    if (!edits(cause, itself, from, end).isEmpty()
+        || !held(cause, itself, removed).keySet().equals(held(cause, itself, end).keySet())) {
       return true;
     }
+    List<Boolean> adds =
+        ownGaps.isEmpty()
+            ? edits(cause, KeyFilter.ALL, from, end).stream().map(it -> it.op().adds()).toList()
+            : unorderedEdits(cause, from, end);
     // A failure brings back nothing that another failure took.
+    Predicate<Boolean> likeTheCause = Predicate.isEqual(cause.op().adds());
     return cause.source() instanceof Source.Event
-        ? edits.stream()
-            .dropWhile(edit -> edit.op() == cause.op())
-            .anyMatch(edit -> edit.op() == cause.op())
-        : edits.size() >= 2;
+        ? adds.stream().dropWhile(likeTheCause).anyMatch(likeTheCause)
+        : adds.size() >= 2;
   }
 
-  private List<StateRecord> editsBeside(Vertex cause, Coverage.Hole gap) {
-    long end = Math.min(gap.to(), history.now());
-    Read.Select table =
-        new Read.Select(cause.device(), cause.relation(), KeyFilter.ALL, gap.from(), end);
+  /**
+   * Whether each edit across a gap of a cause's own device adds a tuple, with those that could undo
+   * the cause first. A writer that comes back does not record what went: it only leaves it out.
+   */
+  private List<Boolean> unorderedEdits(Vertex cause, long from, long end) {
+    List<StateRecord> recorded = edits(cause, KeyFilter.ALL, from, end);
+    Map<Tuple.Key, Tuple> before = held(cause, KeyFilter.ALL, from - 1);
+    Map<Tuple.Key, Tuple> after = held(cause, KeyFilter.ALL, end);
+    Set<Tuple.Key> others = new HashSet<>(Sets.union(before.keySet(), after.keySet()));
+    recorded.forEach(edit -> others.remove(edit.tuple().key()));
+    others.removeIf(key -> Objects.equals(before.get(key), after.get(key)));
+    return Stream.concat(
+            recorded.stream().map(it -> it.op().adds()), others.stream().map(after::containsKey))
+        .sorted(Comparator.comparing(adds -> adds == cause.op().adds()))
+        .toList();
+  }
+
+  private Map<Tuple.Key, Tuple> held(Vertex cause, KeyFilter keys, long time) {
+    return history.read(Read.Select.at(cause.device(), cause.relation(), keys, time)).items().stream()
+        .filter(it -> it.op().adds())
+        .collect(Collectors.toMap(it -> it.tuple().key(), StateRecord::tuple, (_, later) -> later));
+  }
+
+  private List<StateRecord> edits(Vertex cause, KeyFilter keys, long from, long end) {
+    Read.Select table = new Read.Select(cause.device(), cause.relation(), keys, from - 1, end);
     return history.read(new Read.Latest(table, LATEST_RECORDS)).items().stream()
-        .filter(edit -> edit.time() >= gap.from())
-        .filter(edit -> edit.op().removes() || ancestry.firstStated(edit).time() >= gap.from())
+        .filter(edit -> edit.time() >= from)
+        .filter(edit -> edit.op().removes() || ancestry.firstStated(edit).time() >= from)
         .sorted(StateRecord.ORDER)
         .toList();
   }

@@ -118,12 +118,11 @@ record Choice(
                       !charged.overlaps(it.headerClass().headers())
                           && wasThereAlready(it, group, moment));
       Known<Use> use = outages.use(group, displaces ? Outage.headers(group) : charged);
-      return new Known<>(
-          use.value(),
-          use.lacks().stream()
-              .filter(lack -> lack.missing().reason() == Reason.UNRECORDED)
-              .filter(_ -> lost.stream().allMatch(Branch::isBlocked))
-              .toList());
+      // What is withheld might have shown whose the drops on a shared counter are.
+      boolean shared =
+          lost.stream().allMatch(Branch::isBlocked)
+              && use.lacks().stream().anyMatch(it -> it.missing().reason() == Reason.UNRECORDED);
+      return shared ? use : Known.fully(use.value());
     }
 
     private List<Outage> latest(List<Outage> among, Set<Outage> superseded) {

@@ -104,7 +104,7 @@ final class OtherSwitches {
     return unread.isEmpty();
   }
 
-  private void ask(Collection<String> switches) {
+  void ask(Collection<String> switches) {
     List<Read.Traffic> reads =
         switches.stream()
             .map(each -> new Read.Traffic(each, counts.pair(), from, end - 1))

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.loss.counts;
 
+import io.fabricwise.diagnosis.read.Lack;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -183,6 +184,13 @@ final class SilentPlaces {
     return sum(places, intervals).stream().mapToLong(each -> each.received).sum();
   }
 
+  /** What keeps {@link #received} from being known, while the packets could reach the switches. */
+  List<Lack> lacksOfReceived(List<String> places, List<Interval> intervals) {
+    OtherSwitches others = new OtherSwitches(counts, intervals);
+    others.ask(places);
+    return others.lacksOnTheWay(intervals.getFirst().from, intervals.getLast().to);
+  }
+
   private List<Transit> onTheWay(List<Interval> intervals) {
     return sum(counts.switches(intervals.getFirst().from, intervals.getLast().to), intervals);
   }
@@ -208,7 +216,7 @@ final class SilentPlaces {
         sums.whole &=
             KnownIntervals.of(results.get(i).coverage()).unknownDuring(since, last).isEmpty();
         for (Counts.TransitRow row : results.get(i).items()) {
-          if (since == began || row.from() >= since) {
+          if ((since == began || row.from() >= since) && !isLeftOut(row, intervals)) {
             sums.received += row.received();
             sums.vanished += row.received() - row.handled();
             sums.vanishedFrom.merge(row.from(), row.received() - row.handled(), Long::sum);
@@ -217,5 +225,11 @@ final class SilentPlaces {
       }
     }
     return all;
+  }
+
+  /** These sums are held against the pair's own, so they leave out the same unknown time. */
+  private boolean isLeftOut(Counts.TransitRow row, List<Interval> intervals) {
+    return Interval.overlapping(intervals, row.from(), row.to()).isEmpty()
+        && counts.isUnknown(row.from(), row.to());
   }
 }

@@ -13,10 +13,16 @@ Found by `RandomGapsTest`, which a model wrote. Of the seeds from 2000 to 2999, 
 | 4830 | `loss.headers` had one prefix in nine pieces | Classes that had differed earlier were listed apart |
 | 3067, 4355 | An `observed` share was the tables' | It is `predicted` if the counts that would have given it are withheld |
 | 2198, 3438, 3993, 4632 | The answer was incomplete, but named another device | A lack that follows from a wrong or unknown date now comes with that date's gap |
+| 20034 | A silent loss's share was 44%, for 100% | The losing switch's sums took in seconds that the pair's own left out. Both now leave out the same |
+| 20113 | A later deny was the trigger | Any gap since the loss first showed excused the newest cause for coming late. Only one between its making and its effect now does |
+| 20582 | A silent loss was split in two | A lull counted as a break if the losing switch's counts of it were unknown. They are now lacking, unless the known ones suffice |
+| 30016 | A silent loss was dated by the end of a deny that had kept packets from it | Any packets before it showed its beginning. They must have gone through the losing switch, if that was on the way |
+| 20776 | The answer was incomplete, but named another device | Counts of any time can show whose a shared counter's drops are, so their gaps are named with it |
+| 20942, 30298, 30347, 30573 | `traffic.dropped` was too low | It lacked the drops of a switch whose tables were unknown, and of an earlier unexplained loss. Those switches are now asked, and `traffic` is left out if their counts are unknown |
 
-**Result.** The seeds from 10000 to 10999, which no fix had seen, all pass. Before the fixes 13 of 3,000 differed.
+**What failed.** Refusing the newest cause as the trigger whenever the loss showed before it made `aFaultThatWasMendedUnheardIsNotJoinedToALaterOneElsewhere` incomplete, where the records do decide.
 
-**What is left.** That was partly luck: of the seeds from 20000, these differ: 20034, 20113, 20582, 20776, 20942. They were not traced, for want of time. Three are expected failures:
-a silent loss has another share (20034), a later deny is the trigger (20113), and a silent loss is split in two (20582).
+**Result.** Before any fix 13 of 3,000 seeds differed. After the first ten rows, none from 10000 to 10999 did, and five from 20000. With those mended, four from 30000 did, three of them through the first fix of 20942. With all mended, none from 40000 to 40999 does.
+A thousand clean seeds once proved to be luck, so rarer ones may be left.
 
 **Cost.** Most of those answers are now incomplete.

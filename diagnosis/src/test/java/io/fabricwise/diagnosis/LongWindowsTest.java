@@ -75,6 +75,9 @@ class LongWindowsTest {
   @ParameterizedTest
   @EnumSource
   void workGrowsWithTheChanges(Flap flap) {
+    // A JVM's first answer also pays for loading classes.
+    var _ = bytesToAnswer(flap, 100);
+
     assertThat(bytesToAnswer(flap, 1_000)).isLessThan(15 * bytesToAnswer(flap, 100));
   }
 }

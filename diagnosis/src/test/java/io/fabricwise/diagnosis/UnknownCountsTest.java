@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis;
 
-import io.fabricwise.diagnosis.lists.LossSearch;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static io.fabricwise.diagnosis.TinyFabric.micros;
 import static io.fabricwise.model.StreamKind.COUNTS;
@@ -9,6 +8,7 @@ import static io.fabricwise.model.StreamKind.STATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.fabricwise.diagnosis.lists.LossSearch;
 import io.fabricwise.diagnosis.lists.TrafficSearch;
 import io.fabricwise.model.Gaps;
 import io.fabricwise.model.Op;
@@ -119,7 +119,8 @@ class UnknownCountsTest extends FilterCase {
   void norDoesItFromAListOfManyRacks(boolean lost) {
     for (int rack = 4; rack <= LossSearch.MAX_RACKS; rack++) {
       Map<String, Object> key = Map.of("rack", rack, "prefix", TinyFabric.rack(rack));
-      fabric.insert("inventory", Tuple.of("rack", key, Map.of("switch", "tor-3")), Source.INVENTORY);
+      fabric.insert(
+          "inventory", Tuple.of("rack", key, Map.of("switch", "tor-3")), Source.INVENTORY);
     }
     deliverAll(0, 55);
     fabric.transit("spine-0-0", 9, 500, lost ? 0 : 500);

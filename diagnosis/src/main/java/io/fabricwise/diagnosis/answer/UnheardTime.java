@@ -1,20 +1,13 @@
 package io.fabricwise.diagnosis.answer;
 
-import java.util.stream.Collectors;
-import java.util.function.Predicate;
-import java.util.Set;
-import java.util.Objects;
-import java.util.Map;
-import java.util.HashSet;
-import java.util.Comparator;
-import io.fabricwise.diagnosis.read.Durations;
-import com.google.common.collect.Sets;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import io.fabricwise.diagnosis.loss.tables.Leak;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.loss.tables.Spell;
 import io.fabricwise.diagnosis.read.Ancestry;
+import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.diagnosis.read.Marks;
 import io.fabricwise.diagnosis.read.Proof;
@@ -31,7 +24,14 @@ import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -158,7 +158,8 @@ final class UnheardTime {
         || cause.source() instanceof Source.Clock) {
       return false;
     }
-    // An edit may have been on its way as the gap began, or be recorded only after its writer's own.
+    // An edit may have been on its way as the gap began, or be recorded only after its writer's
+    // own.
     long from = Math.max(removed + 1, gap.from() - Durations.TRANSIENT);
     List<Coverage.Hole> ownGaps = gaps(cause.device(), from, Math.min(gap.to(), history.now()));
     long end =
@@ -200,7 +201,10 @@ final class UnheardTime {
   }
 
   private Map<Tuple.Key, Tuple> held(Vertex cause, KeyFilter keys, long time) {
-    return history.read(Read.Select.at(cause.device(), cause.relation(), keys, time)).items().stream()
+    return history
+        .read(Read.Select.at(cause.device(), cause.relation(), keys, time))
+        .items()
+        .stream()
         .filter(it -> it.op().adds())
         .collect(Collectors.toMap(it -> it.tuple().key(), StateRecord::tuple, (_, later) -> later));
   }

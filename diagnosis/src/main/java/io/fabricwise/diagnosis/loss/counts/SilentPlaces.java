@@ -1,10 +1,10 @@
 package io.fabricwise.diagnosis.loss.counts;
 
-import io.fabricwise.diagnosis.read.Lack;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.fabricwise.diagnosis.read.Durations;
+import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Result;

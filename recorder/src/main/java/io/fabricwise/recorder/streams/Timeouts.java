@@ -17,6 +17,9 @@ public final class Timeouts {
   /** Before a peer is down. */
   public static final long LEAST_SILENCE = 500 * MILLISECOND;
 
+  /** Before a clock has stood still. No machine is saved and put back this quickly. */
+  public static final long LEAST_FREEZE = LEAST_SILENCE;
+
   /** No vote is counted later than this after it was asked for. */
   public static final long ROUND = 2 * SECOND;
 

@@ -101,6 +101,12 @@ public final class Losses {
     }
   }
 
+  /** Counts as a start, at the time that this node's clock would have reached. */
+  public void noteFreeze(long micros) {
+    long now = clusterTime.getAsLong();
+    startedBefore = now == 0 ? UNDATED : now + micros + AHEAD;
+  }
+
   /** Adds to the answer to a survey of shards. */
   void describe(List<Integer> shards, boolean askerIsCatchingUp, Heads.Builder heads) {
     shards.stream()

@@ -92,7 +92,7 @@ public record Waits(
     } else if (witness.isUnanchored()) {
       waits.put(
           "boot",
-          "Its machine has booted, so its disk may be a snapshot. Agents record, but JSON writers wait and answers may be incomplete"
+          "Its machine has booted or was frozen, so its disk may be a snapshot. Agents record, but JSON writers wait and answers may be incomplete"
               + until);
     } else {
       waits.put(

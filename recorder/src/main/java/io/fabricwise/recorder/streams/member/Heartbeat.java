@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.streams.member;
 
+import io.fabricwise.recorder.streams.peers.FreezeWatch;
 import static io.fabricwise.model.Times.MILLISECOND;
 
 import com.google.common.collect.Sets;
@@ -46,6 +47,7 @@ final class Heartbeat {
   private final Term term;
   private final Overloads overloads;
   private final Waits waits;
+  private final FreezeWatch freezeWatch;
   private final Rota rota;
   private final ClockCheck clockCheck;
   private final StopClaim stopClaim;
@@ -70,7 +72,9 @@ final class Heartbeat {
       ShardLoads loads,
       Term term,
       Overloads overloads,
-      Waits waits) {
+      Waits waits,
+      FreezeWatch freezeWatch) {
+    this.freezeWatch = freezeWatch;
     this.waits = waits;
     this.overloads = overloads;
     this.term = term;
@@ -153,6 +157,7 @@ final class Heartbeat {
   private Ping.Builder asOfNow(Ping report) {
     return report.toBuilder()
         .setSentAt(host.now())
+        .setClocks(freezeWatch.ownClocks())
         .setTerm(term.current())
         .setGeneration(witness.generation())
         .setDelayMs((int) (peers.rounds().delayMicros() / MILLISECOND))
@@ -213,6 +218,7 @@ final class Heartbeat {
     Pong.Builder pong =
         Pong.newBuilder()
             .setPing(ping)
+            .setClocks(freezeWatch.ownClocks())
             .setWallTime(host.clocks().wall())
             .setClusterTime(clock.now())
             .setYourGeneration(witness.remember(from, ping.getGeneration()))

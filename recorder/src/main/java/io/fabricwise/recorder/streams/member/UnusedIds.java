@@ -94,7 +94,7 @@ record UnusedIds(Replica replica, long startedBefore, long now) {
   static Refusal putOff(Batch batch) {
     return Round.busy(
         batch,
-        "a node that is away may alone have the last records of %s, since another's machine has booted: start or replace that node, or begin an incarnation now whose number is the Unix time"
+        "a node that is away may alone have the last records of %s, since another's machine has booted or was frozen: start or replace that node, or begin an incarnation now whose number is the Unix time"
             .formatted(batch.getDevice()));
   }
 }

@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.streams.peers;
 
+import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 
 import com.google.common.primitives.Longs;
@@ -122,6 +123,15 @@ public final class DiskWitness {
    */
   public boolean isUnanchored() {
     return unanchored;
+  }
+
+  /** The anchor would have gone back with the machine's memory, so this counts as a boot. */
+  public void noteFreeze(long micros) {
+    LOG.warn(
+        "This machine has lost {} ms, and may have been put back to a snapshot. Catching up with every peer",
+        micros / MILLISECOND);
+    unanchored |= generation > 0;
+    changed = true;
   }
 
   /** Whether the machine knows this empty disk to replace one, which is yet to be made up for. */

@@ -189,6 +189,25 @@ final class Machine {
     anchor.generation = copy.generation();
   }
 
+  /** The machine runs on in another process. The task puts this one back, with all its clocks. */
+  Runnable snapshotWithItsMemory() {
+    freeze();
+    time.runFor(100 * syncTime);
+    Run saved = run;
+    DiskImage savedDisk = disk;
+    long savedAnchor = anchor.generation;
+    disk = disk.copy();
+    run = null;
+    start();
+    return () -> {
+      restore(savedDisk);
+      disk = savedDisk;
+      anchor.generation = savedAnchor;
+      run = saved;
+      resume();
+    };
+  }
+
   void pause() {
     if (run != null) {
       run.paused = true;

@@ -480,6 +480,66 @@ class OldDiskTest extends Story {
     assertThat(isBusy(insist(c, editedFeed()))).isTrue();
   }
 
+  /** L30. */
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 2", "false, 0", "false, 2"})
+  void norOneOfARunningNodeWhoseClockWentBackWithIt(boolean peerRestarts, int coordinator) {
+    save(a, entries(1, 1));
+    time.runFor(SECOND);
+    Runnable heal = cluster.isolate(c);
+    Runnable putBack = a.snapshotWithItsMemory();
+    save(b, entries(2, 2));
+    time.runFor(SECOND);
+    b.kill();
+    if (peerRestarts) {
+      c.kill();
+    }
+    heal.run();
+    c.start();
+    putBack.run();
+
+    assertThat(isBusy(insist(List.of(a, b, c).get(coordinator), editedFeed()))).isTrue();
+    assertThat(List.of(a, c)).noneMatch(this::isCertain);
+
+    b.start();
+    settle();
+    assertThat(List.of(a, b, c)).allMatch(each -> shown(each).getLast().equals(entry(2)));
+  }
+
+  @Test
+  void aPauseBesideADeadNodeLeavesNoDoubtAndNorDoesAnEarlierFreeze() {
+    save(a, entries(1, 1));
+    a.freeze();
+    time.runFor(5 * SECOND);
+    a.resume();
+    time.runFor(2 * SECOND);
+    b.kill();
+
+    a.pause();
+    time.runFor(5 * SECOND);
+    a.resume();
+    c.wallError += HOUR;
+    time.runFor(2 * SECOND);
+
+    save(c, entries(2, 2));
+  }
+
+  @Test
+  void norDoesAPeerThatComesBackWithItsClockAhead() {
+    save(a, entries(1, 1));
+    b.kill();
+    time.runFor(SECOND);
+    b.wallError += HOUR;
+    // A node that doubted its disk would need b's answer to a survey.
+    cluster.network.filter =
+        (from, _, message) -> from.equals(b.name) && message.hasHeads() ? null : message;
+    b.start();
+    time.runFor(2 * SECOND);
+
+    assertThat(a.node().nodes()).allMatch(node -> node.up());
+    assertThat(attempt(c, entries(2, 2))).isEmpty();
+  }
+
   @Test
   void aCopyWaitsEvenForANodeThatIsLost() {
     loseTheSecondRecord(a::restoreDataAlone);

@@ -64,3 +64,5 @@ A container without a lasting `$RUNTIME_DIRECTORY` boots at each start, and the 
 From step 3 on, a and c have the same memory, disks, clocks and messages. So has any writer but X's. To be safe, c would have to refuse to work with a after any time out of touch, until b is back.
 But c need not even be cut off: it is enough that X had yet to reach it, and c cannot know of that. So c could never work with a once b is down, and no single failure would be survived.
 `OldDiskTest.norOneThatHasItsMachinesMemory` is expected to fail.
+
+**That was wrong for a running node,** whose monotonic clock goes back with it. [It now finds that out](../decisions/snapshots-with-memory.md), and acts as after a boot. `OldDiskTest.norOneOfARunningNode*` failed before.

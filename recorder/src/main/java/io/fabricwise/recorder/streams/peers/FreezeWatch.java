@@ -54,6 +54,10 @@ public final class FreezeWatch {
     Pong pong = message.getPong();
     if (message.getPing().hasClocks()) {
       compare(peer, message.getPing().getClocks());
+    } else if (message.hasPong() && !pong.hasClocks()) {
+      // An earlier release, which can neither raise a doubt nor end one.
+      answers.remove(peer);
+      aheadSince.remove(peer);
     } else if (pong.hasClocks() && pong.getPing().getRun() == run) {
       compare(peer, pong.getClocks());
       long sentAt = pong.getPing().getSentAt();
@@ -93,7 +97,7 @@ public final class FreezeWatch {
   }
 
   private boolean isTheOnlyOneLeft(String peer) {
-    return host.peers().stream().filter(peers::isUp).allMatch(peer::equals);
+    return host.peers().stream().filter(peers::isUp).filter(answers::containsKey).allMatch(peer::equals);
   }
 
   /** With what has been lost added, so that each freeze is found once. */

@@ -541,6 +541,28 @@ class OldDiskTest extends Story {
   }
 
   @Test
+  void aFreezeEndsThoughOnePeerIsOfAReleaseThatSendsNoClocks() {
+    cluster.network.filter =
+        (from, _, message) -> {
+          var older = message.toBuilder();
+          if (from.equals(b.name) && message.hasPing()) {
+            older.getPingBuilder().clearClocks();
+          } else if (from.equals(b.name) && message.hasPong()) {
+            older.getPongBuilder().clearClocks();
+          }
+          return older.build();
+        };
+    time.runFor(SECOND);
+    a.freeze();
+    time.runFor(5 * SECOND);
+    a.resume();
+    time.runFor(3 * SECOND);
+
+    assertThat(a.node().nodes()).allMatch(node -> node.up());
+    settle();
+  }
+
+  @Test
   void aCopyWaitsEvenForANodeThatIsLost() {
     loseTheSecondRecord(a::restoreDataAlone);
     assertTheSecondRecordOutlastsTheReplacementOfB();

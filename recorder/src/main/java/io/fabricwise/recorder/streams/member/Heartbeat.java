@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.streams.member;
 
-import io.fabricwise.recorder.streams.peers.FreezeWatch;
 import static io.fabricwise.model.Times.MILLISECOND;
 
 import com.google.common.collect.Sets;
@@ -14,6 +13,7 @@ import io.fabricwise.recorder.streams.catchup.Waits;
 import io.fabricwise.recorder.streams.peers.ClockCheck;
 import io.fabricwise.recorder.streams.peers.ClusterClock;
 import io.fabricwise.recorder.streams.peers.DiskWitness;
+import io.fabricwise.recorder.streams.peers.FreezeWatch;
 import io.fabricwise.recorder.streams.peers.Peers;
 import io.fabricwise.recorder.streams.peers.Readiness;
 import io.fabricwise.recorder.streams.peers.Rota;

@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.streams.peers;
 
-import java.util.Set;
 import com.google.common.collect.Maps;
 import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.Timeouts;
@@ -9,6 +8,7 @@ import io.fabricwise.wire.peer.PeerMessage;
 import io.fabricwise.wire.peer.Pong;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongConsumer;
 
 /**
@@ -97,7 +97,10 @@ public final class FreezeWatch {
   }
 
   private boolean isTheOnlyOneLeft(String peer) {
-    return host.peers().stream().filter(peers::isUp).filter(answers::containsKey).allMatch(peer::equals);
+    return host.peers().stream()
+        .filter(peers::isUp)
+        .filter(answers::containsKey)
+        .allMatch(peer::equals);
   }
 
   /** With what has been lost added, so that each freeze is found once. */

@@ -30,3 +30,10 @@ One more way was worked out on paper, and is left to try. Clones share a claim b
 But an agent writes through several nodes at once, so it needs one connection for each device, a new agent, and two more rounds at every failover. Agents of 0.1.0 would still wait.
 
 **Since then,** `status` names the device and the node that decides (`statusNamesTheDeviceOfTwoClones*`). `eitherCloneMayHaveBeenAcknowledged*` runs the two histories above in which one was acknowledged.
+
+## Two rounds while a replica is down: built, and undone
+
+A voter took every batch as tentative while one of its two peers was down. The expected failures of C13 and K28 then passed, and so did the 80 seeds with clones or a lasting fault. Two stories of `status` failed, since their dispute no longer arose.
+
+It was not kept. Those tests race their clones a second after the death: by reading, clones that split before it is noticed, or beside a replica that is slow or full, would still wait.
+And every agent's write would take two syncs and two rounds whenever one node is down. That cost was not measured at full load, which it should be before this is kept.

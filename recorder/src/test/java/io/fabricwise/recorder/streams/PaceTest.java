@@ -24,12 +24,35 @@ class PaceTest {
   }
 
   @Test
-  void withNothingToSpareItCopiesStateJustFasterThanDevicesWriteAndPacketsTrickle() {
-    assertThat(megabytesFromFourPeers(Lane.STATE, 40, SECOND / 4)).isBetween(41L, 50L);
-    assertThat(megabytesFromFourPeers(Lane.STATE, 5, SECOND / 4)).isBetween(6L, 7L);
+  void withNothingToSpareItCopiesStateTwiceAsFastAsDevicesWriteAndPacketsTrickle() {
+    assertThat(megabytesFromFourPeers(Lane.STATE, 40, SECOND / 4)).isEqualTo(80);
+    assertThat(megabytesFromFourPeers(Lane.STATE, 5, SECOND / 4)).isEqualTo(10);
     assertThat(megabytesFromFourPeers(Lane.PACKETS, 40, SECOND / 4)).isZero();
     assertThat(bytesFromOnePeer(Lane.PACKETS, 40, SECOND / 4)).isGreaterThanOrEqualTo(64 << 10);
     assertThat(bytesFromOnePeer(Lane.PACKETS, 40, 10 * SECOND)).isEqualTo(64 << 10);
+  }
+
+  /** K26. */
+  @Test
+  void stateIsCopiedAsFastFromFewerPeers() {
+    for (int peers = 1; peers <= 3; peers++) {
+      Pace pace = new Pace(Lane.STATE, 0);
+      pace.onProposed(Collections.nCopies(30, MEGABYTE));
+      pace.tick(SECOND, false, SECOND, peers);
+
+      assertThat(peers * pace.bytesASecond()).isEqualTo(60_000_000);
+    }
+  }
+
+  @Test
+  void aSecondInWhichItIsSentNoProposalsDoesNotStopTheCopying() {
+    Pace pace = new Pace(Lane.STATE, 0);
+    pace.onProposed(Collections.nCopies(30, MEGABYTE));
+    for (long now = SECOND; now <= 2 * SECOND; now += SECOND / 4) {
+      pace.tick(now, false, SECOND, 4);
+    }
+
+    assertThat(4 * pace.bytesASecond()).isGreaterThan(30_000_000);
   }
 
   private static long megabytesFromFourPeers(Lane lane, int megabytesWritten, long delay) {
@@ -39,7 +62,7 @@ class PaceTest {
   private static long bytesFromOnePeer(Lane lane, int megabytesWritten, long delay) {
     Pace pace = new Pace(lane, 0);
     pace.onProposed(Collections.nCopies(megabytesWritten, MEGABYTE));
-    pace.tick(SECOND, false, delay);
+    pace.tick(SECOND, false, delay, 4);
     return pace.bytesASecond();
   }
 }

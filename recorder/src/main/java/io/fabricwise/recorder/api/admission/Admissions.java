@@ -47,7 +47,9 @@ public final class Admissions implements AutoCloseable {
 
   private int atOnce(Work work) {
     int most = Math.min(work.threads, Math.max(OWN_CORES, spare.questions()));
-    return work.priority.allowance(1, most, streams.delayMicros());
+    // Too many writes must make no question fail.
+    int least = work == Work.QUESTIONS ? Math.min(most, OWN_CORES) : 1;
+    return work.priority.allowance(least, most, streams.delayMicros());
   }
 
   public CompletableFuture<Turn> enter(Work work, Request request) {

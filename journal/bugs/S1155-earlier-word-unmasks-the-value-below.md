@@ -17,5 +17,4 @@ A bare `community` is BGP's only as a line's second word. A lone word below a co
 
 **Not chosen.** Asking every keyword of a line in one pass: a block that the wide rule masks would still hide the opening of a here-document that is not indented.
 
-**Not done.** Both rules stop at an earlier word that is a whole keyword, as in `app.auth.password: >`. So does 148c7f3. This is read from the code.
-And the wide rule masks too much after `module "auth-server" {`: it takes the closing quote for an opening one, and masks up to the next quote or for 1,000 lines.
+What this left is [S1217](S1217-value-below-a-dotted-name.md).

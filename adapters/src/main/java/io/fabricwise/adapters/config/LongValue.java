@@ -22,6 +22,9 @@ final class LongValue {
   static final Pattern ASSIGNS =
       Pattern.compile("[\"']?\\s*+(:=|=>|[+?]=|[:=])\\s*+|[\\w.\\[\\]\"'-]++\\s++[+?]?=\\s++");
 
+  private static final Pattern REST_OF_A_NAME =
+      Pattern.compile("(?<=[\\w-])(?![\\w-])[\\w./\\[\\]\"'-]++(?=\\s*+([:+?]?=|:(?![\\w/])))");
+
   private static final Pattern TAG = Pattern.compile("<([\\w:.-]++)$");
   private static final Pattern HERE_DOCUMENT = Pattern.compile("<<[-~]?\\s*+[\"']?(\\w+)");
   private static final Pattern QUOTE = Pattern.compile("\"\"\"|'''|[\"'`]");
@@ -37,10 +40,22 @@ final class LongValue {
 
   private LongValue() {}
 
+  /** Where the name ends that has a keyword up to {@code start}, as {@code password.txt} does. */
+  static int nameEnd(String line, int start) {
+    Matcher name =
+        REST_OF_A_NAME.matcher(line).useTransparentBounds(true).region(start, line.length());
+    if (name.lookingAt()) {
+      return name.end();
+    }
+    boolean closesAQuote =
+        line.startsWith("\" ", start) && unquoted(line.substring(0, start)).contains("\"");
+    return closesAQuote ? start + 1 : start;
+  }
+
   /**
    * The number of the value's last line.
    *
-   * @param start where the keyword ends on the line {@code first}
+   * @param start where its name ends on the line {@code first}
    */
   static int end(List<String> lines, int first, int start) {
     String rest = lines.get(first).substring(start);

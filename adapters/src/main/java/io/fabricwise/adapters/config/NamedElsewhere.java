@@ -104,14 +104,24 @@ final class NamedElsewhere {
             || (atTheTop
                 && Outline.indent(next) == Outline.indent(top)
                 && (width(next) == width(top) || (isAligned(top) && isAligned(next))));
-    for (int i = header + 1;
-        i < lines.size()
-            && (ofAnyWidth
-                ? !lines.get(i).isBlank()
-                : atTheTop && width(lines.get(i)) == width(top));
-        i++) {
+    for (int i = header + 1; i < lines.size(); i++) {
+      String row = lines.get(i);
+      boolean goesOn = row.isBlank() || !lines.get(i - 1).isBlank() || isLaidOutLike(top, row);
+      if (!(ofAnyWidth ? goesOn : atTheTop && width(row) == width(top))) {
+        return;
+      }
       into.set(i);
     }
+  }
+
+  private static boolean isLaidOutLike(String header, String row) {
+    return isAligned(header)
+        ? isAligned(row) || lastColumn(row) == lastColumn(header)
+        : width(row) == width(header);
+  }
+
+  private static int lastColumn(String line) {
+    return line.stripTrailing().lastIndexOf(' ');
   }
 
   private static boolean isAligned(String line) {

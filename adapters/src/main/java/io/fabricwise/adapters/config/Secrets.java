@@ -88,6 +88,9 @@ public final class Secrets {
   private static final Pattern OPENS_BLOCK =
       Pattern.compile("[\"']?\\s*+[:=]\\s*+[|>\\[{]?[-+]?\\s*+|\\s*+[>{\\\\]\\s*+");
 
+  /** The rest of a name of several words, as in {@code Password of the database:}. */
+  private static final Pattern WORDS_AND_A_COLON = Pattern.compile("[\\w .\"'()-]++:(\\s|$)");
+
   private static final Pattern CLOSES = Pattern.compile("[\\s\\]}),;]*+");
 
   private static final Pattern COMMENT = Pattern.compile("\\s(#|//|/\\*).*");
@@ -154,16 +157,23 @@ public final class Secrets {
           || indent > blockIndent
           || (masked.size() <= valueEnd && !CLOSES.matcher(line).matches())
           || (indent == blockIndent && ITEM.matcher(line.substring(indent)).lookingAt())) {
+        if (!allSecret && !inKey && masked.size() > valueEnd) {
+          // A value that begins in a masked block may leave it, as a here-document does.
+          int nameEnd = LongValue.nameEnd(line, secretStart(line, reading));
+          valueEnd = LongValue.end(lines, masked.size(), nameEnd);
+        }
         masked.add(line.substring(0, indent) + MASK);
         inKey &= !END_KEY.matcher(line).find();
       } else {
         int start = secretStart(line, reading);
-        String rest = line.substring(start);
-        boolean opens = OPENS_BLOCK.matcher(rest).matches();
+        int nameEnd = LongValue.nameEnd(line, start);
+        String rest = line.substring(nameEnd);
+        boolean opens = OPENS_BLOCK.matcher(line.substring(start)).matches();
         if (!Outline.isComment(line.substring(indent))) {
           // Whatever is assigned may go on below: YAML has anchors, tags and folded text.
           boolean goesOn =
               LongValue.ASSIGNS.matcher(rest).lookingAt()
+                  || (reading == Reading.PARTS && WORDS_AND_A_COLON.matcher(rest).lookingAt())
                   || (reading == Reading.PARTS
                       && start < line.length()
                       && LongValue.depth(line) > 0)
@@ -171,7 +181,7 @@ public final class Secrets {
                   || OPENS_BLOCK.matcher(COMMENT.matcher(rest).replaceFirst("")).matches();
           int column = line.startsWith("- ", indent) ? indent + 2 : indent;
           blockIndent = goesOn ? column : Integer.MAX_VALUE;
-          valueEnd = Math.max(valueEnd, LongValue.end(lines, masked.size(), start));
+          valueEnd = Math.max(valueEnd, LongValue.end(lines, masked.size(), nameEnd));
         } else if (reading == Reading.PARTS && opens) {
           int next = masked.size() + 1;
           if (next < lines.size() && LONE_VALUE.matcher(lines.get(next)).matches()) {

@@ -237,6 +237,26 @@ class MaskingTest {
         .contains("lisbon");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "password.txt: |\n  hunter2",
+        "jwt.secret.value:\n  hunter2",
+        "api.tokens.prod:\n- hunter2",
+        "db.password.prod=\\\nhunter2",
+        "app.auth.password: >\n  hunter2",
+        "secrets.example.com/db[0]: !vault |\n  hunter2",
+        "{\n \"credentials.json\":\n \"hunter2\"\n}",
+        "Password of the database:\n  hunter2",
+        "auth.settings:\n  password = <<EOF\nhunter2\nEOF",
+        "module \"auth-server\" {\n  password = hunter2\n}",
+        "host  user  password\na  b  c\n\nd  e  hunter2",
+        "host user password\na b c\n\n\nd e f\ng hunter2"
+      })
+  void aValueIsMaskedToItsEndWhereverItsNameHasTheKeyword(String text) {
+    whatStandsBeforeAKeywordDoesNotUnmaskItsValue(text);
+  }
+
   @Test
   @ExpectedToFail(value = "K20", withExceptions = AssertionError.class)
   void aSecretInTheVeryPlaceOfANameIsMasked() {

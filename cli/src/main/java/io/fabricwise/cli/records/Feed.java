@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends one input in many requests. A cluster that may have lost records refuses or puts off a
  * progress line that follows no record of its request, so that line is sent again behind the
- * input's last record, or its first line if it has none.
+ * input's last record, or its first line if it has none. A device's very first line goes behind the
+ * input's beginning, which shows a restored cluster that the feed is being sent again.
  */
 final class Feed {
   /** Beyond this, the quietest devices are forgotten, and their refusals stand. */
@@ -29,6 +30,7 @@ final class Feed {
 
   private static final int ENTRY_OVERHEAD_BYTES = 256;
   private static final int REPEATED_BYTES_PER_REQUEST = 2 << 20;
+  private static final int BEGINNING_BYTES = 256 << 10;
 
   private record Head(@Nullable String device, long incarnation, long seq, long lastSeq) {}
 
@@ -36,6 +38,10 @@ final class Feed {
 
   /** A blank or unreadable line has no incarnation, and a progress line has seq 0. */
   private record Line(byte[] bytes, @Nullable Incarnation incarnation, long seq) {
+    boolean isProgress() {
+      return incarnation != null && seq == 0;
+    }
+
     static Line of(byte[] bytes) {
       try {
         Head head = Json.readReply(bytes, Head.class);
@@ -57,6 +63,8 @@ final class Feed {
           .<Incarnation, Line>weigher((_, line) -> line.bytes().length + ENTRY_OVERHEAD_BYTES)
           .build()
           .asMap();
+  private final List<Line> beginning = new ArrayList<>();
+  private int beginningBytes;
 
   Feed(Function<byte[], Future<Recorded>> cluster) {
     this.cluster = cluster;
@@ -78,24 +86,29 @@ final class Feed {
       if (first == null && refusal.bad()) {
         first = endOfTheIncarnationBefore(lines.get(saved));
       }
-      if (first == null) {
+      if (first == null
+          && !(refusal.bad() && lines.get(saved).isProgress() && !beginning.isEmpty())) {
         return outcome;
       }
       tried = saved;
-      outcome = sendWithRepeats(lines, saved, first);
+      outcome = sendWithRepeats(lines, saved, first == null ? beginning : List.of(first));
     }
   }
 
-  private Recorded sendWithRepeats(List<Line> lines, int from, Line first)
+  private Recorded sendWithRepeats(List<Line> lines, int from, List<Line> first)
       throws IOException, InterruptedException {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     // For each line of the body, the index of the line that it is or that it goes before.
     List<Integer> origins = new ArrayList<>();
     Set<@Nullable Incarnation> seen = new HashSet<>();
-    int repeatedBytes = 0;
+    for (Line line : first) {
+      append(body, line);
+      origins.add(from);
+    }
+    int repeatedBytes = body.size();
     for (int i = from; i < lines.size(); i++) {
       Line line = lines.get(i);
-      Line last = i == from ? first : follows(line);
+      Line last = i == from ? null : follows(line);
       if (seen.add(line.incarnation())
           && last != null
           && repeatedBytes < REPEATED_BYTES_PER_REQUEST) {
@@ -121,9 +134,7 @@ final class Feed {
 
   /** The line that shows where a progress line belongs, if it is known. */
   private @Nullable Line follows(Line line) {
-    return line.incarnation() == null || line.seq() != 0
-        ? null
-        : lastRecords.get(line.incarnation());
+    return line.isProgress() ? lastRecords.get(line.incarnation()) : null;
   }
 
   /** Where a progress line that opens an incarnation belongs, if that is known. */
@@ -142,6 +153,10 @@ final class Feed {
   /** The highest seq counts, since an input may repeat older lines. */
   private void remember(Line line) {
     if (line.incarnation() != null) {
+      if (beginningBytes < BEGINNING_BYTES) {
+        beginning.add(line);
+        beginningBytes += line.bytes().length;
+      }
       lastRecords.merge(
           line.incarnation(), line, (old, next) -> old.seq() >= next.seq() ? old : next);
     }

@@ -84,6 +84,25 @@ class FeedTest {
         .isEqualTo(new Recorded(2, null));
   }
 
+  /** C1233. */
+  @Test
+  void aDevicesVeryFirstLineFollowsTheInputsBeginning() throws Exception {
+    String beginning = record("a", 1) + "\n" + record("a", 2);
+    Recorded refused = new Recorded(0, new Recorded.Refusal(1, "restored", true));
+    Feed resent =
+        new Feed(
+            body -> {
+              String lines = new String(body, UTF_8);
+              return completedFuture(
+                  lines.startsWith(beginning)
+                      ? new Recorded(lines.lines().count(), null)
+                      : refused);
+            });
+    resent.send(beginning.getBytes(UTF_8));
+
+    assertThat(resent.send(progress("new").getBytes(UTF_8))).isEqualTo(new Recorded(1, null));
+  }
+
   @Test
   void anOlderRecordIsNotTakenForTheLast() throws Exception {
     send(record("a", 1), record("a", 2), record("a", 3), record("b", 1));

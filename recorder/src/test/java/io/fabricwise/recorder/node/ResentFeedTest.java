@@ -21,10 +21,10 @@ import java.time.Instant;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A feed is sent again, in two requests, into a cluster whose backup has only the first. */
 @Timeout(600)
@@ -95,14 +95,67 @@ class ResentFeedTest {
   void norOneThatComesBeforeItsIncarnationsFirstRecord() throws Exception {
     try (SupervisedCluster cluster = afterTheFirstRequest()) {
       long lost = cluster.store(NODE).origin().orElseThrow().takenAt();
-      UnaryOperator<String> restarted =
-          line -> line.replace("\"incarnation\":1", "\"incarnation\":2");
-      byte[] kept = restarted.apply(progress(lost + 2)).getBytes(UTF_8);
-      byte[] rest = restarted.apply(restated("app", 1, lost + 1)).getBytes(UTF_8);
+      byte[] kept = restarted(progress(lost + 2)).getBytes(UTF_8);
+      byte[] rest = restarted(restated("app", 1, lost + 1)).getBytes(UTF_8);
       var _ = SupervisedCluster.insist(cluster.ask(NODE), kept);
 
       assertThat(SupervisedCluster.insist(cluster.ask(NODE), rest).refusal()).isNull();
     }
+  }
+
+  /** L1232. */
+  @Test
+  void anotherDevicesLatestRecordOpensNoIncarnationAndItsResendOnlyThatOfAnUnknownDevice()
+      throws Exception {
+    String quiet = note("quiet", 1);
+    String latest = quiet.lines().findFirst().orElseThrow() + "\n";
+    try (var cluster = new SupervisedCluster(restoredWith(quiet + note(1)))) {
+      long lost = cluster.store(NODE).origin().orElseThrow().takenAt();
+      String kept = restarted(progress(lost + 2));
+      for (String request :
+          List.of(
+              latest + kept,
+              quiet + kept,
+              latest + progress("new", lost + 2),
+              progress("new", lost + 2) + restated("new", 1, lost + 1))) {
+        assertThat(SupervisedCluster.insist(cluster.ask(NODE), request.getBytes(UTF_8)).refusal())
+            .as(request)
+            .isNotNull();
+      }
+
+      cluster.record(NODE, restarted(restated("app", 1, lost + 1)) + restated("new", 1, lost + 1));
+      cluster.record(NODE, quiet + progress("idle", lost));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "L1255", withExceptions = AssertionError.class)
+  void anUnknownDevicesKeptLineInAnothersResendKeepsNothingOut() throws Exception {
+    String resend = note(1);
+    try (var cluster = new SupervisedCluster(restoredWith(resend))) {
+      long lost = cluster.store(NODE).origin().orElseThrow().takenAt();
+      var _ =
+          SupervisedCluster.insist(
+              cluster.ask(NODE), (resend + progress("new", lost + 2)).getBytes(UTF_8));
+
+      cluster.record(NODE, restated("new", 1, lost + 1));
+    }
+  }
+
+  /** C1233. */
+  @Test
+  void aDeviceThatTheBackupLacksOpensAnIncarnationBesideItsOwnRecord() throws Exception {
+    try (SupervisedCluster cluster = afterTheFirstRequest()) {
+      long lost = cluster.store(NODE).origin().orElseThrow().takenAt();
+      String record = restated("new", 1, lost + 1);
+
+      cluster.record(NODE, progress("new", lost) + record);
+      cluster.record(NODE, record + restarted(progress("new", lost + 2)));
+    }
+  }
+
+  private static String restarted(String line) {
+    return line.replace("\"incarnation\":1", "\"incarnation\":2");
   }
 
   /** L1059. */

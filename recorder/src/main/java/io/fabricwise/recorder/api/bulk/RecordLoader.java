@@ -190,10 +190,10 @@ public final class RecordLoader {
     for (Line line : slice) {
       if (line instanceof Line.Entry(StateRecord record, byte[] _)) {
         seen.add(record.id().stream());
-        guard.expect(record.id());
+        guard.expect(record.id(), record.time());
       } else if (line instanceof Line.Absent(Expired run)) {
         seen.add(run.first().stream());
-        guard.expect(run.first());
+        guard.expect(run.first(), Long.MAX_VALUE);
       } else if (line instanceof Line.Mark(RecordJson.Progress progress, boolean _)
           && !nextSeqs.containsKey(streamOf(progress))
           && seen.add(streamOf(progress))) {

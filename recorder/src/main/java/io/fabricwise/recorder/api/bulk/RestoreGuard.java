@@ -48,7 +48,12 @@ final class RestoreGuard {
   private final Map<StreamId, Long> resentAt = new HashMap<>();
 
   /** Each stream's first record in this request, as far as that has been read. */
-  private final Map<StreamId, Long> firstSeqs = new HashMap<>();
+  private final Map<StreamId, Expected> firstRecords = new HashMap<>();
+
+  /** The request repeats more of the backup than a writer that carries on is ever told to. */
+  private boolean goesBack;
+
+  private record Expected(long seq, long time) {}
 
   RestoreGuard(@Nullable Origin origin, ClusterHistory history, ResentFeeds resent) {
     this.origin = origin;
@@ -57,9 +62,9 @@ final class RestoreGuard {
   }
 
   /** Hears of a record before the progress lines that precede it are checked. */
-  void expect(RecordId id) {
+  void expect(RecordId id, long time) {
     if (origin != null) {
-      firstSeqs.putIfAbsent(id.stream(), id.seq());
+      firstRecords.putIfAbsent(id.stream(), new Expected(id.seq(), time));
     }
   }
 
@@ -69,6 +74,7 @@ final class RestoreGuard {
     }
     StreamId stream = record.id().stream();
     anchor(stream);
+    goesBack |= record.id().seq() < origin.lengthOf(stream);
     if (record.id().seq() == origin.lengthOf(stream)) {
       resentAt.putIfAbsent(stream, line);
     }
@@ -79,7 +85,12 @@ final class RestoreGuard {
 
   /** A progress line after a record names that record's seq, which the voters check. */
   Verdict check(StreamId stream, long time, long line) {
-    if (origin == null || anchored.contains(stream)) {
+    if (origin == null) {
+      return Verdict.PASSES;
+    }
+    goesBack |=
+        time <= origin.markOf(stream) && (origin.lengthOf(stream) > 0 || anchored.contains(stream));
+    if (anchored.contains(stream)) {
       return Verdict.PASSES;
     }
     // A feed without records can go back only to its first line.
@@ -96,19 +107,40 @@ final class RestoreGuard {
     if (time >= handover(origin)) {
       return unlessPastTheRestore(origin, stream);
     }
+    if (origin.lengthOf(stream) < 0 && held == null) {
+      ClusterHistory.Extent extent = history.extent(stream.device());
+      if (lifeOf(stream, extent.coverage()).isEmpty()) {
+        return extent.certain() ? open(origin, stream, time, extent.coverage()) : Verdict.PUT_OFF;
+      }
+    }
     Verdict place = unlessItsPlaceIsKnown(origin, stream, time);
     if (place != Verdict.PASSES) {
       return place;
     }
-    if (origin.lengthOf(stream) < 0 && followsAResend(origin, stream)) {
-      if (held == null) {
-        anchorIfEmpty(stream, time);
-      }
-      resentAt.put(stream, line);
-      return Verdict.PASSES;
-    }
     return unlessResumed(
         origin, stream, life -> time <= life.completeThrough() || origin.hasResumed(stream, life));
+  }
+
+  /**
+   * A stream that begins at a progress line can never take an earlier record. So the request must
+   * show by the device's own lines that there is none. Only a device's very first line, which has
+   * nothing to follow, may go by the rest of the request.
+   */
+  private Verdict open(Origin origin, StreamId stream, long time, Coverage device) {
+    if (anchoredDevices.contains(stream.device())
+        || precedesRecord(stream, time, 1)
+        || (device.lives().isEmpty()
+            ? goesBack
+            : time < origin.takenAt() && isResent(origin, stream.device()))) {
+      anchor(stream);
+      return Verdict.PASSES;
+    }
+    return Verdict.REFUSED;
+  }
+
+  private boolean precedesRecord(StreamId stream, long time, long mostSeq) {
+    Expected next = firstRecords.get(stream);
+    return next != null && next.seq() <= mostSeq && next.time() >= time;
   }
 
   /** A stream's first line shows where the next belong only while no record has followed it. */
@@ -133,29 +165,19 @@ final class RestoreGuard {
     Predicate<Coverage.Life> isKnown =
         life ->
             time <= Math.max(life.began(), life.completeThrough())
-                || firstSeqs.getOrDefault(stream, Long.MAX_VALUE) <= life.lastSeq() + 1;
+                || precedesRecord(stream, time, life.lastSeq() + 1);
     if ((origin.lengthOf(stream) < 0 && time < origin.takenAt())
         || lifeOf(stream, atHand(stream)).filter(isKnown).isPresent()) {
       return Verdict.PASSES;
     }
-    ClusterHistory.Extent extent = history.extent(stream.device());
-    boolean mayOpen =
-        !resentAt.isEmpty()
-            || anchoredDevices.contains(stream.device())
-            || firstSeqs.getOrDefault(stream, 0L) == 1;
-    if (lifeOf(stream, extent.coverage()).map(isKnown::test).orElse(extent.certain() && mayOpen)) {
-      return Verdict.PASSES;
-    }
-    return extent.certain() ? Verdict.REFUSED : Verdict.PUT_OFF;
+    return byThePeers(stream, isKnown);
   }
 
-  /** A stream that began after the backup has no end to go back to, so its feed speaks for it. */
-  private boolean followsAResend(Origin origin, StreamId stream) {
-    return !resentAt.isEmpty()
-        || origin.lengths().getOrDefault(stream.device(), Map.of()).keySet().stream()
-            .max(Comparator.naturalOrder())
-            .filter(last -> resent.contains(new StreamId(stream.device(), last, StreamKind.STATE)))
-            .isPresent();
+  private boolean isResent(Origin origin, String device) {
+    return origin.lengths().getOrDefault(device, Map.of()).keySet().stream()
+        .max(Comparator.naturalOrder())
+        .filter(last -> resent.contains(new StreamId(device, last, StreamKind.STATE)))
+        .isPresent();
   }
 
   /** A line's date shows nothing: history from before the backup may have been loaded after it. */

@@ -1,10 +1,15 @@
 package io.fabricwise.cli.records;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.primitives.Bytes;
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.api.Recorded;
 import io.fabricwise.model.codec.Json;
+import io.fabricwise.model.codec.RecordJson;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * progress line that follows no record of its request, so that line is sent again behind the
  * input's last record, or its first line if it has none. A device's very first line goes behind the
  * input's beginning, which shows a restored cluster that the feed is being sent again.
+ *
+ * <p>A cluster whose machines have all been rolled back knows of no loss. So such a line also names
+ * the last seq that was acknowledged, which then shows as a hole.
  */
 final class Feed {
   /** Beyond this, the quietest devices are forgotten, and their refusals stand. */
@@ -31,6 +39,9 @@ final class Feed {
   private static final int ENTRY_OVERHEAD_BYTES = 256;
   private static final int REPEATED_BYTES_PER_REQUEST = 2 << 20;
   private static final int BEGINNING_BYTES = 256 << 10;
+
+  private static final byte[] PROGRESS = "\"progress\"".getBytes(UTF_8);
+  private static final String FROM_AN_OLDER_NODE = "unknown field '" + RecordJson.AFTER_SEQ + "'";
 
   private record Head(@Nullable String device, long incarnation, long seq, long lastSeq) {}
 
@@ -53,6 +64,19 @@ final class Feed {
         return new Line(bytes, null, 0);
       }
     }
+
+    /** Any other line than a progress line that names no seq stays as it is. */
+    byte[] after(long savedSeq) {
+      try {
+        return Json.tree(bytes) instanceof ObjectNode json
+                && RecordJson.isProgress(json)
+                && !json.has(RecordJson.AFTER_SEQ)
+            ? json.put(RecordJson.AFTER_SEQ, savedSeq).toString().getBytes(UTF_8)
+            : bytes;
+      } catch (BadInputException leftToTheNode) {
+        return bytes;
+      }
+    }
   }
 
   private final Function<byte[], Future<Recorded>> cluster;
@@ -72,9 +96,10 @@ final class Feed {
 
   /** Sends the next whole lines. The outcome counts and numbers only those. */
   Recorded send(byte[] part) throws IOException, InterruptedException {
-    Future<Recorded> reply = cluster.apply(part);
+    // Most parts of a load have no progress line, and are parsed while the cluster works on them.
+    Future<Recorded> reply = Bytes.indexOf(part, PROGRESS) < 0 ? cluster.apply(part) : null;
     List<Line> lines = split(part);
-    Recorded outcome = ClusterApi.await(reply);
+    Recorded outcome = reply == null ? post(lines) : ClusterApi.await(reply);
     for (int tried = -1; ; ) {
       Recorded.Refusal refusal = outcome.refusal();
       int saved = refusal == null ? lines.size() : (int) refusal.line() - 1;
@@ -97,15 +122,15 @@ final class Feed {
 
   private Recorded sendWithRepeats(List<Line> lines, int from, List<Line> first)
       throws IOException, InterruptedException {
-    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    List<Line> body = new ArrayList<>();
     // For each line of the body, the index of the line that it is or that it goes before.
     List<Integer> origins = new ArrayList<>();
     Set<@Nullable Incarnation> seen = new HashSet<>();
     for (Line line : first) {
-      append(body, line);
+      body.add(line);
       origins.add(from);
     }
-    int repeatedBytes = body.size();
+    int repeatedBytes = first.stream().mapToInt(line -> line.bytes().length).sum();
     for (int i = from; i < lines.size(); i++) {
       Line line = lines.get(i);
       Line last = i == from ? null : follows(line);
@@ -113,13 +138,13 @@ final class Feed {
           && last != null
           && repeatedBytes < REPEATED_BYTES_PER_REQUEST) {
         repeatedBytes += last.bytes().length;
-        append(body, last);
+        body.add(last);
         origins.add(i);
       }
-      append(body, line);
+      body.add(line);
       origins.add(i);
     }
-    Recorded reply = ClusterApi.await(cluster.apply(body.toByteArray()));
+    Recorded reply = post(body);
     int repeats = origins.size() - (lines.size() - from);
     long acknowledged = countBefore(lines, from) + reply.acknowledged() - repeats;
     Recorded.Refusal refusal = reply.refusal();
@@ -130,6 +155,25 @@ final class Feed {
     return new Recorded(
         Math.max(acknowledged, countBefore(lines, refused)),
         new Recorded.Refusal(refused + 1, refusal.reason(), refusal.bad()));
+  }
+
+  private Recorded post(List<Line> lines) throws IOException, InterruptedException {
+    Recorded outcome = ClusterApi.await(cluster.apply(body(lines, true)));
+    Recorded.Refusal refusal = outcome.refusal();
+    return refusal != null && refusal.reason().equals(FROM_AN_OLDER_NODE)
+        ? ClusterApi.await(cluster.apply(body(lines, false)))
+        : outcome;
+  }
+
+  private byte[] body(List<Line> lines, boolean namingSeqs) {
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    Set<@Nullable Incarnation> seen = new HashSet<>();
+    for (Line line : lines) {
+      Line last = namingSeqs && seen.add(line.incarnation()) ? follows(line) : null;
+      body.writeBytes(last == null || last.seq() == 0 ? line.bytes() : line.after(last.seq()));
+      body.write('\n');
+    }
+    return body.toByteArray();
   }
 
   /** The line that shows where a progress line belongs, if it is known. */
@@ -154,7 +198,8 @@ final class Feed {
   private void remember(Line line) {
     if (line.incarnation() != null) {
       if (beginningBytes < BEGINNING_BYTES) {
-        beginning.add(line);
+        // Without its incarnation, so that it is repeated as it is and names no later seq.
+beginning.add(new Line(line.bytes(), null, 0));
         beginningBytes += line.bytes().length;
       }
       lastRecords.merge(
@@ -164,11 +209,6 @@ final class Feed {
 
   private static long countBefore(List<Line> lines, int end) {
     return lines.subList(0, end).stream().filter(line -> line.incarnation() != null).count();
-  }
-
-  private static void append(ByteArrayOutputStream body, Line line) {
-    body.writeBytes(line.bytes());
-    body.write('\n');
   }
 
   private static List<Line> split(byte[] part) {

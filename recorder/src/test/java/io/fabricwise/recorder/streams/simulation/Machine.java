@@ -13,6 +13,7 @@ import io.fabricwise.recorder.streams.DiskAnchor;
 import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.Network;
 import io.fabricwise.recorder.streams.member.StreamNode;
+import io.fabricwise.wire.peer.DiskNote;
 import io.fabricwise.wire.peer.PeerMessage;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -58,6 +59,12 @@ final class Machine {
   private static final class Anchor implements DiskAnchor {
     long generation;
     boolean hasBeenSet;
+    boolean coversAnEarlierRelease;
+
+    @Override
+    public boolean coversAnEarlierRelease() {
+      return coversAnEarlierRelease;
+    }
 
     @Override
     public long generation() {
@@ -140,7 +147,17 @@ final class Machine {
 
   void cutPower() {
     anchor.generation = 0;
+    anchor.coversAnEarlierRelease = false;
     stop(true);
+  }
+
+  /** Leaves what a release that kept no anchor would have. */
+  void stopAsAnEarlierRelease(boolean onItsOwnVolume) throws IOException {
+    stopCleanly();
+    disk.note =
+        DiskNote.parseFrom(disk.note).toBuilder().clearAnchoredGeneration().build().toByteArray();
+    anchor.generation = 0;
+    anchor.coversAnEarlierRelease = !onItsOwnVolume;
   }
 
   /** Its cluster folder is a fresh copy too. */

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -156,6 +157,28 @@ class RestoredOriginTest {
             origin.unknownBefore(
                 "late", new Coverage.Life(origin.leastIncarnation(), Long.MAX_VALUE, 0, 1)))
         .anyMatch(gap -> gap.from() <= lost);
+  }
+
+  /** W1235. */
+  @Test
+  void aLostWritersReturnIsARestartAndSoAGapUntilItHasRestated() throws Exception {
+    String line = "{\"device\":\"lost\",\"incarnation\":2,\"time\":\"%s\",%s}";
+    String note = "\"seq\":1,\"op\":\"insert\",\"relation\":\"note\",\"key\":{},\"value\":{}";
+    try (SupervisedCluster cluster = new SupervisedCluster(target)) {
+      long back = cluster.streams(A).now() - Times.MINUTE;
+      long whole = back + 6 * Times.SECOND;
+      Callable<Coverage> coverage =
+          () -> cluster.store(A).history(() -> 0).coverage("lost", StreamKind.STATE);
+
+      cluster.record(A, line.formatted(Times.instant(back), note));
+      Coverage begun = eventually().until(coverage, it -> it.began() == back);
+      assertThat(begun.beganUnannounced(begun.lives().getFirst())).isTrue();
+
+      cluster.record(A, line.formatted(Times.instant(whole), "\"seq\":2,\"op\":\"restated\""));
+      assertThat(eventually().until(coverage, it -> it.lives().getFirst().lastSeq() == 2).holes())
+          .extracting(Coverage.Hole::to)
+          .containsExactly(back, whole);
+    }
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fabricwise.client.ClusterApi;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -67,6 +68,10 @@ class DemoTest {
       shell.run("cluster", "down").exits(0);
       assertThat(shell.run("why", "--from", evidence, "--json").exits(0).json().get("vertices"))
           .isEqualTo(answer.get("vertices"));
+      Path saved = Path.of(evidence);
+      Files.writeString(saved, Files.readString(saved).replace("\"now\":1", "\"now\":3"));
+      assertThat(shell.run("why", "--from", evidence).exits(2).err())
+          .contains(evidence, "checksum");
     } finally {
       shell.cluster().down();
     }

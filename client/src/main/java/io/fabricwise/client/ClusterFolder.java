@@ -12,6 +12,7 @@ import io.fabricwise.client.access.Tls;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.Placement;
+import io.fabricwise.model.codec.BlankChecksum;
 import io.fabricwise.model.codec.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -142,7 +143,8 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
         path);
     try {
       Contents contents =
-          Json.readStored(Files.readAllBytes(file), "version", VERSION, Contents.class);
+          Json.readStored(
+              BlankChecksum.checked(Files.readAllBytes(file)), "version", VERSION, Contents.class);
       require(contents.id() != null && contents.nodes() != null, "it needs an id and nodes");
       ClusterMap first =
           ClusterMap.first(
@@ -170,7 +172,12 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
     }
     try {
       ClusterMap saved =
-          Json.readStored(Files.readAllBytes(file), "format", MAP_FORMAT, SavedMap.class).map();
+          Json.readStored(
+                  BlankChecksum.checked(Files.readAllBytes(file)),
+                  "format",
+                  MAP_FORMAT,
+                  SavedMap.class)
+              .map();
       require(saved != null, "it holds no map");
       return saved.version() > map.version() ? saved : map;
     } catch (BadInputException e) {
@@ -181,7 +188,7 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
   /** Returns once the map is synced. */
   public static void save(ClusterMap map, Path folder) throws IOException {
     PrivateFiles.replace(
-        folder.resolve(MAP_FILE), Json.write(new SavedMap(MAP_FORMAT, map)) + "\n");
+        folder.resolve(MAP_FILE), BlankChecksum.addTo(Json.write(new SavedMap(MAP_FORMAT, map))));
   }
 
   public ClusterFolder with(ClusterMap other) {
@@ -265,10 +272,11 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
             .toList();
     PrivateFiles.replace(
         file(),
-        Json.MAPPER
+        BlankChecksum.addTo(
+            Json.MAPPER
                 .writerWithDefaultPrettyPrinter()
-                .writeValueAsString(new Contents(VERSION, id, founders, map.replaceAfterSeconds()))
-            + "\n");
+                .writeValueAsString(
+                    new Contents(VERSION, id, founders, map.replaceAfterSeconds()))));
   }
 
   /** The same cluster, reached with a node's credential. */

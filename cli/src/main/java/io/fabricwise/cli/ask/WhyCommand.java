@@ -15,6 +15,7 @@ import io.fabricwise.model.answer.PairTrace;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.Verdict;
 import io.fabricwise.model.api.QuestionParameters;
+import io.fabricwise.model.codec.BlankChecksum;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,7 +82,7 @@ public final class WhyCommand implements Callable<Integer> {
       require(
           save == null && !pair.hasOptions(),
           "saved evidence holds its own question: give --from without other options");
-      return output.answer(diagnose(Files.readAllBytes(from)), proof);
+      return output.answer(diagnose(from), proof);
     } else if (save != null) {
       byte[] evidence = target.talk(any -> ClusterApi.await(any.get("evidence", pair.checked())));
       PrivateFiles.write(save, evidence);
@@ -120,6 +121,14 @@ public final class WhyCommand implements Callable<Integer> {
         .map(QuestionParameters::rack)
         .toList()
         .equals(racks.stream().map(QuestionParameters::rack).toList());
+  }
+
+  private Answer diagnose(Path file) throws IOException {
+    try {
+      return diagnose(BlankChecksum.checked(Files.readAllBytes(file)));
+    } catch (BadInputException e) {
+      throw new BadInputException(file + ": " + e.getMessage(), e);
+    }
   }
 
   private Answer diagnose(byte[] evidence) {

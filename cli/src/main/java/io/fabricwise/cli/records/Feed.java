@@ -199,7 +199,7 @@ final class Feed {
     if (line.incarnation() != null) {
       if (beginningBytes < BEGINNING_BYTES) {
         // Without its incarnation, so that it is repeated as it is and names no later seq.
-beginning.add(new Line(line.bytes(), null, 0));
+        beginning.add(new Line(line.bytes(), null, 0));
         beginningBytes += line.bytes().length;
       }
       lastRecords.merge(

@@ -2,6 +2,7 @@ package io.fabricwise.client.access;
 
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.api.Revoked;
+import io.fabricwise.model.codec.BlankChecksum;
 import io.fabricwise.model.codec.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * The revocations that a cluster folder has learned of. By them its users turn a revoked node away,
@@ -26,6 +28,7 @@ public final class KnownRevocations {
   private static final Map<Path, KnownRevocations> BY_FOLDER = new ConcurrentHashMap<>();
 
   private final Path file;
+  private final AtomicBoolean hasWarned = new AtomicBoolean();
 
   /** All that this process has read or been told. A revocation is never undone. */
   private final Set<String> known = ConcurrentHashMap.newKeySet();
@@ -51,11 +54,15 @@ public final class KnownRevocations {
 
   private Set<String> saved() {
     try {
-      return Json.read(Files.readAllBytes(file), Revoked.class).serials();
+      return Json.read(BlankChecksum.checked(Files.readAllBytes(file)), Revoked.class).serials();
     } catch (NoSuchFileException none) {
       return Set.of();
     } catch (IOException | BadInputException e) {
-      LOG.log(System.Logger.Level.DEBUG, "The revocations will be learned again", e);
+      LOG.log(
+          e instanceof BadInputException && !hasWarned.getAndSet(true)
+              ? System.Logger.Level.WARNING
+              : System.Logger.Level.DEBUG,
+          file + " cannot be read, so the revocations will be learned again: " + e.getMessage());
       return Set.of();
     }
   }
@@ -74,7 +81,8 @@ public final class KnownRevocations {
       return;
     }
     try {
-      PrivateFiles.replace(file, Json.write(new Revoked(new TreeSet<>(known))));
+      PrivateFiles.replace(
+          file, BlankChecksum.addTo(Json.write(new Revoked(new TreeSet<>(known)))));
     } catch (IOException e) {
       LOG.log(System.Logger.Level.DEBUG, "The next user will learn the revocations again", e);
     }

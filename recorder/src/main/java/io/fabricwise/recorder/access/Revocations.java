@@ -12,6 +12,7 @@ import io.fabricwise.client.access.PrivateFiles;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Placement;
 import io.fabricwise.model.api.Revoked;
+import io.fabricwise.model.codec.BlankChecksum;
 import io.fabricwise.model.codec.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -122,7 +123,9 @@ public final class Revocations implements AutoCloseable {
 
   private void load() throws IOException {
     try {
-      serials = Set.copyOf(Json.read(Files.readAllBytes(file), Revoked.class).serials());
+      serials =
+          Set.copyOf(
+              Json.read(BlankChecksum.checked(Files.readAllBytes(file)), Revoked.class).serials());
       savedCount = serials.size();
       spare.add(serials);
     } catch (BadInputException damage) {
@@ -180,7 +183,7 @@ public final class Revocations implements AutoCloseable {
     }
     if (savedCount < all.size()) {
       try {
-        PrivateFiles.replace(file, Json.write(new Revoked(all)));
+        PrivateFiles.replace(file, BlankChecksum.addTo(Json.write(new Revoked(all))));
         savedCount = all.size();
       } catch (IOException e) {
         if (complaints.tryAcquire()) {

@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import com.google.common.io.ByteSource;
+import com.google.common.io.MoreFiles;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.AgentOptions;
 import io.fabricwise.agent.Device;
@@ -23,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.Test;
@@ -52,6 +57,8 @@ class RollingUpgradeTest {
         start(node, OLD);
       }
       awaitNodesUp();
+      Path label = folder.dataDir(folder.names().getFirst()).resolve("FORMAT");
+      String oldFormat = Files.readString(label);
       List<Process> writers = List.of(writer("old", OLD), writer("new", NEW));
 
       for (int i = 0; i < 3; i++) {
@@ -67,9 +74,33 @@ class RollingUpgradeTest {
 
       checkAllIsSaved("old", writers.getFirst());
       checkAllIsSaved("new", writers.getLast());
+      if (!Files.readString(label).equals(oldFormat)) {
+        checkTheEarlierReleaseRefusesAndChangesNothing(folder.names().getFirst());
+      }
     } finally {
       processes.forEach(process -> process.destroyForcibly().onExit().join());
     }
+  }
+
+  private void checkTheEarlierReleaseRefusesAndChangesNothing(String node) throws Exception {
+    processes.forEach(process -> process.destroyForcibly().onExit().join());
+    Map<Path, HashCode> before = contents();
+
+    start(node, OLD);
+
+    assertThat(processes.getLast().waitFor(Duration.ofMinutes(1))).isTrue();
+    assertThat(processes.getLast().exitValue()).isEqualTo(2);
+    assertThat(contents()).isEqualTo(before);
+  }
+
+  private Map<Path, HashCode> contents() throws IOException {
+    Map<Path, HashCode> sums = new TreeMap<>();
+    for (Path file : MoreFiles.fileTraverser().breadthFirst(folder.path())) {
+      ByteSource bytes =
+          Files.isDirectory(file) ? ByteSource.empty() : MoreFiles.asByteSource(file);
+      sums.put(file, bytes.hash(Hashing.sha256()));
+    }
+    return sums;
   }
 
   private void checkAllIsSaved(String prefix, Process writer) throws Exception {

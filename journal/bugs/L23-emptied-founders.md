@@ -49,3 +49,16 @@ A second model went through this again, and found nothing left to try. A mark th
 
 Every byte on the four machines is the same, and so is every message. A founding command, a token or any other step that an installation takes is in both columns.
 A rule that does not acknowledge X in the second therefore never starts a cluster. Such a step would help an operator who knows better and leaves it out, but that one can as well take `hosts/NAME`, which is current.
+
+## A grant from the folder of `init`
+
+A model reviewing that proof pointed out that the folder in which `init` and `node add` ran does differ between the two columns. Ways to consult it without a new step were judged on paper. None was built.
+
+| Way | Trouble |
+|---|---|
+| `init` writes the grant into the hosts' folders | It is copied with them, so it is in both columns. It must answer a nonce of the empty disks, and so come after their start |
+| The founders ask that folder | Nothing runs there |
+| Any command from that folder gives the grant in passing | The documented installation runs none between `serve` and the first write, so it would never serve |
+| Only folders older than some days need the grant | A threshold, which lets in a cluster that grew sooner, and stops one that rightly starts again after losing every disk |
+
+So the grant would work, but only as a new step in every installation.

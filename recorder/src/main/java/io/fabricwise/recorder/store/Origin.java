@@ -152,6 +152,11 @@ public record Origin(
         .toList();
   }
 
+  /** Of the oldest backup that the cluster goes back to. Its writers may have yet to return. */
+  public long firstTakenAt() {
+    return earlier.stream().mapToLong(Break::takenAt).reduce(takenAt, Math::min);
+  }
+
   /** -1 if the backup lacks the stream. */
   public long lengthOf(StreamId stream) {
     return lengths.getOrDefault(stream.device(), Map.of()).getOrDefault(stream.incarnation(), -1L);

@@ -142,6 +142,26 @@ class ResentFeedTest {
     }
   }
 
+  /** L1238. */
+  @Test
+  void aLineKeptSinceAnEarlierRestoreIsNoLoadedHistory() throws Exception {
+    ClusterFolder first = restoredWith(note(1));
+    Path backup = folder.resolve("second-backup");
+    long lost;
+    try (SupervisedCluster cluster = new SupervisedCluster(first)) {
+      lost = cluster.store(NODE).origin().orElseThrow().takenAt();
+      new Backup(first, backup, EnumSet.of(StreamKind.STATE), (_, _) -> {}).take();
+    }
+    ClusterFolder second = LocalCluster.create(folder.resolve("second"), 1);
+    new Restore(backup, (_, _) -> {}).into(second, second.names());
+    try (SupervisedCluster cluster = new SupervisedCluster(second)) {
+      cluster.record(NODE, restated("repo", 1, lost));
+      byte[] kept = progress("repo", lost + 2).getBytes(UTF_8);
+
+      assertThat(SupervisedCluster.insist(cluster.ask(NODE), kept).refusal()).isNotNull();
+    }
+  }
+
   /** C1233. */
   @Test
   void aDeviceThatTheBackupLacksOpensAnIncarnationBesideItsOwnRecord() throws Exception {

@@ -131,7 +131,7 @@ final class RestoreGuard {
         || precedesRecord(stream, time, 1)
         || (device.lives().isEmpty()
             ? goesBack
-            : time < origin.takenAt() && isResent(origin, stream.device()))) {
+            : time < origin.firstTakenAt() && isResent(origin, stream.device()))) {
       anchor(stream);
       return Verdict.PASSES;
     }
@@ -159,14 +159,15 @@ final class RestoreGuard {
 
   /**
    * A writer may have kept a line since the source was lost, and send it in the middle of a resend.
-   * A stream that the backup lacks, with lines from before it, is loaded and has no such writer.
+   * A stream that the backup lacks, with lines from before every backup, is loaded and has no such
+   * writer.
    */
   private Verdict unlessItsPlaceIsKnown(Origin origin, StreamId stream, long time) {
     Predicate<Coverage.Life> isKnown =
         life ->
             time <= Math.max(life.began(), life.completeThrough())
                 || precedesRecord(stream, time, life.lastSeq() + 1);
-    if ((origin.lengthOf(stream) < 0 && time < origin.takenAt())
+    if ((origin.lengthOf(stream) < 0 && time < origin.firstTakenAt())
         || lifeOf(stream, atHand(stream)).filter(isKnown).isPresent()) {
       return Verdict.PASSES;
     }

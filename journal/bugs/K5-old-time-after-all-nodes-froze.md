@@ -9,8 +9,14 @@
 **Not taken.** Stepping at once: cluster time never goes back, so one wrong moment of the wall clocks would be kept. Refusing with 503: every node would, and the answer is at most 5 s away.
 
 **What remains.** While the wall clocks are as old as the monotonic ones, no node has any sign of the freeze. Its only other input is a writer whose times are ahead, and that is just what a writer with a fast clock sends.
-Believing it would let any one writer hold up every question. So no fix is possible within the cluster. Most of the nodes are enough for this, if they share a machine and have [no zone](W1020-frozen-zone-vouches-for-its-own-time.md).
+Believing it would let any one writer hold up every question. So no fix is possible within the cluster.
 
 **Tests.** `ClockFaultTest.afterAllWereFrozenNoneIsSureOfItsTimeUntilThatIsRight`, and `RoutesTest`. Both need the new method, so neither was run on the old code.
 
 **Cost.** Questions wait up to 5 s when all wall clocks step forwards, and a ping or two at a node whose own does.
+
+## Nodes that share a machine
+
+Without zones, two nodes on one frozen machine confirmed each other's old time, though others knew better. A pong now carries the kernel's boot id, and `ClockCheck` believes only other machines while any is up.
+`ClockFaultTest.norDoNodesWithoutZonesThatShareAMachine` failed before. It was not run on real machines. It costs 9 bytes a ping, and the round trip beside a question about now leaves the machine.
+Virtual machines on one host have different boot ids, and still need a zone. Comparing with the asker's clock, as [the review](../runs/review-of-open-bugs.md) suggests, is untried.

@@ -10,4 +10,4 @@
 
 **Test.** `ClockFaultTest.aZoneThatWasFrozenDoesNotVouchForItsOwnTime`.
 
-**Cost.** The round trip beside each question about now crosses zones. Nodes that share a machine and are given no zone can still vouch for each other, as in [K5](K5-old-time-after-all-nodes-froze.md).
+**Cost.** The round trip beside each question about now crosses zones. For nodes that share a machine and are given no zone, see [K5](K5-old-time-after-all-nodes-froze.md).

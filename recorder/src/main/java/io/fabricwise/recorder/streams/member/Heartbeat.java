@@ -249,7 +249,7 @@ final class Heartbeat {
         peers.heardClock(from, clock.now() - pong.getClusterTime());
       }
       stopClaim.onPong(from, pong);
-      clockCheck.onPong(from, pong.getPing().getSentAt(), pong.getClusterTime());
+      clockCheck.onPong(from, pong);
       rota.answered(from, pong.getPing().getSentAt());
       readiness.onRoundTrip(host.now() - pong.getPing().getSentAt());
     }

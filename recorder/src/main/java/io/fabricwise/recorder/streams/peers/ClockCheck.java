@@ -4,11 +4,15 @@ import static io.fabricwise.model.Times.SECOND;
 
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.recorder.streams.Host;
+import io.fabricwise.wire.peer.Pong;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Asks a peer whether a time that this node took for the present was that. A node whose machine was
@@ -24,6 +28,7 @@ public final class ClockCheck {
   private final Peers peers;
   private final Runnable ping;
   private final Queue<Waiter> waiting = new ArrayDeque<>();
+  private final Map<String, Long> machines = new HashMap<>();
 
   /** {@code ping} sends one at once. The regular ones make up for any that is lost. */
   public ClockCheck(Host host, Peers peers, Runnable ping) {
@@ -42,22 +47,32 @@ public final class ClockCheck {
     }
   }
 
-  /** The peers whose word counts. A zone may have been frozen as a whole, so others come first. */
+  /** The peers whose word counts. A zone or machine may have been frozen as a whole. */
   public List<String> witnesses() {
     List<String> up = host.peers().stream().filter(peers::isUp).toList();
     Optional<String> own = zoneOf(host.name());
-    List<String> elsewhere = up.stream().filter(peer -> !zoneOf(peer).equals(own)).toList();
-    return elsewhere.isEmpty() ? up : elsewhere;
+    long machine = host.clocks().machine();
+    List<String> onOtherMachines =
+        preferring(up, peer -> machine == 0 || machines.getOrDefault(peer, 0L) != machine);
+    return preferring(onOtherMachines, peer -> !zoneOf(peer).equals(own));
+  }
+
+  private static List<String> preferring(List<String> peers, Predicate<String> isBetter) {
+    List<String> better = peers.stream().filter(isBetter).toList();
+    return better.isEmpty() ? peers : better;
   }
 
   private Optional<String> zoneOf(String node) {
     return host.map().member(node).map(ClusterMap.Member::failsWith);
   }
 
-  public void onPong(String peer, long pingSentAt, long peerTime) {
+  public void onPong(String peer, Pong pong) {
+    machines.put(peer, pong.getClocks().getMachine());
     if (waiting.isEmpty() || !witnesses().contains(peer)) {
       return;
     }
+    long pingSentAt = pong.getPing().getSentAt();
+    long peerTime = pong.getClusterTime();
     boolean answered = false;
     while (peerTime != 0 && !waiting.isEmpty() && waiting.element().takenAt() <= pingSentAt) {
       Waiter first = waiting.remove();

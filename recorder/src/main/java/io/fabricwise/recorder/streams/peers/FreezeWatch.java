@@ -46,6 +46,7 @@ public final class FreezeWatch {
         .setRun(run)
         .setMonotonic(host.now())
         .setWall(host.clocks().wall())
+        .setMachine(host.clocks().machine())
         .build();
   }
 

@@ -15,6 +15,7 @@ import io.fabricwise.wire.Refusal;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -126,16 +127,24 @@ class ClockFaultTest extends Story {
   /** W1020. The first reply comes from the node that stood still with it. */
   @Test
   void aZoneThatWasFrozenDoesNotVouchForItsOwnTime() {
-    List<ClusterMap.Member> members =
-        IntStream.range(0, 5)
-            .mapToObj(i -> SimulatedCluster.member(i).inZone("zone-" + i % 3))
-            .toList();
+    freezeTwoOfFive(i -> SimulatedCluster.member(i).inZone("zone-" + i % 3), 0);
+  }
+
+  /** K5. */
+  @Test
+  void norDoNodesWithoutZonesThatShareAMachine() {
+    freezeTwoOfFive(SimulatedCluster::member, 7);
+  }
+
+  private void freezeTwoOfFive(IntFunction<ClusterMap.Member> member, long theirMachine) {
+    List<ClusterMap.Member> members = IntStream.range(0, 5).mapToObj(member).toList();
     var zoned =
         new SimulatedCluster(
             time, ClusterMap.first(members, ClusterMap.DEFAULT_REPLACE_AFTER_SECONDS));
+    List<Machine> frozen = List.of(zoned.machines.get(0), zoned.machines.get(3));
+    frozen.forEach(it -> it.sharesClocksAs = theirMachine);
     zoned.machines.forEach(Machine::start);
     assertThat(time.runUntil(zoned::isSettled, 20 * SECOND, 10 * MILLISECOND)).isTrue();
-    List<Machine> frozen = List.of(zoned.machines.get(0), zoned.machines.get(3));
     frozen.forEach(Machine::freeze);
     time.runFor(10 * SECOND);
     zoned.machines.forEach(Machine::pause);

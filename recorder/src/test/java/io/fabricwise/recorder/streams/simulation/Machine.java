@@ -23,6 +23,7 @@ import java.util.function.Consumer;
 /** One recorder machine: a disk and a wall clock, and perhaps a running {@link StreamNode}. */
 final class Machine {
   final String name;
+  long sharesClocksAs;
   DiskImage disk = new DiskImage();
   long syncTime = 2 * MILLISECOND;
 
@@ -311,6 +312,11 @@ final class Machine {
                   time.random,
                   this,
                   reader));
+    }
+
+    @Override
+    public long machine() {
+      return sharesClocksAs;
     }
 
     @Override

@@ -19,4 +19,7 @@ Not chosen: excusing short gaps, restarts, or filters that have stood from the s
 
 **Test.** `UnknownCountsTest.aShortGapOfAFiltersSwitchMayHoldItsOnlyUse` has both histories, at both ends, with and without the gap.
 
-**Cost.** The doubt lasts until the gap is over an hour before the window. The script expects a complete answer, so it cannot pass while W800 stays fixed.
+A script demanded a complete `no_fault`, which is wrong for the second history. `UnknownCountsTest.itPutsOnlyThatFiltersHeadersInDoubtAndOnlyForAnHour` replaces it:
+`why` and `losses` lack just that gap, and `why` is a complete `no_fault` without the gap, for another port, and an hour later.
+
+**Cost.** The doubt lasts until the gap is over an hour before the window. A gap in the filter's first 15 minutes counts for as long as those counts are kept.

@@ -19,7 +19,11 @@
 | Always set the older apart | 10 | Of two permits that were removed seconds apart, only the last is named |
 | Join them, unless the older never worked | 18 | A quarantine from long ago lends its `began` and trigger to every later outage |
 
-A fixed time between the beginnings was not built: it would be a threshold with no reason behind it.
+A third rule was tried on 598 tests: set the older apart if it began over 15 minutes before the newer, as the default window would have at that moment.
+K13's three tests passed, and 20 others failed. An older loss lent its trigger to a newer one (`TriggerTest`), a quarantine joined a later outage (`SpellsTest`),
+and the answer for seed 9910946 of the random filters turned wrong. It was undone.
+
+Not built: always setting the older apart, with a new field for the causes of each outage in `earlier`. A program that reads only `causes` would lose one that it gets today.
 
 **No rule can keep the documented answers.** "A blackhole behind an old deny" in docs/diagnosis.md gives one history two answers, by the window, and released programs may rely on both.
 `OutagesTest.aBlackholeBehindAnOldDenyIsTotalWithIt` asserts the later window's, and `MixedFiltersTest.aNewPermitAndABlackholeHideNoRemoval` the earlier one's for a like history. The faults are 20 s apart

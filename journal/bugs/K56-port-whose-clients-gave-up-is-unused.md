@@ -4,15 +4,17 @@ Noted by the model that designed [the ledger](../decisions/whose-drops.md), as i
 
 **Cause.** Silence right after the drops cleared the port that stayed shut of all of them.
 
-**Fix.** It does so only if the counter never fell before that, since it would have when clients gave up. Otherwise the answer is incomplete.
-A test for a significant fall was not chosen, since a small client would hide in a large one's noise. Nor was dropping this evidence, which made 200 of 1,140 classes unknown against 145.
+**Fix.** A later silence clears nothing. Only recorded packets, or a silence before the drops, do.
 
-**Test.** `UnknownCountsTest.aPortWhoseClientsGaveUpIsNotClearedByTheReopeningOfAnother`.
+**Tests.** `UnknownCountsTest.aPortWhoseClientsGaveUpIsNotClearedByTheReopeningOfAnother` and `norIfTheOthersDropsTookOverInThatVerySecond`.
 
-**Cost.** Uneven traffic nearly always falls somewhere. Once its packets have expired, an allow-list whose forgotten permit was added is then no longer called unused.
+**Cost.** Without recorded packets, the answer about a forgotten permit that was added is incomplete: its counts are the very ones of this bug.
+With W1266's fix, 34 of 600 `why` answers about random filters are incomplete, and 26 were. Three tests of such repairs now record their dropped packets, and assert what they did.
+`AllowListEditsTest.whichCountsAloneDoNotShowSinceOtherClientsMayHaveGivenUp` has the case without.
 
-**What is left.** If the other port's drops rise by as much in the very second in which the first one's stop, the counts are those of one port alone, and it still reads as unused.
-`UnknownCountsTest.norIfTheOthersDropsTookOverInThatVerySecond` is expected to fail.
+**What failed.**
 
-**Tried again.** Those counts are the very ones of a forgotten permit that is added, so only dropping the evidence of a later silence helps. With that the test passed, but four tests of such repairs turned incomplete,
-and `MixedFiltersTest.anOutageThatIsOverIsNoEvidenceForAnIdleQuarantine` turned wrong. It was undone.
+- Keeping the evidence where the counter never fell left the bug, if the other port's drops rose by as much in the very second in which the first one's stopped.
+  A test for a significant fall was not chosen, since a small client would hide in a large one's noise.
+- Dropping the evidence was undone once, because `MixedFiltersTest.anOutageThatIsOverIsNoEvidenceForAnIdleQuarantine` failed. That was a second mistake:
+  `Choice` passed over a quarantine of doubtful use, though it would have been the answer even if idle. Now only an outage that idleness would displace is passed over.

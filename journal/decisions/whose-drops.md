@@ -33,9 +33,8 @@ What each inference gains alone, as unknown classes of those 1,140. None changed
 - **Witnesses of count rows** were the first idea, since they outlive packets. A recorder's reads leave them out, and there is one for a row, so
   they could prove use and never divide. Not built.
 - **Subtracting the rival's earlier rate** would make most bounds tight in the random histories, whose loads are constant. It is the statistical division again. Not built.
-- **Silence after the drops** is, strictly, no evidence: the clients may have given up. It is kept only where the drops last right up to an edit and stop there.
-  Without it "a forgotten permit ends the loss" is never complete once its packets have expired. The price: if two ports are shut together, one's clients give up, the other is
-  reopened, *and* the packets are gone, the first reads as unused.
+- **Silence after the drops** is, strictly, no evidence: the clients may have given up. It was kept at first, gave the wrong answer of
+  [K56](../bugs/K56-port-whose-clients-gave-up-is-unused.md), and was dropped. So "a forgotten permit ends the loss" is not complete once its packets have expired.
 - **How far back.** The first version read a day of counts for every unused deny: 172,800 rows a pair, so `losses` would have met its 10 million rows after 58 pairs.
   It now reads an hour, and 15 minutes where the filter shut the headers. `FirstDenied` finds that from the switch's own edits, since tracing 31 days of tables would cost every question.
   A client that first tries later than that, and gives up over an hour before the window, is still missed.

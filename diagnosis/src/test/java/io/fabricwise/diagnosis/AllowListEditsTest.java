@@ -28,6 +28,7 @@ class AllowListEditsTest extends FilterCase {
     RecordId permit = app.put(30, permit("new", 8080));
     drop("tor-2", 1, 30, 200);
     drop("tor-2", 30, trafficUntil, 0);
+    recordDenied(8080, 1, 30);
 
     Answer answer = whySince(5);
 
@@ -37,16 +38,15 @@ class AllowListEditsTest extends FilterCase {
     assertThat(answer.context().repair().vertex()).isEqualTo(permit);
   }
 
-  @Test
-  void whichOneSecondOfTrafficDoesNotShow() {
+  @ParameterizedTest
+  @ValueSource(ints = {31, 33, 105})
+  void whichCountsAloneDoNotShowSinceOtherClientsMayHaveGivenUp(int trafficUntil) {
     app.put(30, permit("new", 8080));
     drop("tor-2", 1, 30, 200);
-    drop("tor-2", 30, 31, 0);
+    drop("tor-2", 30, trafficUntil, 0);
 
-    Answer answer = whySince(5);
-
-    assertThat(answer.causes()).extracting(RootCause::vertex).containsExactly(deny);
-    assertThat(answer.missing()).containsExactly(new Missing("tor-2", Reason.UNRECORDED));
+    assertThat(whySince(5).causes()).extracting(RootCause::vertex).containsExactly(deny);
+    assertThat(whySince(5).missing()).containsExactly(new Missing("tor-2", Reason.UNRECORDED));
   }
 
   @Test

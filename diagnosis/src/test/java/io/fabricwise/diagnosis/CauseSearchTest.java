@@ -70,7 +70,7 @@ class CauseSearchTest extends CauseCase {
 
   /** K14. Undoing all the lines of either kind ends the loss. */
   @ParameterizedTest
-  @CsvSource({"5, 7, true", "7, 5, true", "12, 13, false", "13, 12, false"})
+  @CsvSource({"5, 7, true", "7, 5, true", "15, 16, false", "16, 15, false"})
   void aCompleteAnswerHasASmallestSet(int blocks, int zones, boolean withinTheLimit) {
     RuleApp app =
         new RuleApp(

@@ -100,6 +100,7 @@ class MixedFiltersTest extends FilterCase {
     drop(FAR, 0, 20, 0);
     drop(FAR, 20, 50, 400);
     drop(FAR, 50, 105, 0);
+    recordDenied(22, 20, 50);
 
     assertConfirmed(whySince(5), SINGLE, deny);
     assertThat(whySince(5).loss().ended()).isEqualTo(instant(50));
@@ -191,6 +192,7 @@ class MixedFiltersTest extends FilterCase {
     drop(FAR, 0, 20, 0);
     drop(FAR, 20, 50, 500);
     drop(FAR, 50, 105, 0);
+    recordDenied(443, 20, 50);
 
     assertConfirmed(whySince(5), JOINT, deny, removal);
     assertThat(whySince(5).loss().ended()).isEqualTo(instant(50));
@@ -457,6 +459,7 @@ class MixedFiltersTest extends FilterCase {
     app.put(40, deny(FAR, 23));
     drop(NEAR, 0, 20, 0);
     drop(NEAR, 20, 105, 100);
+    record(NEAR, to(HOST, 443), Outcome.ACL_DENY, 20, 105);
 
     assertConfirmed(whySince(5), SINGLE, quarantine);
   }
@@ -477,6 +480,29 @@ class MixedFiltersTest extends FilterCase {
 
     assertConfirmed(whySince(5), EACH_SUFFICIENT, quarantine, deny);
     assertConfirmed(whySince(60), EACH_SUFFICIENT, quarantine, deny);
+  }
+
+  /** W1266. */
+  @Test
+  void countsAloneDoNotTellWhetherItDoes() {
+    RecordId quarantine = app.put(20, quarantine(NEAR));
+    app.put(40, deny(FAR, 443));
+    drop(NEAR, 0, 20, 0);
+    drop(NEAR, 20, 105, 100);
+
+    assertThat(whySince(5).causes()).extracting(RootCause::vertex).containsExactly(quarantine);
+    assertThat(whySince(5).missing()).containsExactly(new Missing(NEAR, Reason.UNRECORDED));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {NEAR, FAR})
+  void unlessThePortWasShutAndSilentBeforeTheQuarantine(String on) {
+    app.put(0, deny(FAR, 23));
+    RecordId quarantine = app.put(20, quarantine(on));
+    drop(on, 0, 20, 0);
+    drop(on, 20, 105, 100);
+
+    assertConfirmed(whySince(60), SINGLE, quarantine);
   }
 
   /** W1125. */

@@ -26,12 +26,12 @@ import io.fabricwise.model.packet.Outcome;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Counts and packets that are unknown or unread are taken neither for silence nor for health. */
 class UnknownCountsTest extends FilterCase {
@@ -201,6 +201,34 @@ class UnknownCountsTest extends FilterCase {
         .containsExactly(new Missing(filtering, Reason.GAP));
   }
 
+  /** C975. */
+  @Test
+  void itPutsOnlyThatFiltersHeadersInDoubtAndOnlyForAnHour() {
+    shut(0, "tor-0", 23);
+    deliverAll(0, 5_005);
+    History whole = fabric.through(5_010);
+    History restarted = Withheld.gap(fabric.history, "tor-0", COUNTS, 1_000, 1_002);
+    Question soon = Question.of("0", "2").during(instant(1_180), instant(1_198));
+    Function<History, List<Missing>> lackedByLosses =
+        history ->
+            new Diagnoser()
+                .lossSearch(history, fabric.history.devices())
+                .losses(instant(1_180), instant(1_198), 100)
+                .missing();
+    Missing gap = new Missing("tor-0", Reason.GAP);
+
+    assertThat(new Diagnoser().why(restarted, soon).missing()).containsExactly(gap);
+    assertThat(lackedByLosses.apply(restarted)).containsExactly(gap);
+    assertThat(lackedByLosses.apply(whole)).isEmpty();
+    assertThat(
+            List.of(
+                new Diagnoser().why(whole, soon),
+                new Diagnoser().why(restarted, soon.narrowed(443, null, null)),
+                new Diagnoser().why(restarted, soon.during(instant(4_982), instant(5_000)))))
+        .map(Answer::verdict, Answer::missing)
+        .containsOnly(tuple(Verdict.NO_FAULT, List.of()));
+  }
+
   @Test
   void dropsUnderTablesThatAreNotKnownMakeNoShare() {
     shut(10, "tor-2", 443);
@@ -362,7 +390,6 @@ class UnknownCountsTest extends FilterCase {
   }
 
   @Test
-  @ExpectedToFail(value = "K56", withExceptions = AssertionError.class)
   void norIfTheOthersDropsTookOverInThatVerySecond() {
     assertTheShutPortMayBeInUse(300);
   }

@@ -51,7 +51,7 @@ record Choice(
         List<List<Outage>> groups = outages.byBeginning(subject);
         List<Outage> doubtful =
             groups.reversed().stream()
-                .filter(group -> !use(group).lacks().isEmpty() || isIdle(group))
+                .filter(group -> mayBeIdle(group) || isIdle(group))
                 .findFirst()
                 .orElse(null);
         if (doubtful == null) {
@@ -93,12 +93,22 @@ record Choice(
 
     /** Whether they lose no packet, while another outage that lasts as long does. */
     private boolean isIdle(List<Outage> group) {
-      long end = Collections.max(group, Outage.BY_END).to();
-      List<Outage> others =
-          outages.faults().stream().filter(it -> it.to() >= end && !group.contains(it)).toList();
+      List<Outage> others = lastingAsLong(group);
       return !others.isEmpty()
           && group.stream().allMatch(outages::isIdle)
           && others.stream().anyMatch(it -> it.onceWorked() && outages.lostPackets(it));
+    }
+
+    /** Whether they may lose no packet, and the answer would then be about something else. */
+    private boolean mayBeIdle(List<Outage> group) {
+      return !use(group).lacks().isEmpty()
+          && (group.stream().anyMatch(it -> !outages.shutting(it.headerClass()).isEmpty())
+              || !lastingAsLong(group).isEmpty());
+    }
+
+    private List<Outage> lastingAsLong(List<Outage> group) {
+      long end = Collections.max(group, Outage.BY_END).to();
+      return outages.faults().stream().filter(it -> it.to() >= end && !group.contains(it)).toList();
     }
 
     /** A switch counts all its denies together, so its drops may be none of these outages'. */

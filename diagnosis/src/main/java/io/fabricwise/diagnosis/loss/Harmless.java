@@ -18,14 +18,19 @@ import java.util.stream.Collectors;
  *
  * @param sites where it may end
  * @param headers those that nobody misses there
+ * @param unproven those of them that are only supposed to be unused, with what would tell
  * @param anyFilter whether it may end at any deny too
  * @param use what the traffic shows of a part of the lost headers
  */
 public record Harmless(
-    Set<Site> sites, HeaderSet headers, boolean anyFilter, Function<HeaderSet, Known<Use>> use) {
+    Set<Site> sites,
+    HeaderSet headers,
+    List<Known<HeaderSet>> unproven,
+    boolean anyFilter,
+    Function<HeaderSet, Known<Use>> use) {
   /** For one leak by itself. A deny that an undo uncovers is another loss. */
   static Harmless beside(Set<Site> others) {
-    return new Harmless(others, HeaderSet.NONE, true, _ -> Known.fully(Use.UNKNOWN));
+    return new Harmless(others, HeaderSet.NONE, List.of(), true, _ -> Known.fully(Use.UNKNOWN));
   }
 
   /**
@@ -38,15 +43,20 @@ public record Harmless(
       List<Branch> unused, List<Branch> used, HeaderSet lost, Function<HeaderSet, Known<Use>> use) {
     HeaderSet shown = Branch.sent(unused);
     HeaderSet supposed = forAllHosts(unused).minus(forAllHosts(used));
+    List<Known<HeaderSet>> unproven = new ArrayList<>();
     for (HeaderSpace part : supposed.parts()) {
       HeaderSet hidden = new HeaderSet(List.of(part)).intersection(lost).minus(shown);
-      if (!hidden.isEmpty() && use.apply(hidden).value() == Use.IN_USE) {
+      Known<Use> its = use.apply(hidden);
+      if (its.value() == Use.IN_USE) {
         supposed = supposed.minus(hidden);
+      } else if (!its.lacks().isEmpty()) {
+        unproven.add(new Known<>(hidden, its.lacks()));
       }
     }
     return new Harmless(
         unused.stream().map(Branch::site).collect(Collectors.toSet()),
         supposed.union(shown),
+        unproven,
         false,
         use);
   }

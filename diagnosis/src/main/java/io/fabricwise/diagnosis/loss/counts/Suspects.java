@@ -2,7 +2,6 @@ package io.fabricwise.diagnosis.loss.counts;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.math.DoubleMath;
 import io.fabricwise.rules.forwarding.HeaderSet;
@@ -15,8 +14,8 @@ import java.util.Map;
 
 /**
  * What the counts alone show of who fed a counter. They never divide it. They can only rule out
- * headers that were silent right up to its drops, or from right after drops that had kept up, and
- * show that some are in use by a step at the very moment when those came or went.
+ * headers that were silent right up to its drops, and show that some are in use by a step at the
+ * very moment when those came or went. A later silence rules out nothing, since clients give up.
  */
 final class Suspects {
   /** Anything that is likelier than this by chance shows nothing. */
@@ -30,40 +29,25 @@ final class Suspects {
 
   private final Ledger ledger;
   private final Map<Stretch, HeaderSet> sinceSilence;
-  private final Map<Stretch, HeaderSet> untilSilence;
   private final List<Step> steps = new ArrayList<>();
 
   Suspects(Ledger ledger) {
     this.ledger = ledger;
-    sinceSilence = pass(Comparator.comparingLong(Stretch::from));
-    untilSilence = pass(Comparator.comparingLong(Stretch::to).reversed());
+    sinceSilence = withoutTheSilent();
     findSteps();
   }
 
   /** The headers that may have fed a stretch with drops. */
   HeaderSet of(Stretch stretch) {
-    HeaderSet one = requireNonNull(sinceSilence.get(stretch));
-    HeaderSet other = requireNonNull(untilSilence.get(stretch));
-    return one.equals(other) || fell(stretch)
-        ? one
-        : one.overlaps(other) ? one.intersection(other) : stretch.headers;
-  }
-
-  /** Whether its drops ever became fewer. Clients that gave up then are silent afterwards too. */
-  private boolean fell(Stretch stretch) {
-    List<Interval> steady = ledger.steady(stretch);
-    long end = steady.isEmpty() ? stretch.from() : steady.getLast().to;
-    return !Comparators.isInOrder(
-        Interval.overlapping(stretch.intervals, stretch.from(), end),
-        Comparator.comparingDouble(
-            each -> (double) stretch.counter.in(each) / (each.to - each.from)));
+    return requireNonNull(sinceSilence.get(stretch));
   }
 
   List<Step> steps() {
     return steps;
   }
 
-  private Map<Stretch, HeaderSet> pass(Comparator<Stretch> order) {
+  private Map<Stretch, HeaderSet> withoutTheSilent() {
+    Comparator<Stretch> order = Comparator.comparingLong(Stretch::from);
     Map<Stretch, HeaderSet> suspects = new HashMap<>();
     Silences silences = new Silences();
     for (Stretch stretch :

@@ -8,6 +8,7 @@ import static io.fabricwise.model.StreamKind.STATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.fabricwise.diagnosis.lists.LossSearch;
 import io.fabricwise.diagnosis.lists.TrafficSearch;
 import io.fabricwise.model.Gaps;
 import io.fabricwise.model.Op;
@@ -110,6 +111,23 @@ class UnknownCountsTest extends FilterCase {
     killTheSecondSwitch(10);
 
     assertThat(why(fabric.through(60), 2).missing()).map(Missing::device).containsOnly("tor-1");
+  }
+
+  /** W1142. The packets that were lost are those whose sending was never reported. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norDoesItFromAListOfManyRacks(boolean lost) {
+    for (int rack = 4; rack <= LossSearch.MAX_RACKS; rack++) {
+      Map<String, Object> key = Map.of("rack", rack, "prefix", TinyFabric.rack(rack));
+      fabric.insert(
+          "inventory", Tuple.of("rack", key, Map.of("switch", "tor-3")), Source.INVENTORY);
+    }
+    deliverAll(0, 55);
+    fabric.transit("spine-0-0", 9, 500, lost ? 0 : 500);
+    killTheSecondSwitch(10);
+
+    assertThat(losses(fabric.through(60), 2).missing())
+        .isEqualTo(lost ? List.of(new Missing("tor-1", Reason.LAGGING)) : List.of());
   }
 
   /** W1063. */

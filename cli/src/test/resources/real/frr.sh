@@ -66,6 +66,11 @@ build() {
   done
 }
 
+# Each router in turn gets its file.
+program() {
+  for router in "${LEAVES[@]}" "${SPINES[@]}"; do vtysh_on "$router" -f "$router.conf"; done
+}
+
 converged() {
   for router in "${LEAVES[@]}" "${SPINES[@]}"; do
     vtysh_on "$router" -c 'show bgp summary json' | grep -q '"failedPeers":0'

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.answer.RootCause;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -162,6 +163,43 @@ class LaterVersionsTest extends CauseCase {
     RecordId block = app.put(30, line("block", "audit"));
 
     assertConfirmed(why(), JOINT, bug, block);
+  }
+
+  /** W1234. Half of its undo would put the deny under the permit, as no version ever did. */
+  @ParameterizedTest
+  @CsvSource({"1,true", "2,true", "1,false"})
+  void aRenumberingIsNoCauseThoughItsDeployAlsoMendsSomething(int staleLines, boolean removed) {
+    String stale = "stale: " + DENY.replace("500", "450") + "block(@\"config\", N), N != \"b\".\n";
+    String deny = DIRECT.replace("!= \"audit\"", "== \"b\"");
+    RuleApp app = new RuleApp(fabric, DECLARED + permit(400) + stale + deny);
+    app.put(1, line("site", "s"));
+    app.deploy(
+        10, "1.1", DECLARED + permit(4000) + (removed ? "" : stale) + deny.replace("500", "5000"));
+    for (int i = 0; i < staleLines; i++) {
+      app.put(20 + i, line("block", "off" + i));
+    }
+    RecordId block = app.put(30, line("block", "b"));
+
+    assertConfirmed(why(), SINGLE, block);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDeployThatBringsANeededRouteIsNamedForABugAndNotForAMovedDeny(boolean hasABug) {
+    String sink = ROUTING.lines().findFirst().orElseThrow() + "\n";
+    String other = DIRECT.replace("place:", "other:").replace("500", "600");
+    UnaryOperator<String> idle = rule -> rule.replace("!= \"audit\"", "== \"none\"");
+    RuleApp app = new RuleApp(fabric, DECLARED + sink + DIRECT + idle.apply(other));
+    String filters = hasABug ? buggy(DIRECT) + idle.apply(other) : idle.apply(DIRECT) + other;
+    RecordId deploy = app.deploy(10, "1.1", DECLARED + ROUTING + filters);
+    app.describe(line("site", "s"));
+    RecordId block = app.put(30, line("block", hasABug ? "audit" : "b"));
+
+    if (hasABug) {
+      assertConfirmed(why(), JOINT, deploy, block);
+    } else {
+      assertComplete(why(), SINGLE, block);
+    }
   }
 
   @ParameterizedTest

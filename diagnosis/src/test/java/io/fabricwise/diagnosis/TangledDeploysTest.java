@@ -13,11 +13,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Bugs, mends and steps of refactorings share their deploys. Other seeds: {@code -Dfirst=1000
@@ -36,7 +34,7 @@ class TangledDeploysTest extends CauseCase {
 
   @ParameterizedTest
   @MethodSource("io.fabricwise.diagnosis.HarmlessDeploysTest#seeds")
-  @ValueSource(ints = {210_235, 210_330, 210_687, 220_038, 220_208, 220_545, 220_943})
+  @ValueSource(ints = {210_235, 210_330, 210_687, 220_038, 220_208, 220_545, 220_943, 230_927})
   void everyBugIsNamedAndNothingElse(int seed) {
     random.setSeed(seed * 0x9E3779B97F4A7C15L);
     deploys.add(deploy(1));
@@ -62,12 +60,6 @@ class TangledDeploysTest extends CauseCase {
         .extracting(RootCause::vertex)
         .containsExactlyElementsOf(causes);
     assertConfirmed(answer, relation, causes.toArray(RecordId[]::new));
-  }
-
-  @Test
-  @ExpectedToFail(value = "W1076", withExceptions = AssertionError.class)
-  void aBugIsFollowedWhenTwoWordingsGiveWayToAThird() {
-    everyBugIsNamedAndNothingElse(230_927);
   }
 
   private CauseRelation separateBugs(int count) {

@@ -102,8 +102,8 @@ final class CaseFabric {
       startRouters(agent, files, log);
     } else {
       watchBridges(agent, files, log);
-      run("program");
     }
+    run("program");
     Bench.await(
         "the first pings", () -> run("converged && lost_pings || true").strip().equals("0"));
   }
@@ -128,10 +128,6 @@ final class CaseFabric {
             log));
     for (String router : ROUTERS) {
       FrrDaemons.start(bench, namespace(router), router);
-    }
-    // Each router in turn gets its file, and with it its feeds.
-    for (String router : ROUTERS) {
-      run("vtysh_on %1$s -f %1$s.conf".formatted(router));
       String adapter = "192.0.2." + 2 * (ROUTERS.indexOf(router) + 1);
       FrrDaemons.sendRoutes(bench, namespace(router), adapter);
     }

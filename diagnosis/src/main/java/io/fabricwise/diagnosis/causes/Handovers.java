@@ -71,7 +71,16 @@ final class Handovers {
     since.stream()
         .filter(each -> known.getOrDefault(each, false))
         .forEach(each -> latest.put(List.of(each.removal(), each.taker().rule()), each));
-    return releases.given(latest.values()).steps(change);
+    // Two rules that one successor has replaced, from the same inputs, were wordings of one.
+    SetMultimap<Change.RuleText, Change.RuleText> successors = HashMultimap.create();
+    latest.values().stream()
+        .filter(Handover::isSwap)
+        .forEach(each -> successors.put(each.removal(), each.taker()));
+    List<Handover> all = new ArrayList<>(latest.values());
+    all.addAll(
+        releases.toRemovedCopies(
+            (one, other) -> !Collections.disjoint(successors.get(one), successors.get(other))));
+    return releases.given(all).steps(change);
   }
 
   void forget() {

@@ -10,12 +10,14 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,10 @@ public final class Releases {
   private final ListMultimap<RuleEdit, RuleEdit> successors = ArrayListMultimap.create();
   private final List<Rewrite> moves = new ArrayList<>();
   private final List<Rewrite> possibleMoves = new ArrayList<>();
+
+  /** Possible moves to a younger rule that went in the same deploy, and that one's removal. */
+  private final Map<Rewrite, RuleEdit> passingMoves = new LinkedHashMap<>();
+
   private final Map<Set<Handover>, EditGraph> graphs = new ConcurrentHashMap<>();
 
   /**
@@ -77,7 +83,18 @@ public final class Releases {
     removals.forEach(this::findCopies);
     Set<RuleEdit> copied = ends(moves);
     removals.removeAll(copied);
-    removals.forEach(removal -> possibleMoves.addAll(takers(removal, copied)));
+    for (RuleEdit removal : removals) {
+      for (Rewrite move : takers(removal, copied)) {
+        if (goesOn(move.to(), removal.release())) {
+          possibleMoves.add(move);
+        } else if (move.to().adds() && move.to().release() > born(removal)) {
+          removals.stream()
+              .filter(
+                  end -> end.release() == removal.release() && end.rule().equals(move.to().rule()))
+              .forEach(end -> passingMoves.put(move, end));
+        }
+      }
+    }
   }
 
   private void addEdits(Rulebook.Named rule) {
@@ -121,15 +138,19 @@ public final class Releases {
   /** The rules under whose names a removed rule's text goes on. */
   private void findCopies(RuleEdit removal) {
     RuleForm gone = requireNonNull(removal.before());
-    int born =
-        byRule.get(removal.rule()).stream()
-            .filter(edit -> edit.adds() && edit.release() < removal.release())
-            .mapToInt(RuleEdit::release)
-            .max()
-            .orElse(-1);
+    int born = born(removal);
     Stream.concat(edits.stream(), firstTexts.stream().filter(it -> !it.isOfSameApp(removal)))
         .filter(added -> added.adds() && added.release() > born && isCopy(added, removal))
         .forEach(added -> moves.add(new Rewrite(removal, added, gone, gone)));
+  }
+
+  /** The release that last added a removed rule, or -1. */
+  private int born(RuleEdit removal) {
+    return byRule.get(removal.rule()).stream()
+        .filter(edit -> edit.adds() && edit.release() < removal.release())
+        .mapToInt(RuleEdit::release)
+        .max()
+        .orElse(-1);
   }
 
   /** Two apps are not deployed at once, and each may put the entries in a place of its own. */
@@ -149,7 +170,6 @@ public final class Releases {
         .filter(edit -> edit.after() != null && edit.after().mayDoTheWorkOf(gone))
         .filter(edit -> !Objects.equals(edit.before(), edit.after()) && !copied.contains(edit))
         .filter(edit -> !edit.text().rule().equals(removal.text().rule()))
-        .filter(edit -> goesOn(edit, removal.release()))
         .map(edit -> new Rewrite(removal, edit))
         .toList();
   }
@@ -188,6 +208,18 @@ public final class Releases {
     return possibleMoves.stream().map(Handover::new).toList();
   }
 
+  /**
+   * The handovers to rules that one deploy removed along with their originals.
+   *
+   * @param didTheSame for two removals, whether their rules did the same work
+   */
+  public List<Handover> toRemovedCopies(BiPredicate<Change.RuleText, Change.RuleText> didTheSame) {
+    return passingMoves.entrySet().stream()
+        .filter(move -> didTheSame.test(move.getKey().from().text(), move.getValue().text()))
+        .map(move -> new Handover(move.getKey()))
+        .toList();
+  }
+
   /** How the edits rest on each other, if these of the possible handovers took place. */
   public EditGraph given(Collection<Handover> handovers) {
     return graphs.computeIfAbsent(Set.copyOf(handovers), this::graph);
@@ -195,7 +227,7 @@ public final class Releases {
 
   private EditGraph graph(Set<Handover> handovers) {
     List<Rewrite> rewrites = new ArrayList<>(moves);
-    possibleMoves.stream()
+    Stream.concat(possibleMoves.stream(), passingMoves.keySet().stream())
         .filter(it -> handovers.contains(new Handover(it)))
         .forEach(rewrites::add);
     Set<RuleEdit> moved = ends(rewrites);

@@ -15,6 +15,7 @@ import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
 import io.fabricwise.model.packet.Outcome;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -58,8 +59,10 @@ public final class StartUp {
       return new Known<>(false, young ? List.of(Lack.of(device, Reason.IN_FLIGHT)) : List.of());
     }
     Known<List<StateRecord>> origins = Origins.of(ancestry, leak.endedBy());
+    List<StateRecord> ends =
+        origins.value().stream().filter(it -> !isFirstComingUp(it, leak, inService)).toList();
     boolean repaired =
-        origins.value().stream()
+        ends.stream()
             .anyMatch(
                 origin ->
                     Origins.isChange(origin)
@@ -70,7 +73,7 @@ public final class StartUp {
     } else if (path.findBefore(leak.from(), phase -> !loses(phase, leak))
         != PathHistory.Earlier.NEVER) {
       return Known.fully(false);
-    } else if (origins.value().stream()
+    } else if (ends.stream()
         .noneMatch(origin -> Origins.isChange(origin) && origin.time() > inService)) {
       return Known.fully(true);
     }
@@ -125,10 +128,27 @@ public final class StartUp {
             Math::max);
   }
 
+  /**
+   * Whether a recovery ends a failure that was only inferred, before the racks were in service. To
+   * an adapter, a link that has yet to be configured looks like one that has failed.
+   */
+  private boolean isFirstComingUp(StateRecord origin, Leak leak, long inService) {
+    return Origins.isRecovery(origin)
+        && (origin.time() <= inService
+            || (origin.time() <= inService + Durations.TRANSIENT && !wasObserved.test(leak)))
+        && versionBefore(origin)
+            .filter(it -> it.time() <= inService && it.tuple().find(Relations.INFERRED) != null)
+            .isPresent();
+  }
+
   private boolean undoesSomething(StateRecord origin, Leak leak) {
+    return origin.time() > leak.path().flow().from() && versionBefore(origin).isPresent();
+  }
+
+  private Optional<StateRecord> versionBefore(StateRecord origin) {
     Cause.ByKey key = new Cause.ByKey(origin.device(), origin.tuple().key());
-    return origin.time() > leak.path().flow().from()
-        && history.read(Ancestry.select(key, origin.time() - 1)).items().stream()
-            .anyMatch(before -> before.tuple().key().equals(key.key()));
+    return history.read(Ancestry.select(key, origin.time() - 1)).items().stream()
+        .filter(before -> before.tuple().key().equals(key.key()))
+        .findFirst();
   }
 }

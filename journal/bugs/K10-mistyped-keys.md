@@ -12,6 +12,9 @@
 
 **Cost.** One more read for each group or port whose name is a number. Earlier evidence of such a fabric lacks it, and shows its saved answer.
 
-**What is left.** No read by key finds a tuple that lacks that field, or an `attached` with no readable prefix. Reading whole tables would cost every question, and refusing such tuples would stop programs that have
+**A second fix.** No read by key finds a tuple that lacks that field, or an `attached` with no readable prefix, so a complete answer blamed an absence. Where a fault's packets are lost for want of a member, link or attachment of which the switch has no record,
+not even a removal, `KeylessEntries` reads that one table whole and names such tuples. It costs a read by key for those faults, and seldom the table.
+
+**What is left.** Such a tuple beside sound ones is still not found, nor is one on another losing switch than the first, and only `why` looks. Reading whole tables would cost every question, and refusing such tuples would stop programs that have
 a relation of the same name. A `link` to a switch that is named by digits alone is read, but named only if the trace gets there. A tuple that is found and lacks another field still makes the question fail.
-`aMemberWithAMisspelledKeyIsNotTakenForAbsent` is expected to fail.
+`aMisspelledMemberBesideASoundOneIsNamed` is expected to fail.

@@ -6,6 +6,9 @@
 
 **K9.** Version 1.1 declares no rules, and a later line leads to a deny. If 1.0 would have made the same deny, the line is the cause. If not, 1.1 is one too. Version 1.0 never saw that line, so both histories have the same records. Naming 1.1 would blame every harmless deploy that precedes a faulty line. The answer is not confirmed.
 
+Naming the app as `unrecorded` instead was tried: in `RulelessDoubts`, for any entry that a replay takes away and that a version deployed in recorded time had made. Of 95 tests of causes it failed one, `aVersionThatCompilesANewLineIsInnocent`, which
+wants a complete answer from just such records. After such an app's first upgrade, no answer about a line that added an entry would ever be complete again, and the version would still not be named. It was taken back.
+
 **K14.** An old deny drops one plane's packets, and a drain then sends all of them there. `why` gives the deny as cause and trigger, and the drain's time as `loss.grew`. Undoing the drain does not end the loss, so it is no cause. `impact` promises the pairs for which `why` names the change, so its empty list agrees. Listing the pair needs a third role in answers, beside cause and trigger.
 
 **Fixed in part.**

@@ -26,4 +26,4 @@ A failed undo of a deploy of several steps takes up to two more replays for each
 These follow from the code, and were not tried:
 
 - A deploy with two faulty steps and two needed ones is still cleared. So is one where no single input tells the two losses apart.
-- A deploy that both moves a deny in that way and brings something that the pair needs may be blamed.
+- A deploy that both moves a deny in that way and brings something that the pair needs may be blamed. It was: see [W1234](W1234-renumbering-beside-a-mend.md).

@@ -42,8 +42,11 @@ The texts may still hide a link. If the whole versions before and after the depl
 | A new rule's entries are judged without the rest of its step | 0 of 1,500. Of 1,000 unused seeds, 2, and 1 incomplete |
 | A rule that came as another went replaces it, if it gives these packets nothing | 0 of those three. Of 1,000 more, 4, and 18 incomplete by a slip in `WholeVersions` |
 | Only if both read the same relations; a renumbering is no effect; a step also stays if the cure does not need it | 0 of those 2,000. Of 1,000 more, 1 |
+| Two rules that one successor replaces are copies (W1076) | 0 of those 1,000. Of 2,000 more, 2 |
+| An idle rule takes over only if none is seen to | 0 of those 3,000. Of 3,000 more, 1 |
+| And only if both draw on a common input | 0 of the last 3,000. Of 3,000 more, 1 |
 
-That one is W1076, and is open. A buggy rule had a reworded copy, and one deploy replaced both by a third wording. The copy's entry hides the handover, so the buggy version is cleared. Letting a rule that goes in the same deploy take over broke another seed, and was taken back.
+That one is [W1276](../bugs/W1276-renamed-group-among-bugs.md), and is open. For W1076, letting any rule that goes in the same deploy take over broke another seed, and was taken back.
 
 ## Wrong guesses
 

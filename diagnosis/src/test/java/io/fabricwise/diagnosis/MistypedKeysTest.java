@@ -1,5 +1,12 @@
 package io.fabricwise.diagnosis;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.history.MemoryHistory;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.StreamId;
+import io.fabricwise.model.StateRecord;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -63,10 +70,47 @@ class MistypedKeysTest {
   }
 
   @Test
-  @ExpectedToFail(value = "K10", withExceptions = AssertionError.class)
   void aMemberWithAMisspelledKeyIsNotTakenForAbsent() {
     Tuple member = Tuple.of("member", Map.of("grp", "7", "next", "agg-0-0"), Map.of());
 
     assertThat(withGroupSevenAnd(member).missing()).map(Missing::device).contains("tor-0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"link,peer,agg-0-0,neighbour,agg-0-0", "attached,prefix,10.0.2.0/24,prefix,10.0.2/24"})
+  void norIsALinkOrAnAttachment(
+      String relation, String field, String value, String written, String as) {
+    TinyFabric fabric = new TinyFabric();
+    String device = relation.equals("link") ? "tor-0" : "tor-2";
+    MemoryHistory whole = fabric.through(40);
+    MemoryHistory history = new MemoryHistory();
+    for (String name : whole.devices()) {
+      for (StateRecord it : whole.export(name)) {
+        boolean spoiled =
+            name.equals(device)
+                && it.tuple().relation().equals(relation)
+                && it.tuple().get(field).toString().equals(value);
+        Tuple tuple = spoiled ? Tuple.of(relation, Map.of(written, as), Map.of()) : it.tuple();
+        history.add(
+            new StateRecord(it.id(), it.time(), it.op(), tuple, it.rule(), it.causes(), it.source()));
+      }
+      history.mark(new StreamId(name, 1, StreamKind.STATE), TinyFabric.micros(-10), whole.now());
+    }
+
+    Answer answer =
+        new Diagnoser().why(history, Question.of("0", "2").during(instant(0), instant(30)));
+
+    assertThat(answer.missing()).contains(new Missing(device, Reason.UNMODELLED));
+    assertThat(answer.context().unmodelled()).asString().contains("no readable field '" + field);
+  }
+
+  @Test
+  @ExpectedToFail(value = "K10", withExceptions = AssertionError.class)
+  void aMisspelledMemberBesideASoundOneIsNamed() {
+    Tuple member = Tuple.of("member", Map.of("grp", "7", "next", "nowhere"), Map.of());
+
+    assertThat(withGroupSevenAnd(member("7", "agg-0-0"), member).missing())
+        .map(Missing::device)
+        .contains("tor-0");
   }
 }

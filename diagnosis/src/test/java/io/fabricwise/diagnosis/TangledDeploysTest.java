@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.Test;
 import static io.fabricwise.model.answer.CauseRelation.EACH_SUFFICIENT;
 import static io.fabricwise.model.answer.CauseRelation.JOINT;
 import static io.fabricwise.model.answer.CauseRelation.SINGLE;
@@ -34,7 +36,7 @@ class TangledDeploysTest extends CauseCase {
 
   @ParameterizedTest
   @MethodSource("io.fabricwise.diagnosis.HarmlessDeploysTest#seeds")
-  @ValueSource(ints = {210_235, 210_330, 210_687, 220_038, 220_208, 220_545, 220_943, 230_927})
+  @ValueSource(ints = {210_235, 210_330, 210_687, 220_038, 220_208, 220_545, 220_943, 230_927, 240_698, 241_081, 251_237})
   void everyBugIsNamedAndNothingElse(int seed) {
     random.setSeed(seed * 0x9E3779B97F4A7C15L);
     deploys.add(deploy(1));
@@ -60,6 +62,12 @@ class TangledDeploysTest extends CauseCase {
         .extracting(RootCause::vertex)
         .containsExactlyElementsOf(causes);
     assertConfirmed(answer, relation, causes.toArray(RecordId[]::new));
+  }
+
+  @Test
+  @ExpectedToFail(value = "W1276", withExceptions = AssertionError.class)
+  void aGroupsRenamingThatBeganBesideABugIsNoCause() {
+    everyBugIsNamedAndNothingElse(262_539);
   }
 
   private CauseRelation separateBugs(int count) {

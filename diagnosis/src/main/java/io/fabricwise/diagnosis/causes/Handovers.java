@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.causes;
 
+import java.util.stream.Collectors;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
@@ -36,7 +37,17 @@ import org.jspecify.annotations.Nullable;
 final class Handovers {
   private final ControlHistory past;
   private final Map<Set<Change>, Counterfactual> worlds = new HashMap<>();
-  private final Table<Set<Probe>, Handover, Boolean> seen = HashBasedTable.create();
+  private final Table<Set<Probe>, Handover, Sign> seen = HashBasedTable.create();
+
+  /** What the lost packets' entries show of a handover. */
+  private enum Sign {
+    SAME_ENTRIES,
+    /** The new rule came as the old one went, and gives nothing. */
+    SWAPPED,
+    /** Neither rule makes a difference, which is also so if a third has taken over. */
+    BOTH_IDLE,
+    NONE
+  }
 
   /** What becomes of some packets on a switch. */
   private record Effect(String device, Tuple.Key match, @Nullable Object action) {
@@ -61,15 +72,26 @@ final class Handovers {
         releases.possibleHandovers().stream()
             .filter(each -> each.removal().time() >= change.time())
             .toList();
-    Map<Handover, Boolean> known = seen.row(looks);
+    Map<Handover, Sign> known = seen.row(looks);
     past.reads()
         .<Handover>completeEach(
             since.stream().filter(each -> !known.containsKey(each)).toList(),
-            each -> known.put(each, tookPlace(each, looks)));
+            each -> known.put(each, sign(each, looks)));
+    Set<Change.RuleText> withHeir =
+        since.stream()
+            .filter(each -> known.get(each) == Sign.SAME_ENTRIES)
+            .map(Handover::removal)
+            .collect(Collectors.toSet());
     // Undoing a rule's earlier edits undoes the one that took over, too.
     Map<List<Object>, Handover> latest = new HashMap<>();
     since.stream()
-        .filter(each -> known.getOrDefault(each, false))
+        .filter(
+            each ->
+                switch (known.getOrDefault(each, Sign.NONE)) {
+                  case SAME_ENTRIES, SWAPPED -> true;
+                  case BOTH_IDLE -> !withHeir.contains(each.removal()) && releases.shareAnInput(each);
+                  case NONE -> false;
+                })
         .forEach(each -> latest.put(List.of(each.removal(), each.taker().rule()), each));
     // Two rules that one successor has replaced, from the same inputs, were wordings of one.
     SetMultimap<Change.RuleText, Change.RuleText> successors = HashMultimap.create();
@@ -88,7 +110,7 @@ final class Handovers {
     seen.clear();
   }
 
-  private boolean tookPlace(Handover handover, Set<Probe> looks) {
+  private Sign sign(Handover handover, Set<Probe> looks) {
     List<Change> undone =
         new ArrayList<>(past.rulebook().releases().after(handover.removal().deploy()));
     Counterfactual withNew = world(undone);
@@ -102,10 +124,13 @@ final class Handovers {
     boolean byName = passesNamesOn(handover.taker()) && passesNamesOn(handover.removal());
     Set<Effect> ofNew = effects(withNew, withNeither, looks, byName);
     Set<Effect> ofOld = effects(withOld, withNeither, looks, byName);
+    if (!Collections.disjoint(ofNew, ofOld)) {
+      return Sign.SAME_ENTRIES;
+    } else if (!handover.isNewRule() || !ofNew.isEmpty()) {
+      return Sign.NONE;
+    }
     // A rule may be renamed and spoiled at once.
-    boolean leavesOut = ofNew.isEmpty() && handover.isSwap();
-    return !Collections.disjoint(ofNew, ofOld)
-        || (handover.isNewRule() && (ofNew.equals(ofOld) || leavesOut));
+    return handover.isSwap() ? Sign.SWAPPED : ofOld.isEmpty() ? Sign.BOTH_IDLE : Sign.NONE;
   }
 
   private EditGraph.Step step(Change.RuleText edit) {

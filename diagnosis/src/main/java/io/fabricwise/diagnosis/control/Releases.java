@@ -1,5 +1,11 @@
 package io.fabricwise.diagnosis.control;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.graph.Traverser;
+import io.fabricwise.model.Relations;
+import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -27,6 +33,9 @@ public final class Releases {
   private final Map<Change.Deploy, Integer> order = new HashMap<>();
   private final ListMultimap<Rulebook.Named, RuleEdit> byRule = ArrayListMultimap.create();
   private final Map<Rulebook.Named, RuleForm> firstForms = new HashMap<>();
+
+  /** For each relation, those that any version of its rules has read. */
+  private final SetMultimap<String, String> madeOf = HashMultimap.create();
 
   /** Oldest first. */
   private final List<RuleEdit> edits;
@@ -108,6 +117,9 @@ public final class Releases {
         if (rule.origin() != null) {
           firstTexts.add(edit(rule.origin(), rule, null, after));
         }
+      }
+      if (after != null) {
+        madeOf.putAll(after.relation(), after.premises());
       }
       before = after;
     }
@@ -218,6 +230,21 @@ public final class Releases {
         .filter(move -> didTheSame.test(move.getKey().from().text(), move.getValue().text()))
         .map(move -> new Handover(move.getKey()))
         .toList();
+  }
+
+  /** Whether the two rules have ever drawn on a common relation, also by way of helpers. */
+  public boolean shareAnInput(Handover handover) {
+    return !Collections.disjoint(inputs(handover.removal()), inputs(handover.taker()));
+  }
+
+  private Set<String> inputs(Change.RuleText text) {
+    List<String> read =
+        edits.stream()
+            .filter(edit -> edit.text().equals(text))
+            .flatMap(edit -> new Rewrite(edit, edit).premises().stream())
+            .filter(relation -> !relation.equals(Relations.MEMBER))
+            .toList();
+    return ImmutableSet.copyOf(Traverser.<String>forGraph(madeOf::get).breadthFirst(read));
   }
 
   /** How the edits rest on each other, if these of the possible handovers took place. */

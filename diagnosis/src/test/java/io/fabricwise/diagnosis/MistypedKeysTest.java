@@ -1,22 +1,22 @@
 package io.fabricwise.diagnosis;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.fabricwise.model.history.Reason;
-import io.fabricwise.model.history.MemoryHistory;
-import io.fabricwise.model.StreamKind;
-import io.fabricwise.model.StreamId;
-import io.fabricwise.model.StateRecord;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.StreamId;
+import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.history.MemoryHistory;
+import io.fabricwise.model.history.Reason;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MistypedKeysTest {
@@ -77,7 +77,10 @@ class MistypedKeysTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"link,peer,agg-0-0,neighbour,agg-0-0", "attached,prefix,10.0.2.0/24,prefix,10.0.2/24"})
+  @CsvSource({
+    "link,peer,agg-0-0,neighbour,agg-0-0",
+    "attached,prefix,10.0.2.0/24,prefix,10.0.2/24"
+  })
   void norIsALinkOrAnAttachment(
       String relation, String field, String value, String written, String as) {
     TinyFabric fabric = new TinyFabric();
@@ -92,7 +95,8 @@ class MistypedKeysTest {
                 && it.tuple().get(field).toString().equals(value);
         Tuple tuple = spoiled ? Tuple.of(relation, Map.of(written, as), Map.of()) : it.tuple();
         history.add(
-            new StateRecord(it.id(), it.time(), it.op(), tuple, it.rule(), it.causes(), it.source()));
+            new StateRecord(
+                it.id(), it.time(), it.op(), tuple, it.rule(), it.causes(), it.source()));
       }
       history.mark(new StreamId(name, 1, StreamKind.STATE), TinyFabric.micros(-10), whole.now());
     }

@@ -1,7 +1,5 @@
 package io.fabricwise.diagnosis;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.api.Test;
 import static io.fabricwise.model.answer.CauseRelation.EACH_SUFFICIENT;
 import static io.fabricwise.model.answer.CauseRelation.JOINT;
 import static io.fabricwise.model.answer.CauseRelation.SINGLE;
@@ -15,9 +13,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Bugs, mends and steps of refactorings share their deploys. Other seeds: {@code -Dfirst=1000
@@ -36,7 +36,11 @@ class TangledDeploysTest extends CauseCase {
 
   @ParameterizedTest
   @MethodSource("io.fabricwise.diagnosis.HarmlessDeploysTest#seeds")
-  @ValueSource(ints = {210_235, 210_330, 210_687, 220_038, 220_208, 220_545, 220_943, 230_927, 240_698, 241_081, 251_237})
+  @ValueSource(
+      ints = {
+        210_235, 210_330, 210_687, 220_038, 220_208, 220_545, 220_943, 230_927, 240_698, 241_081,
+        251_237
+      })
   void everyBugIsNamedAndNothingElse(int seed) {
     random.setSeed(seed * 0x9E3779B97F4A7C15L);
     deploys.add(deploy(1));

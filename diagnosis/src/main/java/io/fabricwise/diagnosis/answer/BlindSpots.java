@@ -53,7 +53,11 @@ record BlindSpots(
     Losses.Latest latest = losses.latest();
     List<PathHistory.Unmodelled> met =
         latest instanceof Losses.Latest.Fault(Spell spell)
-            ? Stream.of(losses.unmodelledFrom(spell.moment(until)), losses.unmodelledBefore(spell), KeylessEntries.behind(scope.history(), spell.failingAt(spell.moment(until)), spell.moment(until)))
+            ? Stream.of(
+                    losses.unmodelledFrom(spell.moment(until)),
+                    losses.unmodelledBefore(spell),
+                    KeylessEntries.behind(
+                        scope.history(), spell.failingAt(spell.moment(until)), spell.moment(until)))
                 .flatMap(List::stream)
                 .toList()
             : losses.unmodelledFrom(losses.span().since());

@@ -27,7 +27,8 @@ final class KeylessEntries {
   private KeylessEntries() {}
 
   static List<PathHistory.Unmodelled> behind(History history, List<Branch> failing, long moment) {
-    // A loss may be on every spine, and one program writes them all: one switch stands for the rest.
+    // A loss may be on every spine, and one program writes them all: one switch stands for the
+    // rest.
     Map<String, Read.Select> wanted = new TreeMap<>();
     for (Branch branch : failing) {
       for (Search look : branch.last().searches()) {
@@ -63,6 +64,7 @@ final class KeylessEntries {
     return Stream.concat(
         filter.equal().keySet().stream().filter(field -> !key.containsKey(field)),
         filter.overlapping().keySet().stream()
-            .filter(field -> !(key.get(field) instanceof Value it && KeyFilter.prefixOf(it) != null)));
+            .filter(
+                field -> !(key.get(field) instanceof Value it && KeyFilter.prefixOf(it) != null)));
   }
 }

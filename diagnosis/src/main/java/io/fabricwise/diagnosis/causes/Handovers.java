@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.causes;
 
-import java.util.stream.Collectors;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
@@ -28,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,7 +89,8 @@ final class Handovers {
             each ->
                 switch (known.getOrDefault(each, Sign.NONE)) {
                   case SAME_ENTRIES, SWAPPED -> true;
-                  case BOTH_IDLE -> !withHeir.contains(each.removal()) && releases.shareAnInput(each);
+                  case BOTH_IDLE ->
+                      !withHeir.contains(each.removal()) && releases.shareAnInput(each);
                   case NONE -> false;
                 })
         .forEach(each -> latest.put(List.of(each.removal(), each.taker().rule()), each));

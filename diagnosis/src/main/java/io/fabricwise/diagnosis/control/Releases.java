@@ -1,18 +1,18 @@
 package io.fabricwise.diagnosis.control;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.ImmutableSet;
-import com.google.common.graph.Traverser;
-import io.fabricwise.model.Relations;
-import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
+import io.fabricwise.model.Relations;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;

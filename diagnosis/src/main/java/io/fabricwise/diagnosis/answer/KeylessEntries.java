@@ -65,6 +65,6 @@ final class KeylessEntries {
         filter.equal().keySet().stream().filter(field -> !key.containsKey(field)),
         filter.overlapping().keySet().stream()
             .filter(
-                field -> !(key.get(field) instanceof Value it && KeyFilter.prefixOf(it) != null)));
+                field -> !key.containsKey(field) || KeyFilter.prefixOf(entry.get(field)) == null));
   }
 }

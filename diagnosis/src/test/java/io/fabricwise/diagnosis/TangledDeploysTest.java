@@ -36,7 +36,11 @@ class TangledDeploysTest extends CauseCase {
 
   @ParameterizedTest
   @MethodSource("io.fabricwise.diagnosis.HarmlessDeploysTest#seeds")
-  @ValueSource(ints = {210_235, 210_330, 210_687, 220_038, 220_208, 220_545, 220_943})
+  @ValueSource(
+      ints = {
+        210_235, 210_330, 210_687, 220_038, 220_208, 220_545, 220_943, 230_927, 240_698, 241_081,
+        251_237
+      })
   void everyBugIsNamedAndNothingElse(int seed) {
     random.setSeed(seed * 0x9E3779B97F4A7C15L);
     deploys.add(deploy(1));
@@ -65,9 +69,9 @@ class TangledDeploysTest extends CauseCase {
   }
 
   @Test
-  @ExpectedToFail(value = "W1076", withExceptions = AssertionError.class)
-  void aBugIsFollowedWhenTwoWordingsGiveWayToAThird() {
-    everyBugIsNamedAndNothingElse(230_927);
+  @ExpectedToFail(value = "W1276", withExceptions = AssertionError.class)
+  void aGroupsRenamingThatBeganBesideABugIsNoCause() {
+    everyBugIsNamedAndNothingElse(262_539);
   }
 
   private CauseRelation separateBugs(int count) {

@@ -235,6 +235,25 @@ class MixedFiltersTest extends FilterCase {
     assertThat(loss.shareBounds().least()).isBetween(0.33, loss.share());
   }
 
+  @ParameterizedTest
+  @CsvSource({"800, 110, 10", "10, 900, 400"})
+  void norIsTheShareThatOfAFewSecondsWhichTheOthersContradict(int first, int shared, int last) {
+    app.put(10, deny(FAR, 443));
+    app.put(50, deny(FAR, 80));
+    app.remove(97, deny(FAR, 80));
+    drop(FAR, 0, 10, 0);
+    drop(FAR, 10, 50, first);
+    drop(FAR, 50, 97, shared);
+    drop(FAR, 97, 105, last);
+
+    Loss.Bounds bounds = whySince(5).loss().shareBounds();
+
+    double own = 40.0 * first + 3 * last;
+    assertThat(bounds).isNotNull();
+    assertThat(own / 90_000 - bounds.least()).isBetween(0.0, 0.02);
+    assertThat(bounds.most() - (own + 47 * shared) / 90_000).isBetween(0.0, 0.02);
+  }
+
   @Test
   void aNewPermitAndABlackholeHideNoRemoval() {
     RecordId deny = allow(0, FAR, 443, 22);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -58,11 +59,25 @@ final class CountedShare {
             .map(end -> steady.stream().filter(each -> each.within(floor(cuts, end), end)).toList())
             .flatMap(part -> over(part).stream())
             .toList();
+    // One time speaks for the rest only if the share can have been the same throughout.
     return parts.stream()
         .filter(CountedShare::isTight)
         .findFirst()
         .or(() -> parts.stream().findFirst())
+        .filter(part -> allows(whole.get(), part))
+        .filter(part -> parts.stream().allMatch(other -> allows(other, part)))
         .or(() -> whole);
+  }
+
+  /** Whether all that a part's share may be lies within another's bounds. */
+  private static boolean allows(Loss.Share other, Loss.Share part) {
+    return bounds(other).least() <= bounds(part).least()
+        && bounds(part).most() <= bounds(other).most();
+  }
+
+  private static Loss.Bounds bounds(Loss.Share share) {
+    return Objects.requireNonNullElse(
+        share.bounds(), new Loss.Bounds(share.value(), share.value()));
   }
 
   /** Whether its bounds are so close that no other time is worth looking at. */

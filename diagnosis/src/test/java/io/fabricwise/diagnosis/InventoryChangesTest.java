@@ -295,6 +295,87 @@ class InventoryChangesTest extends FilterCase {
     list(30, 2, rack(2), "tor-2");
 
     assertBegan(ask("10.0.2.9", 5), 15, line);
+    assertBegan(ask("10.0.2.9", 12), 15, line);
+  }
+
+  private RecordId denyWhileUnlisted(int rack) {
+    unlist(10, rack);
+    RecordId line = block(15, "tor-0", rack(2));
+    fabric.underive("tor-0", deny(rack(2), 0), fabric.at(25).removeLine(12));
+    return line;
+  }
+
+  private Answer byAddresses(double since, double until) {
+    Question question = Question.of("10.0.0.9", "10.0.2.9").during(instant(since), instant(until));
+    return new Diagnoser().why(fabric.through(110), question);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2, 12, 45, never",
+    "2, 2, 28, never",
+    "2, 2, 20, never",
+    "0, 12, 45, never",
+    "0, 2, 28, never",
+    "2, 12, 45, while listed",
+    "2, 2, 28, while listed",
+    "2, 12, 45, always",
+    "0, 2, 28, always"
+  })
+  void alsoIfTheWindowBeginsOrEndsThen(int rack, int since, int until, String counted) {
+    RecordId line = denyWhileUnlisted(rack);
+    list(30, rack, rack(rack), "tor-" + rack);
+    for (int second = 0; second < 105 && !counted.equals("never"); second++) {
+      if (second < 10 || second >= 30 || counted.equals("always")) {
+        drop("tor-0", second, second + 1, second >= 15 && second < 25 ? 1_000 : 0);
+      }
+    }
+
+    assertBegan(byAddresses(since, until), 15, line);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"never back, 2", "moved, 2", "moved, 12", "detached, 2", "detached, 12"})
+  void andWhateverBecomesOfTheRack(String story, int since) {
+    RecordId line = denyWhileUnlisted(2);
+    if (story.equals("moved")) {
+      rewire(27, 2);
+      list(30, 2, rack(2), "tor-3");
+    } else if (story.equals("detached")) {
+      fabric.at(17).add("tor-2", Op.DELETE, attached(rack(2)), Source.INVENTORY);
+      fabric.at(23).insert("tor-2", attached(rack(2)), Source.INVENTORY);
+      list(30, 2, rack(2), "tor-2");
+    }
+
+    assertBegan(byAddresses(since, 45), 15, line);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {12, 20, 40})
+  void anOutageIsFollowedBackIntoThatTime(int since) {
+    unlist(10, 2);
+    RecordId line = block(15, "tor-0", rack(2));
+    list(30, 2, rack(2), "tor-2");
+
+    assertBegan(byAddresses(since, 45), 15, line);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 2", "0, 12", "0, 25", "2, 2", "2, 12", "2, 25"})
+  void aMoveInThatTimeIsNoOutage(int rack, int since) {
+    unlist(10, rack);
+    rewire(20, rack);
+    list(30, rack, rack(rack), "tor-" + (rack + 1));
+
+    assertThat(byAddresses(since, 45).verdict()).isEqualTo(Verdict.NO_FAULT);
+    assertThat(byAddresses(since, 45).missing()).isEmpty();
+  }
+
+  @Test
+  void theWindowLeavesOutTheTimeBeforeAnyRackHadAnAddress() {
+    list(30, 7, rack(7), "tor-3");
+
+    assertThat(ask("10.0.7.9", 5).window().since()).isEqualTo(instant(30));
   }
 
   @Test
@@ -315,6 +396,8 @@ class InventoryChangesTest extends FilterCase {
   void alsoIfItWasTheOutsidesBefore() {
     listTheOutsideAsRack99();
     unlist(1, 2);
+    fabric.add("tor-2", Op.DELETE, attached(rack(2)), Source.INVENTORY);
+    fabric.at(4.5).insert("tor-2", attached(rack(2)), Source.INVENTORY);
     list(30, 2, rack(2), "tor-2");
 
     assertThat(ask("10.0.2.9", 5).window().since()).isEqualTo(instant(30));

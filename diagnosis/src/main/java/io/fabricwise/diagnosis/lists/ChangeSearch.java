@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
+import io.fabricwise.diagnosis.read.Beginnings;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.read.Lack;
@@ -223,6 +224,9 @@ public final class ChangeSearch {
           }
         } else if (wanted) {
           found.add(Vertex.of(record, List.of()));
+          if (!listsRestatements && mayRestateALostOne(record, writers.coverage(record.device()))) {
+            missing.add(new Missing(record.device(), Reason.GAP));
+          }
         }
         read += restated.contains(record.id()) ? RESTATEMENT_COST : 1;
         last = new Cursor(start, record.time(), record.id());
@@ -258,12 +262,14 @@ public final class ChangeSearch {
         missing.add(new Missing(device, Reason.UNREACHABLE));
       }
     }
-    long began = writers.began();
-    if (began > end || !(writers.readsAll() || writers.hasRepository())) {
+    long began = writers.recordedFrom();
+    boolean unrecorded = began > Math.max(from, end);
+    if (unrecorded || !(writers.readsAll() || writers.hasRepository())) {
       missing.add(new Missing(Relations.INVENTORY_DEVICE, Reason.UNRECORDED));
     }
-    return Window.of(Math.min(end, began > end ? from : Math.max(from, began)), end)
-        .recordedFrom(began);
+    return unrecorded
+        ? Window.of(Math.min(end, from), end).recordedFrom(began)
+        : Window.of(Math.min(end, began), end);
   }
 
   private void noteUnknown(Writers writers, long from, long to) {
@@ -353,6 +359,13 @@ public final class ChangeSearch {
       missing.add(record);
     }
     return (floor == 0 || floor > start) && stubs++ < maxRecords;
+  }
+
+  /** With no earlier version at hand, a restatement looks like a change. */
+  private static boolean mayRestateALostOne(StateRecord record, Coverage coverage) {
+    return record.op().adds()
+        && Beginnings.isLost(coverage)
+        && Beginnings.ofTuple(coverage, record.time()) < coverage.began();
   }
 
   /** Such a line has the time of its recording, and may have been written years before. */

@@ -2,6 +2,7 @@ package io.fabricwise.diagnosis.lists;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fabricwise.diagnosis.read.Beginnings;
 import io.fabricwise.model.Glob;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.StateRecord;
@@ -141,9 +142,12 @@ final class Writers {
     return all;
   }
 
-  /** When the first of them began to record. */
-  long began() {
-    return coverage.values().stream().mapToLong(Coverage::began).min().orElseThrow();
+  /** The first moment from the window's start on at which one of them may have been recording. */
+  long recordedFrom() {
+    return coverage.values().stream()
+        .mapToLong(each -> Beginnings.firstFrom(each, since))
+        .min()
+        .orElseThrow();
   }
 
   /** Whether it had been retired or taken off the inventory, so that its silence hides nothing. */

@@ -109,7 +109,7 @@ public final class Losses {
    * record begins with that of the last switch on the way, unless that would leave out a loss.
    */
   private long recordedFrom(Scope.Span span) {
-    if (span.since() > scope.recordingBegan()) {
+    if (span.since() > scope.earliestStart()) {
       return span.since();
     }
     long lit = span.since();

@@ -96,10 +96,11 @@ final class RackEnds {
 
   /** Whether the question may leave out some of the racks' addresses. */
   boolean namesAddress() {
-    return question.srcHost() != null
-        || question.dstHost() != null
-        || Inventory.number(question.src()) < 0
-        || Inventory.number(question.dst()) < 0;
+    return question.srcHost() != null || question.dstHost() != null || findsRackByAddress();
+  }
+
+  boolean findsRackByAddress() {
+    return Inventory.number(question.src()) < 0 || Inventory.number(question.dst()) < 0;
   }
 
   RackPair pair() {
@@ -120,6 +121,7 @@ final class RackEnds {
       long recording = src.recordedFrom(sources);
       // An inventory that was written after recording began describes racks that were there.
       boolean older = recording < inventory.coverage().began() && listed(both) == firstListed;
+      long listed = older ? 0 : Math.max(inventory.listedFrom(src), inventory.listedFrom(dst));
       HeaderSpace headers =
           HeaderSpace.all(
                   part(src, question.src(), question.srcHost()),
@@ -134,7 +136,7 @@ final class RackEnds {
               src,
               dst,
               headers,
-              older ? recording : Math.max(recording, listed(both)),
+              Math.max(src.mayHaveRecordedFrom(sources), listed),
               inventory.watchers());
       if (flow.from() < flow.to()) {
         flows.add(flow);

@@ -157,14 +157,21 @@ final class RackListings {
   private List<Rack> racks(List<Listed> listed, @Nullable Prefix address) {
     List<Listed> all = listed.stream().map(this::whole).toList();
     // A rack's number means nothing while it is unlisted, but its addresses are still sent to.
-    return (address == null
-            ? all
-            : Listed.joined(all, it -> place(it.tuple()), this::stayedAttached))
+    return (address == null ? all : withUnlistedTimes(all, address))
         .stream()
             .flatMap(each -> parts(each).stream())
             .filter(rack -> address == null || rack.endpoint().addresses().overlaps(address))
             .sorted(Comparator.comparing(Rack::prefix).thenComparingLong(Rack::from))
             .toList();
+  }
+
+  private List<Listed> withUnlistedTimes(List<Listed> inSpan, Prefix address) {
+    Stream<Listed> earlier =
+        byPrefix.values().stream()
+            .flatMap(List::stream)
+            .filter(each -> each.to() <= since && prefix(each).overlaps(address));
+    return new UnlistedTimes(history, since)
+        .fill(Stream.concat(earlier, inSpan.stream()).distinct().toList());
   }
 
   /** The span shows only when a listing was last recorded, and not when it began. */
@@ -253,7 +260,7 @@ final class RackListings {
   }
 
   /** What a {@code rack} tuple says, however its prefix is spelled. */
-  private static List<Object> place(Tuple rack) {
+  static List<Object> place(Tuple rack) {
     return List.of(rack.get("rack").toString(), rack.prefix("prefix"), tor(rack));
   }
 
@@ -307,17 +314,6 @@ final class RackListings {
         .toList();
   }
 
-  /** Whether its switch had the prefix all the time from one listing to the next. */
-  private boolean stayedAttached(Listed before, Listed next) {
-    KeyFilter filter = KeyFilter.ALL.where("prefix", prefix(next));
-    long from = Math.min(before.to(), next.from());
-    Result<StateRecord> own =
-        history.read(
-            new Read.Select(tor(next.tuple()), Relations.ATTACHED, filter, from, next.from()));
-    return Listed.unbroken(Listed.in(own, from, next.from()), it -> it.tuple().key()).stream()
-        .anyMatch(it -> it.from() <= from && next.from() < it.to());
-  }
-
   private boolean hasAttached(String device, Prefix prefix) {
     KeyFilter filter = KeyFilter.ALL.where("prefix", prefix);
     Result<StateRecord> own =
@@ -355,17 +351,17 @@ final class RackListings {
   }
 
   /** Whether it is another rack, with a part of this one's prefix. */
-  private static boolean isInside(Listed inner, Listed outer) {
+  static boolean isInside(Listed inner, Listed outer) {
     return prefix(outer).contains(prefix(inner))
         && !prefix(outer).equals(prefix(inner))
         && !outer.tuple().get("rack").equals(inner.tuple().get("rack"));
   }
 
-  private static Prefix prefix(Listed rack) {
+  static Prefix prefix(Listed rack) {
     return rack.tuple().prefix("prefix");
   }
 
-  private static String tor(Tuple listing) {
+  static String tor(Tuple listing) {
     return listing.text("switch");
   }
 }

@@ -318,20 +318,37 @@ class InventoryChangesTest extends FilterCase {
     "0, 12, 45, never",
     "0, 2, 28, never",
     "2, 12, 45, while listed",
-    "2, 2, 28, while listed",
-    "2, 12, 45, always",
-    "0, 2, 28, always"
+    "2, 2, 28, while listed"
   })
   void alsoIfTheWindowBeginsOrEndsThen(int rack, int since, int until, String counted) {
     RecordId line = denyWhileUnlisted(rack);
     list(30, rack, rack(rack), "tor-" + rack);
-    for (int second = 0; second < 105 && !counted.equals("never"); second++) {
-      if (second < 10 || second >= 30 || counted.equals("always")) {
-        drop("tor-0", second, second + 1, second >= 15 && second < 25 ? 1_000 : 0);
-      }
+    if (counted.equals("while listed")) {
+      drop("tor-0", 0, 10, 0);
+      drop("tor-0", 30, 105, 0);
     }
 
     assertBegan(byAddresses(since, until), 15, line);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 12, 45", "0, 2, 28"})
+  void dropsOfThatTimeWeighAsIfItWereListed(int rack, int since, int until) {
+    InventoryChangesTest listed = new InventoryChangesTest();
+    listed.denyWhileUnlisted(3);
+    denyWhileUnlisted(rack);
+    list(30, rack, rack(rack), "tor-" + rack);
+    for (InventoryChangesTest each : List.of(this, listed)) {
+      each.drop("tor-0", 0, 15, 0);
+      each.drop("tor-0", 15, 25, 1_000);
+      each.drop("tor-0", 25, 105, 0);
+    }
+
+    Answer expected = listed.byAddresses(since, until);
+
+    assertThat(byAddresses(since, until))
+        .extracting(Answer::verdict, Answer::loss, Answer::missing)
+        .containsExactly(Verdict.CAUSE, expected.loss(), expected.missing());
   }
 
   @ParameterizedTest

@@ -3,6 +3,7 @@ package io.fabricwise.adapters.inventory;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.fabricwise.adapters.AdapterLoop;
 import io.fabricwise.model.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +19,9 @@ public final class InventoryFile implements AutoCloseable {
 
   /** A file that is being written may lack lines, and still be an inventory. */
   private static final int STILL_LOOKS = 5;
+
+  private static final String REPLACED =
+      "another adapter has taken over, so this one does not begin again";
 
   /** An adapter that was started on one version of the inventory. */
   public interface Running extends AutoCloseable {
@@ -81,13 +85,16 @@ public final class InventoryFile implements AutoCloseable {
             vouch.run();
             reported = "";
           } else if (running != null && still == STILL_LOOKS && running.wasReplaced()) {
-            log.accept("another adapter has taken over, so this one does not begin again");
+            log.accept(REPLACED);
             stop();
             return;
           } else if (still == STILL_LOOKS
               || (running == null && still % (10 * STILL_LOOKS) == STILL_LOOKS)) {
             adopt(now);
           }
+        } catch (AdapterLoop.ReplacedException _) {
+          log.accept(REPLACED);
+          return;
         } catch (IOException | RuntimeException e) {
           String problem = requireNonNullElse(e.getMessage(), e.toString());
           if (!problem.equals(reported)) {

@@ -9,14 +9,23 @@ import java.util.List;
  * Records changes to a switch's entries as of one time. The switch may have made them as one
  * bundle, and no state between them is to be recorded that never was.
  */
-record Entries(Device device, long time) {
+record Entries(Device device, long time, HeldRecords queue) {
   /** Each record gets the time at which it is written. */
   static Entries now(Device device) {
-    return new Entries(device, Long.MAX_VALUE);
+    return new Entries(device, Long.MAX_VALUE, new HeldRecords());
+  }
+
+  /** The same, for records whose turn has come. */
+  Entries unqueued() {
+    return new Entries(device, time, new HeldRecords());
+  }
+
+  void replace(List<Tuple> before, List<Tuple> now, String rule, List<Cause> causes) {
+    queue.write(() -> write(before, now, rule, causes));
   }
 
   /** Adds before it removes, so that no loss is recorded that never happened. */
-  void replace(List<Tuple> before, List<Tuple> now, String rule, List<Cause> causes) {
+  private void write(List<Tuple> before, List<Tuple> now, String rule, List<Cause> causes) {
     for (Tuple tuple : now.stream().filter(each -> !before.contains(each)).toList()) {
       if (causes.isEmpty()) {
         device.insertAt(time, tuple, null);

@@ -2,7 +2,6 @@ package io.fabricwise.adapters.openflow;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -86,18 +85,40 @@ final class News {
     return settled.reversed();
   }
 
-  /** Whether an entry was in a state that the records will not show, since it changed again. */
-  boolean hidesAState() {
-    Set<Flow.Key> removed = new HashSet<>();
-    for (Update update : flows) {
-      if (update.removed()) {
-        removed.add(update.flow().key());
-      } else if (removed.contains(update.flow().key())) {
-        return true;
-      }
-    }
-    return Set.copyOf(groupsWritten).size() < groupsWritten.size()
+  /**
+   * Whether an entry or a port came into a state and left it again, so that nothing says how long
+   * it lasted. The functions give them as they were before this news.
+   */
+  boolean hidesAState(
+      Function<Flow.Key, Optional<Flow>> flowBefore, Function<String, Optional<Port>> portBefore) {
+    return changesTwice(
+            flows,
+            update -> update.flow().key(),
+            update -> update.removed() ? Optional.empty() : Optional.of(update.flow()),
+            flowBefore)
+        || changesTwice(
+            settledPorts(portBefore),
+            Port::number,
+            Port::passage,
+            number -> portBefore.apply(number).map(Port::passage).orElse(Port.Passage.NONE))
+        || Set.copyOf(groupsWritten).size() < groupsWritten.size()
         || Set.copyOf(metersWritten).size() < metersWritten.size()
         || (groupsWritten.size() > 1 && groupsWritten.contains(ALL_GROUPS));
+  }
+
+  private static <U, K, S> boolean changesTwice(
+      List<U> updates, Function<U, K> keyOf, Function<U, S> stateOf, Function<K, S> before) {
+    Map<K, S> changed = new HashMap<>();
+    for (U update : updates) {
+      K key = keyOf.apply(update);
+      S state = stateOf.apply(update);
+      S first = changed.get(key);
+      if (first != null && !first.equals(state)) {
+        return true;
+      } else if (!state.equals(before.apply(key))) {
+        changed.put(key, state);
+      }
+    }
+    return false;
   }
 }

@@ -54,11 +54,11 @@ public final class OpenFlowAdapter implements Closeable {
       ConfigSource.open(flowFiles).close();
     }
 
-    Device description = agent.device(Relations.INVENTORY_DEVICE);
+    Device description = AdapterLoop.resume(agent, Relations.INVENTORY_DEVICE);
     describe(description, inventory, flowFiles != null);
     description.onRestart(
         _ -> Thread.startVirtualThread(() -> describe(description, inventory, flowFiles != null)));
-    Device monitor = agent.device(MONITOR_DEVICE);
+    Device monitor = AdapterLoop.resume(agent, MONITOR_DEVICE);
     monitor.restated();
     LinkMonitor links = new LinkMonitor(monitor);
     monitor.onRestart(incarnation -> Thread.startVirtualThread(() -> links.restate(incarnation)));

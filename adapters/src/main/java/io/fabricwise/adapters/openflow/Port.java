@@ -28,6 +28,15 @@ record Port(
     return Ascii.truncate(name, NAME_LENGTH, "");
   }
 
+  /** What a port does to packets. Several of its states may do the same. */
+  record Passage(boolean sends, boolean takesGroups, boolean receives) {
+    static final Passage NONE = new Passage(false, false, false);
+  }
+
+  Passage passage() {
+    return new Passage(sends, live && (sends || mute), !deaf && (sends || mute));
+  }
+
   Port gone() {
     return new Port(number, name, false, false, false, false, false, false);
   }

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /**
@@ -18,7 +19,7 @@ import java.util.function.Function;
  * is the reason only if the file was applied: the switch holds what was written with the edit or
  * after it, and what else went at the same moment although the file still asks for it. Tools delete
  * before they add, so a removal waits a moment for that. Failing it, the removal has no origin, and
- * is recorded again if the rest does come.
+ * is recorded again if the rest does come. Either way it is first dated when it was heard.
  */
 final class Removals {
   private static final int MAX_WAITING = 200_000;
@@ -34,7 +35,23 @@ final class Removals {
     final Deque<Flow> awaited = new ArrayDeque<>();
     final List<Withdrawn> removals = new ArrayList<>();
     final long heardNanos = System.nanoTime();
+    final Entries heard;
+    final HeldRecords.Place place;
     boolean recorded;
+
+    Save(Entries heard) {
+      this.heard = heard;
+      place = heard.queue().reserve(heard.device());
+    }
+
+    /** Also those whose flows have come back since. */
+    void recordAsHeard(BiConsumer<Entries, Withdrawn> write) {
+      recorded = true;
+      Entries then = heard.unqueued();
+      heard
+          .queue()
+          .fill(heard.device(), place, () -> removals.forEach(each -> write.accept(then, each)));
+    }
   }
 
   private final Origins origins;
@@ -64,7 +81,7 @@ final class Removals {
       } else {
         Duration delay = Duration.ofNanos(System.nanoTime() - edit.savedNanos());
         saves
-            .computeIfAbsent(edit.savedNanos(), _ -> new Save())
+            .computeIfAbsent(edit.savedNanos(), _ -> new Save(entries))
             .removals
             .add(new Withdrawn(removal, edit, delay));
       }
@@ -79,24 +96,27 @@ final class Removals {
     while (waitingFlows > MAX_WAITING) {
       Save oldest = waiting.remove();
       waitingFlows -= size(oldest);
-      stopHolding(entries, oldest);
+      stopHolding(oldest);
     }
   }
 
   /** Records what has been held for long enough, and says whether anything is still held. */
-  boolean release(Entries entries) {
+  boolean release() {
     for (Save save : waiting) {
       if (System.nanoTime() - save.heardNanos > LONGEST_HOLD.toNanos()) {
-        stopHolding(entries, save);
+        stopHolding(save);
       }
     }
     return waiting.stream().anyMatch(save -> !save.recorded);
   }
 
-  private void stopHolding(Entries entries, Save save) {
+  void releaseAll() {
+    waiting.forEach(Removals::stopHolding);
+  }
+
+  private static void stopHolding(Save save) {
     if (!save.recorded) {
-      stillGone(save).forEach(each -> remove(entries, each.removal().tuples(), List.of()));
-      save.recorded = true;
+      save.recordAsHeard((then, each) -> remove(then, each.removal().tuples(), List.of()));
     }
   }
 
@@ -118,15 +138,21 @@ final class Removals {
       }
       save.awaited.remove();
     }
-    for (Withdrawn each : stillGone(save)) {
-      remove(
-          entries,
-          each.removal().tuples().stream()
-              .map(tuple -> Caveats.removedAfter(each.delay(), tuple))
-              .toList(),
-          List.of(each.edit().id()));
+    if (save.recorded) {
+      stillGone(save).forEach(each -> credit(entries, each));
+    } else {
+      save.recordAsHeard(Removals::credit);
     }
     return true;
+  }
+
+  private static void credit(Entries entries, Withdrawn flow) {
+    remove(
+        entries,
+        flow.removal().tuples().stream()
+            .map(tuple -> Caveats.removedAfter(flow.delay(), tuple))
+            .toList(),
+        List.of(flow.edit().id()));
   }
 
   private static void remove(Entries entries, List<Tuple> tuples, List<Cause> origin) {

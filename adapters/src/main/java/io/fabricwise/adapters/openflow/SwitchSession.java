@@ -124,8 +124,9 @@ final class SwitchSession implements AdapterLoop.Session {
           misses.record(device, bridge.strays(), asked);
         }
         hidden.record(device, misses.metAHiddenFlow(), news, asked);
+        bridge.checkDatable(device);
         busy = !news.isEmpty();
-        if (news.hidesAState() && agent.now() - heard > BRIEF_MICROS) {
+        if (agent.now() - heard > BRIEF_MICROS && bridge.missesAStateIn(news)) {
           throw new IOException(
               "an entry came and went while it was not watched, which leaves a gap");
         } else if (!news.isEmpty()) {
@@ -136,8 +137,9 @@ final class SwitchSession implements AdapterLoop.Session {
           bridge.apply(device, news, agent::now);
         }
         bridge.recordSettings(device, news);
+        bridge.checkDatable(device);
         groupsChanged = news.groupsChanged;
-        if (bridge.catchUp(device) && !groupsChanged) {
+        if (bridge.catchUp() && !groupsChanged) {
           device.vouchThrough(asked);
         }
         heard = asked;

@@ -12,6 +12,7 @@ import io.fabricwise.model.Prefix;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
+import io.fabricwise.model.Tuple;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -566,6 +567,26 @@ class KernelListingTest {
         .filter(record -> record.op().adds() && record.tuple().relation().equals("assumed"))
         .map(record -> record.tuple().text("that"))
         .toList();
+  }
+
+  private static List<Tuple> digests(LiveHistory live, String device) {
+    return live.history.export(device).stream()
+        .map(StateRecord::tuple)
+        .filter(tuple -> tuple.relation().equals("inventory_part"))
+        .toList();
+  }
+
+  @Test
+  void aListingSaysWhichInventoryItWentBy() {
+    LiveHistory live = firstListing(USUAL, new KernelAdapter.Memory());
+    try (Agent agent = live.newAgent()) {
+      INVENTORY.recordRacks(agent.device("inventory"));
+    }
+
+    assertThat(digests(live, "leaf.kernel"))
+        .isSubsetOf(digests(live, "inventory"))
+        .extracting(tuple -> tuple.text("part"))
+        .containsExactly("rack 1", "rack 2", "switch leaf");
   }
 
   private static LiveHistory firstListing(String listing, KernelAdapter.Memory memory) {

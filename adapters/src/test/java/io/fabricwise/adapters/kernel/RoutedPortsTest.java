@@ -20,13 +20,13 @@ class RoutedPortsTest {
     "10.1.1.0/25 dev a;10.1.1.128/25 dev b, 10.1.1.128/25",
     "10.1.1.0/25 dev a;10.1.1.0/24 dev b, 10.1.1.0/24",
     "10.1.1.0/25 dev a;10.1.0.0/16 dev b, 10.1.1.0/24",
-    "10.1.1.0/25 dev a;10.1.1.128/25 dev a, ''",
-    "10.1.1.0/26 dev a;10.1.1.64/26 dev b;10.1.1.128/25 dev b, ''",
+    "10.1.1.0/25 dev a;10.1.1.128/25 dev a, 10.1.1.128/25",
+    "10.1.1.0/24 dev a;10.1.1.20 dev a;10.1.1.70 dev a;10.1.1.99 dev a, ''",
+    "10.1.1.0/26 dev a;10.1.1.64/26 dev b;10.1.1.128/25 dev b, 10.1.1.128/25",
     "10.1.1.0/24 dev a;10.1.1.0/24 dev backup metric 10;10.0.0.0/8 dev mgmt, ''",
     "10.1.1.0/24 dev a;10.1.1.128/25 via 10.255.0.0 dev up, ''"
   })
-  void aRouteToAPortWithoutAProbeIsSelectiveWhateverTheRecordedTableSays(
-      String routes, String hosts) {
+  void aRouteThatNoProbeTakesIsSelectiveWhateverTheRecordedTableSays(String routes, String hosts) {
     KernelListing listing = new KernelListing("== ROUTE\n" + routes.replace(';', '\n'));
 
     assertThat(

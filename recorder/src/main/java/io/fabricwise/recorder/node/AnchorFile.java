@@ -26,7 +26,6 @@ final class AnchorFile implements DiskAnchor, Closeable {
   private final String boot = " " + textOf(Path.of("/proc/sys/kernel/random/boot_id"));
   private final Path trace;
   private final @Nullable Path file;
-  private final boolean coversAnEarlierRelease;
 
   // Guarded by this.
   private @Nullable RandomAccessFile open;
@@ -34,21 +33,9 @@ final class AnchorFile implements DiskAnchor, Closeable {
   private boolean warned;
   private boolean closed;
 
-  /** Before the data folder's stamp is renewed. */
   AnchorFile(ClusterFolder folder, String name) {
     trace = folder.asNode(name).credential().resolveSibling(folder.id() + "." + name + ".anchor");
     file = MachineFolder.of(folder, name).map(own -> own.resolve("anchor")).orElse(null);
-    Path data = folder.dataDir(name);
-    coversAnEarlierRelease =
-        !hasBeenSet()
-            && NodeFiles.startWithoutAnAnchor(data)
-                .filter(start -> MachineFolder.cannotHaveGoneBack(data, start))
-                .isPresent();
-  }
-
-  @Override
-  public boolean coversAnEarlierRelease() {
-    return coversAnEarlierRelease;
   }
 
   @Override

@@ -9,7 +9,6 @@ import io.fabricwise.client.access.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,36 +38,6 @@ final class MachineFolder {
           e.toString());
       return Optional.empty();
     }
-  }
-
-  /**
-   * Whether the machine has run since that time, and the folder shares its file system with the
-   * root or the temporary folder. Any other can be unmounted and put back with no trace.
-   */
-  static boolean cannotHaveGoneBack(Path folder, Instant since) {
-    try {
-      Object device = deviceOf(folder);
-      return since.isAfter(bootedAt())
-          && since.isBefore(Instant.now())
-          && (device.equals(deviceOf(Path.of("/")))
-              || device.equals(deviceOf(Path.of(System.getProperty("java.io.tmpdir")))));
-    } catch (IOException unknown) {
-      return false;
-    }
-  }
-
-  private static Object deviceOf(Path path) throws IOException {
-    return Files.getAttribute(path, "unix:dev");
-  }
-
-  /** A container boots with its first process. */
-  private static Instant bootedAt() throws IOException {
-    String uptime = Files.readString(Path.of("/proc/uptime"));
-    Instant kernel = Instant.now().minusSeconds(Long.parseLong(uptime, 0, uptime.indexOf('.'), 10));
-    return ProcessHandle.of(1)
-        .flatMap(first -> first.info().startInstant())
-        .filter(kernel::isBefore)
-        .orElse(kernel);
   }
 
   private static Path usersOwn() throws IOException {

@@ -23,7 +23,6 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.security.SecureRandom;
-import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -39,7 +38,6 @@ import org.slf4j.LoggerFactory;
 final class NodeFiles implements KnownMap.Disk {
   private static final Logger LOG = LoggerFactory.getLogger(NodeFiles.class);
   private static final int MAP_FORMAT = 2;
-  private static final String STAMP = "STAMP";
 
   /** Format 1 had neither of the last two. */
   private record SavedMap(int format, JsonNode map, String cluster, String checksum) {}
@@ -151,7 +149,7 @@ final class NodeFiles implements KnownMap.Disk {
    * tool can take an earlier one for unchanged. Never 0.
    */
   long stamp() throws IOException {
-    Path file = data.resolve(STAMP);
+    Path file = data.resolve("STAMP");
     String found = Files.notExists(file) ? "" : new String(Files.readAllBytes(file), UTF_8);
     boolean original = found.matches("(?s)[0-9a-f]{16} .*") && found.endsWith(identityOf(file));
     long stamp =
@@ -159,7 +157,7 @@ final class NodeFiles implements KnownMap.Disk {
     Path next = data.resolve("STAMP.new");
     Files.deleteIfExists(next);
     FileTime created = Files.getLastModifiedTime(Files.createFile(next));
-    Files.writeString(next, HexFormat.of().toHexDigits(stamp) + " anchored" + identityOf(next));
+    Files.writeString(next, HexFormat.of().toHexDigits(stamp) + identityOf(next));
     // Where a file system keeps no time of birth, this one is given for it.
     Files.setLastModifiedTime(next, created);
     try (FileChannel written = FileChannel.open(next, StandardOpenOption.WRITE)) {
@@ -174,19 +172,6 @@ final class NodeFiles implements KnownMap.Disk {
       }
     }
     return stamp;
-  }
-
-  /** When the folder was last started, if by a release that kept no anchor. */
-  static Optional<Instant> startWithoutAnAnchor(Path data) {
-    Path file = data.resolve(STAMP);
-    try {
-      return Files.readString(file).matches("[0-9a-f]{16}" + identityOf(file))
-          ? Optional.of(
-              Files.readAttributes(file, BasicFileAttributes.class).creationTime().toInstant())
-          : Optional.empty();
-    } catch (IOException none) {
-      return Optional.empty();
-    }
   }
 
   private static String identityOf(Path file) throws IOException {

@@ -19,8 +19,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.FileTime;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -184,26 +182,6 @@ class NodeFilesTest {
     Files.move(copy, data.resolve("STAMP"), StandardCopyOption.REPLACE_EXISTING);
 
     assertThat(new NodeFiles(folder, A).stamp()).isNotEqualTo(stamp);
-  }
-
-  /** C1132. */
-  @Test
-  void theMachineVouchesOnceForAFolderThatAnEarlierReleaseHasUsedSinceItBooted()
-      throws IOException {
-    new NodeFiles(folder, A).stamp();
-    Path stamp = data.resolve("STAMP");
-    FileTime written = Files.getLastModifiedTime(stamp);
-    Files.writeString(stamp, Files.readString(stamp).replace(" anchored", ""));
-    Files.setLastModifiedTime(stamp, written);
-
-    assertThat(new AnchorFile(folder, A).coversAnEarlierRelease()).isTrue();
-    assertThat(MachineFolder.cannotHaveGoneBack(data, Instant.EPOCH)).as("a boot").isFalse();
-    assertThat(MachineFolder.cannotHaveGoneBack(Path.of("/proc"), written.toInstant()))
-        .as("another file system")
-        .isFalse();
-
-    new NodeFiles(folder, A).stamp();
-    assertThat(new AnchorFile(folder, A).coversAnEarlierRelease()).isFalse();
   }
 
   @Test

@@ -103,8 +103,7 @@ public final class DiskWitness {
       wasEmptied = generation == 0 && host.anchor().hasBeenSet() && host.store().origin().isEmpty();
       boolean keptUp =
           note.hasAnchoredGeneration()
-              ? anchoredGeneration >= Math.max(1, note.getAnchoredGeneration())
-              : host.anchor().coversAnEarlierRelease();
+              && anchoredGeneration >= Math.max(1, note.getAnchoredGeneration());
       unanchored = note.getUnanchored() || (generation > 0 && !keptUp);
       changed = note.getStopped();
       time = note.getClusterTime();

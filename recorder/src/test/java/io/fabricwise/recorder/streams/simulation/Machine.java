@@ -60,12 +60,6 @@ final class Machine {
   private static final class Anchor implements DiskAnchor {
     long generation;
     boolean hasBeenSet;
-    boolean coversAnEarlierRelease;
-
-    @Override
-    public boolean coversAnEarlierRelease() {
-      return coversAnEarlierRelease;
-    }
 
     @Override
     public long generation() {
@@ -148,17 +142,14 @@ final class Machine {
 
   void cutPower() {
     anchor.generation = 0;
-    anchor.coversAnEarlierRelease = false;
     stop(true);
   }
 
-  /** Leaves what a release that kept no anchor would have. */
-  void stopAsAnEarlierRelease(boolean onItsOwnVolume) throws IOException {
-    stopCleanly();
+  /** Leaves, once it has stopped, what a release that kept no anchor would have. */
+  void ranAnEarlierRelease() throws IOException {
     disk.note =
         DiskNote.parseFrom(disk.note).toBuilder().clearAnchoredGeneration().build().toByteArray();
     anchor.generation = 0;
-    anchor.coversAnEarlierRelease = !onItsOwnVolume;
   }
 
   /** Its cluster folder is a fresh copy too. */

@@ -383,33 +383,17 @@ class OldDiskTest extends Story {
     save(c, entries(2, 2));
   }
 
-  /** C1132. */
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void anUpgradeBesideADeadNodeIsDoubtedOnlyAfterABoot(boolean boots) throws IOException {
-    save(a, entries(1, 1));
-    b.kill();
-    time.runFor(2 * SECOND);
-    a.stopAsAnEarlierRelease(false);
-    if (boots) {
-      a.cutPower();
-    }
-    a.start();
-
-    assertThat(insist(c, entries(2, 2)).isPresent()).isEqualTo(boots);
-  }
-
-  /** Nothing on the machine shows whether the volume was put back. */
+  /** L1310: its files may have been put back in place, which leaves the same stamp and note. */
   @Test
-  @ExpectedToFail(value = "C1132", withExceptions = AssertionError.class)
-  void soIsOneWhoseDataHasItsOwnVolume() throws IOException {
+  void theFirstStartAfterAReleaseThatKeptNoAnchorIsDoubted() throws IOException {
     save(a, entries(1, 1));
     b.kill();
     time.runFor(2 * SECOND);
-    a.stopAsAnEarlierRelease(true);
+    a.stopCleanly();
+    a.ranAnEarlierRelease();
     a.start();
 
-    save(c, entries(2, 2));
+    assertThat(isBusy(insist(c, entries(2, 2)))).isTrue();
   }
 
   @Test

@@ -16,6 +16,23 @@ Each bug's file has its own cost. This is the sum, against release 0.1.0 (285e04
 A packet took 2.42 to 2.44 bytes in every run. At cbca1f9 the median wait is 2.1 times as long, and the recorders use 1.4 times the cores. Both were worse in every run. Most of the longer wait came with the first fixes, up to e8fe041.
 Nobody has looked for the cause. No run broke a promise.
 
+## Under the on-call load
+
+This is against 1c5b57d, in [three alternating runs](oncall-26068ea.md) that saturate 32 cores. The first of 1c5b57d had a busy host.
+
+| | 1c5b57d | 26068ea |
+|---|---|---|
+| Failed, of 21,776 questions | 5,033; 5,596; 4,859 | 2,621; 3,253; 3,668 |
+| Right | 13,999; 14,717; 15,112 | 11,759; 13,994; 14,615 |
+| Incomplete | 2,744; 1,463; 1,805 | 7,396; 4,529; 3,493 |
+| Median wait, s | 0.69, 0.44, 0.45 | 1.43, 1.32, 0.99 |
+| Share recorded | 0.20, 0.31, 0.36 | 0.21, 0.28, 0.27 |
+| Changes a second | 182,000; 249,000; 246,000 | 191,000; 200,000; 222,000 |
+| Acknowledgement p99, s | 3.1, 14.0, 2.8 | 3.9, 5.5, 6.6 |
+| Catching up, s | 114, 98, 110 | 89, 93, 91 |
+
+Fewer questions fail and catching up is quicker. Every other median is worse. No answer was wrong.
+
 ## Availability
 
 | Now | So that |

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 /** K27. */
 class PassingDelayTest extends Story {
-  private static final int ENTRIES = 400;
+  private static final int ENTRIES = 40;
 
   private long delayedAt;
 
@@ -20,7 +20,7 @@ class PassingDelayTest extends Story {
       save(
           a,
           Batches.batch(DEVICE, seq)
-              .addEntries(Batches.record(T + seq * SECOND, "x".repeat(10_000))));
+              .addEntries(Batches.record(T + seq * SECOND, (seq + " ").repeat(30_000))));
     }
     cluster.network.filter =
         (from, to, message) -> {
@@ -28,9 +28,13 @@ class PassingDelayTest extends Story {
             return message;
           } else if (message.hasCopies() && from.equals(b.name)) {
             return null;
-          } else if (message.hasCopies() && delayedAt == 0 && message.getSerializedSize() > 900_000) {
+          } else if (message.hasCopies()
+              && delayedAt == 0
+              && message.getSerializedSize() > 450_000) {
             delayedAt = time.now();
-            time.at(delayedAt + 300 * MILLISECOND, () -> c.inProcess(node -> node.receive(from, message)));
+            time.at(
+                delayedAt + 300 * MILLISECOND,
+                () -> c.inProcess(node -> node.receive(from, message)));
             return null;
           }
           return message.hasPing() && time.now() < delayedAt + SECOND

@@ -100,6 +100,7 @@ class MixedFiltersTest extends FilterCase {
     drop(FAR, 0, 20, 0);
     drop(FAR, 20, 50, 400);
     drop(FAR, 50, 105, 0);
+    recordDenied(22, 20, 50);
 
     assertConfirmed(whySince(5), SINGLE, deny);
     assertThat(whySince(5).loss().ended()).isEqualTo(instant(50));
@@ -191,6 +192,7 @@ class MixedFiltersTest extends FilterCase {
     drop(FAR, 0, 20, 0);
     drop(FAR, 20, 50, 500);
     drop(FAR, 50, 105, 0);
+    recordDenied(443, 20, 50);
 
     assertConfirmed(whySince(5), JOINT, deny, removal);
     assertThat(whySince(5).loss().ended()).isEqualTo(instant(50));
@@ -233,6 +235,25 @@ class MixedFiltersTest extends FilterCase {
 
     assertThat(loss.share()).isBetween(0.33, 0.35);
     assertThat(loss.shareBounds().least()).isBetween(0.33, loss.share());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"800, 110, 10", "10, 900, 400"})
+  void norIsTheShareThatOfAFewSecondsWhichTheOthersContradict(int first, int shared, int last) {
+    app.put(10, deny(FAR, 443));
+    app.put(50, deny(FAR, 80));
+    app.remove(97, deny(FAR, 80));
+    drop(FAR, 0, 10, 0);
+    drop(FAR, 10, 50, first);
+    drop(FAR, 50, 97, shared);
+    drop(FAR, 97, 105, last);
+
+    Loss.Bounds bounds = whySince(5).loss().shareBounds();
+
+    double own = 40.0 * first + 3 * last;
+    assertThat(bounds).isNotNull();
+    assertThat(own / 90_000 - bounds.least()).isBetween(0.0, 0.02);
+    assertThat(bounds.most() - (own + 47 * shared) / 90_000).isBetween(0.0, 0.02);
   }
 
   @Test
@@ -457,6 +478,7 @@ class MixedFiltersTest extends FilterCase {
     app.put(40, deny(FAR, 23));
     drop(NEAR, 0, 20, 0);
     drop(NEAR, 20, 105, 100);
+    record(NEAR, to(HOST, 443), Outcome.ACL_DENY, 20, 105);
 
     assertConfirmed(whySince(5), SINGLE, quarantine);
   }
@@ -477,6 +499,29 @@ class MixedFiltersTest extends FilterCase {
 
     assertConfirmed(whySince(5), EACH_SUFFICIENT, quarantine, deny);
     assertConfirmed(whySince(60), EACH_SUFFICIENT, quarantine, deny);
+  }
+
+  /** W1266. */
+  @Test
+  void countsAloneDoNotTellWhetherItDoes() {
+    RecordId quarantine = app.put(20, quarantine(NEAR));
+    app.put(40, deny(FAR, 443));
+    drop(NEAR, 0, 20, 0);
+    drop(NEAR, 20, 105, 100);
+
+    assertThat(whySince(5).causes()).extracting(RootCause::vertex).containsExactly(quarantine);
+    assertThat(whySince(5).missing()).containsExactly(new Missing(NEAR, Reason.UNRECORDED));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {NEAR, FAR})
+  void unlessThePortWasShutAndSilentBeforeTheQuarantine(String on) {
+    app.put(0, deny(FAR, 23));
+    RecordId quarantine = app.put(20, quarantine(on));
+    drop(on, 0, 20, 0);
+    drop(on, 20, 105, 100);
+
+    assertConfirmed(whySince(60), SINGLE, quarantine);
   }
 
   /** W1125. */

@@ -8,6 +8,7 @@ import static io.fabricwise.model.StreamKind.STATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.fabricwise.diagnosis.lists.LossSearch;
 import io.fabricwise.diagnosis.lists.TrafficSearch;
 import io.fabricwise.model.Gaps;
 import io.fabricwise.model.Op;
@@ -26,12 +27,12 @@ import io.fabricwise.model.packet.Outcome;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Counts and packets that are unknown or unread are taken neither for silence nor for health. */
 class UnknownCountsTest extends FilterCase {
@@ -110,6 +111,23 @@ class UnknownCountsTest extends FilterCase {
     killTheSecondSwitch(10);
 
     assertThat(why(fabric.through(60), 2).missing()).map(Missing::device).containsOnly("tor-1");
+  }
+
+  /** W1142. The packets that were lost are those whose sending was never reported. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norDoesItFromAListOfManyRacks(boolean lost) {
+    for (int rack = 4; rack <= LossSearch.MAX_RACKS; rack++) {
+      Map<String, Object> key = Map.of("rack", rack, "prefix", TinyFabric.rack(rack));
+      fabric.insert(
+          "inventory", Tuple.of("rack", key, Map.of("switch", "tor-3")), Source.INVENTORY);
+    }
+    deliverAll(0, 55);
+    fabric.transit("spine-0-0", 9, 500, lost ? 0 : 500);
+    killTheSecondSwitch(10);
+
+    assertThat(losses(fabric.through(60), 2).missing())
+        .isEqualTo(lost ? List.of(new Missing("tor-1", Reason.LAGGING)) : List.of());
   }
 
   /** W1063. */
@@ -199,6 +217,34 @@ class UnknownCountsTest extends FilterCase {
     assertThat(whole.verdict()).isEqualTo(dropped == 0 ? Verdict.NO_FAULT : Verdict.CAUSE);
     assertThat(why(Withheld.gap(fabric.history, filtering, COUNTS, 20, 22), 40).missing())
         .containsExactly(new Missing(filtering, Reason.GAP));
+  }
+
+  /** C975. */
+  @Test
+  void itPutsOnlyThatFiltersHeadersInDoubtAndOnlyForAnHour() {
+    shut(0, "tor-0", 23);
+    deliverAll(0, 5_005);
+    History whole = fabric.through(5_010);
+    History restarted = Withheld.gap(fabric.history, "tor-0", COUNTS, 1_000, 1_002);
+    Question soon = Question.of("0", "2").during(instant(1_180), instant(1_198));
+    Function<History, List<Missing>> lackedByLosses =
+        history ->
+            new Diagnoser()
+                .lossSearch(history, fabric.history.devices())
+                .losses(instant(1_180), instant(1_198), 100)
+                .missing();
+    Missing gap = new Missing("tor-0", Reason.GAP);
+
+    assertThat(new Diagnoser().why(restarted, soon).missing()).containsExactly(gap);
+    assertThat(lackedByLosses.apply(restarted)).containsExactly(gap);
+    assertThat(lackedByLosses.apply(whole)).isEmpty();
+    assertThat(
+            List.of(
+                new Diagnoser().why(whole, soon),
+                new Diagnoser().why(restarted, soon.narrowed(443, null, null)),
+                new Diagnoser().why(restarted, soon.during(instant(4_982), instant(5_000)))))
+        .map(Answer::verdict, Answer::missing)
+        .containsOnly(tuple(Verdict.NO_FAULT, List.of()));
   }
 
   @Test
@@ -362,7 +408,6 @@ class UnknownCountsTest extends FilterCase {
   }
 
   @Test
-  @ExpectedToFail(value = "K56", withExceptions = AssertionError.class)
   void norIfTheOthersDropsTookOverInThatVerySecond() {
     assertTheShutPortMayBeInUse(300);
   }

@@ -23,6 +23,7 @@ import java.util.function.Consumer;
 /** One recorder machine: a disk and a wall clock, and perhaps a running {@link StreamNode}. */
 final class Machine {
   final String name;
+  long sharesClocksAs;
   DiskImage disk = new DiskImage();
   long syncTime = 2 * MILLISECOND;
 
@@ -189,6 +190,25 @@ final class Machine {
     anchor.generation = copy.generation();
   }
 
+  /** The machine runs on in another process. The task puts this one back, with all its clocks. */
+  Runnable snapshotWithItsMemory() {
+    freeze();
+    time.runFor(100 * syncTime);
+    Run saved = run;
+    DiskImage savedDisk = disk;
+    long savedAnchor = anchor.generation;
+    disk = disk.copy();
+    run = null;
+    start();
+    return () -> {
+      restore(savedDisk);
+      disk = savedDisk;
+      anchor.generation = savedAnchor;
+      run = saved;
+      resume();
+    };
+  }
+
   void pause() {
     if (run != null) {
       run.paused = true;
@@ -292,6 +312,11 @@ final class Machine {
                   time.random,
                   this,
                   reader));
+    }
+
+    @Override
+    public long machine() {
+      return sharesClocksAs;
     }
 
     @Override

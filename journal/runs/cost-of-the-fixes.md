@@ -32,6 +32,7 @@ This is against 1c5b57d, in [three alternating runs](oncall-26068ea.md) that sat
 | Catching up, s | 114, 98, 110 | 89, 93, 91 |
 
 Fewer questions fail and catching up is quicker. Every other median is worse. No answer was wrong.
+The change to admission in 26068ea [was undone afterwards](../bugs/K25-waiting-questions-were-a-flood.md), and its faster copying kept. That combination has not been measured. Without either, [24 to 31% failed](oncall-5b7af21.md).
 
 ## Availability
 

@@ -30,7 +30,6 @@ final class Admission {
     final long beganAt;
     boolean paused;
     long pausedMicros;
-    long readingMicros;
 
     Running(Caller caller, long beganAt) {
       this.caller = caller;
@@ -59,7 +58,6 @@ final class Admission {
   private int timed;
   private long usualMicros;
   private long usualMicrosOnACore;
-  private long usualMicrosReading;
 
   /** Turns are given with no lock held, since they start work and send replies. */
   private final Queue<Runnable> decided = new ConcurrentLinkedQueue<>();
@@ -107,10 +105,7 @@ final class Admission {
 
   private void admit(Waiting one) {
     Caller caller = callers.computeIfAbsent(one.request().credential(), _ -> new Caller());
-    // There may be room here only because the queue is in the client.
-    boolean stale =
-        isStuck(caller, one) || (floods(caller) && one.request().heldMicros() > Work.BEGIN_WITHIN);
-    if (waiting == 0 && hasRoom(0) && !stale) {
+    if (waiting == 0 && hasRoom(0)) {
       begin(caller, one);
       return;
     } else if (one.request().spare()) {
@@ -195,15 +190,8 @@ final class Admission {
     return false;
   }
 
-  /** As many as keep the cores busy, since each spends part of its time on reads from peers. */
-  private int places() {
-    long cores = atOnce.getAsInt();
-    long more = cores * usualMicrosReading / Math.max(1, usualMicrosOnACore);
-    return (int) Math.min(cores + more, cores * Work.MOST_TO_A_CORE);
-  }
-
   private boolean hasRoom(int extra) {
-    int limit = places();
+    int limit = atOnce.getAsInt();
     long longAgo = ticker.getAsLong() - Work.LONG_RUNNING;
     long old = running.stream().filter(each -> !each.paused && each.beganAt <= longAgo).count();
     long onCores = running.stream().filter(each -> !each.paused).count();
@@ -215,18 +203,7 @@ final class Admission {
     running.add(begun);
     caller.running++;
     callers.putLast(one.request().credential(), caller);
-    tell(
-        one, new Turn.Begin(() -> decide(() -> end(begun)), () -> pause(begun), () -> read(begun)));
-  }
-
-  /** If each read lent a core, every thread would begin, and all would then want one at once. */
-  private Runnable read(Running one) {
-    long since = ticker.getAsLong();
-    return () -> {
-      synchronized (this) {
-        one.readingMicros += one.paused ? 0 : ticker.getAsLong() - since;
-      }
-    };
+    tell(one, new Turn.Begin(() -> decide(() -> end(begun)), () -> pause(begun)));
   }
 
   /** Rounds are slow just when few may run, and waiting for one takes nothing from recording. */
@@ -244,17 +221,12 @@ final class Admission {
   private void end(Running over) {
     running.remove(over);
     over.caller.running--;
+    // One request of a minute must not have the next hundred refused.
     long took = ticker.getAsLong() - over.beganAt;
     timed = Math.min(timed + 1, 8);
-    usualMicros = averaged(usualMicros, took);
-    usualMicrosOnACore =
-        averaged(usualMicrosOnACore, took - over.pausedMicros - over.readingMicros);
-    usualMicrosReading = averaged(usualMicrosReading, over.readingMicros);
-  }
-
-  /** One request of a minute must not have the next hundred refused. */
-  private long averaged(long usual, long micros) {
-    return usual + (Math.min(micros, Work.LONG_RUNNING) - usual) / timed;
+    usualMicros += (Math.min(took, Work.LONG_RUNNING) - usualMicros) / timed;
+    usualMicrosOnACore +=
+        (Math.min(took - over.pausedMicros, Work.LONG_RUNNING) - usualMicrosOnACore) / timed;
   }
 
   private void refuse(Caller caller, Waiting one) {

@@ -47,9 +47,7 @@ public final class Admissions implements AutoCloseable {
 
   private int atOnce(Work work) {
     int most = Math.min(work.threads, Math.max(OWN_CORES, spare.questions()));
-    // Too many writes must make no question fail.
-    int least = work == Work.QUESTIONS ? Math.min(most, OWN_CORES) : 1;
-    return work.priority.allowance(least, most, streams.delayMicros());
+    return work.priority.allowance(1, most, streams.delayMicros());
   }
 
   public CompletableFuture<Turn> enter(Work work, Request request) {

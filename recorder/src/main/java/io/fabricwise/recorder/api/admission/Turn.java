@@ -8,9 +8,8 @@ public sealed interface Turn {
    * Whoever gets this runs {@code end} once, when the work is over.
    *
    * @param pause lends its core to another request, until the result is run
-   * @param read likewise marks a wait that is too short to lend the core for
    */
-  record Begin(Runnable end, Supplier<Runnable> pause, Supplier<Runnable> read) implements Turn {}
+  record Begin(Runnable end, Supplier<Runnable> pause) implements Turn {}
 
   /** Nothing has been done for it. */
   record Busy(long retryAfterSeconds) implements Turn {}

@@ -10,8 +10,7 @@ import io.fabricwise.model.Priority;
 
 /** The kinds of reading that a node admits, each with threads of its own, and their limits. */
 public enum Work {
-  /** Most of their threads only wait for peers, so a client's connections can all have one. */
-  QUESTIONS(Priority.QUESTIONS, ClusterApi.CONNECTIONS_TO_A_NODE, 24, 10 * SECOND),
+  QUESTIONS(Priority.QUESTIONS, 16, 24, 10 * SECOND),
   LISTINGS(Priority.BULK, 2, 24, 30 * SECOND),
   /** Those that read every switch. */
   SURVEYS(Priority.BULK, 1, 5, 50 * SECOND),
@@ -32,9 +31,6 @@ public enum Work {
 
   /** One that has run this long lets another begin beside it, since it may only be waiting. */
   static final long LONG_RUNNING = 2 * SECOND;
-
-  /** However long reads have been taking, since the next requests may wait for none. */
-  static final int MOST_TO_A_CORE = 3;
 
   static final int MOST_WAITING = 1024;
 
@@ -60,7 +56,7 @@ public enum Work {
 
   static {
     for (Work work : values()) {
-      check(FEW < work.crowd, "%s: some may always wait", work);
+      check(work.threads < work.crowd && FEW < work.crowd, "%s: some may always wait", work);
       check(work.crowd < ClusterApi.CONNECTIONS_TO_A_NODE, "%s: a client's queue must show", work);
       check(
           DRAINS_WITHIN < work.patience && work.patience < ClusterApi.TIMEOUT.toSeconds() * SECOND,

@@ -9,7 +9,6 @@ import io.fabricwise.model.Overload;
 import io.fabricwise.recorder.streams.Overloads;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -20,11 +19,6 @@ class AdmissionTest {
   private final Overloads overloads = new Overloads();
   private final List<Question> asked = new ArrayList<>();
   private long now;
-  private Function<Turn.Begin, Runnable> beginWait = _ -> () -> {};
-
-  /** For the first part of its time, each question waits for peers. */
-  private long waitsFor;
-
   private final Admission admission = new Admission(Work.QUESTIONS, () -> 2, () -> now, overloads);
 
   private final class Question {
@@ -34,7 +28,6 @@ class AdmissionTest {
     long toldAt;
     boolean abandoned;
     boolean ended;
-    Runnable endWait = () -> {};
 
     Question(String credential, long takes, long held, boolean spare) {
       this.takes = takes;
@@ -46,9 +39,6 @@ class AdmissionTest {
                   told -> {
                     turn = told;
                     toldAt = now;
-                    if (told instanceof Turn.Begin begin) {
-                      endWait = beginWait.apply(begin);
-                    }
                   });
     }
 
@@ -69,12 +59,8 @@ class AdmissionTest {
     for (long end = now + micros; now < end; ) {
       now += STEP;
       for (Question each : asked) {
-        if (each.began() && now >= each.toldAt + waitsFor) {
-          each.endWait.run();
-          each.endWait = () -> {};
-        }
         if (!each.ended
-            && each.turn instanceof Turn.Begin(Runnable over, var _, var _)
+            && each.turn instanceof Turn.Begin(Runnable over, var _)
             && now >= each.toldAt + each.takes) {
           each.ended = true;
           over.run();
@@ -121,56 +107,6 @@ class AdmissionTest {
     run(2 * STEP);
     assertThat(third.ended).isTrue();
     assertThat(fourth.began()).as("the first has its core back").isFalse();
-  }
-
-  /** K25. Beside a node that is catching up, the checks take a second. */
-  @Test
-  void questionsThatMostlyWaitForRoundsAreNoFlood() {
-    beginWait = begin -> begin.pause().get();
-    waitsFor = SECOND;
-
-    assertAllBegin(40 * MILLISECOND, SECOND + 40 * MILLISECOND);
-  }
-
-  @Test
-  void norAreThoseThatWaitForReadsHalfOfTheTime() {
-    beginWait = begin -> begin.read().get();
-    waitsFor = 100 * MILLISECOND;
-
-    assertAllBegin(60 * MILLISECOND, 200 * MILLISECOND);
-  }
-
-  private void assertAllBegin(long every, long takes) {
-    for (; now < 20 * SECOND; run(every)) {
-      ask("people", takes);
-    }
-    run(2 * SECOND);
-
-    assertThat(asked.stream().filter(each -> !each.began()).count()).isZero();
-  }
-
-  @Test
-  void slowReadsDoNotLetEveryThreadBegin() {
-    beginWait = begin -> begin.read().get();
-    waitsFor = SECOND;
-    ask("script", SECOND);
-    run(SECOND);
-
-    flood(190 * MILLISECOND);
-
-    assertThat(admission.running()).isEqualTo(6);
-  }
-
-  @Test
-  void aFloodIsRefusedThoughEachOfItsConnectionsHasAThread() {
-    beginWait = begin -> begin.pause().get();
-    for (int i = 0; i < ClusterApi.CONNECTIONS_TO_A_NODE - 1; i++) {
-      ask("script", SECOND);
-    }
-
-    assertThat(new Question("script", STEP, 7 * SECOND, false).turn).isInstanceOf(Turn.Busy.class);
-    assertThat(new Question("script", STEP, SECOND, false).turn).isInstanceOf(Turn.Busy.class);
-    assertThat(ask("script", STEP).began()).isTrue();
   }
 
   @Test

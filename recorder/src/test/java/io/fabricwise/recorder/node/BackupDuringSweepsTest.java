@@ -192,7 +192,7 @@ class BackupDuringSweepsTest {
     sealEverywhere(cluster, devices);
   }
 
-  private static void sealEverywhere(SupervisedCluster cluster, List<String> devices)
+  static void sealEverywhere(SupervisedCluster cluster, List<String> devices)
       throws IOException {
     for (String node : cluster.folder.names()) {
       Set<StreamKind> state = Set.of(StreamKind.STATE);

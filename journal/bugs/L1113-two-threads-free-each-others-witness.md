@@ -13,4 +13,4 @@ The failed run alone had spared incarnation 680, from the middle of a sweep, and
 
 **Cost.** Ageing waits for the streams' loop whenever it frees any.
 
-**What is left.** An incarnation can be freed between a write's look-up and the write. That is not shown.
+**What was left.** An incarnation could be freed between a write's look-up and the write. [L1200](L1200-freed-ids-take-other-content-through-a-late-node.md) ends that.

@@ -192,8 +192,7 @@ class BackupDuringSweepsTest {
     sealEverywhere(cluster, devices);
   }
 
-  static void sealEverywhere(SupervisedCluster cluster, List<String> devices)
-      throws IOException {
+  static void sealEverywhere(SupervisedCluster cluster, List<String> devices) throws IOException {
     for (String node : cluster.folder.names()) {
       Set<StreamKind> state = Set.of(StreamKind.STATE);
       assertThat(cluster.streams(node).refresh(devices, state, 30 * Times.SECOND).join()).isEmpty();

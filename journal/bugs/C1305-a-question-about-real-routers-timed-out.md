@@ -1,0 +1,27 @@
+# C1305: a request about real routers had no answer within a minute (open)
+
+**Found by** CI, once, at 6943bf3 on 12 busy cores. `RealFrrTest.namesTheSeededFaultBeforeAndAfterItsRepair[6]`, in which two links fail, ended after 74 s with "request timed out".
+That is the client's whole 60 s. The later cases passed on the same node. No log of the node was found, so even that it was a `why` is an inference.
+
+**Not reproduced, and not fixed.**
+
+| Tried | Slowest `why` |
+|---|---|
+| That commit's jars: 34 faults on five fabrics, 25 of them failed links, 351 questions. Two fabrics shared two cores | 15.8 s |
+| 49541df4 on one fabric's saved data: 70 ends of the window, 2 ms to 1 s apart, through a rollout and two repairs | 13.1 s, with six at once |
+
+**What was seen.**
+- A question about a fault that has settled takes 0.1 to 0.4 s. One about a rollout under way, or about a repaired fault, mostly takes 4 to 6 s.
+- On two of the five fabrics, questions after a repair took twice as long as those just before, 10 to 16 s.
+- Of 102 stacks of questions that had run for 4 s, 81 were in `UndoResults`, which replays BGP under other timings, and 57 in its `byAnotherCut`.
+- By reading, the limits cannot keep a question inside the client's minute. Each search has its own, with a minute of CPU, and a question makes several searches: for rerouting, for a wider cut, before each repair, and for a shorter window.
+
+**The best guess** is a question of several such searches, on a fraction of a core. It is not shown: the neighbouring cases took only about twice as long as here.
+
+**Wrong guesses.**
+- A change since 8d13d32. On the same data, four questions took 0.2, 4.1, 4.5 and 6.1 s at 49541df4, and 0.3, 4.7, 5.0 and 6.2 s at 8d13d32.
+- The second look of `CauseSearch`: no stack was in it. `WayBack` runs only for `no_fault`. The client's `Attempt` gained no wait.
+
+**Not taken.** One budget of CPU for a whole question. It would not end a starved one in time, and a budget of wall time would let load change answers. The test would fail on `too_large` too.
+
+**Left to try.** Sharing the replays of other timings between a question's searches. Keeping the node's data and stacks when this test fails.

@@ -8,12 +8,14 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.answer.CauseRelation;
 import io.fabricwise.rules.forwarding.HeaderSet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -45,19 +47,32 @@ final class WhatBeganIt {
     }
     latest = trials.minimal(latest);
     // No relation says "this line, or else all of those".
-    return addsSeveral(latest, rest) && latest.delivered() && eachBeganSome(latest, rest, trials)
+    return addsSeveral(latest, rest, trials)
+            && latest.delivered()
+            && eachBeganSome(latest, rest, trials)
         ? new Solution(latest.undone(), CauseRelation.EACH_SUFFICIENT, List.of(latest), steps)
         : found;
   }
 
-  /** Beside later causes, the edits of one line only stand in for the old change. */
-  private static boolean addsSeveral(Trial all, Trial rest) {
-    List<DeviceKey> lines =
+  /**
+   * Beside later causes, the edits of one line only stand in for the old change. By themselves they
+   * replace it if they left the packets to a deny or a discard, or if the loss came in parts.
+   */
+  private static boolean addsSeveral(Trial all, Trial rest, Trials trials) {
+    List<Trial.Undo> added =
         all.undone().stream()
             .filter(undo -> !rest.undone().contains(undo))
-            .map(undo -> DeviceKey.of(undo.change().record()))
+            .sorted(Comparator.comparing(Trial.Undo::change, Change.ORDER))
             .toList();
-    return (rest.undone().isEmpty() ? lines : Set.copyOf(lines)).size() > 1;
+    if (added.stream().map(undo -> DeviceKey.of(undo.change().record())).distinct().count() > 1) {
+      return true;
+    }
+    return rest.undone().isEmpty()
+        && added.size() > 1
+        && (added.stream().anyMatch(undo -> undo.branch().isBlocked())
+            || IntStream.range(1, added.size())
+                .mapToObj(kept -> trials.run(added.subList(kept, added.size())))
+                .anyMatch(earlier -> savesSomeHeaders(rest, earlier)));
   }
 
   /** Undoes the causes that came with the loss or later, if it then takes just one older one. */

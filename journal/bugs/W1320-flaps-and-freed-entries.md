@@ -1,6 +1,6 @@
 # W1320: confirmed answers that were right only by another timing
 
-**Found by** a model running [480 unused incidents](W1320-wrong-answers-on-480-unused-incidents.md). The four seeds share the judge's words, and no cause. Two are fixed, and two are open.
+**Found by** a model running [480 unused incidents](W1320-wrong-answers-on-480-unused-incidents.md). The four seeds share the judge's words, and no cause. One is fixed, and three are open.
 
 ## 27030084, fixed: flaps displaced what filled a table
 
@@ -15,18 +15,21 @@ Every test passed, and `FilterJudge` accepts either answer. Only a comparison of
 
 **Wrong guesses.** That the replay of slots erred, and that the import was no candidate. Timing had no part in it.
 
-## 27030036, fixed: only the first freed entry caught up
+**Tests.** `OverlappingChangesTest`, and `RandomFiltersTest.theEditOfAPermitThatWasRemovedLaterIsNamed` for the failed attempt.
+
+**Cost.** A replay for each edit of such a line. The causes of those 3,000 filters are as before.
+
+## 27030036, open: only the first freed entry caught up
 
 **How it showed.** A link that was back up was named beside a dead switch and a slow withdrawal.
 
 **Cause.** The withdrawal held up the link's repair on tor-2 and on spine-1-0. The [guess](../decisions/guesses.md) of a freed entry took only the late entries of the replay's failing branch, which ended at tor-2.
 With those caught up the packets died at the spine, so both guesses seemed to need the link's undo.
 
-**Fix.** `UndoResults` follows the packets, and frees the entries that they then meet, until there are no more. The answer has the two true causes, with the link as possible, and is `in_flight`.
+**Tried, and undone.** `UndoResults.byCatchingUp` followed the packets, and freed the entries that they then met, until there were no more. The answer had the two true causes, with the link as possible, and was `in_flight`.
+But on the first 60 incidents of `compare.py` incomplete answers rose from 157 to 188, in seeds 61800020, 37, 40 and 50. None turned wrong. I did not find out whether the records really leave those 31 open.
 
-**Tests.** `OverlappingChangesTest`, for both.
-
-**Cost.** One more trace for a failed replay with freed entries, and a search for late entries each time that the packets get further.
+**Next to try.** Going further only for entries that also wait for a change that is not undone, as these waited for the link's repair.
 
 ## Open, and not attempted in the product
 
@@ -40,4 +43,4 @@ Undoing c4 restores no packet: the link was the pair's only way.
 Without c1 they come apart, and the rerun has writes that the real run never made. On the real timetable they keep the packets from the dead next hop from 18.394 to 18.587, and the moment is 18.4725.
 So c1 is a cause only by shortening a queue, which `Rescheduled` is meant to leave out.
 
-**Test.** checks/known-bugs/W1320-confirmed-by-a-timing-that-never-was.sh.
+**Test of the three open seeds.** checks/known-bugs/W1320-confirmed-by-a-timing-that-never-was.sh.

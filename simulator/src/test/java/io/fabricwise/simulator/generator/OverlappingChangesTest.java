@@ -16,14 +16,6 @@ class OverlappingChangesTest {
     assertThat(answers(27_030_084, 6.245333)).hasSize(2).allMatch(Answer::complete);
   }
 
-  @Test
-  void aRepairThatACauseHoldsUpOnSeveralSwitchesLeavesItsFailureOnlyPossible() {
-    Answer afterwards = answers(27_030_036, 3.350121).getLast();
-
-    assertThat(afterwards.causes()).hasSize(2);
-    assertThat(afterwards.possible()).hasSize(1);
-  }
-
   private static List<Answer> answers(long seed, double moment) {
     var inspection = new Inspection(seed, moment, new Options(20, true, 1), GeneratorTest::why);
     assertThat(inspection.held())

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends one input in many requests. A cluster that may have lost records refuses or puts off a
  * progress line that follows no record of its request, so that line is sent again behind the
- * input's last record, or its first line if it has none. A device's very first line goes behind the
- * input's beginning, which shows a restored cluster that the feed is being sent again.
+ * input's last record, or its first line if it has none. A device with no record also goes behind
+ * the input's first line, since a restored cluster refuses it only at the head of a request.
  *
  * <p>A cluster whose machines have all been rolled back knows of no loss. So such a line also names
  * the last seq that was acknowledged, which then shows as a hole.
@@ -38,7 +38,6 @@ final class Feed {
 
   private static final int ENTRY_OVERHEAD_BYTES = 256;
   private static final int REPEATED_BYTES_PER_REQUEST = 2 << 20;
-  private static final int BEGINNING_BYTES = 256 << 10;
 
   private static final byte[] PROGRESS = "\"progress\"".getBytes(UTF_8);
   private static final String FROM_AN_OLDER_NODE = "unknown field '" + RecordJson.AFTER_SEQ + "'";
@@ -87,8 +86,7 @@ final class Feed {
           .<Incarnation, Line>weigher((_, line) -> line.bytes().length + ENTRY_OVERHEAD_BYTES)
           .build()
           .asMap();
-  private final List<Line> beginning = new ArrayList<>();
-  private int beginningBytes;
+  private @Nullable Line beginning;
 
   Feed(Function<byte[], Future<Recorded>> cluster) {
     this.cluster = cluster;
@@ -107,17 +105,32 @@ final class Feed {
       if (refusal == null || saved <= tried) {
         return outcome;
       }
-      Line first = follows(lines.get(saved));
-      if (first == null && refusal.bad()) {
-        first = endOfTheIncarnationBefore(lines.get(saved));
-      }
-      if (first == null
-          && !(refusal.bad() && lines.get(saved).isProgress() && !beginning.isEmpty())) {
+      List<Line> first = toPutBefore(lines.get(saved), refusal.bad());
+      if (first.isEmpty()) {
         return outcome;
       }
       tried = saved;
-      outcome = sendWithRepeats(lines, saved, first == null ? beginning : List.of(first));
+      outcome = sendWithRepeats(lines, saved, first);
     }
+  }
+
+  private List<Line> toPutBefore(Line refused, boolean bad) {
+    Line own = follows(refused);
+    if (own == null && bad) {
+      own = endOfTheIncarnationBefore(refused);
+    }
+    List<Line> before = new ArrayList<>();
+    if (bad
+        && refused.isProgress()
+        && beginning != null
+        && (own == null || (own.isProgress() && !own.equals(beginning)))) {
+      // Without its incarnation, so that it is repeated as it is and names no later seq.
+      before.add(new Line(beginning.bytes(), null, 0));
+    }
+    if (own != null) {
+      before.add(own);
+    }
+    return before;
   }
 
   private Recorded sendWithRepeats(List<Line> lines, int from, List<Line> first)
@@ -197,10 +210,8 @@ final class Feed {
   /** The highest seq counts, since an input may repeat older lines. */
   private void remember(Line line) {
     if (line.incarnation() != null) {
-      if (beginningBytes < BEGINNING_BYTES) {
-        // Without its incarnation, so that it is repeated as it is and names no later seq.
-        beginning.add(new Line(line.bytes(), null, 0));
-        beginningBytes += line.bytes().length;
+      if (beginning == null) {
+        beginning = line;
       }
       lastRecords.merge(
           line.incarnation(), line, (old, next) -> old.seq() >= next.seq() ? old : next);

@@ -94,7 +94,7 @@ class FeedTest {
   /** C1233. */
   @Test
   void aDevicesVeryFirstLineFollowsTheInputsBeginning() throws Exception {
-    String beginning = record("a", 1) + "\n" + record("a", 2);
+    String beginning = record("a", 1);
     Recorded refused = new Recorded(0, new Recorded.Refusal(1, "restored", true));
     Feed resent =
         new Feed(
@@ -108,6 +108,9 @@ class FeedTest {
     resent.send(beginning.getBytes(UTF_8));
 
     assertThat(resent.send(progress("new").getBytes(UTF_8))).isEqualTo(new Recorded(1, null));
+    assertThat(resent.send(progress("new").getBytes(UTF_8)))
+        .as("its next line, since the first was left out")
+        .isEqualTo(new Recorded(1, null));
   }
 
   @Test

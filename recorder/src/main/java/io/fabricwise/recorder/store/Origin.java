@@ -162,11 +162,6 @@ public record Origin(
     return lengths.getOrDefault(stream.device(), Map.of()).getOrDefault(stream.incarnation(), -1L);
   }
 
-  /** The time through which the backup holds the stream, or -1. */
-  public long markOf(StreamId stream) {
-    return marks.getOrDefault(stream.device(), Map.of()).getOrDefault(stream.incarnation(), -1L);
-  }
-
   /**
    * The times, in order, in which a device that a backup lacked may have had incarnations that are
    * lost. For any other device, the space between two incarnations shows that.

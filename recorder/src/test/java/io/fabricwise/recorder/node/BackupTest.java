@@ -313,13 +313,7 @@ class BackupTest {
       // These began after the backup, each with a progress line.
       Instant lost =
           new Restore(shared.resolve("all"), (_, _) -> {}).summary().takenAt().plusMillis(1);
-      String ofNew = "\n" + line.formatted("new", lost, progress);
-      assertThat(
-              SupervisedCluster.insist(
-                      cluster.ask(A), (ofTwoApps.getFirst() + ofNew).getBytes(UTF_8))
-                  .refusal())
-          .isNotNull();
-      cluster.record(A, String.join("\n", ofTwoApps) + ofNew);
+      cluster.record(A, ofTwoApps.getFirst() + "\n" + line.formatted("new", lost, progress));
       String last =
           feed.lines()
               .filter(each -> each.contains("\"device\":\"app-4\""))

@@ -12,6 +12,7 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.model.api.Recorded;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.codec.RecordJson;
 import io.fabricwise.recorder.backup.Backup;
@@ -24,7 +25,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A feed is sent again, in two requests, into a cluster whose backup has only the first. */
 @Timeout(600)
@@ -105,8 +105,7 @@ class ResentFeedTest {
 
   /** L1232. */
   @Test
-  void anotherDevicesLatestRecordOpensNoIncarnationAndItsResendOnlyThatOfAnUnknownDevice()
-      throws Exception {
+  void anotherDevicesLinesOpenNoIncarnation() throws Exception {
     String quiet = note("quiet", 1);
     String latest = quiet.lines().findFirst().orElseThrow() + "\n";
     try (var cluster = new SupervisedCluster(restoredWith(quiet + note(1)))) {
@@ -116,20 +115,20 @@ class ResentFeedTest {
           List.of(
               latest + kept,
               quiet + kept,
-              latest + progress("new", lost + 2),
               progress("new", lost + 2) + restated("new", 1, lost + 1))) {
         assertThat(SupervisedCluster.insist(cluster.ask(NODE), request.getBytes(UTF_8)).refusal())
             .as(request)
             .isNotNull();
       }
 
+      cluster.record(NODE, latest + progress("new", lost + 2));
       cluster.record(NODE, restarted(restated("app", 1, lost + 1)) + restated("new", 1, lost + 1));
       cluster.record(NODE, quiet + progress("idle", lost));
     }
   }
 
+  /** L1255 and L1312. */
   @Test
-  @ExpectedToFail(value = "L1255", withExceptions = AssertionError.class)
   void anUnknownDevicesKeptLineInAnothersResendKeepsNothingOut() throws Exception {
     String resend = note(1);
     try (var cluster = new SupervisedCluster(restoredWith(resend))) {
@@ -139,6 +138,28 @@ class ResentFeedTest {
               cluster.ask(NODE), (resend + progress("new", lost + 2)).getBytes(UTF_8));
 
       cluster.record(NODE, restated("new", 1, lost + 1));
+    }
+  }
+
+  /** C1313. */
+  @Test
+  void aFeedGoesOnPastDevicesWithNoRecordYetAndMayBeSentOnceMore() throws Exception {
+    String latest = recordAlone("app", 1);
+    try (var cluster = new SupervisedCluster(restoredWith(latest))) {
+      long lost = cluster.store(NODE).origin().orElseThrow().takenAt();
+      String idle = progress("idle", lost) + progress("idle", Times.of(Instant.now()));
+      String first = latest + progress("late", lost) + progress("restarted", lost) + idle;
+      String second = restated("late", 1, lost + 1) + restarted(restated("restarted", 1, lost + 1));
+
+      for (String request : List.of(first, second, first, second, first + second)) {
+        assertThat(SupervisedCluster.insist(cluster.ask(NODE), request.getBytes(UTF_8)))
+            .isEqualTo(new Recorded(request.lines().count(), null));
+      }
+      String named = latest + progress("new", lost).replace("}", ",\"after_seq\":1}");
+      assertThat(SupervisedCluster.insist(cluster.ask(NODE), named.getBytes(UTF_8)).refusal())
+          .isNotNull()
+          .matches(refusal -> refusal.reason().contains("hole"));
+      cluster.record(NODE, restated("new", 1, lost - 1));
     }
   }
 

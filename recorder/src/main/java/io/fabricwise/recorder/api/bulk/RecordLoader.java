@@ -144,10 +144,15 @@ public final class RecordLoader {
         nextSeqs.put(batch.stream(), batch.nextSeq());
         bytes += entry.length + record.device().length();
       }
-      case Line.Mark(RecordJson.Progress progress, boolean withoutCounts, long afterSeq) -> {
+      case Line.Mark mark -> {
+        RecordJson.Progress progress = mark.progress();
+        long afterSeq = mark.afterSeq();
         StreamId stream = streamOf(progress);
-        if (passes(guard.check(stream, progress.time(), number), number)
-            && (!withoutCounts || recordsUnexportedCounts(progress, number))) {
+        RestoreGuard.Verdict verdict = guard.check(stream, mark, number);
+        if (verdict == RestoreGuard.Verdict.LEFT_OUT) {
+          acknowledged++;
+        } else if (passes(verdict, number)
+            && (!mark.withoutCounts() || recordsUnexportedCounts(progress, number))) {
           long nextSeq = nextSeqs.merge(stream, afterSeq + 1, Math::max);
           batch(stream, nextSeq, open -> open.nextSeq() > afterSeq).mark(number, progress.time());
           if (numbered.contains(stream)) {

@@ -8,6 +8,7 @@ import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Lookup;
 import io.fabricwise.model.history.Reason;
+import io.fabricwise.recorder.api.bulk.BodyLines.Line;
 import io.fabricwise.recorder.query.ClusterHistory;
 import io.fabricwise.recorder.store.Origin;
 import io.fabricwise.recorder.store.ResentFeeds;
@@ -31,6 +32,8 @@ final class RestoreGuard {
   enum Verdict {
     PASSES,
     REFUSED,
+    /** A progress line that is not saved, and does not stop its request. */
+    LEFT_OUT,
     /** Too few replicas answer to tell. */
     PUT_OFF
   }
@@ -50,8 +53,10 @@ final class RestoreGuard {
   /** Each stream's first record in this request, as far as that has been read. */
   private final Map<StreamId, Expected> firstRecords = new HashMap<>();
 
-  /** The request repeats more of the backup than a writer that carries on is ever told to. */
-  private boolean goesBack;
+  private final Set<StreamId> leftOut = new HashSet<>();
+
+  /** The number of the request's first line that is not blank. */
+  private long firstLine = Long.MAX_VALUE;
 
   private record Expected(long seq, long time) {}
 
@@ -74,7 +79,7 @@ final class RestoreGuard {
     }
     StreamId stream = record.id().stream();
     anchor(stream);
-    goesBack |= record.id().seq() < origin.lengthOf(stream);
+    firstLine = Math.min(firstLine, line);
     if (record.id().seq() == origin.lengthOf(stream)) {
       resentAt.putIfAbsent(stream, line);
     }
@@ -84,12 +89,12 @@ final class RestoreGuard {
   }
 
   /** A progress line after a record names that record's seq, which the voters check. */
-  Verdict check(StreamId stream, long time, long line) {
+  Verdict check(StreamId stream, Line.Mark mark, long line) {
     if (origin == null) {
       return Verdict.PASSES;
     }
-    goesBack |=
-        time <= origin.markOf(stream) && (origin.lengthOf(stream) > 0 || anchored.contains(stream));
+    firstLine = Math.min(firstLine, line);
+    long time = mark.progress().time();
     if (anchored.contains(stream)) {
       return Verdict.PASSES;
     }
@@ -105,12 +110,17 @@ final class RestoreGuard {
     }
     // A resend may be only half done, and this line come from a writer that has carried on.
     if (time >= handover(origin)) {
-      return unlessPastTheRestore(origin, stream);
+      Verdict verdict = unlessPastTheRestore(origin, stream);
+      return verdict == Verdict.REFUSED && leftOut.contains(stream) && isBare(mark)
+          ? Verdict.LEFT_OUT
+          : verdict;
     }
     if (origin.lengthOf(stream) < 0 && held == null) {
       ClusterHistory.Extent extent = history.extent(stream.device());
       if (lifeOf(stream, extent.coverage()).isEmpty()) {
-        return extent.certain() ? open(origin, stream, time, extent.coverage()) : Verdict.PUT_OFF;
+        return extent.certain()
+            ? open(origin, stream, mark, line, extent.coverage())
+            : Verdict.PUT_OFF;
       }
     }
     Verdict place = unlessItsPlaceIsKnown(origin, stream, time);
@@ -123,19 +133,37 @@ final class RestoreGuard {
 
   /**
    * A stream that begins at a progress line can never take an earlier record. So the request must
-   * show by the device's own lines that there is none. Only a device's very first line, which has
-   * nothing to follow, may go by the rest of the request.
+   * show by the device's own lines that there is none.
+   *
+   * <p>A device's very first line has nothing to follow, and looks like one that was kept. It holds
+   * no record, so a feed goes on without it. At the head of a request it is refused, so that a
+   * writer that sends nothing else is told.
    */
-  private Verdict open(Origin origin, StreamId stream, long time, Coverage device) {
-    if (anchoredDevices.contains(stream.device())
-        || precedesRecord(stream, time, 1)
-        || (device.lives().isEmpty()
-            ? goesBack
-            : time < origin.firstTakenAt() && isResent(origin, stream.device()))) {
-      anchor(stream);
-      return Verdict.PASSES;
+  private Verdict open(Origin origin, StreamId stream, Line.Mark mark, long line, Coverage device) {
+    long time = mark.progress().time();
+    boolean isPlaced =
+        anchoredDevices.contains(stream.device())
+            || precedesRecord(stream, time, 1)
+            || (!device.lives().isEmpty()
+                && time < origin.firstTakenAt()
+                && isResent(origin, stream.device()));
+    if (!isPlaced) {
+      if (line == firstLine
+          || device.lives().stream().anyMatch(life -> life.incarnation() < stream.incarnation())) {
+        return Verdict.REFUSED;
+      }
+      if (isBare(mark)) {
+        leftOut.add(stream);
+        return Verdict.LEFT_OUT;
+      }
     }
-    return Verdict.REFUSED;
+    anchor(stream);
+    return Verdict.PASSES;
+  }
+
+  /** The voters check a seq that a line names, and no writer keeps a line of an export. */
+  private static boolean isBare(Line.Mark mark) {
+    return mark.afterSeq() == 0 && !mark.withoutCounts();
   }
 
   private boolean precedesRecord(StreamId stream, long time, long mostSeq) {

@@ -146,48 +146,39 @@ public final class Secrets {
       if (masked.size() > valueEnd && section.matches()) {
         wasInSection = false;
         inSection = namesASecret(section.group(1));
-      } else if (masked.size() > valueEnd && section.usePattern(PERHAPS_SECTION).matches()) {
+      } else if (section.usePattern(PERHAPS_SECTION).matches()) {
         inSection |= indent == 0 && namesASecret(section.group(1));
       }
       if (indent == line.length()) {
         masked.add(line);
-      } else if (allSecret
-          || inKey
-          || wasInSection
-          || indent > blockIndent
-          || (masked.size() <= valueEnd && !CLOSES.matcher(line).matches())
-          || (indent == blockIndent && ITEM.matcher(line.substring(indent)).lookingAt())) {
-        if (!allSecret && !inKey && masked.size() > valueEnd) {
-          // A value that begins in a masked block may leave it, as a here-document does.
-          int nameEnd = LongValue.nameEnd(line, secretStart(line, reading));
-          valueEnd = LongValue.end(lines, masked.size(), nameEnd);
+        continue;
+      }
+      boolean hidden =
+          allSecret
+              || inKey
+              || wasInSection
+              || indent > blockIndent
+              || (masked.size() <= valueEnd && !CLOSES.matcher(line).matches())
+              || (indent == blockIndent && ITEM.matcher(line.substring(indent)).lookingAt());
+      int start = secretStart(line, reading);
+      boolean opens = OPENS_BLOCK.matcher(line.substring(start)).matches();
+      // A line may be hidden by mistake, so it can still begin a value, though it ends none.
+      if (!Outline.isComment(line.substring(indent))) {
+        int column = line.startsWith("- ", indent) ? indent + 2 : indent;
+        int itsBlock = goesOnBelow(line, start, reading) ? column : Integer.MAX_VALUE;
+        blockIndent = hidden ? Math.min(blockIndent, itsBlock) : itsBlock;
+        valueEnd =
+            Math.max(valueEnd, LongValue.end(lines, masked.size(), LongValue.nameEnd(line, start)));
+      } else if (reading == Reading.PARTS && opens) {
+        int next = masked.size() + 1;
+        if (next < lines.size() && LONE_VALUE.matcher(lines.get(next)).matches()) {
+          valueEnd = Math.max(valueEnd, next);
         }
+      }
+      if (hidden) {
         masked.add(line.substring(0, indent) + MASK);
         inKey &= !END_KEY.matcher(line).find();
       } else {
-        int start = secretStart(line, reading);
-        int nameEnd = LongValue.nameEnd(line, start);
-        String rest = line.substring(nameEnd);
-        boolean opens = OPENS_BLOCK.matcher(line.substring(start)).matches();
-        if (!Outline.isComment(line.substring(indent))) {
-          // Whatever is assigned may go on below: YAML has anchors, tags and folded text.
-          boolean goesOn =
-              LongValue.ASSIGNS.matcher(rest).lookingAt()
-                  || (reading == Reading.PARTS && WORDS_AND_A_COLON.matcher(rest).lookingAt())
-                  || (reading == Reading.PARTS
-                      && start < line.length()
-                      && LongValue.depth(line) > 0)
-                  || (WORD.matcher(line.strip()).matches() && namesASecret(line))
-                  || OPENS_BLOCK.matcher(COMMENT.matcher(rest).replaceFirst("")).matches();
-          int column = line.startsWith("- ", indent) ? indent + 2 : indent;
-          blockIndent = goesOn ? column : Integer.MAX_VALUE;
-          valueEnd = Math.max(valueEnd, LongValue.end(lines, masked.size(), nameEnd));
-        } else if (reading == Reading.PARTS && opens) {
-          int next = masked.size() + 1;
-          if (next < lines.size() && LONE_VALUE.matcher(lines.get(next)).matches()) {
-            valueEnd = next;
-          }
-        }
         masked.add(
             opens || line.substring(start).isBlank()
                 ? line
@@ -195,6 +186,16 @@ public final class Secrets {
       }
     }
     return masked;
+  }
+
+  /** Whatever is assigned may: YAML has anchors, tags and folded text. */
+  private static boolean goesOnBelow(String line, int start, Reading reading) {
+    String rest = line.substring(LongValue.nameEnd(line, start));
+    return LongValue.ASSIGNS.matcher(rest).lookingAt()
+        || (reading == Reading.PARTS && WORDS_AND_A_COLON.matcher(rest).lookingAt())
+        || (reading == Reading.PARTS && start < line.length() && LongValue.depth(line) > 0)
+        || (WORD.matcher(line.strip()).matches() && namesASecret(line))
+        || OPENS_BLOCK.matcher(COMMENT.matcher(rest).replaceFirst("")).matches();
   }
 
   private static String showingLess(String line, String one, String other) {

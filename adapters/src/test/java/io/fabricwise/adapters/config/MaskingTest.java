@@ -257,6 +257,20 @@ class MaskingTest {
     whatStandsBeforeAKeywordDoesNotUnmaskItsValue(text);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ssl.key.file=\n\n[passwords]\nalice = hunter2\n[site]",
+        "password=\n[tokens]\nci = hunter2\n[site]",
+        "server:\n  ssl.key.file:\npassword: |\n  hunter2",
+        "db:\n  password:\ntokens:\n  ci: hunter2",
+        "key.a=\n<password>\nhunter2\n</password>",
+        "key.a=it's\n[passwords]\nbob = it's\nalice = hunter2\n[site]"
+      })
+  void aLineThatIsTakenForAValueStillMarksTheSecretsBelowIt(String text) {
+    whatStandsBeforeAKeywordDoesNotUnmaskItsValue(text);
+  }
+
   @Test
   @ExpectedToFail(value = "K20", withExceptions = AssertionError.class)
   void aSecretInTheVeryPlaceOfANameIsMasked() {

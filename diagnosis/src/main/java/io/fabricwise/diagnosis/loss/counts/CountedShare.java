@@ -1,6 +1,7 @@
 package io.fabricwise.diagnosis.loss.counts;
 
 import io.fabricwise.model.answer.Loss;
+import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.HeaderSet;
 import java.util.HashMap;
 import java.util.List;
@@ -21,8 +22,17 @@ final class CountedShare {
   /** Fewer packets than this give no share in percent. */
   private static final long FEWEST_PACKETS = 100;
 
-  /** A float leaves out the rounding errors in a sum of parts. */
-  private record Way(Counter counter, float part) {}
+  /**
+   * One counter may stand for several loops or dead neighbours, which different flows meet. A float
+   * leaves out the rounding errors in a sum of parts.
+   */
+  private record Way(Outcome outcome, Set<String> switches, String deadNeighbour, float part) {
+    static Way of(Feeders.Feeder feeder, double part) {
+      Outcome outcome = feeder.site().outcome();
+      String neighbour = outcome == Outcome.DEAD_NEXT_HOP ? feeder.site().detail() : "";
+      return new Way(outcome, feeder.switches(), neighbour, (float) part);
+    }
+  }
 
   private final Drops drops;
   private final Drops.Owner owner;
@@ -115,7 +125,7 @@ final class CountedShare {
                 (headers, part) -> {
                   if (headers.overlaps(feeder.headers())) {
                     own.merge(
-                        new Way(counter, part.floatValue()),
+                        Way.of(feeder, part),
                         headers.intersection(owner.headers()),
                         HeaderSet::union);
                   }

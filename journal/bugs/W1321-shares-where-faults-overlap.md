@@ -1,0 +1,18 @@
+# W1321: observed shares where faults overlap
+
+**Found by** a model running unused seeds of `sim generate`: see the entry of W1320. All three seeds still failed after the fix of W1231.
+
+| Seed | How it shows | Cause, from reading the code |
+|---|---|---|
+| 27030222 | 0.357 observed, though no whole interval has passed since a second next hop died | `Feeders.ways` keeps the largest part of one counter's sites. One dead neighbour of three and two both give a third, so `CountedShare.steady` sees no change |
+| 27030460 | 0.5958, where the run lost 0.55 to 0.58 since the loop moved | All loops have one site and one counter. A loop that moves to other switches and keeps its part looks unchanged, though other flows meet it |
+| 27030249 | "At most 0.5278", where the run lost 0.530 to 0.534 | Not found. The share equals 9,345 of 17,707. Those are the packets of seconds 36 to 67, of which the judge's counts imply 9,348 lost. `Drops.Tally` may take three packets of the rival loss too many off the counter |
+
+**Fix, for the first two.** Tell the ways in `CountedShare` apart by their switches and their dead neighbour, besides the counter.
+A deny's entry stays out of the key, since a second deny of what is lost anyway changes nothing.
+Both are right now. Cost: such a change restarts the count, so the share is the tables' until 100 packets are counted.
+In 60 other incidents none turned wrong, and 150 answers were incomplete before and after.
+
+**Wrong guess, for the third.** That one stretch's bounds were given for the whole time. A trace shows that this share is never divided into stretches.
+
+**Tests.** `OverlappingLossesTest`. Seed 27030249 stays open, in the script of this id in checks/known-bugs.

@@ -9,7 +9,7 @@ A model that wrote none of them read the changes and the code at 283317c4. It ra
 | K37 | Yes, in one assertion |
 | K38 | Yes: any recorder fault excuses missing counts |
 | K39 | Yes for W293, and slightly for T22 |
-| K40 | Yes for the trigger and the repair |
+| K40 | Slightly: some triggers, and the repair in `Scorer` |
 | K41 | No |
 | K42 | No longer |
 
@@ -63,8 +63,8 @@ W230 mended the oracle, and allows nothing more. The allowances for 61000435 and
 
 ## K40
 
-- **`PairTruth.java`, 62 to 64 and 88 to 97.** P53 says "exactly". Allow only the changes of the stage's `origins()`, in place of all those of the latest step. Where one of them began an outage, add it to `causes` too, so that the trigger is `LISTED`. Today an `impact` that omits a trigger which is no cause passes, and so does one that lists an innocent change of that step.
-- **`CauseCheck.java`, 60 to 64.** Delete `outlasted`, leaving `undo.equals(step)`. P129 says that a repair is never a cause. A removal that truly is one is among the cures or `optional` already.
+- **`PairTruth.trigger`.** P53 says "exactly". A trigger is not demanded where it is an undoing, or where several changes take effect at once.
+- **`Scorer.wrongCauses`.** It lets a cause's undoing stand for the cause if the loss outlasts it. P129 says that a repair is never a cause.
 
 `straysThatVaryBlameNoRemoval` may stay. Its count peaks 2 s after the permit goes, which a client of that port could have caused, and it still demands the exact causes and `missing`.
 

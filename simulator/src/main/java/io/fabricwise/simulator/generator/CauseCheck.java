@@ -53,15 +53,11 @@ record CauseCheck(Oracle oracle, Finding finding, Judge judge) {
         : Optional.empty();
   }
 
-  /**
-   * Where the loss outlasts all that a cause's undoing does, that is no repair and may be meant.
-   */
+  /** A repair is never a cause. A removal that is one is among the cures, or optional. */
   private boolean mayBeNamed(Undo step) {
-    boolean outlasted =
-        step.ofRemoval() && oracle.reruns().actual().settled(step.at()) <= finding.moment();
     return Stream.concat(
             finding.cures().stream().flatMap(List::stream), finding.optional().stream())
-        .anyMatch(undo -> undo.equals(step) || (outlasted && undo.id().equals(step.id())));
+        .anyMatch(step::equals);
   }
 
   /** The steps that a cause may stand for. Its time tells apart those of one line or link. */

@@ -7,7 +7,7 @@ A model that wrote none of them read the changes and the code at 283317c4. It ra
 | K35 | Yes: a guard was dropped, and `began` is barely held. The listed changes are sound, but for K13's rule |
 | K36 | Yes for the slow node. The 2 s limit breaks no promise, but does break the rule against changing a fault test |
 | K37 | Yes, in one assertion |
-| K38 | Yes: any recorder fault excuses missing counts |
+| K38 | Yes, in `Scorer` |
 | K39 | Yes for W293, and slightly for T22 |
 | K40 | Slightly: some triggers, and the repair in `Scorer` |
 | K41 | No |
@@ -49,8 +49,6 @@ The test also assumes four peers. With the two of a three-node cluster, a delaye
 
 Leaving out an interval that is late or beside a change (802a823d) is sound: the count is still exact, and the slack is bounded. f1024a66 is too wide.
 
-- **`Judge.java`, 89 and 193 to 195.** Every recorder fault counts as a gap, which excuses missing counts and a null `began`. A killed or paused recorder may lose none (P1, P90). Keep only faults with `kind().hitsAgents() || beyondPromise()`, and let `hasGaps` go by the same.
-- **`CountedShares.java`, 83.** The run that is left out may end anywhere up to `Seconds.NEVER`. End it by the gap's true end plus `HANDED_OVER_SECONDS`.
 - **`Scorer.java`, 246.** Any of the factors 2, 1.5, 2/3 and 0.5 passes, within line 232's sampling error. Work out the one that the scenario's ports give.
 - **The same, 228.** An observed share within 0.02 of the scenario's is never held to the count. That is older, but P125 demands `isCounted` for each observed partial share.
 

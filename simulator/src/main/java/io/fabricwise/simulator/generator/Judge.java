@@ -82,14 +82,21 @@ public final class Judge {
   private final Oracle oracle;
   private final Happenings run;
 
-  /** The seconds at which some device's counts were lost. */
-  private final List<Double> gaps;
+  /** The times for which some device's records may be lost. */
+  private final List<Span> gaps;
 
   public Judge(Scenario scenario, Oracle oracle, Happenings run) {
-    this(scenario, oracle, run, scenario.recorderFaults().stream().map(RecorderFault::at).toList());
+    this(
+        scenario,
+        oracle,
+        run,
+        scenario.recorderFaults().stream()
+            .filter(fault -> fault.kind().hitsAgents() || fault.beyondPromise())
+            .map(RecorderFault::span)
+            .toList());
   }
 
-  Judge(Scenario scenario, Oracle oracle, Happenings run, List<Double> gaps) {
+  Judge(Scenario scenario, Oracle oracle, Happenings run, List<Span> gaps) {
     this.gaps = gaps;
     this.scenario = scenario;
     this.oracle = oracle;
@@ -191,13 +198,13 @@ public final class Judge {
 
   /** Whether a device may have lost records, so that when something began is not known. */
   boolean hasGaps() {
-    return !scenario.recorderFaults().isEmpty();
+    return !gaps.isEmpty();
   }
 
   /** All the run's counts, and then what may have been recorded of them. */
   Stream<CountedShares> countedShares() {
     CountedShares all = oracle.countedIn(run);
-    return Stream.concat(Stream.of(all), gaps.stream().flatMap(all::besideAGapFrom));
+    return Stream.concat(Stream.of(all), gaps.stream().flatMap(all::beside));
   }
 
   double recordedFrom() {

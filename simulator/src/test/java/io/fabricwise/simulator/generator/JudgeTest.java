@@ -36,10 +36,8 @@ class JudgeTest {
             questions: [{at: 12, src: 0, dst: 1, about: [0, 12]}]
           """);
 
-  private static final Scenario HALVES_IN_TURN =
-      ScenarioReader.parse(
-          "test",
-          """
+  private static final String HALVES =
+      """
           duration_s: 12
           fabric: {pod_groups: [{pods: 2, tors_per_pod: 1, planes: [0, 1]}], spines_per_plane: [1, 1]}
           incidents:
@@ -47,7 +45,9 @@ class JudgeTest {
             - {id: low, at: 1, until: 5, kind: config, file: te.conf, line: 1, stmt: {type: route, devices: tor-0, dst: 'rack:1/lo', via: discard}}
             - {id: high, at: 3, kind: config, file: te.conf, line: 2, stmt: {type: route, devices: tor-0, dst: 'rack:1/hi', via: discard}}
             questions: [{at: 12, src: 0, dst: 1, about: [0, 12]}]
-          """);
+          """;
+
+  private static final Scenario HALVES_IN_TURN = ScenarioReader.parse("test", HALVES);
 
   private static Ruling rule(Consumer<ObjectNode> spoil) throws IOException {
     return rule(PINNED_AND_CUT_TWICE, spoil);
@@ -74,6 +74,17 @@ class JudgeTest {
 
     assertThat(rule(HALVES_IN_TURN, _ -> {})).isEqualTo(new Ruling(Grade.RIGHT, ""));
     assertThat(ruling.reason()).startsWith("loss: began at 1, not 3");
+  }
+
+  @Test
+  void aKilledRecorderExcusesNoMissingBeginning() throws IOException {
+    Scenario killed =
+        ScenarioReader.parse(
+            "test", HALVES + "recorder_faults: [{kind: kill, target: busiest, at: 2, until: 4}]");
+
+    Ruling ruling = rule(killed, answer -> ((ObjectNode) answer.get("loss")).putNull("began"));
+
+    assertThat(ruling.reason()).startsWith("loss: has no beginning");
   }
 
   @Test

@@ -18,6 +18,8 @@ import io.fabricwise.simulator.scenario.Names;
 import io.fabricwise.simulator.scenario.Question;
 import io.fabricwise.simulator.scenario.Scenario;
 import io.fabricwise.simulator.scenario.ScenarioReader;
+import io.fabricwise.simulator.scenario.Seconds;
+import io.fabricwise.simulator.scenario.Span;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -101,7 +103,7 @@ class WithheldRecordsTest {
       return GeneratorTest.why(history, run.question(asked.src(), asked.dst(), asked.about()));
     }
 
-    private Judge judgeWith(List<Double> gaps) {
+    private Judge judgeWith(List<Span> gaps) {
       return new Judge(incident.scenario(), incident.oracle(), run.happenings(), gaps);
     }
 
@@ -136,8 +138,7 @@ class WithheldRecordsTest {
       }
       try {
         Answer answer = why(new Withholding(run.history(), withheld));
-        List<Double> gaps =
-            withheld.values().stream().map(each -> run.happenings().seconds(each.from())).toList();
+        List<Span> gaps = withheld.values().stream().map(this::span).toList();
         return judge(
             how.toString(), withheld.toString(), withheld.keySet(), judgeWith(gaps), answer);
       } catch (BadInputException e) {
@@ -145,6 +146,12 @@ class WithheldRecordsTest {
         boolean fair = how == How.ABSENT && withheld.containsKey(Relations.INVENTORY_DEVICE);
         return new Trial(how.toString(), false, fair ? "" : "seed " + incident.seed() + ": " + e);
       }
+    }
+
+    private Span span(Withheld what) {
+      return new Span(
+          run.happenings().seconds(what.from()),
+          what.how() == How.COUNTS_GAP ? run.happenings().seconds(what.gapEnd()) : Seconds.NEVER);
     }
 
     /** A real gap: the agent loses what it had not sent, and then restates its tuples. */

@@ -1,6 +1,5 @@
 package io.fabricwise.simulator.run.check;
 
-import io.fabricwise.simulator.scenario.Seconds;
 import io.fabricwise.simulator.scenario.Span;
 import io.fabricwise.simulator.traffic.TrueCounts.Drop;
 import io.fabricwise.simulator.traffic.TrueCounts.Interval;
@@ -77,13 +76,15 @@ public final class CountedShares {
   }
 
   /** What may be left of the counts beside a gap, which takes those not yet handed over too. */
-  public Stream<CountedShares> besideAGapFrom(double seconds) {
-    return edges(new Span(seconds - HANDED_OVER_SECONDS, seconds + 1)).stream()
-        .flatMap(
-            from -> edges(new Span(from, Seconds.NEVER)).stream().map(to -> new Span(from, to)))
+  public Stream<CountedShares> beside(Span gap) {
+    double latest = gap.to() + HANDED_OVER_SECONDS;
+    return edges(new Span(gap.from() - HANDED_OVER_SECONDS, gap.from() + 1)).stream()
+        .flatMap(from -> edges(new Span(from, latest)).stream().map(to -> new Span(from, to)))
         .map(
-            gap ->
-                intervals.stream().filter(each -> !gap.contains(run.seconds(each.from()))).toList())
+            lost ->
+                intervals.stream()
+                    .filter(each -> !lost.contains(run.seconds(each.from())))
+                    .toList())
         .map(left -> new CountedShares(run, left));
   }
 

@@ -109,7 +109,7 @@ def round_by_round(part):
     unsent = {device: lines_of(device, stream) for device, stream in fabric.script.streams.items()}
     cluster = part.deploy(NODES, heap=512).up()
     book, examiner = Book(cluster), Examiner(cluster, fabric, findings)
-    moments = [starts[0] - ROUND // 2]
+    moments, answered = [starts[0] - ROUND // 2], set()
     for start, fault in zip(starts, cycle([well, well, paused, cut_off, well, killed, emptied])):
         mark, lines = start + ROUND * 7 // 8 + 1, []
         for device, stream in fabric.script.streams.items():
@@ -124,9 +124,12 @@ def round_by_round(part):
             examiner.examine(others, rng, moments, f"{victim} is {fault.__name__}")
         examiner.examine([victim, *others], rng, moments, f"{victim} was {fault.__name__}")
         need(lambda: findings.cases, "a complete answer", 0)
+        answered |= {promise for promise, _ in findings.cases}
         findings.close()
         need(cluster.well, "all nodes")
     book.audit(["P1"], "every node has the large fabric")
+    unanswered = sorted({"P20", "P21", "P50"} - answered)
+    need(lambda: not unanswered, f"complete answers under {unanswered}", 0)
 
 
 def indexed(run):

@@ -113,10 +113,18 @@ def judge_why(fabric, question, answer, swept):
     else:
         yield "why has the true end", loss["ended"]
     whole = start > first  # an older loss may be set apart, as a spell of its own
+    fair = [steps[min(span.start for span in outages(lost, [last]).values())]]
+    if not whole:
+        fair += [
+            steps[max(n for n in range(last) if flow not in lost[n]) + 1] for flow in lost[last]
+        ]
+        fair += [steps[span.start] for span in outages(lost, [last]).values()]
+    if loss["began"]:
+        right = any(is_during(step, loss["began"]) for step in fair)
+    else:
+        right = swept and fair[0].began < now() - DAY
+    yield "why has the true beginning", not right and f"{loss['began']}, not {iso(fair[0].began)}"
     if whole:
-        earliest = steps[min(span.start for span in outages(lost, [last]).values())]
-        right = not loss["began"] or is_during(earliest, loss["began"])
-        yield "why has the true beginning", not right and loss["began"]
         share = len(lost[last]) / len(pair.flows)
         problem = abs(loss["share"] - share) > 1e-3 and f"{loss['share']}, not {share}"
         yield "why has the true share", problem

@@ -4,7 +4,7 @@ A model that wrote none of them read the changes and the code at 283317c4. It ra
 
 | Id | Weaker than the promises demand? |
 |---|---|
-| K35 | Yes: a guard was dropped, and `began` is barely held. The listed changes are sound, but for K13's rule |
+| K35 | Only for K13's rule |
 | K36 | Yes for the slow node. The 2 s limit breaks no promise, but does break the rule against changing a fault test |
 | K37 | Yes, in one assertion |
 | K38 | Yes, in `Scorer` |
@@ -17,9 +17,7 @@ A model that wrote none of them read the changes and the code at 283317c4. It ra
 
 In checks/promise-check:
 
-- **`phase_indexed.py`, 126.** b4e9e3b0 dropped the demand for complete answers under each of `P20`, `P21` and `P50`. Any one case now does, so the phase passes if every `why` is incomplete. Gather the promises before each `findings.close()`, and demand all three after the loop.
-- **`phase_overlaps.py`, 118.** A null `began` always passes, as it did before. P123 allows that only where the beginning may lie in a gap, in swept time or before recording. Demand one of those.
-- **The same, 77 and 115 to 116.** `last_end` depends on the window's start, and `began` is unchecked for a loss from before the window. P123 says "wherever the window begins". Check `began` outside `if whole`, and drop `first` from `last_end` when K13 is fixed.
+- **`phase_overlaps.py`, `last_end` and `judge_why`.** `last_end` depends on the window's start, and a loss from before the window may have the `began` of any of its headers or flows. P123 says "wherever the window begins". Drop `first` from `last_end`, and the further `fair` steps, when K13 is fixed.
 
 Times by class (P123), `total_share` (P124) and `restated` (P23) follow the promises. The 18 rounds of 8 were stopped for time and never judged, and 14 of 4 still make each fault twice.
 

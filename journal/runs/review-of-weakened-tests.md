@@ -8,7 +8,7 @@ A model that wrote none of them read the changes and the code at 283317c4. It ra
 | K36 | Yes for the slow node. The 2 s limit breaks no promise, but does break the rule against changing a fault test |
 | K37 | Yes, in one assertion |
 | K38 | Yes, in `Scorer` |
-| K39 | Yes for W293, and slightly for T22 |
+| K39 | Slightly: T22, and an overtaken transient |
 | K40 | Slightly: some triggers, and the repair in `Scorer` |
 | K41 | No |
 | K42 | No longer |
@@ -52,7 +52,7 @@ Leaving out an interval that is late or beside a change (802a823d) is sound: the
 
 ## K39
 
-- **W293: the generator's `Transients.java`, 76 to 90.** `endsAt` makes such a leak `DOUBTFUL`, so both verdicts pass. docs/diagnosis.md gives one: a transient only if rerouting still came in time. Do not just revert it. Rerun without the change that ended the leak, and return `TRANSIENT` if rerouting then ends it within 5 s, or else `FAULT`.
+- **The generator's `Transients.java`, `overtaken`.** A leak that began with its failure, and that another change ended first, still passes under both verdicts. That is older than W293.
 - **T22: `SpellCheck.java`, 258 to 269.** The new beginning is right, but the old one still passes. docs/answers.md counts since the tables last changed this loss. Keep the earliest of `changes`, and a later one only if the leak that came or went then belongs to the answer's own outages.
 
 W230 mended the oracle, and allows nothing more. The allowances for 61000435 and 61000521 follow docs/diagnosis.md, though the first must change with K13. That for 55100035 still demands one figure.

@@ -52,6 +52,22 @@ final class Reruns {
     return reruns.computeIfAbsent(undone, this::run);
   }
 
+  /** One of these runs, had the steps at some seconds not been made either. */
+  ControlRun without(ControlRun run, Set<Double> steps) {
+    Map<String, Change> made = new HashMap<>();
+    run.changes().forEach(change -> made.put(change.id(), change));
+    Set<Undo> undone = new HashSet<>();
+    for (Change change : scenario.changes()) {
+      Change kept = made.get(change.id());
+      if (kept == null || steps.contains(change.at())) {
+        undone.add(new Undo(change, false));
+      } else if (kept.until() != change.until() || steps.contains(change.until())) {
+        undone.add(new Undo(change, true));
+      }
+    }
+    return without(undone);
+  }
+
   /** The real run, had no step been made after this second. */
   ControlRun endingAt(double seconds) {
     Set<Undo> later = new HashSet<>();

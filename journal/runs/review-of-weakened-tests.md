@@ -4,12 +4,12 @@ A model that wrote none of them read the changes and the code at 283317c4. It ra
 
 | Id | Weaker than the promises demand? |
 |---|---|
-| K35 | Yes: a guard was dropped, and `began` is barely held. The listed changes are sound, but for K13's rule |
+| K35 | Only for K13's rule |
 | K36 | Yes for the slow node. The 2 s limit breaks no promise, but does break the rule against changing a fault test |
 | K37 | Yes, in one assertion |
-| K38 | Yes: any recorder fault excuses missing counts |
-| K39 | Yes for W293, and slightly for T22 |
-| K40 | Yes for the trigger and the repair |
+| K38 | Yes, in `Scorer` |
+| K39 | Slightly: T22, and an overtaken transient |
+| K40 | Slightly: some triggers, and the repair in `Scorer` |
 | K41 | No |
 | K42 | No longer |
 
@@ -17,9 +17,7 @@ A model that wrote none of them read the changes and the code at 283317c4. It ra
 
 In checks/promise-check:
 
-- **`phase_indexed.py`, 126.** b4e9e3b0 dropped the demand for complete answers under each of `P20`, `P21` and `P50`. Any one case now does, so the phase passes if every `why` is incomplete. Gather the promises before each `findings.close()`, and demand all three after the loop.
-- **`phase_overlaps.py`, 118.** A null `began` always passes, as it did before. P123 allows that only where the beginning may lie in a gap, in swept time or before recording. Demand one of those.
-- **The same, 77 and 115 to 116.** `last_end` depends on the window's start, and `began` is unchecked for a loss from before the window. P123 says "wherever the window begins". Check `began` outside `if whole`, and drop `first` from `last_end` when K13 is fixed.
+- **`phase_overlaps.py`, `last_end` and `judge_why`.** `last_end` depends on the window's start, and a loss from before the window may have the `began` of any of its headers or flows. P123 says "wherever the window begins". Drop `first` from `last_end`, and the further `fair` steps, when K13 is fixed.
 
 Times by class (P123), `total_share` (P124) and `restated` (P23) follow the promises. The 18 rounds of 8 were stopped for time and never judged, and 14 of 4 still make each fault twice.
 
@@ -49,22 +47,20 @@ The test also assumes four peers. With the two of a three-node cluster, a delaye
 
 Leaving out an interval that is late or beside a change (802a823d) is sound: the count is still exact, and the slack is bounded. f1024a66 is too wide.
 
-- **`Judge.java`, 89 and 193 to 195.** Every recorder fault counts as a gap, which excuses missing counts and a null `began`. A killed or paused recorder may lose none (P1, P90). Keep only faults with `kind().hitsAgents() || beyondPromise()`, and let `hasGaps` go by the same.
-- **`CountedShares.java`, 83.** The run that is left out may end anywhere up to `Seconds.NEVER`. End it by the gap's true end plus `HANDED_OVER_SECONDS`.
 - **`Scorer.java`, 246.** Any of the factors 2, 1.5, 2/3 and 0.5 passes, within line 232's sampling error. Work out the one that the scenario's ports give.
 - **The same, 228.** An observed share within 0.02 of the scenario's is never held to the count. That is older, but P125 demands `isCounted` for each observed partial share.
 
 ## K39
 
-- **W293: the generator's `Transients.java`, 76 to 90.** `endsAt` makes such a leak `DOUBTFUL`, so both verdicts pass. docs/diagnosis.md gives one: a transient only if rerouting still came in time. Do not just revert it. Rerun without the change that ended the leak, and return `TRANSIENT` if rerouting then ends it within 5 s, or else `FAULT`.
+- **The generator's `Transients.java`, `overtaken`.** A leak that began with its failure, and that another change ended first, still passes under both verdicts. That is older than W293.
 - **T22: `SpellCheck.java`, 258 to 269.** The new beginning is right, but the old one still passes. docs/answers.md counts since the tables last changed this loss. Keep the earliest of `changes`, and a later one only if the leak that came or went then belongs to the answer's own outages.
 
 W230 mended the oracle, and allows nothing more. The allowances for 61000435 and 61000521 follow docs/diagnosis.md, though the first must change with K13. That for 55100035 still demands one figure.
 
 ## K40
 
-- **`PairTruth.java`, 62 to 64 and 88 to 97.** P53 says "exactly". Allow only the changes of the stage's `origins()`, in place of all those of the latest step. Where one of them began an outage, add it to `causes` too, so that the trigger is `LISTED`. Today an `impact` that omits a trigger which is no cause passes, and so does one that lists an innocent change of that step.
-- **`CauseCheck.java`, 60 to 64.** Delete `outlasted`, leaving `undo.equals(step)`. P129 says that a repair is never a cause. A removal that truly is one is among the cures or `optional` already.
+- **`PairTruth.trigger`.** P53 says "exactly". A trigger is not demanded where it is an undoing, or where several changes take effect at once.
+- **`Scorer.wrongCauses`.** It lets a cause's undoing stand for the cause if the loss outlasts it. P129 says that a repair is never a cause.
 
 `straysThatVaryBlameNoRemoval` may stay. Its count peaks 2 s after the permit goes, which a client of that port could have caused, and it still demands the exact causes and `missing`.
 

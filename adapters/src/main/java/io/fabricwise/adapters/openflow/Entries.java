@@ -9,23 +9,14 @@ import java.util.List;
  * Records changes to a switch's entries as of one time. The switch may have made them as one
  * bundle, and no state between them is to be recorded that never was.
  */
-record Entries(Device device, long time, HeldRecords queue) {
+record Entries(Device device, long time) {
   /** Each record gets the time at which it is written. */
   static Entries now(Device device) {
-    return new Entries(device, Long.MAX_VALUE, new HeldRecords());
-  }
-
-  /** The same, for records whose turn has come. */
-  Entries unqueued() {
-    return new Entries(device, time, new HeldRecords());
-  }
-
-  void replace(List<Tuple> before, List<Tuple> now, String rule, List<Cause> causes) {
-    queue.write(() -> write(before, now, rule, causes));
+    return new Entries(device, Long.MAX_VALUE);
   }
 
   /** Adds before it removes, so that no loss is recorded that never happened. */
-  private void write(List<Tuple> before, List<Tuple> now, String rule, List<Cause> causes) {
+  void replace(List<Tuple> before, List<Tuple> now, String rule, List<Cause> causes) {
     for (Tuple tuple : now.stream().filter(each -> !before.contains(each)).toList()) {
       if (causes.isEmpty()) {
         device.insertAt(time, tuple, null);

@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /**
@@ -19,7 +18,7 @@ import java.util.function.Function;
  * is the reason only if the file was applied: the switch holds what was written with the edit or
  * after it, and what else went at the same moment although the file still asks for it. Tools delete
  * before they add, so a removal waits a moment for that. Failing it, the removal has no origin, and
- * is recorded again if the rest does come. Either way it is first dated when it was heard.
+ * is recorded again if the rest does come.
  */
 final class Removals {
   private static final int MAX_WAITING = 200_000;
@@ -35,23 +34,7 @@ final class Removals {
     final Deque<Flow> awaited = new ArrayDeque<>();
     final List<Withdrawn> removals = new ArrayList<>();
     final long heardNanos = System.nanoTime();
-    final Entries heard;
-    final HeldRecords.Place place;
     boolean recorded;
-
-    Save(Entries heard) {
-      this.heard = heard;
-      place = heard.queue().reserve(heard.device());
-    }
-
-    /** Also those whose flows have come back since. */
-    void recordAsHeard(BiConsumer<Entries, Withdrawn> write) {
-      recorded = true;
-      Entries then = heard.unqueued();
-      heard
-          .queue()
-          .fill(heard.device(), place, () -> removals.forEach(each -> write.accept(then, each)));
-    }
   }
 
   private final Origins origins;
@@ -81,7 +64,7 @@ final class Removals {
       } else {
         Duration delay = Duration.ofNanos(System.nanoTime() - edit.savedNanos());
         saves
-            .computeIfAbsent(edit.savedNanos(), _ -> new Save(entries))
+            .computeIfAbsent(edit.savedNanos(), _ -> new Save())
             .removals
             .add(new Withdrawn(removal, edit, delay));
       }
@@ -96,27 +79,24 @@ final class Removals {
     while (waitingFlows > MAX_WAITING) {
       Save oldest = waiting.remove();
       waitingFlows -= size(oldest);
-      stopHolding(oldest);
+      stopHolding(entries, oldest);
     }
   }
 
   /** Records what has been held for long enough, and says whether anything is still held. */
-  boolean release() {
+  boolean release(Entries entries) {
     for (Save save : waiting) {
       if (System.nanoTime() - save.heardNanos > LONGEST_HOLD.toNanos()) {
-        stopHolding(save);
+        stopHolding(entries, save);
       }
     }
     return waiting.stream().anyMatch(save -> !save.recorded);
   }
 
-  void releaseAll() {
-    waiting.forEach(Removals::stopHolding);
-  }
-
-  private static void stopHolding(Save save) {
+  private void stopHolding(Entries entries, Save save) {
     if (!save.recorded) {
-      save.recordAsHeard((then, each) -> remove(then, each.removal().tuples(), List.of()));
+      stillGone(save).forEach(each -> remove(entries, each.removal().tuples(), List.of()));
+      save.recorded = true;
     }
   }
 
@@ -138,21 +118,15 @@ final class Removals {
       }
       save.awaited.remove();
     }
-    if (save.recorded) {
-      stillGone(save).forEach(each -> credit(entries, each));
-    } else {
-      save.recordAsHeard(Removals::credit);
+    for (Withdrawn each : stillGone(save)) {
+      remove(
+          entries,
+          each.removal().tuples().stream()
+              .map(tuple -> Caveats.removedAfter(each.delay(), tuple))
+              .toList(),
+          List.of(each.edit().id()));
     }
     return true;
-  }
-
-  private static void credit(Entries entries, Withdrawn flow) {
-    remove(
-        entries,
-        flow.removal().tuples().stream()
-            .map(tuple -> Caveats.removedAfter(flow.delay(), tuple))
-            .toList(),
-        List.of(flow.edit().id()));
   }
 
   private static void remove(Entries entries, List<Tuple> tuples, List<Cause> origin) {

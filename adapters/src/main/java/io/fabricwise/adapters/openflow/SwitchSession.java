@@ -124,7 +124,6 @@ final class SwitchSession implements AdapterLoop.Session {
           misses.record(device, bridge.strays(), asked);
         }
         hidden.record(device, misses.metAHiddenFlow(), news, asked);
-        bridge.checkDatable(device);
         busy = !news.isEmpty();
         if (agent.now() - heard > BRIEF_MICROS && bridge.missesAStateIn(news)) {
           throw new IOException(
@@ -137,9 +136,8 @@ final class SwitchSession implements AdapterLoop.Session {
           bridge.apply(device, news, agent::now);
         }
         bridge.recordSettings(device, news);
-        bridge.checkDatable(device);
         groupsChanged = news.groupsChanged;
-        if (bridge.catchUp() && !groupsChanged) {
+        if (bridge.catchUp(device) && !groupsChanged) {
           device.vouchThrough(asked);
         }
         heard = asked;

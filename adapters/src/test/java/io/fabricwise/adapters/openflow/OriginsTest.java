@@ -152,29 +152,6 @@ class OriginsTest {
     assertThat(answer.missing()).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aRemovalThatWaitsForTheRestOfItsFileIsDatedWhenItWasHeard(boolean restComes)
-      throws Exception {
-    startHealthy();
-    Path file =
-        Files.writeString(rig.files.resolve("a.flows"), TO_B.replace("cookie=1", "cookie=4"));
-    long before = rig.awaitRecorded();
-    rig.ovs.ofctl("del-flows", "a");
-    // The marks of a stand still while the removal waits.
-    long gone = rig.live.awaitKnownAfter(LiveHistory.now() + Times.SECOND / 2, List.of("b"));
-    if (restComes) {
-      rig.ovs.ofctl("add-flows", "a", file.toString());
-    }
-    rig.awaitRecorded();
-
-    boolean gap =
-        rig.live.history.coverage("a", StreamKind.STATE).unknownDuring(gone, gone).isPresent();
-    assertThat(rig.live.history.export("a"))
-        .filteredOn(record -> record.time() > before)
-        .anyMatch(record -> gap || (record.op().removes() && record.time() <= gone));
-  }
-
   @Test
   void aFlowThatEvictsAnotherIsSeen() throws Exception {
     rig.ovs.vsctl(

@@ -1,6 +1,6 @@
 # Review of the open bugs that were said to have no fix
 
-A model that wrote none of the code or the arguments reviewed them at 283317c4, by reading. It built and ran nothing, so every fix below is untried.
+A model that wrote none of the code or the arguments reviewed them at 283317c4, by reading. It built and ran nothing, so every fix below was untried then. [Many have been tried since](third-fixes-after-1c5b57d.md).
 A fix may cost availability, or change a format or protocol. "In part" means that the argument holds for a smaller case than it claims.
 
 Of the 24, 15 have a fix left, 5 have one in part, and 4 are agreed. The smallest changes are those for W926, K14 and K5.

@@ -1,6 +1,6 @@
 # L1310: files that were put back in place passed for current at an upgrade
 
-**Found by** a model testing the fix of [C1132](C1132-upgrade-beside-a-dead-node.md), which caused it. It was never on main.
+**Found by** a model testing the fix of [C1132](C1132-upgrade-beside-a-dead-node.md), which caused it.
 
 **How it showed.** On 1c5b57d, a's data is copied as c dies. a and b acknowledge a record and are killed, and `cp -a` puts the copy back. Upgraded, a and c acknowledged a rival for that id.
 

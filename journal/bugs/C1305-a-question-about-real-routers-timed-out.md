@@ -25,3 +25,5 @@ That is the client's whole 60 s. The later cases passed on the same node. No log
 **Not taken.** One budget of CPU for a whole question. It would not end a starved one in time, and a budget of wall time would let load change answers. The test would fail on `too_large` too.
 
 **Left to try.** Sharing the replays of other timings between a question's searches. Keeping the node's data and stacks when this test fails.
+
+**Test.** Its script in checks/known-bugs is expected to fail. On `lab frr --seed 16`, a window that ends 1 ms after the loss began took 25 s, in one run with cores to spare. That may well become a minute on busy ones.

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An agent's settings, read when it starts. */
@@ -15,6 +16,7 @@ public final class AgentOptions {
   @Nullable Path spoolFolder;
   long spoolBytes;
   LongSupplier ticker = () -> Math.floorDiv(System.nanoTime(), 1_000);
+  Supplier<LongSupplier> sleepMeter = SleepMeter::ofThisMachine;
   long startAt;
   @Nullable LongSupplier countsWatermark;
   long seed = ThreadLocalRandom.current().nextLong();
@@ -47,12 +49,22 @@ public final class AgentOptions {
   }
 
   /**
-   * A monotonic clock in microseconds, with any origin. The agent never reads the wall clock.
+   * A monotonic clock in microseconds, with any origin. No stamp comes from the wall clock.
    *
    * @hidden
    */
   public AgentOptions ticker(LongSupplier micros) {
+    return ticker(micros, () -> 0);
+  }
+
+  /**
+   * Likewise, with how long it is known to have stood still so far.
+   *
+   * @hidden
+   */
+  public AgentOptions ticker(LongSupplier micros, LongSupplier sleptMicros) {
     ticker = micros;
+    sleepMeter = () -> sleptMicros;
     return this;
   }
 

@@ -38,6 +38,7 @@ class SuspendedAgentTest extends Story {
   private static final long TOLERANCE = 100 * MILLISECOND;
 
   private long stoodStill;
+  private long slept;
   private long suspendedAt;
   private long delayMicros;
   private final Map<String, StreamLog.Confirmed> checked = new HashMap<>();
@@ -46,7 +47,7 @@ class SuspendedAgentTest extends Story {
           this::connect,
           cluster.map.placement(),
           new AgentOptions()
-              .ticker(() -> (suspendedAt == 0 ? time.now() : suspendedAt) - stoodStill)
+              .ticker(() -> (suspendedAt == 0 ? time.now() : suspendedAt) - stoodStill, () -> slept)
               .seed(1));
   private final Map<RecordId, Long> madeAt = new HashMap<>();
   private final Device busy;
@@ -179,10 +180,51 @@ class SuspendedAgentTest extends Story {
     assertNothingIsMisdatedUnseen();
   }
 
-  /** As a cluster of one is. To all of them, it is a step of the wall clocks. */
+  /** K12. The recorders slew to make up for the shorter ones, and step for the longer. */
+  @ParameterizedTest
+  @ValueSource(longs = {300 * MILLISECOND, 1200 * MILLISECOND, 5 * SECOND, 70 * SECOND})
+  void likewiseWhenItsMachineSleepsWithEveryRecorderOnIt(long micros) {
+    sleepWith(cluster.machines, micros);
+    changeFor(micros == 1200 * MILLISECOND ? 25 * SECOND : 7 * SECOND);
+
+    assertNothingIsMisdatedUnseen();
+    assertThat(holes(busy)).singleElement().matches(hole -> hole.to() < time.now() - SECOND);
+    assertThat(holes(quiet)).isEmpty();
+  }
+
+  @Test
+  void likewiseWhenItSleepsAgainBeforeTheyHaveMadeUpForIt() {
+    sleepWith(cluster.machines, 3 * SECOND);
+    changeFor(SECOND);
+    sleepWith(cluster.machines, 300 * MILLISECOND);
+    changeFor(7 * SECOND);
+
+    assertNothingIsMisdatedUnseen();
+    assertThat(holes(busy)).singleElement().matches(hole -> hole.to() < time.now());
+  }
+
+  @Test
+  void recordersThatWereAwakeEndTheGapAtOnceThoughTheMachineOverstatesItsSleep() {
+    sleepWith(List.of(), 5 * SECOND);
+    slept += SECOND;
+    changeFor(SECOND);
+
+    assertNothingIsMisdatedUnseen();
+    assertThat(holes(busy)).singleElement().matches(hole -> hole.to() - hole.from() < 6 * SECOND);
+  }
+
+  @Test
+  void aSleepThatTheRecordersNeverMakeUpForLeavesNoLastingGap() {
+    slept += HOUR;
+    changeFor(31 * SECOND);
+
+    assertThat(holes(busy)).singleElement().matches(hole -> hole.to() < time.now());
+  }
+
+  /** As in a paused virtual machine. To all of them, it is a step of the wall clocks. */
   @Test
   @ExpectedToFail(value = "K12", withExceptions = AssertionError.class)
-  void likewiseWhenEveryRecorderIs() {
+  void likewiseWhenEveryRecorderIsAndNoClockCountsTheSleep() {
     cluster.machines.forEach(Machine::freeze);
     suspend(5 * SECOND);
     cluster.machines.forEach(Machine::resume);
@@ -275,6 +317,13 @@ class SuspendedAgentTest extends Story {
     time.runFor(micros);
     stoodStill += time.now() - suspendedAt;
     suspendedAt = 0;
+  }
+
+  private void sleepWith(List<Machine> recorders, long micros) {
+    recorders.forEach(Machine::freeze);
+    suspend(micros);
+    slept += micros;
+    recorders.forEach(Machine::resume);
   }
 
   private void change() {

@@ -101,10 +101,15 @@ public final class Losses {
     }
   }
 
-  /** Counts as a start, at the time that this node's clock would have reached. */
+  /**
+   * Counts as a start, at the time that this node's clock would have reached. One freeze may be
+   * found in pieces before that clock is put right, so they add up.
+   */
   public void noteFreeze(long micros) {
-    long now = clusterTime.getAsLong();
-    startedBefore = now == 0 ? UNDATED : now + micros + AHEAD;
+    dateStart();
+    if (startedBefore != UNDATED) {
+      startedBefore = Math.max(startedBefore, clusterTime.getAsLong() + AHEAD) + micros;
+    }
   }
 
   /** Adds to the answer to a survey of shards. */

@@ -11,6 +11,7 @@ import io.fabricwise.wire.Batch;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -488,6 +489,31 @@ class OldDiskTest extends Story {
     b.start();
     settle();
     assertThat(List.of(a, b, c)).allMatch(each -> shown(each).getLast().equals(entry(2)));
+  }
+
+  /** L1460. The pings that wait for it show the time that it has lost bit by bit. */
+  @Test
+  void norOneThatStandsStillForAWhileAfterItIsPutBack() {
+    save(a, entries(1, 1));
+    time.runFor(SECOND);
+    cluster.network.cut(b.name, c.name);
+    cluster.network.cut(c.name, b.name);
+    Runnable heal = cluster.isolate(c);
+    Runnable putBack = a.snapshotWithItsMemory();
+    time.runFor(10 * SECOND);
+    long began = time.now();
+    Function<String, Batch.Builder> first =
+        text -> batch(DEVICE, 1, record(began, text)).setIncarnation(began / SECOND);
+    save(b, first.apply("acknowledged"));
+    putBack.run();
+    a.freeze();
+    heal.run();
+    time.runFor(2 * SECOND);
+    b.kill();
+    a.resume();
+    time.runFor(5 * SECOND);
+
+    assertThat(isBusy(insist(c, first.apply("other")))).isTrue();
   }
 
   @Test

@@ -8,7 +8,7 @@
 
 **Not taken.** Stepping at once: cluster time never goes back, so one wrong moment of the wall clocks would be kept. Refusing with 503: every node would, and the answer is at most 5 s away.
 
-**What remains.** While the wall clocks are as old as the monotonic ones, no node has any sign of the freeze. Its only other input is a writer whose times are ahead, and that is just what a writer with a fast clock sends.
+**What remained.** While the wall clocks are as old as the monotonic ones, no node has any sign of the freeze. Its only other input is a writer whose times are ahead, and that is just what a writer with a fast clock sends.
 Believing it would let any one writer hold up every question. So no fix is possible within the cluster.
 
 **Tests.** `ClockFaultTest.afterAllWereFrozenNoneIsSureOfItsTimeUntilThatIsRight`, and `RoutesTest`. Both need the new method, so neither was run on the old code.
@@ -19,4 +19,31 @@ Believing it would let any one writer hold up every question. So no fix is possi
 
 Without zones, two nodes on one frozen machine confirmed each other's old time, though others knew better. A pong now carries the kernel's boot id, and `ClockCheck` believes only other machines while any is up.
 `ClockFaultTest.norDoNodesWithoutZonesThatShareAMachine` failed before. It was not run on real machines. It costs 9 bytes a ping, and the round trip beside a question about now leaves the machine.
-Virtual machines on one host have different boot ids, and still need a zone. Comparing with the asker's clock, as [the review](../runs/review-of-open-bugs.md) suggests, is untried.
+Virtual machines on one host have different boot ids, and still need a zone.
+
+## The asker's clock
+
+[A review](../runs/review-of-open-bugs.md) pointed out that the asker is an input too. The Java client now sends its clock. A node cannot tell a freeze from a fast asker, so it must do what is right for both.
+
+| When the asker is over 3 s ahead | After a freeze | If its clock is only fast |
+|---|---|---|
+| Refuse, or call the answer incomplete, as the review had it | Right | No complete answer about the present, ever |
+| Step to the asker's time | Right | One asker moves everyone's time for good |
+| Refuse only while a writer is ahead too | Misses the first question, which may come before any writer. Then refuses even `status`, for as long as the freeze lasted | Right |
+| **Hold the question for 4 s, once for each rise of the lead** | The old marks are lagging by then, so the answer is fresh or incomplete | One wait |
+
+Only the last was built: `AskerClocks`. The first design raised the remembered lead with each request. On paper, requests that queued during a freeze then raised it in small steps, and none waited.
+
+Three real nodes were stopped for 15 s with both their clocks, while an agent recorded a change. Asked as they woke:
+
+| `tuples` | Answer | Took |
+|---|---|---|
+| Without the header | Complete, and lacks the change | |
+| With it | Incomplete: the device is lagging | 4.09 s |
+| With it, 20 s later, the asker still 15 s ahead | Complete, with the change | 0.03 s |
+
+**Tests.** `RoutesTest.anAskerWhoseClockIsAhead*` and `AskerClocksTest`. **Cost.** An asker whose clock is over 3 s fast waits up to 4 s, once for each run of a node. Older nodes ignore the header.
+
+**What remains.** The times in answers are still the old ones, as in any cluster whose wall clocks are wrong. An asker that sends no clock, or was frozen too, gets a stale answer for up to 4 s.
+The page sends none, since a browser would then be refused by the older nodes of a cluster that is being upgraded. By reading, a device whose backlog takes many batches is not called lagging, since its marks follow the old time.
+`ClockFaultTest.norWhileTheirWallClocksHaveYetToBeSetRight` is still expected to fail.

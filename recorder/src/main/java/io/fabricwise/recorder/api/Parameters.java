@@ -35,13 +35,18 @@ public final class Parameters {
   private final long arrived;
 
   Parameters(AggregatedHttpRequest request, Set<String> known, long arrived) {
+    this(request, known, arrived, 0);
+  }
+
+  /** However long it was held, it counts as asked no earlier than {@code notBefore}. */
+  Parameters(AggregatedHttpRequest request, Set<String> known, long arrived, long notBefore) {
     String held = request.headers().get(ClusterApi.HELD_HEADER, "0");
     require(
         held.matches("\\d{1,9}"),
         "the header %s is a whole number of milliseconds",
         ClusterApi.HELD_HEADER);
     this.arrived = arrived;
-    asked = arrived - TimeUnit.MILLISECONDS.toMicros(Long.parseLong(held));
+    asked = Math.max(notBefore, arrived - TimeUnit.MILLISECONDS.toMicros(Long.parseLong(held)));
     for (Map.Entry<String, String> parameter :
         QueryParams.fromQueryString(request.uri().getRawQuery())) {
       String name = parameter.getKey();

@@ -12,6 +12,8 @@ import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.model.BadInputException;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.answer.Lagging;
 import io.fabricwise.recorder.query.FakeStreams;
 import io.fabricwise.recorder.streams.Streams;
 import java.net.InetSocketAddress;
@@ -19,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class RoutesTest {
@@ -62,6 +65,37 @@ class RoutesTest {
       assertThat(clientOf(server).get("/v1/status").aggregate().join().contentUtf8())
           .contains("as of 2000");
     }
+  }
+
+  /** K5. The node's clock gains half a second at each look. */
+  @Test
+  void anAskerWhoseClockIsAheadIsAnsweredAsOfWhenTheMarksBeforeAFreezeAreTooOld() {
+    long thaw = Times.HOUR;
+    AtomicLong now = new AtomicLong(thaw);
+    Streams streams =
+        new FakeStreams(List.of("a"), () -> now.addAndGet(Times.SECOND / 2), Set.of());
+    AtomicLong asked = new AtomicLong();
+    ServerBuilder builder = Server.builder().http(new InetSocketAddress("127.0.0.1", 0));
+    new Routes(builder, streams, Runnable::run)
+        .get(
+            "tuples",
+            Set.of("until"),
+            given -> {
+              asked.set(Times.of(given.end()));
+              throw new BadInputException("noted");
+            });
+    try (Server server = builder.build()) {
+      clientOf(server)
+          .prepare()
+          .get("/v1/tuples?until=now")
+          .header(ClusterApi.CLOCK_HEADER, (thaw + Times.MINUTE) / Times.MILLISECOND)
+          .header(ClusterApi.HELD_HEADER, 20_000)
+          .execute()
+          .aggregate()
+          .join();
+    }
+
+    assertThat(asked).hasValueGreaterThan(thaw + Lagging.AFTER_MICROS + Times.SECOND);
   }
 
   private static WebClient clientOf(Server server) {

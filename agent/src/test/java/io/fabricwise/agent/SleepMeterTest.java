@@ -16,7 +16,7 @@ class SleepMeterTest {
 
   @Test
   void sleepsAddUp() {
-    for (int i = 1; i <= 2; i++) {
+    for (long i = 1; i <= 2; i++) {
       wallLead += 5 * SECOND;
       bootLead += 5 * SECOND - 4 * MILLISECOND;
 
